@@ -1,0 +1,42 @@
+package topology
+
+import "time"
+
+// Policy holds the settings that every process must agree on.
+type Policy struct {
+	// SyncStandbys is the number of synchronous standbys. After it changes,
+	// the primary proposes a commit set of the new size.
+	SyncStandbys int `json:"sync_standbys"`
+	// SyncTimeout is how long a synchronous standby may stall before the
+	// primary replaces it.
+	SyncTimeout time.Duration `json:"sync_timeout_ns"`
+	// FailureTimeout is how long a witness's probes must fail before it finds
+	// the primary unreachable.
+	FailureTimeout time.Duration `json:"failure_timeout_ns"`
+	History        HistoryWindow `json:"history"`
+	// MaxHoldBytes, if positive, bounds the log held for one member.
+	MaxHoldBytes   int64 `json:"max_hold_bytes,omitempty"`
+	MaxRecordBytes int64 `json:"max_record_bytes"`
+	// SegmentBytes is the size after which the primary starts a new segment.
+	SegmentBytes int64 `json:"segment_bytes"`
+}
+
+// HistoryWindow says how much saved log to keep. Exactly one field is set.
+type HistoryWindow struct {
+	Bytes     int64         `json:"bytes,omitempty"`
+	Age       time.Duration `json:"age_ns,omitempty"`
+	UntilTrim bool          `json:"until_trim,omitempty"`
+}
+
+// NewPolicy returns the default policy. The history window has no default,
+// because any default would either discard history or fill a disk.
+func NewPolicy(history HistoryWindow) Policy {
+	return Policy{
+		SyncStandbys:   2,
+		SyncTimeout:    500 * time.Millisecond,
+		FailureTimeout: 2 * time.Second,
+		History:        history,
+		MaxRecordBytes: 16 << 20,
+		SegmentBytes:   64 << 20,
+	}
+}

@@ -1,0 +1,88 @@
+package wire
+
+import "fmt"
+
+// Code classifies the result of a request. For an append, every code except
+// CodeOK and CodeDeposed means that this transmission stored nothing; it says
+// nothing about an earlier transmission that went unanswered.
+type Code uint8
+
+// The numeric values are part of the protocol: add new codes at the end.
+const (
+	CodeOK Code = iota
+	// CodeDeposed: the append was sequenced, but the node lost its term before
+	// it was saved. The outcome is unknown until a retry settles it.
+	CodeDeposed
+	// CodeNotPrimary: the node does not lead the current term.
+	CodeNotPrimary
+	// CodeUnavailable: the synchronous set is not met, or the node has not
+	// confirmed its membership or caught up.
+	CodeUnavailable
+	// CodeOverloaded: backpressure lasted too long, or a limit was reached.
+	CodeOverloaded
+	// CodeDiskFull: the primary's free space is down to its reserve.
+	CodeDiskFull
+	// CodeTooLarge: a record or an append exceeds its size limit.
+	CodeTooLarge
+	// CodeConflict: the log does not end at the expected offset.
+	CodeConflict
+	// CodeOutOfOrder: an earlier unresolved sequence must be sent first.
+	CodeOutOfOrder
+	// CodeExpired: the deduplication state that could recognize an earlier
+	// transmission is gone. If there was none, resend with a newer NotBefore.
+	CodeExpired
+	// CodeStaleSequence: the producer has moved past this sequence.
+	CodeStaleSequence
+	// CodeOutOfRange: the offset is beyond the saved offset.
+	CodeOutOfRange
+	// CodeReleased: the offset is before the first retained offset.
+	CodeReleased
+	// CodeDamaged: this node's copy of the range awaits repair.
+	CodeDamaged
+	// CodeLagging: the node cannot meet the read's MaxLag or MinOffset.
+	CodeLagging
+	// CodeDiverged: a failover with data loss replaced records already read.
+	CodeDiverged
+	// CodeRemoved: the node is not a member of the cluster.
+	CodeRemoved
+	// CodeMalformed: the request is not a valid encoding.
+	CodeMalformed
+	// CodeForbidden: the certificate's role does not permit the request.
+	CodeForbidden
+	// CodeWrongCluster: the peer belongs to another cluster.
+	CodeWrongCluster
+	// CodeIncompatible: the peer speaks another protocol version.
+	CodeIncompatible
+	// CodeInternal: the server failed for a reason given in the message.
+	CodeInternal
+)
+
+var codeNames = [...]string{
+	"ok", "deposed", "not_primary", "unavailable", "overloaded", "disk_full", "too_large", "conflict",
+	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
+	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
+}
+
+// String returns the code's name, as used in HTTP replies and metric labels.
+func (c Code) String() string {
+	if int(c) < len(codeNames) {
+		return codeNames[c]
+	}
+	return fmt.Sprintf("code_%d", uint8(c))
+}
+
+// Error is a failure that a peer reports.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// AppendFrame implements Message.
+func (e *Error) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeError, e) }
