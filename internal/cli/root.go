@@ -1,0 +1,100 @@
+// Package cli implements the epochlog command, with one file for each
+// subcommand. Data goes to stdout and progress to stderr.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command line of this process and returns its exit status.
+// The first SIGINT or SIGTERM cancels the command's context; a second one
+// terminates the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Execute(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Execute runs one command line and returns its exit status.
+func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := NewRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	// Errors from a command's own code carry a status. The rest come from
+	// cobra's validation of flags and arguments.
+	status := getExitStatus(err, exitUsage)
+	if message := err.Error(); message != "" {
+		_, _ = fmt.Fprintln(stderr, "epochlog:", message)
+	}
+	if status == exitUsage {
+		_, _ = fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return status
+}
+
+// NewRootCommand returns the whole command tree.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "epochlog",
+		Short:         "A replicated log whose standbys change while the primary keeps taking writes",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().String(contextFlag, "",
+		"context `file` with the cluster's addresses and your certificate (default $EPOCHLOG_CONTEXT, else .epochlog/context.toml)")
+
+	addCommandGroup(root, "Data:", []*cobra.Command{
+		// append, read, trim, bench, postgres
+	})
+	addCommandGroup(root, "Operations:", []*cobra.Command{
+		// status, standby, policy, switchover, failover, history, verify, check, dashboard, inspect
+	})
+	addCommandGroup(root, "Deployment:", []*cobra.Command{
+		// init, node, witness, cert, version
+	})
+	addCommandGroup(root, "One machine:", []*cobra.Command{
+		// demo, dev, faults
+	})
+	classifyErrors(root)
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// classifyErrors gives every error from a RunE an exit status, and makes an
+// unknown subcommand a usage error at every level, which cobra does only for
+// the root.
+func classifyErrors(command *cobra.Command) {
+	for _, child := range command.Commands() {
+		classifyErrors(child)
+	}
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			err := run(command, arguments)
+			return withExitStatus(getExitStatus(err, exitError), err)
+		}
+	} else if command.HasParent() && command.HasSubCommands() {
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+}
