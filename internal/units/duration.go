@@ -1,0 +1,62 @@
+package units
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Day is 24 hours, regardless of daylight saving time.
+const Day = 24 * time.Hour
+
+var daysPattern = regexp.MustCompile(`^(\d{1,24}(?:\.\d{1,24})?)d(?:ays?)?(.*)$`)
+
+// ParseDuration parses a non-negative duration in the syntax of time.ParseDuration, extended with
+// spaces and a leading number of days: "250ms", "1h 30m", "7d".
+func ParseDuration(text string) (time.Duration, error) {
+	remainder := strings.ReplaceAll(normalizeText(text), " ", "")
+	days, fits := int64(0), true
+	if match := daysPattern.FindStringSubmatch(remainder); match != nil {
+		days, fits = scaleDecimal(match[1], int64(Day))
+		if remainder = match[2]; remainder == "" {
+			remainder = "0"
+		}
+	}
+	duration, err := time.ParseDuration(remainder)
+	if err != nil || duration < 0 || !fits || days > math.MaxInt64-int64(duration) {
+		return 0, fmt.Errorf("invalid duration %q: expected a non-negative number and a unit (ms, s, m, h or d), such as 250ms or 7d, below 292 years", text)
+	}
+	return time.Duration(days) + duration, nil
+}
+
+// Duration is a duration in a configuration file or a flag.
+type Duration time.Duration
+
+// String formats the duration without loss of precision, in days if it is a whole number of them.
+func (d Duration) String() string {
+	if duration := time.Duration(d); duration <= 0 || duration%Day != 0 {
+		return duration.String()
+	}
+	return strconv.FormatInt(int64(d)/int64(Day), 10) + "d"
+}
+
+// Set implements pflag.Value.
+func (d *Duration) Set(text string) error {
+	duration, err := ParseDuration(text)
+	if err == nil {
+		*d = Duration(duration)
+	}
+	return err
+}
+
+// Type implements pflag.Value.
+func (Duration) Type() string { return "duration" }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error { return d.Set(string(text)) }
