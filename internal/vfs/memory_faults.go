@@ -1,0 +1,141 @@
+package vfs
+
+import (
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// SetFault installs fault, or removes the current one if it is nil.
+func (m *Memory) SetFault(fault Fault) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.fault = fault
+}
+
+// SetCapacity bounds the total size of the files. A write that would exceed
+// capacityBytes fails with ENOSPC.
+func (m *Memory) SetCapacity(capacityBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.capacity = capacityBytes
+}
+
+// GetUsedBytes returns the total size of the files.
+func (m *Memory) GetUsedBytes() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.countUsedBytes()
+}
+
+// Kill simulates the death of the process: its files close and its locks are
+// released. Unsynced changes stay visible, and a later Crash may lose them.
+func (m *Memory) Kill() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.killProcess()
+}
+
+func (m *Memory) killProcess() {
+	m.generation++
+	clear(m.locks)
+}
+
+// Crash simulates a power loss. The process dies, and each unsynced directory
+// change, truncation and written sector survives or not, independently.
+func (m *Memory) Crash() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.killProcess()
+	survives := m.drawSurvival()
+	for _, change := range m.unsyncedLinks {
+		if survives() {
+			m.persistLink(change)
+		}
+	}
+	m.unsyncedLinks = nil
+	m.files = maps.Clone(m.durableFiles)
+	for _, path := range slices.Sorted(maps.Keys(m.files)) {
+		m.files[path].crash(m.drawSurvival())
+	}
+}
+
+// drawSurvival returns a source of decisions with a random bias, so that
+// losing nothing, everything, or a single sector are all likely.
+func (m *Memory) drawSurvival() func() bool {
+	probabilities := [...]float64{0, 0.1, 0.5, 0.5, 0.9, 1}
+	probability := probabilities[m.random.IntN(len(probabilities))]
+	return func() bool { return m.random.Float64() < probability }
+}
+
+func (n *inode) crash(survives func() bool) {
+	for _, change := range n.unsynced {
+		if change.data == nil && survives() {
+			n.durableData = change.applyTo(n.durableData)
+		}
+		for len(change.data) > 0 {
+			length := min(len(change.data), SectorSize-change.offset%SectorSize)
+			if survives() {
+				n.durableData = mutation{change.offset, change.data[:length]}.applyTo(n.durableData)
+			}
+			change = mutation{change.offset + length, change.data[length:]}
+		}
+	}
+	n.unsynced = nil
+	n.data = append(n.data[:0], n.durableData...)
+}
+
+// Clone returns an independent copy, unsynced changes included, with no open
+// file, lock or Fault. The seed decides what each Crash of the copy keeps.
+func (m *Memory) Clone(seed uint64) *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	copies := map[*inode]*inode{}
+	copyInode := func(node *inode) *inode {
+		if copies[node] == nil {
+			copies[node] = &inode{
+				data:        slices.Clone(node.data),
+				durableData: slices.Clone(node.durableData),
+				unsynced:    slices.Clone(node.unsynced),
+				durablePath: node.durablePath,
+			}
+		}
+		return copies[node]
+	}
+	clone := NewMemory(seed)
+	clone.capacity = m.capacity
+	clone.directories = maps.Clone(m.directories)
+	for path, node := range m.files {
+		clone.files[path] = copyInode(node)
+	}
+	for path, node := range m.durableFiles {
+		clone.durableFiles[path] = copyInode(node)
+	}
+	for _, change := range m.unsyncedLinks {
+		change.inode = copyInode(change.inode)
+		clone.unsyncedLinks = append(clone.unsyncedLinks, change)
+	}
+	return clone
+}
+
+// FlipBit inverts one bit of a file, both as read and on the device. Bit 0 is
+// the least significant bit of the first byte.
+func (m *Memory) FlipBit(path string, bitIndex int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.files[filepath.Clean(path)]
+	if node == nil {
+		return newPathError("flip bit", path, fs.ErrNotExist)
+	}
+	if bitIndex/8 >= int64(len(node.data)) {
+		return newPathError("flip bit", path, syscall.EINVAL)
+	}
+	for _, content := range [][]byte{node.data, node.durableData} {
+		if bitIndex/8 < int64(len(content)) {
+			content[bitIndex/8] ^= 1 << (bitIndex % 8)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package vfs
+
+import (
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+)
+
+// inode is the content of a file in a Memory.
+type inode struct {
+	// data is what readers see, as from the page cache.
+	data []byte
+	// durableData is what the device holds.
+	durableData []byte
+	unsynced    []mutation
+	durablePath string
+}
+
+// mutation is a write of data at offset, or a truncation to offset if data is
+// nil. It is immutable.
+type mutation struct {
+	offset int
+	data   []byte
+}
+
+func (m mutation) applyTo(content []byte) []byte {
+	end := m.offset + len(m.data)
+	if end > len(content) {
+		content = append(content, make([]byte, end-len(content))...)
+	}
+	if m.data == nil {
+		return content[:end]
+	}
+	copy(content[m.offset:], m.data)
+	return content
+}
+
+type memoryFile struct {
+	memory     *Memory
+	inode      *inode
+	path       string
+	mode       Mode
+	generation int
+	holdsLock  bool
+	closed     bool
+}
+
+func (f *memoryFile) isClosed() bool { return f.closed || f.generation != f.memory.generation }
+
+func (f *memoryFile) run(operation Operation, action func() error) error {
+	return f.memory.run(operation, f.path, func() error {
+		if f.isClosed() {
+			return fs.ErrClosed
+		}
+		return action()
+	})
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.run(OperationRead, func() error {
+		count = copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
+		return nil
+	})
+	if err == nil && count < len(buffer) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+// WriteAt stores the part of data that fits when the volume fills up.
+func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.run(OperationWrite, func() error {
+		if f.mode&ReadWrite == 0 {
+			return syscall.EBADF
+		}
+		count = len(data)
+		if growth := offset + int64(count-len(f.inode.data)); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
+			count = max(0, count-int(max(0, growth-f.memory.countFreeBytes())))
+		}
+		if count > 0 {
+			f.mutate(mutation{offset: int(offset), data: slices.Clone(data[:count])})
+		}
+		if count < len(data) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return count, err
+}
+
+func (f *memoryFile) mutate(change mutation) {
+	f.inode.data = change.applyTo(f.inode.data)
+	f.inode.unsynced = append(f.inode.unsynced, change)
+}
+
+// Sync, when it fails, marks the unsynced writes clean as Linux does: they
+// stay readable until a Crash, and no later Sync stores them.
+func (f *memoryFile) Sync() error {
+	return newPathError(OperationSync, f.path, f.memory.runWithFault(OperationSync, f.path, func(injected error) error {
+		if f.isClosed() {
+			return fs.ErrClosed
+		}
+		for _, change := range f.inode.unsynced {
+			if injected == nil || change.data == nil {
+				f.inode.durableData = change.applyTo(f.inode.durableData)
+			}
+		}
+		f.inode.unsynced = nil
+		return injected
+	}))
+}
+
+func (f *memoryFile) GetSize() (size int64, err error) {
+	err = f.run(OperationGetSize, func() error {
+		size = int64(len(f.inode.data))
+		return nil
+	})
+	return size, err
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.run(OperationTruncate, func() error {
+		if f.mode&ReadWrite == 0 {
+			return syscall.EBADF
+		}
+		f.mutate(mutation{offset: int(size)})
+		return nil
+	})
+}
+
+func (f *memoryFile) Close() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.isClosed() {
+		return newPathError("close", f.path, fs.ErrClosed)
+	}
+	f.closed = true
+	if f.holdsLock {
+		delete(f.memory.locks, f.path)
+	}
+	return nil
+}
