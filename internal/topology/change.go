@@ -59,6 +59,40 @@ const (
 	KindCancelSwitchover Kind = "cancel_switchover"
 )
 
+// Changes that only the witnesses propose.
+const (
+	// KindGenesis names the first configuration in the history. Apply refuses it.
+	KindGenesis Kind = "genesis"
+	// KindFailover starts a new term under Successor, a running process of the
+	// commit set, on the strength of Evidence.Votes.
+	KindFailover Kind = "failover"
+	// KindRecover starts a new term under the best log in Evidence.Reports,
+	// which must cover the whole commit set.
+	KindRecover Kind = "recover"
+	// KindPromoteWitness gives the learner Witness.ID a vote.
+	KindPromoteWitness Kind = "promote_witness"
+	// KindReadmitWitness makes Witness.ID, whose disk is empty, a learner under
+	// a new ID.
+	KindReadmitWitness Kind = "readmit_witness"
+)
+
+// Origin is the class of process that may propose a kind of change.
+type Origin int
+
+// The origins of changes. An unknown kind has OriginNone.
+const (
+	OriginNone Origin = iota
+	OriginOperator
+	OriginPrimary
+	OriginWitness
+)
+
+// GetOrigin returns who may propose changes of this kind.
+func (k Kind) GetOrigin() Origin { return rules[k].origin }
+
+// IsOverride reports whether the kind is an operator's forced appointment.
+func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
+
 // Change is a request to move to the next epoch. Kind selects the fields that
 // apply.
 type Change struct {
@@ -85,6 +119,24 @@ type Change struct {
 	Proposer   Process    `json:"proposer,omitzero"`
 	CommitSet  []Process  `json:"commit_set,omitempty"`
 	Successor  Process    `json:"successor,omitzero"`
+	// Evidence is set by the witness leader, for changes that depose a primary.
+	Evidence *Evidence `json:"evidence,omitempty"`
+}
+
+// Evidence is what the witness leader collected in one round, all of it after
+// it had committed the epoch that the change is computed against.
+type Evidence struct {
+	Votes   []Vote   `json:"votes,omitempty"`
+	Reports []Report `json:"reports,omitempty"`
+	// RecordedSaved is the highest saved offset that the witnesses recorded.
+	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
+}
+
+// Vote is one witness's finding that the primary of Epoch is unreachable.
+type Vote struct {
+	Witness ids.WitnessID `json:"witness"`
+	Epoch   ids.Epoch     `json:"epoch"`
+	Reason  string        `json:"reason,omitempty"`
 }
 
 // Report is a data node's account of itself, in reply to a witness's probe.

@@ -34,6 +34,9 @@ type Configuration struct {
 	FailoverPausedUntil time.Time `json:"failover_paused_until,omitzero"`
 	// Revocations lists the certificates that every process refuses.
 	Revocations []Revocation `json:"revocations,omitempty"`
+	// RemovedWitnesses names the latest removed witnesses, so that repeating a
+	// removal succeeds while a mistyped name is refused.
+	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
 	// NextID is the next unused member or witness ID.
 	NextID uint64 `json:"next_id"`
 }

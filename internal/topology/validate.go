@@ -1,0 +1,60 @@
+package topology
+
+import (
+	"net"
+	"regexp"
+	"strconv"
+)
+
+// Names become directory names, certificate names and metric labels.
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9._:%-]{0,252}$`)
+)
+
+// ValidateName checks the name of a process or site. field names it in the error.
+func ValidateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return Refuse("%s %.80q must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit", field, name)
+	}
+	return nil
+}
+
+// ValidateAddress checks that address is a HOST:PORT that other hosts can dial.
+func ValidateAddress(address string) error {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil || !hostPattern.MatchString(host) {
+		return Refuse("address %.80q must have the form HOST:PORT", address)
+	}
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || len(portText) > 5 {
+		return Refuse("address %.80q must have a port from 1 to 65535", address)
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		return Refuse("address %q is a wildcard; use an address that other hosts can dial", address)
+	}
+	return nil
+}
+
+// checkNewProcess checks the identity of a member or witness that is to be added.
+func (c *Configuration) checkNewProcess(name, site, address string) error {
+	if err := ValidateName("name", name); err != nil {
+		return err
+	}
+	if err := ValidateName("site", site); err != nil {
+		return err
+	}
+	if err := ValidateAddress(address); err != nil {
+		return err
+	}
+	for _, member := range c.Members {
+		if member.Name == name || member.Address == address {
+			return Refuse("data node %s (site %s, address %s) already has that name or address", member.Name, member.Site, member.Address)
+		}
+	}
+	for _, witness := range c.Witnesses {
+		if witness.Name == name || witness.Address == address {
+			return Refuse("witness %s (site %s, address %s) already has that name or address", witness.Name, witness.Site, witness.Address)
+		}
+	}
+	return nil
+}
