@@ -86,3 +86,9 @@ func (e *Error) Error() string { return e.Message }
 
 // AppendFrame implements Message.
 func (e *Error) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeError, e) }
+
+// Is makes errors.Is match any two errors that have the same code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}

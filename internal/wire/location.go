@@ -36,6 +36,9 @@ type Location struct {
 	// SavedOffset is the end of the prefix that the node knows to be saved.
 	SavedOffset    ids.Offset `json:"saved_offset"`
 	MaxRecordBytes int64      `json:"max_record_bytes"`
+	// FailureTimeout is the policy's, from which a client derives how long a
+	// silence may last before it waits at the successor.
+	FailureTimeout time.Duration `json:"failure_timeout_ns,omitempty"`
 }
 
 // MemberLocation says where a member is.
