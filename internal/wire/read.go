@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -37,12 +38,16 @@ func (r *ReadRequest) AppendFrame(buffer []byte) []byte {
 	return appendJSONFrame(buffer, TypeReadRequest, r)
 }
 
+// UnknownStaleness is the staleness of a node that has not caught up with a
+// confirmed primary since it started.
+const UnknownStaleness time.Duration = math.MaxInt64
+
 // Lag is how far a node is behind the primary's saved offset.
 type Lag struct {
 	Records uint64 `json:"records"`
 	Bytes   uint64 `json:"bytes"`
 	// Staleness is an upper bound: the node has every record that was saved
-	// longer ago than this.
+	// longer ago than this. It may be UnknownStaleness.
 	Staleness time.Duration `json:"staleness_ns"`
 }
 
