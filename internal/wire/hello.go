@@ -31,6 +31,6 @@ func (h *Hello) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffe
 
 // Endpoint is a process to dial, and the name that its certificate must have.
 type Endpoint struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
+	Name    string `json:"name"    toml:"name"`
+	Address string `json:"address" toml:"address"`
 }

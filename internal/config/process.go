@@ -1,0 +1,128 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// Process configures one data node or witness.
+type Process struct {
+	Cluster ids.ClusterID
+	Name    string
+	Site    string
+	// Address is the HOST:PORT that others dial.
+	Address string
+	// ListenAddress is the HOST:PORT to bind. LoadProcess defaults it to Address.
+	ListenAddress string
+	// HealthAddress, if set, serves the health probes without TLS.
+	HealthAddress string
+	DataDirectory string
+	TLS           pki.Files
+	// Witnesses are contacted until the process knows a configuration.
+	Witnesses []wire.Endpoint
+	// LinkEmulator, if set, is the address through which a development cluster dials.
+	LinkEmulator string
+	// CacheBytes, ReserveBytes and MaxConnections have a default if zero.
+	CacheBytes     int64
+	ReserveBytes   int64
+	MaxConnections int
+}
+
+// processKeys are the keys that a process's file shares with its entry in a topology.
+type processKeys struct {
+	Name           string `toml:"name"`
+	Site           string `toml:"site"`
+	Address        string `toml:"address"`
+	ListenAddress  string `toml:"listen_address,omitempty"`
+	HealthAddress  string `toml:"health_address,omitempty"`
+	CacheBytes     size   `toml:"cache_bytes,omitzero"`
+	ReserveBytes   size   `toml:"reserve_bytes,omitzero"`
+	MaxConnections int    `toml:"max_connections,omitempty"`
+}
+
+type processFile struct {
+	Version int           `toml:"version"`
+	Cluster ids.ClusterID `toml:"cluster"`
+	processKeys
+	DataDirectory string          `toml:"data_directory"`
+	LinkEmulator  string          `toml:"link_emulator,omitempty"`
+	TLS           pki.Files       `toml:"tls"`
+	Witnesses     []wire.Endpoint `toml:"witnesses"`
+}
+
+// LoadProcess reads the configuration of a node or witness. Its paths are absolute.
+func LoadProcess(path string) (*Process, error) {
+	var file processFile
+	if err := decodeFile(path, &file); err != nil {
+		return nil, err
+	}
+	if err := file.validate(); err != nil {
+		return nil, addPath(path, err)
+	}
+	err := resolvePaths(path, append(getTLSPaths(&file.TLS), &file.DataDirectory)...)
+	return &Process{
+		Cluster: file.Cluster, Name: file.Name, Site: file.Site, Address: file.Address,
+		ListenAddress: cmp.Or(file.ListenAddress, file.Address), HealthAddress: file.HealthAddress,
+		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, LinkEmulator: file.LinkEmulator,
+		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections,
+	}, err
+}
+
+// Encode returns the content of a file at path that LoadProcess reads as p.
+func (p *Process) Encode(path string) ([]byte, error) {
+	file := processFile{
+		Version: FormatVersion, Cluster: p.Cluster,
+		processKeys: processKeys{
+			Name: p.Name, Site: p.Site, Address: p.Address, HealthAddress: p.HealthAddress,
+			CacheBytes: size{p.CacheBytes}, ReserveBytes: size{p.ReserveBytes}, MaxConnections: p.MaxConnections,
+		},
+		DataDirectory: p.DataDirectory, LinkEmulator: p.LinkEmulator, TLS: p.TLS, Witnesses: p.Witnesses,
+	}
+	if p.ListenAddress != p.Address {
+		file.ListenAddress = p.ListenAddress
+	}
+	if err := file.validate(); err != nil {
+		return nil, err
+	}
+	relativizePaths(path, append(getTLSPaths(&file.TLS), &file.DataDirectory)...)
+	return toml.Marshal(file)
+}
+
+func (f *processFile) validate() error {
+	if len(f.Witnesses) == 0 {
+		return errors.New("expected at least one [[witnesses]] entry")
+	}
+	return cmp.Or(requireKey("cluster", string(f.Cluster)), requireKey("address", f.Address), f.processKeys.validate(),
+		requireKey("data_directory", f.DataDirectory), requireTLS(f.TLS), validateEndpoints("witnesses", f.Witnesses))
+}
+
+// validate permits an empty address, which a development cluster assigns.
+func (k *processKeys) validate() error {
+	if k.MaxConnections < 0 {
+		return fmt.Errorf("max_connections is %d, expected a positive number", k.MaxConnections)
+	}
+	if k.Address != "" {
+		if err := topology.ValidateAddress(k.Address); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(requireKey("name", k.Name), requireKey("site", k.Site),
+		topology.ValidateName("name", k.Name), topology.ValidateName("site", k.Site),
+		validateListenAddress("listen_address", k.ListenAddress), validateListenAddress("health_address", k.HealthAddress))
+}
+
+func validateListenAddress(key, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
+		return fmt.Errorf("%s %.80q must have the form HOST:PORT or :PORT", key, address)
+	}
+	return nil
+}
