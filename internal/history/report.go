@@ -1,0 +1,112 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Promise is the number of one of the service's guarantees.
+type Promise int
+
+// The promises, numbered as in docs/guarantees.md.
+const (
+	PromiseSavedOnCommitSet Promise = iota + 1
+	PromiseSurvivesFailover
+	PromiseFailoverByMajority
+	PromiseAsyncChangeWithoutPause
+	PromiseNoHoldAfterRemoval
+	PromiseRemovedNodeRefused
+	PromiseReadsArePrefix
+	PromiseNeverWeakened
+	PromiseNeverStranded
+	PromiseStoredOnce
+	PromiseRightAnswers
+)
+
+var promiseDescriptions = [...]string{
+	"a saved write is on every disk of the commit set",
+	"a saved write survives failover",
+	"only a witness majority fails over, and only an unreachable primary",
+	"an async change causes no failover and no pause",
+	"no log is held for a removed node",
+	"a removed node is refused",
+	"reads are a prefix of the log and report their lag",
+	"writes are refused while the synchronous set is not met",
+	"a paused standby is never stranded",
+	"a retry is stored once, and a refused append never",
+	"faults cost time, never a right answer",
+}
+
+const maxExampleCount = 5
+
+// Verdict is the result for one promise.
+type Verdict struct {
+	Promise     Promise `json:"promise"`
+	Description string  `json:"description"`
+	// CheckCount is how many observations could have shown a violation. Zero
+	// means that the run is no evidence for this promise.
+	CheckCount     uint64   `json:"checks"`
+	ViolationCount uint64   `json:"violations"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// Counts summarizes the client calls of a run.
+type Counts struct {
+	Saved              uint64 `json:"saved"`
+	Refused            uint64 `json:"refused"`
+	Unknown            uint64 `json:"unknown"`
+	Conflicts          uint64 `json:"conflicts"`
+	RecordsRead        uint64 `json:"records_read"`
+	SavedOffsetQueries uint64 `json:"saved_offset_queries"`
+	// ReleasedUnread counts saved records that left the history window before
+	// any reader got to them. Their offsets were checked, their bytes were not.
+	ReleasedUnread uint64 `json:"released_unread"`
+	Failovers      uint64 `json:"failovers"`
+	Epochs         uint64 `json:"epochs"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	Counts
+	Verdicts []Verdict `json:"promises"`
+}
+
+// IsPassing reports whether no promise was violated.
+func (r *Report) IsPassing() bool {
+	return !slices.ContainsFunc(r.Verdicts, func(verdict Verdict) bool { return verdict.ViolationCount > 0 })
+}
+
+func newReport() Report {
+	var report Report
+	for index, description := range promiseDescriptions {
+		report.Verdicts = append(report.Verdicts, Verdict{Promise: Promise(index + 1), Description: description})
+	}
+	return report
+}
+
+// countCheck counts one check of promise, and returns whether it was violated.
+// It is separate from describeViolation so that passing checks format nothing.
+func (r *Report) countCheck(promise Promise, holds bool) (violated bool) {
+	verdict := &r.Verdicts[promise-1]
+	verdict.CheckCount++
+	if !holds {
+		verdict.ViolationCount++
+	}
+	return !holds
+}
+
+func (r *Report) describeViolation(promise Promise, format string, values ...any) {
+	if verdict := &r.Verdicts[promise-1]; len(verdict.Examples) < maxExampleCount {
+		verdict.Examples = append(verdict.Examples, formatTime(time.Now())+" "+fmt.Sprintf(format, values...))
+	}
+}
+
+// check combines countCheck and describeViolation, off the hot path.
+func (r *Report) check(promise Promise, holds bool, format string, values ...any) {
+	if r.countCheck(promise, holds) {
+		r.describeViolation(promise, format, values...)
+	}
+}
+
+func formatTime(moment time.Time) string { return moment.Format("15:04:05.000") }
