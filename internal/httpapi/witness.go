@@ -1,0 +1,36 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/metrics"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// Witness is the part of witness.Server that the HTTP interface uses.
+type Witness interface {
+	WitnessAdmin
+	GetConfiguration() *topology.Configuration
+	GetCredentials() *pki.Credentials
+}
+
+// NewWitnessHandler returns the handler of a witness's TLS port.
+func NewWitnessHandler(server Witness, process *config.Process) http.Handler {
+	return newRouter(listWitnessRoutes(server, process))
+}
+
+func listWitnessRoutes(server Witness, process *config.Process) []route {
+	routes := listCommonRoutes(listWitnessProbes(server), metrics.NewWitnessRegistry(server))
+	return append(routes, listWitnessAdminRoutes(server, process)...)
+}
+
+// NewWitnessHealthHandler returns the handler of a witness's health listener.
+func NewWitnessHealthHandler(server Witness) http.Handler {
+	return newHealthHandler(listWitnessProbes(server))
+}
+
+func listWitnessProbes(Witness) []probe {
+	return []probe{{"/livez", checkLive}}
+}
