@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// requestTimeout bounds one request other than for a status or a digest.
+	requestTimeout = 10 * time.Second
+	// submitRetryPeriod is how long Submit keeps retrying after its first
+	// failure. It outlasts an election among the witnesses.
+	submitRetryPeriod = 5 * time.Second
+	pollInterval      = 100 * time.Millisecond
+)
+
+// The error of a failed Submit wraps one of these.
+var (
+	// ErrRefused means that the change was not made and never will be.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown means that the change may have been made, or may yet be.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// ChangeRequest is the body of a POST to PathChanges.
+type ChangeRequest struct {
+	topology.Change
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Submit commits an operator's change, and returns without waiting for the data
+// nodes to carry it out; see WaitForChange. It retries across witnesses under
+// one request ID, so the change is made at most once.
+func (c *Client) Submit(ctx context.Context, change topology.Change) (*Outcome, error) {
+	if change.Request == "" {
+		change.Request = ids.NewRequestID()
+	}
+	return c.submitRequest(ctx, ChangeRequest{Change: change})
+}
+
+// PlanChange returns what Submit would do now, and changes nothing.
+func (c *Client) PlanChange(ctx context.Context, change topology.Change) (*Outcome, error) {
+	return c.submitRequest(ctx, ChangeRequest{Change: change, DryRun: true})
+}
+
+func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	var deadline time.Time
+	mayBeCommitted := false
+	for attempt := 0; ; attempt++ {
+		outcome, result := c.attemptRequest(ctx, request, attempt)
+		if result.err == nil {
+			return outcome, nil
+		}
+		// The refusal of a retry does not settle an earlier unanswered attempt.
+		mayBeCommitted = mayBeCommitted || result.isUnknown && !request.DryRun
+		if attempt == 0 {
+			deadline = time.Now().Add(submitRetryPeriod)
+		}
+		if !result.isFinal && time.Now().Before(deadline) && sleepFor(ctx, pollInterval) == nil {
+			continue
+		}
+		if mayBeCommitted {
+			return nil, fmt.Errorf("%w: %w; 'epochlog history' shows whether the change was committed, and repeating it is safe", ErrUnknown, result.err)
+		}
+		return nil, fmt.Errorf("%w: %w", ErrRefused, result.err)
+	}
+}
+
+type attemptResult struct {
+	err error
+	// isUnknown is true if the attempt may have committed the change.
+	isUnknown bool
+	// isFinal is true if a retry would fail in the same way.
+	isFinal bool
+}
+
+// attemptRequest sends request to a witness that has just answered, since a
+// request sent to a frozen one would have an unknown outcome.
+func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, attempt int) (*Outcome, attemptResult) {
+	status, err := c.collectStatus(ctx, func(status *Status) bool { return status.WitnessMajority })
+	if err != nil {
+		return nil, attemptResult{err: err, isFinal: true}
+	}
+	// A witness cannot answer once its own removal is committed.
+	candidates := slices.DeleteFunc(listReachableWitnesses(status), func(witness WitnessStatus) bool {
+		return !witness.Voting || request.Kind == topology.KindRemoveWitness && witness.Name == request.Name && len(status.Witnesses) > 1
+	})
+	if len(candidates) == 0 {
+		return nil, attemptResult{err: errors.New(describeMissingMajority(status))}
+	}
+	witness := candidates[attempt%len(candidates)]
+
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	outcome := &Outcome{}
+	err = c.callEndpoint(ctx, requestTimeout, witness.Address, PathChanges, request, outcome)
+	if failure, found := errors.AsType[*ResponseError](err); found && failure.Outcome == "refused" {
+		return nil, attemptResult{err: err, isFinal: !hasErrorCode(err, wire.CodeUnavailable)}
+	}
+	if err != nil {
+		return nil, attemptResult{err: fmt.Errorf("witness %s: %w", witness.Name, err), isUnknown: isConnected.Load()}
+	}
+	return outcome, attemptResult{}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
