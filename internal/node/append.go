@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// maxAppendBytes bounds the appends that are admitted and not yet resolved.
+	// Writers beyond it wait their turn in order of arrival.
+	maxAppendBytes = 64 << 20
+	// appendOverheadBytes is charged for each append beside its payload.
+	appendOverheadBytes = 128
+	// admissionTimeout is when backpressure turns into refusal.
+	admissionTimeout = 2 * time.Second
+)
+
+// admit takes budget for an append. returnBudget gives it back.
+func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
+	if payloadBytes > record.MaxPayloadBytes {
+		return replication.NewPayloadSizeError(payloadBytes)
+	}
+	weight := int64(payloadBytes + appendOverheadBytes)
+	if s.appendBudget.TryAcquire(weight) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if s.appendBudget.Acquire(ctx, weight) != nil {
+		return wire.NewError(wire.CodeOverloaded, "%s is overloaded: no room among %d MiB of unsaved appends for %s",
+			s.process.Name, maxAppendBytes>>20, admissionTimeout)
+	}
+	return nil
+}
+
+// submit hands an admitted append to the state machine, which resolves it.
+func (s *Server) submit(message wire.Append, writer replication.Writer) {
+	request, refusal := replication.NewRequest(message, writer)
+	if refusal != nil {
+		writer.Resolve(makeRefusal(message, refusal), len(message.Payload))
+		return
+	}
+	s.update(func(now time.Time) { s.core.Submit(now, &request) })
+}
+
+func (s *Server) returnBudget(payloadBytes int) {
+	s.appendBudget.Release(int64(payloadBytes + appendOverheadBytes))
+}
+
+func makeRefusal(message wire.Append, refusal *wire.Error) wire.AppendResult {
+	return wire.AppendResult{Sequence: message.Sequence, Code: refusal.Code, Message: refusal.Message}
+}
+
+// Append stores an append and waits for its result. If ctx ends after it was
+// submitted, the outcome is unknown, and the code is wire.CodeDeposed.
+func (s *Server) Append(ctx context.Context, message wire.Append) wire.AppendResult {
+	startedAt := time.Now()
+	result := s.awaitAppend(ctx, message)
+	s.metrics.observeAppend(result.Code, len(message.Payload), time.Since(startedAt))
+	return result
+}
+
+func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.AppendResult {
+	if refusal := s.admit(ctx, len(message.Payload)); refusal != nil {
+		return makeRefusal(message, refusal)
+	}
+	call := &appendCall{server: s, results: make(chan wire.AppendResult, 1)}
+	s.submit(message, call)
+	select {
+	case result := <-call.results:
+		return result
+	case <-ctx.Done():
+		return wire.AppendResult{Sequence: message.Sequence, Code: wire.CodeDeposed, Message: "the request ended before the append was saved"}
+	}
+}
+
+// appendCall is the replication.Writer of one call of Append.
+type appendCall struct {
+	server  *Server
+	results chan wire.AppendResult
+}
+
+func (c *appendCall) Resolve(result wire.AppendResult, payloadBytes int) {
+	c.server.returnBudget(payloadBytes)
+	c.results <- result
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/vfs"
+)
+
+const (
+	// Log maintenance pauses between steps, so that deleting or preparing
+	// segments never keeps the disk from a flush for long.
+	busyMaintenancePause = 10 * time.Millisecond
+	idleMaintenancePause = 100 * time.Millisecond
+	// stateStorageInterval is the period at which the identity and the saved
+	// point are stored, if they have changed.
+	stateStorageInterval = time.Second
+	// The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and rests
+	// between passes.
+	scrubStepBytes = 256 << 10
+	scrubStepPause = 100 * time.Millisecond
+	scrubPassPause = time.Hour
+)
+
+func (s *Server) runTicks() {
+	ticker := time.NewTicker(replication.TickInterval)
+	defer ticker.Stop()
+	for s.update(s.core.Tick); waitFor(s.lifetime, ticker.C); {
+		s.update(s.core.Tick)
+	}
+}
+
+// runConfigurationUpdates passes each configuration on to the listener, and a
+// new or coming primary on to the writers.
+func (s *Server) runConfigurationUpdates() {
+	previous := s.GetLocation()
+	for {
+		changed := s.configurationChanged.subscribe()
+		if configuration := s.GetConfiguration(); configuration != nil {
+			s.listener.SetRevocations(configuration.Revocations)
+		}
+		location := s.GetLocation()
+		if location.Term != previous.Term || location.SwitchoverTarget != previous.SwitchoverTarget {
+			s.sessions.sendToAll(&location)
+		}
+		previous = location
+		if !waitFor(s.lifetime, changed) {
+			return
+		}
+	}
+}
+
+func (s *Server) runLogMaintenance() {
+	for pause := time.Duration(0); sleep(s.lifetime, pause); {
+		more, err := s.log.Maintain()
+		switch {
+		case err != nil:
+			s.logger.Error("log maintenance failed", "error", err)
+			pause = time.Second
+		case more:
+			pause = busyMaintenancePause
+		default:
+			pause = idleMaintenancePause
+		}
+	}
+}
+
+// runStateStorage stores what helps the next start but is not needed for
+// safety. A failure, such as a full disk, is therefore only retried.
+func (s *Server) runStateStorage() {
+	var stored replication.Identity
+	for isRunning := true; isRunning; {
+		isRunning = sleep(s.lifetime, stateStorageInterval)
+		if err := s.storeSavedPoint(); err != nil {
+			s.logger.Error("cannot store the saved offset", "error", err)
+		}
+		identity := query(s, func(time.Time) replication.Identity { return s.core.GetIdentity() })
+		if identity == stored {
+			continue
+		}
+		if err := replication.StoreIdentity(vfs.OS, s.process.DataDirectory, identity); err != nil {
+			s.logger.Error("cannot store the configuration", "error", err)
+		} else {
+			stored = identity
+		}
+	}
+}
+
+func (s *Server) storeSavedPoint() error {
+	s.truncation.RLock()
+	defer s.truncation.RUnlock()
+	if saved := query(s, s.core.GetReadView).Saved; saved != s.log.GetSaved() {
+		return s.log.RecordSaved(saved)
+	}
+	return nil
+}
+
+// runScrub rereads the log, so that damage is found and repaired while the
+// other replicas still have that range.
+func (s *Server) runScrub() {
+	for pause := scrubStepPause; sleep(s.lifetime, pause); {
+		passComplete, err := s.log.Scrub(scrubStepBytes)
+		if err != nil {
+			s.logger.Error("scrub failed", "error", err)
+		}
+		if pause = scrubStepPause; passComplete {
+			pause = scrubPassPause
+		}
+	}
+}

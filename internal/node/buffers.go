@@ -1,0 +1,24 @@
+package node
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// bufferPools recycles buffers by power-of-two capacity, so that a connection
+// holds one only while it has a request, and steady load makes no garbage.
+var bufferPools [32]sync.Pool
+
+const minBufferBytes = 512
+
+func getBuffer(length int) *[]byte {
+	class := bits.Len(uint(max(length, minBufferBytes) - 1))
+	buffer, ok := bufferPools[class].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, 1<<class))
+	}
+	*buffer = (*buffer)[:length]
+	return buffer
+}
+
+func putBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }

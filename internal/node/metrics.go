@@ -1,0 +1,71 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// metrics counts what happens too often to be derived from a status.
+type metrics struct {
+	appends       *prometheus.CounterVec
+	savedAppends  prometheus.Counter
+	savedBytes    prometheus.Counter
+	readBytes     prometheus.Counter
+	commitSeconds prometheus.Histogram
+	flushSeconds  prometheus.Histogram
+	sessionCount  prometheus.Gauge
+	readerCount   prometheus.Gauge
+}
+
+func newMetrics() *metrics {
+	describe := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "epochlog", Name: name, Help: help}
+	}
+	newLatencyHistogram := func(name, help string) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{
+			Namespace: "epochlog", Name: name, Help: help,
+			Buckets: prometheus.ExponentialBucketsRange(100e-6, 10, 31),
+		})
+	}
+	m := &metrics{
+		appends:       prometheus.NewCounterVec(prometheus.CounterOpts(describe("appends_total", "Append requests, by result.")), []string{"result"}),
+		savedBytes:    prometheus.NewCounter(prometheus.CounterOpts(describe("append_bytes_total", "Payload bytes of saved appends."))),
+		readBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("read_bytes_total", "Bytes of log sent to readers."))),
+		commitSeconds: newLatencyHistogram("commit_duration_seconds", "Time from the arrival of an append until it is saved."),
+		flushSeconds:  newLatencyHistogram("flush_duration_seconds", "Duration of a flush of the local log."),
+		sessionCount:  prometheus.NewGauge(prometheus.GaugeOpts(describe("client_connections", "Open native client connections."))),
+		readerCount:   prometheus.NewGauge(prometheus.GaugeOpts(describe("read_streams", "Reads in progress."))),
+	}
+	m.savedAppends = m.appends.WithLabelValues(wire.CodeOK.String())
+	return m
+}
+
+// observeAppend counts an append. A latency of 0 means that it was not timed.
+func (m *metrics) observeAppend(code wire.Code, payloadBytes int, latency time.Duration) {
+	if code != wire.CodeOK {
+		m.appends.WithLabelValues(code.String()).Inc()
+		return
+	}
+	m.savedAppends.Inc()
+	m.savedBytes.Add(float64(payloadBytes))
+	if latency > 0 {
+		m.commitSeconds.Observe(latency.Seconds())
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(m, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	for _, collector := range []prometheus.Collector{
+		m.appends, m.savedBytes, m.readBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.readerCount,
+	} {
+		collector.Collect(samples)
+	}
+}

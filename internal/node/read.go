@@ -1,0 +1,242 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// maxReadBytes bounds the log that all readers together have in memory.
+	maxReadBytes   = 64 << 20
+	readChunkBytes = 256 << 10
+	// maxConcurrentReads bounds the readers that compete with flushes for the disk.
+	maxConcurrentReads = 8
+	// deliveryTimeout is when a reader that takes no data loses its connection,
+	// and with it its share of maxReadBytes. A client resumes where it was.
+	deliveryTimeout = 10 * time.Second
+	// minOffsetTimeout bounds the wait for a read's MinOffset.
+	minOffsetTimeout = 3 * time.Second
+	// Following readers are woken at most once in wakeupCost for each of them, up
+	// to maxWakeupInterval, so that many get fewer and larger messages.
+	wakeupCost        = 20 * time.Microsecond
+	maxWakeupInterval = replication.TickInterval / 2
+)
+
+// readerLimits bounds what readers can cost the node.
+type readerLimits struct {
+	bytes       *semaphore.Weighted
+	reads       *semaphore.Weighted
+	streamCount atomic.Int64
+}
+
+func newReaderLimits() readerLimits {
+	return readerLimits{bytes: semaphore.NewWeighted(maxReadBytes), reads: semaphore.NewWeighted(maxConcurrentReads)}
+}
+
+// runViewBroadcasts wakes the readers, off the write path.
+func (s *Server) runViewBroadcasts() {
+	for waitFor(s.lifetime, s.savedChanges) {
+		s.viewChanged.wakeAll()
+		time.Sleep(min(time.Duration(s.readers.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
+	}
+}
+
+// GetBounds returns the first offset and a linearizable saved offset. Only the
+// primary can; a refusal is a *wire.Error.
+func (s *Server) GetBounds(ctx context.Context) (wire.Bounds, error) {
+	var bounds wire.Bounds
+	var refusal *wire.Error
+	done := make(chan struct{})
+	s.update(func(now time.Time) {
+		s.core.ConfirmBounds(now, func(result wire.Bounds, failure *wire.Error) {
+			bounds, refusal = result, failure
+			close(done)
+		})
+	})
+	if !waitFor(ctx, done) {
+		return wire.Bounds{}, ctx.Err()
+	}
+	if refusal != nil {
+		return wire.Bounds{}, refusal
+	}
+	return bounds, nil
+}
+
+func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
+	request, err := receiveReadRequest(conn)
+	if err != nil {
+		if refusal, ok := errors.AsType[*wire.Error](err); ok {
+			conn.Refuse(refusal)
+		}
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _ = io.CopyN(io.Discard, conn, 1) // Returns when the client goes away.
+	}()
+	var prefix []byte
+	err = s.Read(ctx, *request, func(data *wire.ReadData) error {
+		if err := conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)); err != nil {
+			return err
+		}
+		prefix = data.AppendPrefix(prefix[:0])
+		if _, err := conn.Write(prefix); err != nil {
+			return err
+		}
+		_, err := conn.Write(data.Batches)
+		return err
+	})
+	var last wire.Message = wire.Signal(wire.TypeReadEnd)
+	if refusal, ok := errors.AsType[*wire.Error](err); ok {
+		last = refusal
+	} else if err != nil {
+		return
+	}
+	if conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)) == nil {
+		_ = wire.WriteMessage(conn, last) // The connection ends either way.
+	}
+}
+
+func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {
+	frameType, body, err := conn.Frames.ReadFrame(smallFrameBytes)
+	if err != nil {
+		return nil, err
+	}
+	if frameType != wire.TypeReadRequest {
+		return nil, wire.NewError(wire.CodeMalformed, "frame type %d is not a read request", frameType)
+	}
+	return wire.ParseJSON[wire.ReadRequest](body)
+}
+
+// Read streams saved records to deliver, which must not keep the batches and
+// should fail rather than block for long. A refusal is a *wire.Error.
+func (s *Server) Read(ctx context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error {
+	s.readers.streamCount.Add(1)
+	defer s.readers.streamCount.Add(-1)
+	s.metrics.readerCount.Inc()
+	defer s.metrics.readerCount.Dec()
+	view, err := s.awaitReadable(ctx, &request)
+	if err != nil {
+		return err
+	}
+	cursor, refusal := replication.NewCursor(s.log, &view, request)
+	if refusal != nil {
+		return refusal
+	}
+	stream := &readStream{server: s, cursor: cursor, deliver: deliver, reservedBytes: readChunkBytes}
+	return stream.run(ctx, view)
+}
+
+// awaitReadable returns the view at which a read starts.
+func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (replication.ReadView, error) {
+	if !request.Follow && !request.AllowUnconfirmed && query(s, s.core.GetReadView).IsPrimary {
+		if _, err := s.GetBounds(ctx); err != nil {
+			return replication.ReadView{}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, minOffsetTimeout)
+	defer cancel()
+	for {
+		changed := s.viewChanged.subscribe()
+		view := query(s, s.core.GetReadView)
+		refusal := view.CheckRequest(request)
+		if refusal == nil {
+			return view, nil
+		}
+		isEarly := refusal.Code == wire.CodeLagging && request.MinOffset != nil && view.Saved.Offset <= *request.MinOffset
+		if !isEarly || !waitFor(ctx, changed) {
+			return view, refusal
+		}
+	}
+}
+
+// readStream delivers the messages of one read.
+type readStream struct {
+	server  *Server
+	cursor  *replication.Cursor
+	deliver func(*wire.ReadData) error
+	// reservedBytes is the budget to take for the next message.
+	reservedBytes int
+}
+
+func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
+	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
+	defer heartbeat.Stop()
+	err := r.sendHeartbeat(&view)
+	for err == nil && !r.cursor.IsFinished() {
+		changed := r.server.viewChanged.subscribe()
+		if view = query(r.server, r.server.core.GetReadView); r.cursor.HasRecords(&view) {
+			err = r.sendRecords(ctx)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+			view = query(r.server, r.server.core.GetReadView)
+			err = r.sendHeartbeat(&view)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
+	data, refusal := r.cursor.MakeHeartbeat(view)
+	if refusal != nil {
+		return refusal
+	}
+	return r.deliver(&data)
+}
+
+func (r *readStream) sendRecords(ctx context.Context) error {
+	budget, reservedBytes := r.server.readers.bytes, r.reservedBytes
+	if err := budget.Acquire(ctx, int64(reservedBytes)); err != nil {
+		return err
+	}
+	defer budget.Release(int64(reservedBytes))
+	buffer := getBuffer(reservedBytes)
+	defer putBuffer(buffer)
+	before := *r.cursor
+	data, err := r.readLog(ctx, *buffer)
+	if err != nil {
+		return err
+	}
+	r.reservedBytes = max(readChunkBytes, len(data.Batches))
+	if extraBytes := int64(len(data.Batches) - reservedBytes); extraBytes > 0 {
+		if !budget.TryAcquire(extraBytes) {
+			*r.cursor = before // Wait for budget for this large batch, then read it again.
+			return nil
+		}
+		defer budget.Release(extraBytes)
+	}
+	r.server.metrics.readBytes.Add(float64(len(data.Batches)))
+	return r.deliver(&data)
+}
+
+func (r *readStream) readLog(ctx context.Context, buffer []byte) (wire.ReadData, error) {
+	server := r.server
+	if err := server.readers.reads.Acquire(ctx, 1); err != nil {
+		return wire.ReadData{}, err
+	}
+	defer server.readers.reads.Release(1)
+	server.truncation.RLock()
+	defer server.truncation.RUnlock()
+	view := query(server, server.core.GetReadView)
+	data, refusal := r.cursor.Read(buffer, &view, readChunkBytes)
+	if refusal != nil {
+		return data, refusal
+	}
+	return data, nil
+}

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wal"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// maxShipBytes bounds the log in one frame, unless a single batch is larger,
+// and so the memory that a stuck sender holds.
+const maxShipBytes = 512 << 10
+
+// ErrLinkClosed is returned by Encode once the Node has closed the link.
+var ErrLinkClosed = errors.New("replication link is closed")
+
+// Connection is the transport under a Link. No method may block or call back
+// into the Node.
+type Connection interface {
+	// Wake asks for TakeOutput to be called until it returns false.
+	Wake()
+	// Close ends the connection. Output that was not taken is dropped.
+	Close()
+}
+
+// Link is one end of an ordered connection between a primary and a standby.
+type Link struct {
+	// Peer is the process at the other end. Only a dialed link has an address.
+	Peer wire.Endpoint
+
+	connection Connection
+	// standby is nil at the standby's end.
+	standby *standby
+	closed  atomic.Bool
+	// queue holds the messages other than Ship and Ack.
+	queue []wire.Message
+	// due is true if a Ship or an Ack must be sent even without new log.
+	due bool
+	// cursor is the next position to ship. After the link is attached only the
+	// sender touches it, in TakeOutput and Encode.
+	cursor ids.Position
+}
+
+func (l *Link) send(message wire.Message) {
+	l.queue = append(l.queue, message)
+	l.connection.Wake()
+}
+
+func (l *Link) markDue() {
+	l.due = true
+	l.connection.Wake()
+}
+
+func (l *Link) close() {
+	if !l.closed.Swap(true) {
+		l.connection.Close()
+	}
+}
+
+// Accept returns the link of a connection that the node peerName dialed.
+func (n *Node) Accept(peerName string, connection Connection) *Link {
+	return &Link{Peer: wire.Endpoint{Name: peerName}, connection: connection}
+}
+
+// HandleMessage handles a message that arrived on link. It does not keep any
+// bytes that the message aliases.
+//
+// Only an Attach can remove log from the end. The caller must not let it
+// overlap with Encode or with a read of the log.
+func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
+	if link.closed.Load() {
+		return
+	}
+	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
+	switch message := message.(type) {
+	case *wire.Announce:
+		n.learnConfiguration(now, message.Configuration)
+	case *wire.RepairRequest:
+		if attached {
+			n.serveRepair(link, message)
+		}
+	case *wire.RepairData:
+		if attached {
+			n.applyRepair(now, message)
+		}
+	default:
+		if link.standby != nil {
+			n.primary.handleMessage(now, link.standby, message)
+		} else {
+			n.follower.handleMessage(now, link, message)
+		}
+	}
+}
+
+// HandleClosed reports that the connection of link failed or ended.
+func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
+	switch {
+	case link.closed.Load():
+	case link.standby != nil:
+		link.standby.disconnect(now, cause)
+		n.primary.reviewCommitSet(now)
+	case link == n.follower.link:
+		n.logger.Info("link to the primary closed", "primary", link.Peer.Name, "cause", cause)
+		n.follower.detach()
+	default:
+		link.close()
+	}
+}
+
+// Output is the next frame of a link. Its log is read by Encode, so that a
+// sender waits for the disk or the network without holding up the Node.
+type Output struct {
+	link    *Link
+	message wire.Message
+	ship    wire.Ship
+	// limit is the position up to which ship may carry log.
+	limit ids.Position
+}
+
+// TakeOutput returns the next frame to send on link, if there is one. The
+// caller must Encode it before it calls TakeOutput for that link again.
+func (n *Node) TakeOutput(now time.Time, link *Link) (Output, bool) {
+	switch {
+	case link.closed.Load():
+		return Output{}, false
+	case len(link.queue) > 0:
+		message := link.queue[0]
+		link.queue = link.queue[1:]
+		return Output{link: link, message: message}, true
+	case link.standby != nil:
+		return n.primary.takeShip(now, link.standby)
+	case link.due:
+		link.due = false
+		return Output{link: link, message: n.follower.makeAck(now)}, true
+	default:
+		return Output{}, false
+	}
+}
+
+// Encode returns the frame, reusing the memory of buffer. It may be called
+// while another goroutine uses the Node. After an error the caller must close
+// the connection and call HandleClosed.
+func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
+	if o.link.closed.Load() {
+		return nil, ErrLinkClosed // The log may have been truncated since.
+	}
+	if o.message != nil {
+		return o.message.AppendFrame(buffer[:0]), nil
+	}
+	frame := o.ship.AppendPrefix(buffer[:0])
+	if o.link.cursor >= o.limit {
+		return frame, nil
+	}
+	frame, err := log.Read(frame, o.link.cursor, o.limit, maxShipBytes)
+	if err != nil {
+		return nil, err
+	}
+	o.ship.Batches = frame[wire.ShipPrefixBytes:]
+	o.ship.AppendPrefix(frame[:0]) // Now with the final length.
+	o.link.cursor += ids.Position(len(o.ship.Batches))
+	return frame, nil
+}

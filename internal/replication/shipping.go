@@ -1,0 +1,122 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// heartbeatInterval is the longest silence on a link. It bounds the
+	// staleness of an idle standby.
+	heartbeatInterval = 50 * time.Millisecond
+	// catchUpBytesPerSecond is how much faster than the writes a lagging standby
+	// is fed. Without writes there is no limit.
+	catchUpBytesPerSecond = 64 << 20
+	// A standby is caught up if it lacks no more than caughtUpBytes plus what is
+	// written in caughtUpInterval and a round trip.
+	caughtUpBytes    = 1 << 20
+	caughtUpInterval = 50 * time.Millisecond
+)
+
+// shippingState paces one link. A standby in the wait set is sent each batch as
+// it is sealed. Any other is sent saved log only, once a tick.
+type shippingState struct {
+	// shipped is the link's cursor as of the last TakeOutput.
+	shipped ids.Position
+	// limit and quotaEnd are set at each tick: shipping never passes limit, and
+	// stops after the frame that passes quotaEnd.
+	limit, quotaEnd ids.Position
+	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
+	announcedSaved ids.Position
+	shippedAt      time.Time
+}
+
+func (p *primary) wakeWaitSet() {
+	for _, entry := range p.waitSet {
+		if entry.standby.attached {
+			entry.standby.link.connection.Wake()
+		}
+	}
+}
+
+func (p *primary) scheduleShipping(now time.Time, s *standby, newlySavedBytes int64) {
+	s.receiveRate.observe(now, s.ack.Received.Position)
+	if !s.attached {
+		return
+	}
+	saved := p.node.saved.Position
+	s.limit, s.quotaEnd = saved, math.MaxUint64
+	if p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
+		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes+catchUpBytesPerSecond/int64(time.Second/TickInterval))
+	}
+	silence := now.Sub(s.shippedAt)
+	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= TickInterval/2) {
+		s.link.markDue()
+	} else if !s.isAwaited && s.isShippable() && s.shipped < saved {
+		s.link.connection.Wake()
+	}
+}
+
+func (s *standby) isShippable() bool {
+	return !s.isStranded && s.member.State != topology.StateNeedsResync
+}
+
+func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
+	if !s.attached {
+		return Output{}, false
+	}
+	link := s.link
+	s.shipped = link.cursor
+	output := Output{link: link}
+	switch {
+	case !s.isShippable():
+	case s.isAwaited:
+		output.limit = p.sequencer.end.Position
+	case s.shipped < s.quotaEnd:
+		output.limit = s.limit
+	}
+	if !link.due && s.shipped >= output.limit {
+		return Output{}, false
+	}
+	link.due = false
+	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
+	output.ship = wire.Ship{Stamp: p.node.getStamp(now), Urgent: s.isAwaited, Floor: p.node.floor}
+	if p.isSavedKnown() {
+		output.ship.Saved = p.node.saved
+		// The standby took its stamp before ackedAt, so this errs on the early side.
+		output.ship.FreshAt = s.ack.Stamp + wire.Stamp(p.confirmedAt.Sub(s.ackedAt))
+	}
+	return output, true
+}
+
+// isCaughtUp reports whether s is so close to the saved position that waiting
+// for it would cost writes almost nothing.
+func (p *primary) isCaughtUp(s *standby) bool {
+	allowedBytes := caughtUpBytes + int64(float64(p.writeRate.bytesPerSecond)*(caughtUpInterval+s.roundTrip).Seconds())
+	return s.attached && !s.isStranded && measureDistance(s.ack.Received.Position, p.node.saved.Position) <= allowedBytes
+}
+
+// rateMeterInterval is the period over which a rateMeter averages.
+const rateMeterInterval = 500 * time.Millisecond
+
+// rateMeter measures how fast a position advances.
+type rateMeter struct {
+	bytesPerSecond int64
+	position       ids.Position
+	sampledAt      time.Time
+}
+
+func (m *rateMeter) observe(now time.Time, position ids.Position) {
+	elapsed := now.Sub(m.sampledAt)
+	if elapsed < rateMeterInterval {
+		return
+	}
+	if m.position > 0 {
+		m.bytesPerSecond = int64(float64(measureDistance(m.position, position)) / elapsed.Seconds())
+	}
+	m.position, m.sampledAt = position, now
+}
