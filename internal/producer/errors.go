@@ -10,9 +10,11 @@ import (
 
 var (
 	// ErrRefused marks an append that is not in the log and never will be.
-	ErrRefused = errors.New("append refused")
+	ErrRefused = errors.New("refused")
 	// ErrUnknown marks an append that may be in the log, now or later.
-	ErrUnknown = errors.New("append outcome unknown")
+	ErrUnknown = errors.New("outcome unknown")
+
+	errEarlierFailure = errors.New("an earlier append of the pipeline failed")
 )
 
 // ConflictError is the cause of a conditional append's failure.

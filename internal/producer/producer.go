@@ -32,15 +32,6 @@ type Completion struct {
 	Err    error
 }
 
-// Stream groups the appends that are canceled together.
-type Stream struct {
-	// Ordered makes the first failure cancel every later append, so that the
-	// stored appends are a prefix of the submitted ones.
-	Ordered bool
-	// Err is the cause that canceled the stream. The producer sets it.
-	Err error
-}
-
 // Producer is the state of one writer. It is not safe for concurrent use.
 type Producer struct {
 	id           ids.ProducerID
@@ -65,6 +56,9 @@ func New(id ids.ProducerID) *Producer { return &Producer{id: id} }
 
 // IsIdle reports whether every append has completed.
 func (p *Producer) IsIdle() bool { return len(p.requests) == 0 }
+
+// HasConnected reports whether the primary's record limit is known.
+func (p *Producer) HasConnected() bool { return p.maxRecordBytes > 0 }
 
 // GetBufferedBytes returns the memory that uncompleted appends occupy.
 func (p *Producer) GetBufferedBytes() int { return p.bufferedBytes }
@@ -130,6 +124,7 @@ func (p *Producer) Submit(stream *Stream, expectedOffset ids.Offset, records [][
 	last.addCall(stream, done, records, recordBytes)
 	p.bufferedBytes += last.getBufferedBytes()
 	last.isClosed = isAlone
+	stream.pendingCount++
 	return nil
 }
 
@@ -263,7 +258,7 @@ func (p *Producer) completeCalls(request *request, stream *Stream, cause error) 
 				}
 				completion.Offset, completion.Err = 0, err
 			}
-			p.completions = append(p.completions, completion)
+			p.completions = call.stream.complete(append(p.completions, completion), completion.Err)
 			call.stream, call.done = nil, nil
 		}
 		offset += ids.Offset(call.recordCount)
@@ -286,18 +281,12 @@ func (p *Producer) Stop(stream *Stream, cause error) {
 	p.completeRequests()
 }
 
-func (s *Stream) cancel(cause error) {
-	if s != nil && s.Err == nil {
-		s.Err = cause
-	}
-}
-
 func (p *Producer) cancelCalls(stream *Stream, cause error) {
 	stream.cancel(cause)
 	p.stopping = slices.DeleteFunc(p.stopping, func(stopping *Stream) bool { return stream == nil || stopping == stream })
 	p.requests = slices.DeleteFunc(p.requests, func(request *request) bool {
-		if stream == nil {
-			request.calls[0].stream.cancel(cause)
+		if first := request.calls[0].stream; stream == nil && first != nil && first.Ordered {
+			first.cancel(cause)
 		}
 		if !p.completeCalls(request, stream, cause) {
 			return false
@@ -315,6 +304,12 @@ func (p *Producer) cancelCalls(stream *Stream, cause error) {
 		p.bufferedBytes += request.getBufferedBytes()
 		return false
 	})
+}
+
+// Flush queues done as a completion once stream has no uncompleted append.
+func (p *Producer) Flush(stream *Stream, done Callback) {
+	stream.flushes = append(stream.flushes, Completion{Done: done})
+	p.completions = stream.takeFlushes(p.completions)
 }
 
 // TakeCompletions returns the pending completions in order. The producer

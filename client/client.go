@@ -1,0 +1,217 @@
+// Package client appends to and reads from an epochlog cluster.
+//
+// A [Client] finds the primary, batches appends, and retries them through
+// refusals and failovers without storing a record twice. Its callers see
+// latency, not errors, until their context ends. Every append ends in one of
+// three ways:
+//
+//   - saved: the error is nil, and the records survive any later failover;
+//   - refused: the error matches [ErrRefused], and the records are not in the
+//     log and never will be;
+//   - unknown: the error matches [ErrUnknown], and the records may be in the
+//     log, now or later, at most once.
+//
+// [Client.Append] blocks until the outcome is known. A [Pipeline] keeps many
+// appends in flight, in order. A [Reader] streams saved records from any node.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/producer"
+)
+
+// Offset is a record's number in the log. Offsets are dense and start at 0.
+type Offset = ids.Offset
+
+// Client is one producer with one connection to the primary. It is safe for
+// concurrent use, and concurrent appends share requests. An idle Client runs no
+// timer and sends nothing.
+type Client struct {
+	cluster *cluster
+	// lifetime ends when the Client is closed.
+	lifetime    context.Context //nolint:containedctx // It bounds dials that outlive any one call.
+	endLifetime context.CancelFunc
+
+	// mutex guards every field below, and the links. It is never held during
+	// I/O, a callback or a hook. Release it with unlock, which starts the work
+	// that the critical section made due.
+	mutex    sync.Mutex
+	producer *producer.Producer
+	search   search
+	// active is the link that carries appends, or nil.
+	active *link
+	// waiterCount is the number of calls that need a primary but are not in
+	// the producer.
+	waiterCount int
+	// changed, if not nil, is closed at the next event.
+	changed chan struct{}
+	// roomQueue holds a ticket for each append that waits for buffer space.
+	roomQueue []*producer.Stream
+
+	timer *time.Timer
+	// wakeTime is when the timer fires, or zero if it is not running.
+	wakeTime time.Time
+	// resendTime is the earliest time to resend after a refusal.
+	resendTime  time.Time
+	resendDelay time.Duration
+
+	isDelivering     bool
+	spareCompletions []producer.Completion
+	hookCalls        []func()
+}
+
+// New returns a Client. It loads the certificates, and connects on first use.
+func New(options Options) (*Client, error) {
+	shared, err := newCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	return newClient(shared), nil
+}
+
+// Clone returns another Client, with its own producer identity, buffer and
+// connection. It shares the options, certificates and knowledge of the primary,
+// so it is much cheaper than New. Each Client is closed separately.
+func (c *Client) Clone() *Client { return newClient(c.cluster) }
+
+func newClient(shared *cluster) *Client {
+	c := &Client{cluster: shared, producer: producer.New(ids.NewProducerID()), search: newSearch()}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	return c
+}
+
+// Close fails the appends that have no outcome yet with [ErrClosed], and closes
+// the Client's connections. It does not wait: close each Pipeline first.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.endLifetime()
+	c.producer.Cancel(nil, ErrClosed)
+	c.closeLinks(func(*link) bool { return true })
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+}
+
+// Connect blocks until the Client is connected to the primary or ctx ends. It
+// is optional: it moves the handshake ahead of the first append.
+func (c *Client) Connect(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.waitUntil(ctx, func() bool { return c.active != nil })
+}
+
+// waitUntil searches for the primary until isDone returns true. The caller
+// holds the mutex, which is released during the wait.
+func (c *Client) waitUntil(ctx context.Context, isDone func() bool) error {
+	c.beginDemand()
+	c.waiterCount++
+	defer func() { c.waiterCount-- }()
+	for rejectionCount := c.search.rejectionCount; ; {
+		switch {
+		case c.isClosed():
+			return ErrClosed
+		case isDone():
+			return nil
+		case ctx.Err() != nil:
+			return c.explain(ctx)
+		case c.search.rejectionCount != rejectionCount:
+			return c.search.lastErr
+		}
+		c.reconcile()
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-c.lifetime.Done():
+		}
+		c.mutex.Lock()
+	}
+}
+
+func (c *Client) notifyWaiters() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
+
+func (c *Client) hasDemand() bool { return !c.producer.IsIdle() || c.waiterCount > 0 }
+
+// explain returns why ctx ended, together with what kept the Client waiting.
+func (c *Client) explain(ctx context.Context) error {
+	obstacle := c.producer.GetLastRefusal()
+	switch {
+	case c.active == nil && c.search.lastErr != nil:
+		obstacle = fmt.Errorf("no primary is reachable: %w", c.search.lastErr)
+	case c.active == nil:
+		obstacle = errors.New("no primary is reachable")
+	case obstacle == nil:
+		obstacle = fmt.Errorf("no answer from primary %s", c.active.endpoint.Name)
+	}
+	return fmt.Errorf("%w: %w", context.Cause(ctx), obstacle)
+}
+
+// unlock runs the callbacks and hooks that are due, releases the mutex, and
+// sends what the producer has ready.
+func (c *Client) unlock() {
+	c.deliver()
+	c.transmit()
+}
+
+// deliver runs callbacks and hooks in order, without the mutex. Only one
+// goroutine delivers at a time, and it takes over what others make due.
+func (c *Client) deliver() {
+	if c.isDelivering {
+		return
+	}
+	c.isDelivering = true
+	for c.producer.HasCompletions() || len(c.hookCalls) > 0 {
+		completions, hookCalls := c.producer.TakeCompletions(c.spareCompletions), c.hookCalls
+		c.hookCalls = nil
+		c.notifyWaiters()
+		c.mutex.Unlock()
+		for _, hookCall := range hookCalls {
+			hookCall()
+		}
+		for _, completion := range completions {
+			completion.Done(completion.Offset, completion.Err)
+		}
+		clear(completions)
+		c.mutex.Lock()
+		c.spareCompletions = completions
+	}
+	c.isDelivering = false
+}
+
+// wakeAt makes reconcile run no later than deadline.
+func (c *Client) wakeAt(deadline time.Time) {
+	if !c.wakeTime.IsZero() && !deadline.Before(c.wakeTime) {
+		return
+	}
+	c.wakeTime = deadline
+	if c.timer == nil {
+		c.timer = time.AfterFunc(time.Until(deadline), c.handleTimer)
+	} else {
+		c.timer.Reset(time.Until(deadline))
+	}
+}
+
+func (c *Client) handleTimer() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.wakeTime = time.Time{}
+	c.reconcile()
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// cluster is what a Client shares with its clones.
+type cluster struct {
+	options Options
+	dialer  *transport.Dialer
+	// view is read without a lock; mutex serializes its replacement.
+	view  atomic.Pointer[view]
+	mutex sync.Mutex
+}
+
+// view is the newest location that any node has reported. It is immutable.
+type view struct {
+	wire.Location
+	// candidates holds every known node, in the order in which each is likely
+	// to lead: the primary, its successors, the other members, the seeds.
+	candidates []Endpoint
+}
+
+func newCluster(options Options) (*cluster, error) {
+	if len(options.Nodes) == 0 {
+		return nil, errors.New("Options.Nodes is empty: at least one data node is required")
+	}
+	if options.BufferBytes < 0 {
+		return nil, fmt.Errorf("Options.BufferBytes is %d, expected at least 0", options.BufferBytes)
+	}
+	credentials, err := pki.Load(options.TLS)
+	if err != nil {
+		return nil, err
+	}
+	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
+	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
+	shared := &cluster{options: options, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}
+	shared.view.Store(&view{candidates: options.Nodes})
+	return shared, nil
+}
+
+// learn adopts location if it is from a newer epoch.
+func (c *cluster) learn(location *wire.Location) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if location.Epoch <= c.view.Load().Epoch || len(location.Members) == 0 {
+		return
+	}
+	next := &view{Location: *location}
+	add := func(endpoint Endpoint) {
+		if _, isKnown := next.findEndpoint(endpoint.Name); !isKnown {
+			next.candidates = append(next.candidates, endpoint)
+		}
+	}
+	add(location.Members[0].Endpoint)
+	for _, member := range location.Members {
+		if member.Name == location.SwitchoverTarget {
+			add(member.Endpoint)
+		}
+	}
+	for _, member := range location.Members {
+		add(member.Endpoint)
+	}
+	for _, seed := range c.options.Nodes {
+		add(seed)
+	}
+	c.view.Store(next)
+}
+
+func (v *view) findEndpoint(name string) (Endpoint, bool) {
+	index := slices.IndexFunc(v.candidates, func(candidate Endpoint) bool { return candidate.Name == name })
+	if index < 0 {
+		return Endpoint{}, false
+	}
+	return v.candidates[index], true
+}
+
+func (v *view) isPrimary(name string) bool { return len(v.Members) > 0 && v.Members[0].Name == name }
+
+func (v *view) getFailureTimeout() time.Duration {
+	return cmp.Or(v.FailureTimeout, topology.NewPolicy(topology.HistoryWindow{}).FailureTimeout)
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+
+	"github.com/epochlog/epochlog/internal/producer"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// Every failed append or trim matches exactly one of these with errors.Is.
+var (
+	// ErrRefused means that the request had no effect and never will.
+	ErrRefused = producer.ErrRefused
+	// ErrUnknown means that the request may have taken effect, or still may.
+	ErrUnknown = producer.ErrUnknown
+)
+
+// Causes, to be tested with errors.Is. An error may also match the error of the
+// context that ended the call.
+var (
+	// ErrClosed means that the Client, Pipeline or Reader was closed.
+	ErrClosed = errors.New("closed by the caller")
+	// ErrConflict means that the log did not end at the expected offset. The
+	// error is a [*ConflictError].
+	ErrConflict error = wire.NewError(wire.CodeConflict, "the log does not end at the expected offset")
+	// ErrTooLarge means that a record or an append exceeds its size limit.
+	ErrTooLarge error = wire.NewError(wire.CodeTooLarge, "the append is too large")
+	// ErrUnavailable means that the synchronous set is not met, or that the
+	// node has not confirmed its membership.
+	ErrUnavailable error = wire.NewError(wire.CodeUnavailable, "the node is unavailable")
+	// ErrForbidden means that the certificate's role does not permit the call.
+	ErrForbidden error = wire.NewError(wire.CodeForbidden, "the certificate's role does not permit the request")
+	// ErrReleased means that the offset is before the first retained one.
+	ErrReleased error = wire.NewError(wire.CodeReleased, "the offset is released")
+	// ErrOutOfRange means that the offset is beyond the saved offset.
+	ErrOutOfRange error = wire.NewError(wire.CodeOutOfRange, "the offset is beyond the saved offset")
+	// ErrLagging means that no permitted node meets MaxLag or MinOffset.
+	ErrLagging error = wire.NewError(wire.CodeLagging, "the node lags too far")
+	// ErrDiverged means that a failover with data loss replaced records that
+	// the Reader had already returned.
+	ErrDiverged error = wire.NewError(wire.CodeDiverged, "the log diverged")
+)
+
+// ConflictError holds the ExpectedOffset of a failed conditional append, and
+// the EndOffset at which the log ended instead.
+type ConflictError = producer.ConflictError
+
+func hasCode(err error, codes ...wire.Code) bool {
+	for _, code := range codes {
+		if errors.Is(err, &wire.Error{Code: code}) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRejection reports whether a node and this client do not accept each other,
+// which no retry can change.
+func isRejection(err error) bool {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return true
+	}
+	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "remote error" {
+		return true // A TLS alert.
+	}
+	return hasCode(err, wire.CodeForbidden, wire.CodeWrongCluster, wire.CodeIncompatible)
+}
+
+// describeEOF keeps a closed connection from matching io.EOF, which callers
+// take for the end of a read.
+func describeEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return errors.New("the node closed the connection")
+	}
+	return err
+}

@@ -1,0 +1,199 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// maxReplyBytes bounds a frame on a link; the largest is a Location.
+	maxReplyBytes = 1 << 20
+	// replyBufferBytes holds the results of a whole window of requests.
+	replyBufferBytes = 1024
+)
+
+// link is a connection to one data node, with the goroutine that reads it.
+type link struct {
+	endpoint Endpoint
+	cancel   context.CancelFunc
+	// conn is nil while dialing.
+	conn *transport.Conn
+	// term is the newest that the node has reported.
+	term        ids.Term
+	hasAnswered bool
+	// locateTime is when the unanswered dial or Locate began, or zero.
+	locateTime  time.Time
+	receiveTime time.Time
+	// wasActive is true once the link has carried appends. It never does so
+	// again after an interruption, when results could be from either period.
+	wasActive bool
+	isWriting bool
+	isClosed  bool
+	// bounds is the unanswered GetBounds, or nil.
+	bounds *boundsCall
+}
+
+func (c *Client) dial(endpoint Endpoint, now time.Time) {
+	ctx, cancel := context.WithCancel(c.lifetime)
+	l := &link{endpoint: endpoint, cancel: cancel, locateTime: now}
+	c.search.links = append(c.search.links, l)
+	c.wakeAt(now.Add(c.search.silenceTimeout))
+	go func() { c.handleLinkError(l, c.runLink(ctx, l)) }()
+}
+
+// runLink dials, and then handles the node's frames until the link fails.
+func (c *Client) runLink(ctx context.Context, l *link) error {
+	conn, err := c.cluster.dialer.Dial(ctx, l.endpoint, wire.ServiceClient)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	c.mutex.Lock()
+	l.conn = conn
+	c.mutex.Unlock()
+	// If this write fails, the read below reports the node's reason.
+	_ = wire.WriteMessage(conn, &wire.Locate{})
+
+	buffered := bufio.NewReaderSize(conn, replyBufferBytes)
+	frames := wire.NewReader(buffered)
+	for {
+		frameType, body, err := frames.ReadFrame(maxReplyBytes)
+		c.mutex.Lock()
+		if err == nil || frameType == wire.TypeError {
+			err = c.handleFrame(l, frameType, body, err)
+		}
+		if err == nil && buffered.Buffered() > 0 {
+			// Sending after the last of these results makes larger requests.
+			c.mutex.Unlock()
+			continue
+		}
+		c.unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, nodeErr error) error {
+	if l.isClosed {
+		return ErrClosed
+	}
+	l.receiveTime = time.Now()
+	switch frameType { //nolint:exhaustive // A client link carries no other type.
+	case wire.TypeAppendResult:
+		result, err := wire.ParseAppendResult(body)
+		if err == nil && l == c.active {
+			c.handleResult(l, result)
+		}
+		return err
+	case wire.TypeLocation:
+		location, err := wire.ParseJSON[wire.Location](body)
+		if err == nil {
+			c.handleLocation(l, location)
+		}
+		return err
+	case wire.TypeBounds, wire.TypeError:
+		return c.handleBounds(l, body, nodeErr)
+	case wire.TypeKeepalive:
+		return nil
+	default:
+		return fmt.Errorf("unexpected frame type %d", frameType)
+	}
+}
+
+func (c *Client) handleLocation(l *link, location *wire.Location) {
+	c.cluster.learn(location)
+	l.term, l.hasAnswered, l.locateTime = max(l.term, location.Term), true, time.Time{}
+	delete(c.search.failures, l.endpoint.Name)
+	isLeading := location.IsPrimary && location.Term >= c.cluster.view.Load().Term
+	switch {
+	case l == c.active && !isLeading:
+		c.deactivate()
+	case l != c.active && isLeading && l.wasActive:
+		c.closeLinks(func(other *link) bool { return other == l })
+	case l != c.active && isLeading:
+		c.activate(l, location)
+	}
+	c.notifyWaiters()
+	c.reconcile()
+}
+
+// activate moves appends to l, and closes the other links.
+func (c *Client) activate(l *link, location *wire.Location) {
+	c.closeLinks(func(other *link) bool { return other != l })
+	c.active, l.wasActive = l, true
+	c.search.progressTime, c.search.failures, c.search.lastErr = l.receiveTime, nil, nil
+	c.producer.Connect(location.SavedOffset, location.MaxRecordBytes)
+	if onConnect := c.cluster.options.Hooks.OnConnect; onConnect != nil {
+		c.hookCalls = append(c.hookCalls, func() { onConnect(l.endpoint.Name) })
+	}
+}
+
+// deactivate stops appending on the active link, which remains as a watcher.
+func (c *Client) deactivate() {
+	c.active = nil
+	c.producer.Disconnect()
+	c.notifyWaiters()
+}
+
+// locate makes l wait for a term after the one that its node has reported.
+func (c *Client) locate(l *link, now time.Time) {
+	if l.locateTime.IsZero() {
+		l.locateTime = now
+		c.wakeAt(now.Add(c.search.silenceTimeout))
+		c.sendMessage(l, &wire.Locate{MinTerm: l.term + 1})
+	}
+}
+
+// sendMessage writes without blocking the caller, who holds the mutex.
+func (c *Client) sendMessage(l *link, message wire.Message) {
+	go func() {
+		if err := wire.WriteMessage(l.conn, message); err != nil {
+			c.handleLinkError(l, err)
+		}
+	}()
+}
+
+func (c *Client) handleLinkError(l *link, err error) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !l.isClosed && !c.isClosed() {
+		c.failLink(l, err)
+		c.reconcile()
+	}
+}
+
+func (c *Client) failLink(l *link, err error) {
+	name, wasActive := l.endpoint.Name, l == c.active
+	c.closeLinks(func(other *link) bool { return other == l })
+	if onError := c.cluster.options.Hooks.OnConnectionError; onError != nil {
+		c.hookCalls = append(c.hookCalls, func() { onError(name, err) })
+	}
+	c.search.recordFailure(name, fmt.Errorf("node %s at %s: %w", name, l.endpoint.Address, describeEOF(err)))
+	if wasActive && !c.hasDemand() {
+		delete(c.search.failures, name) // An idle connection's end says little about the node.
+	}
+	c.checkRejection()
+}
+
+func (c *Client) closeLinks(matches func(*link) bool) {
+	c.search.links = slices.DeleteFunc(c.search.links, func(l *link) bool {
+		if !matches(l) {
+			return false
+		}
+		if l == c.active {
+			c.deactivate()
+		}
+		l.isClosed = true
+		l.cancel()
+		return true
+	})
+}

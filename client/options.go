@@ -1,0 +1,59 @@
+package client
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// DefaultBufferBytes is the default of Options.BufferBytes.
+const DefaultBufferBytes = 16 << 20
+
+type (
+	// ClusterID identifies a cluster.
+	ClusterID = ids.ClusterID
+	// Endpoint is the Name and Address of a node or witness.
+	Endpoint = wire.Endpoint
+	// TLSFiles holds the paths of the Authority, Certificate and Key files.
+	TLSFiles = pki.Files
+)
+
+// Options configures a Client. Most programs start from [LoadOptions].
+type Options struct {
+	Cluster ClusterID
+	TLS     TLSFiles
+	// Nodes lists data nodes to ask first. One that is reachable is enough.
+	Nodes []Endpoint
+	// Witnesses is used only by Trim.
+	Witnesses []Endpoint
+	// BufferBytes bounds the memory of appends that await their outcome. At
+	// the bound, new appends block. One append may exceed it, if it is alone.
+	BufferBytes int
+	Hooks       Hooks
+}
+
+// Hooks observe a Client, for metrics and logs. Any of them may be nil. They
+// must not block, and clones call them concurrently.
+type Hooks struct {
+	// OnConnect reports the primary to which appends now go.
+	OnConnect func(node string)
+	// OnConnectionError reports a failed dial or a broken connection.
+	OnConnectionError func(node string, err error)
+	// OnSend reports a write of append requests, resends included.
+	OnSend func(requestCount, byteCount int)
+	// OnRetry reports a refusal, after which the Client resends after delay.
+	OnRetry func(cause error, delay time.Duration)
+}
+
+// LoadOptions reads a context file, as `epochlog cert issue` writes it. An
+// empty path means $EPOCHLOG_CONTEXT, or else .epochlog/context.toml.
+func LoadOptions(path string) (Options, error) {
+	loaded, err := config.LoadContext(config.FindContextPath(path))
+	if err != nil {
+		return Options{}, err
+	}
+	return Options{Cluster: loaded.Cluster, TLS: loaded.TLS, Nodes: loaded.Nodes, Witnesses: loaded.Witnesses}, nil
+}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+
+	"github.com/epochlog/epochlog/internal/producer"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// Pipeline keeps many appends in flight. They are stored in the order of
+// submission, and the first failure fails every later append, so the stored
+// ones are always a prefix. To continue after a failure, start a new Pipeline.
+type Pipeline struct {
+	client       *Client
+	ctx          context.Context //nolint:containedctx // One context for all appends costs nothing for each.
+	stopWatching func() bool
+	stream       producer.Stream
+}
+
+// NewPipeline returns a Pipeline whose appends are retried until ctx ends, as
+// in [Client.Append]. The caller must close it.
+func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
+	p := &Pipeline{client: c, ctx: ctx, stream: producer.Stream{Ordered: true}}
+	p.stopWatching = context.AfterFunc(ctx, func() { c.cancelStream(ctx, &p.stream) })
+	return p
+}
+
+// Append copies and queues one atomic append. It blocks only while the
+// Client's buffer is full or the Client has never connected.
+//
+// If it returns nil, done is called exactly once with the outcome, as
+// [Client.Append] would return it. Calls of done are serial and in order of
+// submission. They hold up all of the Client's results, so done must not block
+// or wait for the Client; it may append while the buffer has room.
+//
+// If it returns an error, which matches [ErrRefused], done is not called and
+// the Pipeline accepts no further append.
+func (p *Pipeline) Append(done func(Offset, error), records ...[]byte) error {
+	return p.submit(wire.AnyOffset, done, records)
+}
+
+// AppendAt is like Append, with the condition of [Client.AppendAt].
+func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), records ...[]byte) error {
+	return p.submit(makeConditional(expectedOffset), done, records)
+}
+
+func (p *Pipeline) submit(expectedOffset Offset, done producer.Callback, records [][]byte) error {
+	err := p.client.submit(p.ctx, &p.stream, expectedOffset, records, done)
+	if err != nil {
+		p.client.mutex.Lock()
+		defer p.client.mutex.Unlock()
+		p.stream.Reject(err)
+	}
+	return err
+}
+
+// Flush blocks until every queued append has completed and its callback has
+// returned. It returns the first failure of the Pipeline, if any.
+func (p *Pipeline) Flush() error {
+	c := p.client
+	flushed := make(chan struct{})
+	c.mutex.Lock()
+	c.producer.Flush(&p.stream, func(Offset, error) { close(flushed) })
+	c.unlock()
+	<-flushed
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return p.stream.GetFailure()
+}
+
+// Close flushes the Pipeline and releases it. To abandon the queued appends
+// instead, end its context first.
+func (p *Pipeline) Close() error {
+	err := p.Flush()
+	p.stopWatching()
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	if p.stream.Err == nil {
+		p.stream.Err = ErrClosed
+	}
+	return err
+}

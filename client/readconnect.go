@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// minReadTimeout is how late a node may be before a Reader tries another.
+	// It grows with each round in which no node served the read.
+	minReadTimeout = time.Second
+	// minOffsetWait covers a node's wait for ReadRequest.MinOffset.
+	minOffsetWait  = 5 * time.Second
+	readRetryDelay = 100 * time.Millisecond
+)
+
+// readAttempt is a Reader's state from the loss of one working stream until
+// the next. It asks the permitted nodes in rounds.
+type readAttempt struct {
+	deadline   time.Time
+	roundCount int
+	// remaining holds the nodes that this round has not asked.
+	remaining []Endpoint
+	// refusal is an answer of this round that a retry would not change, and
+	// hasTransientFailure is true if another node may answer differently later.
+	refusal             error
+	hasTransientFailure bool
+	lastErr             error
+}
+
+// connect opens a stream on some node, and applies its first message.
+func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
+	if timeout := r.options.Timeout; timeout > 0 {
+		if attempt.deadline.IsZero() {
+			attempt.deadline = time.Now().Add(timeout)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, attempt.deadline, fmt.Errorf("no node served the read for %s: %w", timeout, context.DeadlineExceeded))
+		defer cancel()
+	}
+	for ctx.Err() == nil && !r.client.isClosed() {
+		if len(attempt.remaining) == 0 {
+			if err := r.startRound(ctx, attempt); err != nil {
+				return err
+			}
+		}
+		endpoint := attempt.remaining[0]
+		attempt.remaining = attempt.remaining[1:]
+		err := r.openStream(ctx, endpoint, time.Duration(min(attempt.roundCount, 10))*minReadTimeout)
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() == nil {
+			if err := r.recordFailure(attempt, endpoint.Name, err); err != nil {
+				return err
+			}
+		}
+	}
+	if r.client.isClosed() {
+		return ErrClosed
+	}
+	if attempt.lastErr == nil {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w: %w", context.Cause(ctx), attempt.lastErr)
+}
+
+// startRound lists the nodes to ask, or returns the verdict of the last round.
+func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err error) {
+	if attempt.roundCount > 0 {
+		if attempt.refusal != nil && (!attempt.hasTransientFailure || errors.Is(attempt.refusal, ErrReleased)) {
+			return attempt.refusal
+		}
+		sleep(ctx, readRetryDelay)
+	}
+	attempt.roundCount++
+	attempt.refusal, attempt.hasTransientFailure = nil, false
+	if r.isLinearizable() && !r.hasStarted && r.end == unbounded {
+		bounds, err := r.client.GetBounds(ctx)
+		if err != nil {
+			return fmt.Errorf("find the end of the log: %w", err)
+		}
+		if from := r.options.From; from != nil && *from > bounds.SavedOffset && r.options.MinOffset == nil {
+			return wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset %d", *from, bounds.SavedOffset)
+		}
+		r.end = bounds.SavedOffset
+	}
+	attempt.remaining, err = r.listNodes(ctx, attempt.roundCount > 1)
+	return err
+}
+
+// isLinearizable reports whether the read must reach the primary's saved offset.
+func (r *Reader) isLinearizable() bool {
+	return !r.options.Follow && r.options.Node == "" && r.options.Site == "" && !r.options.AnyNode
+}
+
+// recordFailure returns an error if no other node could do better.
+func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) error {
+	err = fmt.Errorf("node %s: %w", node, describeEOF(err))
+	isFromPrimary := r.client.cluster.view.Load().isPrimary(node)
+	if errors.Is(err, ErrDiverged) || errors.Is(err, ErrOutOfRange) && isFromPrimary && !r.hasStarted {
+		return err
+	}
+	r.failedNode = node
+	if !isRejection(err) && !hasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
+		attempt.hasTransientFailure = true
+	} else if !errors.Is(attempt.refusal, ErrReleased) {
+		attempt.refusal = err
+	}
+	if _, isAnswer := errors.AsType[*wire.Error](err); isAnswer || attempt.refusal == nil {
+		attempt.lastErr = err
+	}
+	return nil
+}
+
+// listNodes returns the permitted nodes in order of preference.
+func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error) {
+	c, options := r.client, &r.options
+	if endpoint, isKnown := c.cluster.view.Load().findEndpoint(options.Node); isKnown {
+		return []Endpoint{endpoint}, nil
+	}
+	if err := c.waitForMembers(ctx); err != nil {
+		return nil, err
+	}
+	if isRetry || options.Node != "" {
+		c.refreshMembers(ctx)
+	}
+	current := c.cluster.view.Load()
+	if options.Node != "" {
+		endpoint, isKnown := current.findEndpoint(options.Node)
+		if !isKnown {
+			return nil, fmt.Errorf("the cluster has no node named %q", options.Node)
+		}
+		return []Endpoint{endpoint}, nil
+	}
+	members := slices.DeleteFunc(slices.Clone(current.Members), func(member wire.MemberLocation) bool {
+		return options.Site != "" && member.Site != options.Site
+	})
+	if len(members) == 0 {
+		return nil, fmt.Errorf("the cluster has no node in site %q", options.Site)
+	}
+	if options.Site != "" || options.AnyNode {
+		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	}
+	slices.SortStableFunc(members, func(a, b wire.MemberLocation) int { return r.rankMember(a) - r.rankMember(b) })
+	endpoints := make([]Endpoint, len(members))
+	for index, member := range members {
+		endpoints[index] = member.Endpoint
+	}
+	return endpoints, nil
+}
+
+// rankMember returns a lower number for a node that should be asked sooner.
+func (r *Reader) rankMember(member wire.MemberLocation) int {
+	switch {
+	case member.Name == r.failedNode:
+		return 3
+	case member.Role == topology.RoleJoining || member.Role == topology.RoleNeedsResync:
+		return 2
+	case member.Role == topology.RolePrimary && (r.options.AnyNode || r.options.Site != ""):
+		return 1
+	default:
+		return 0
+	}
+}
+
+// waitForMembers blocks until some node has reported the membership.
+func (c *Client) waitForMembers(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.waitUntil(ctx, func() bool { return len(c.cluster.view.Load().Members) > 0 })
+}
+
+// refreshMembers asks the primary for the membership, if one is reachable.
+func (c *Client) refreshMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minReadTimeout/2)
+	defer cancel()
+	probe := c.Clone()
+	defer probe.Close()
+	_ = probe.Connect(ctx) // Without a primary, the known members must do.
+}
+
+func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := r.client.cluster.dialer.Dial(dialCtx, endpoint, wire.ServiceRead)
+	if err != nil {
+		return err
+	}
+	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
+	request := r.buildRequest()
+	// If this write fails, the read below reports the node's reason.
+	_ = wire.WriteMessage(conn, request)
+	if request.MinOffset != nil {
+		timeout += minOffsetWait
+	}
+	return r.receive(ctx, timeout)
+}
+
+func (r *Reader) buildRequest() *wire.ReadRequest {
+	options := &r.options
+	request := &wire.ReadRequest{
+		From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
+		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
+	}
+	// The node must have the records before required.
+	required := r.end
+	if r.hasStarted {
+		// The range is fixed, so following it needs no confirmation of the end.
+		required, request.From, request.Count, request.Follow = r.next, &r.next, 0, true
+		if r.end != unbounded {
+			request.Count = uint64(r.end - r.next)
+		}
+	}
+	if required != unbounded && required > 0 && (options.MinOffset == nil || *options.MinOffset < required) {
+		request.MinOffset = new(required - 1)
+	}
+	return request
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// unbounded is the end of a Reader that follows, or has not yet learned its end.
+const unbounded Offset = math.MaxUint64
+
+// ReadOptions selects what a Reader returns, and from where. The zero value
+// reads every retained record that was saved before the first call of Next.
+type ReadOptions struct {
+	// From is the first offset to read. Nil means the first retained one.
+	From *Offset
+	// Count, if positive, ends the read after that many records.
+	Count uint64
+	// Follow waits for new records instead of ending at the saved offset.
+	Follow bool
+
+	// Node restricts the read to one node, and Site to the nodes of one site.
+	// Either works without a primary, and ends at the saved offset that the
+	// node knows, which may be stale. So does AnyNode, which prefers standbys.
+	Node    string
+	Site    string
+	AnyNode bool
+	// MinOffset, if set, requires a node that has the record at that offset.
+	MinOffset *Offset
+	// MaxLag, if positive, requires a node that is provably no more stale.
+	MaxLag time.Duration
+	// AllowUnconfirmed accepts a node that has not confirmed its membership
+	// since it started, as when the main site is lost.
+	AllowUnconfirmed bool
+
+	// Timeout, if positive, bounds each period in which no node serves the
+	// read. Unlike a context's deadline, it does not limit a wait for records.
+	Timeout time.Duration
+}
+
+// Record is one saved record.
+type Record struct {
+	Offset Offset
+	// Time is the primary's wall clock when it sequenced the record.
+	Time time.Time
+	// Data is valid until the next call of Next.
+	Data []byte
+}
+
+// Lag is how far a node is behind the primary: Records, Bytes, and Staleness,
+// an upper bound on the age of any saved record that the node lacks.
+type Lag = wire.Lag
+
+// Reader streams saved records in order. When its node fails, it continues on
+// another without a gap or repeat. It is not safe for concurrent use.
+type Reader struct {
+	client  *Client
+	options ReadOptions
+	stream  *readStream
+	// next is the offset after the last decoded record. It and end are fixed
+	// by the first node that answers, which sets hasStarted.
+	next, end  Offset
+	hasStarted bool
+	// previousTerm is the term of the record before next, or 0 if unknown.
+	previousTerm ids.Term
+	records      []Record
+	recordIndex  int
+	node         string
+	lag          Lag
+	savedOffset  Offset
+	// failedNode is the node that last broke a stream, and is tried last.
+	failedNode string
+	isClosed   bool
+}
+
+// NewReader returns a Reader, which connects at the first call of Next. The
+// caller must close it.
+func (c *Client) NewReader(options ReadOptions) *Reader {
+	return &Reader{client: c, options: options, end: unbounded}
+}
+
+// Next returns the next record, or io.EOF at the end of the read. It blocks
+// until a record arrives or ctx ends. After an error, a later call resumes at
+// the same record.
+func (r *Reader) Next(ctx context.Context) (Record, error) {
+	if r.Buffered() == 0 {
+		if err := r.fetch(ctx); err != nil {
+			return Record{}, err
+		}
+	}
+	r.recordIndex++
+	return r.records[r.recordIndex-1], nil
+}
+
+// Buffered returns the number of records that Next can return without I/O.
+func (r *Reader) Buffered() int { return len(r.records) - r.recordIndex }
+
+// GetNode returns the name of the node that answered last.
+func (r *Reader) GetNode() string { return r.node }
+
+// GetLag returns that node's lag at the time of its last answer.
+func (r *Reader) GetLag() Lag { return r.lag }
+
+// GetSavedOffset returns the end of what that node could serve at that time.
+func (r *Reader) GetSavedOffset() Offset { return r.savedOffset }
+
+// Close releases the Reader's connection.
+func (r *Reader) Close() {
+	r.closeStream()
+	r.isClosed, r.records, r.recordIndex = true, nil, 0
+}
+
+func (r *Reader) closeStream() {
+	if r.stream != nil {
+		r.stream.close()
+		r.stream = nil
+	}
+}
+
+// fetch blocks until at least one record is buffered.
+func (r *Reader) fetch(ctx context.Context) error {
+	r.records, r.recordIndex = r.records[:0], 0
+	for attempt := (readAttempt{}); len(r.records) == 0; {
+		switch {
+		case r.isClosed || r.client.isClosed():
+			return ErrClosed
+		case r.hasStarted && r.next >= r.end:
+			r.closeStream()
+			return io.EOF
+		case r.stream == nil:
+			if err := r.connect(ctx, &attempt); err != nil {
+				return err
+			}
+		default:
+			err := r.receive(ctx, wire.ReadHeartbeatInterval+minReadTimeout)
+			if err == nil {
+				attempt = readAttempt{}
+			} else if ctx.Err() != nil {
+				return context.Cause(ctx)
+			} else if err := r.recordFailure(&attempt, r.node, err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// receive applies one message of the stream, and closes the stream on failure.
+func (r *Reader) receive(ctx context.Context, timeout time.Duration) error {
+	data, err := r.stream.receive(ctx, timeout)
+	if err == nil {
+		if !r.hasStarted {
+			r.start(data)
+		}
+		r.node, r.lag, r.savedOffset = r.stream.node, data.Lag, data.SavedOffset
+		err = r.decode(data)
+	}
+	if err != nil {
+		r.records = r.records[:0]
+		r.closeStream()
+	}
+	return err
+}
+
+// start fixes the range of the read from the first message.
+func (r *Reader) start(first wire.ReadData) {
+	r.hasStarted, r.next = true, first.From
+	if r.options.From != nil {
+		r.next = *r.options.From
+	}
+	if !r.options.Follow {
+		r.end = first.SavedOffset
+	}
+	if count := Offset(r.options.Count); count > 0 && r.next < r.end {
+		r.end = r.next + min(count, r.end-r.next)
+	}
+}
+
+// decode verifies a message and buffers its records. It advances the Reader
+// only if the whole message is valid.
+func (r *Reader) decode(data wire.ReadData) error {
+	if data.From != r.next {
+		return fmt.Errorf("%w: the stream continues at offset %d, expected %d", record.ErrCorrupt, data.From, r.next)
+	}
+	next, end, term := r.next, min(data.To, r.end), r.previousTerm
+	for batch, err := range record.Batches(data.Batches) {
+		if err == nil {
+			err = batch.Verify()
+		}
+		if err != nil {
+			return err
+		}
+		sequenced := time.Unix(0, batch.UnixNano)
+		for offset, recordData := range batch.Records() {
+			if offset == next && offset < end {
+				r.records = append(r.records, Record{Offset: offset, Time: sequenced, Data: recordData})
+				next, term = next+1, batch.Term
+			}
+		}
+	}
+	if next < end {
+		return fmt.Errorf("%w: the message lacks offset %d", record.ErrCorrupt, next)
+	}
+	r.next, r.previousTerm = next, term
+	return nil
+}

@@ -1,0 +1,219 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// firstContactDelay is how long a seed may stay silent before the next one
+	// is dialed too.
+	firstContactDelay = 250 * time.Millisecond
+	// switchoverSpread spreads the handshakes of a switchover's clients over
+	// half the time until the primary hands over.
+	switchoverSpread = 500 * time.Millisecond
+	// maxWatchers bounds the nodes at which a Client waits for the next term.
+	maxWatchers = 3
+	// spareLifetime is how long a watcher's connection outlives a stall, so
+	// that repeated stalls cost no handshakes.
+	spareLifetime = time.Minute
+	// minSilenceTimeout is how long a connection may owe an answer before it
+	// is replaced. It doubles whenever that does not help.
+	minSilenceTimeout = 5 * time.Second
+	minRedialDelay    = 50 * time.Millisecond
+	maxRedialDelay    = time.Second
+)
+
+var errSilent = errors.New("the node did not answer")
+
+// search is a Client's state for finding the primary and its successor.
+//
+// A primary that makes no progress is never abandoned on suspicion, since a
+// slow disk looks the same as a frozen process. The Client instead opens a
+// second link, a watcher, and waits there for the next term.
+type search struct {
+	links []*link
+	// failures holds the nodes whose last link failed.
+	failures map[string]failure
+	// jitter, in [0, 1), spreads the handshakes of many Clients over time.
+	jitter float64
+	// progressTime is when demand began, or the primary last resolved a request.
+	progressTime time.Time
+	// switchoverTime is when to connect to the switchover target, or zero.
+	switchoverTime time.Time
+	// lastSearchTime is when the Client last needed a watcher.
+	lastSearchTime time.Time
+	silenceTimeout time.Duration
+	lastErr        error
+	// rejectionCount counts the times that the cluster rejected the Client.
+	rejectionCount int
+}
+
+type failure struct {
+	err         error
+	redialDelay time.Duration
+	redialTime  time.Time
+}
+
+func newSearch() search {
+	return search{jitter: rand.Float64(), silenceTimeout: minSilenceTimeout} //nolint:gosec // Jitter needs no secrecy.
+}
+
+// getStallTimeout returns how long the primary may make no progress before the
+// Client opens a watcher: between 1/4 and 3/4 of the failure timeout.
+func (s *search) getStallTimeout(current *view) time.Duration {
+	if len(current.Members) == 0 {
+		return firstContactDelay
+	}
+	return time.Duration((0.25 + s.jitter/2) * float64(current.getFailureTimeout()))
+}
+
+func (s *search) findLink(name string) *link {
+	if index := slices.IndexFunc(s.links, func(l *link) bool { return l.endpoint.Name == name }); index >= 0 {
+		return s.links[index]
+	}
+	return nil
+}
+
+func (s *search) recordFailure(name string, err error) {
+	if s.failures == nil {
+		s.failures = make(map[string]failure)
+	}
+	delay := min(max(2*s.failures[name].redialDelay, minRedialDelay), maxRedialDelay)
+	redialTime := time.Now().Add(time.Duration((0.5 + s.jitter) * float64(delay)))
+	s.failures[name] = failure{err: err, redialDelay: delay, redialTime: redialTime}
+	s.lastErr = err
+}
+
+// beginDemand starts the stall clock, unless it is running.
+func (c *Client) beginDemand() {
+	if !c.hasDemand() {
+		c.search.progressTime = time.Now()
+	}
+}
+
+// reconcile opens, uses and closes links as the Client's state requires, and
+// sets the timer for the next deadline. It may run at any time.
+func (c *Client) reconcile() {
+	if c.isClosed() {
+		return
+	}
+	now, current := time.Now(), c.cluster.view.Load()
+	if c.active != nil && c.active.term < current.Term && !current.isPrimary(c.active.endpoint.Name) {
+		c.deactivate()
+	}
+	c.resumeProducer(now)
+	c.expireLinks(now)
+	if watcherCount := c.getWatcherCount(now, current); watcherCount > 0 {
+		c.search.lastSearchTime = now
+		c.extendSearch(now, current, watcherCount)
+	} else if len(c.search.links) > 0 && (c.active == nil || len(c.search.links) > 1) &&
+		c.hasPassed(now, c.search.lastSearchTime.Add(spareLifetime)) {
+		c.closeLinks(func(l *link) bool { return l != c.active })
+	}
+}
+
+// hasPassed reports whether deadline has passed, and sets the timer if not.
+func (c *Client) hasPassed(now, deadline time.Time) bool {
+	if now.Before(deadline) {
+		c.wakeAt(deadline)
+		return false
+	}
+	return true
+}
+
+// getWatcherCount returns the number of nodes at which to wait for a new term.
+// It grows while the stall lasts, since a watcher may itself be cut off.
+func (c *Client) getWatcherCount(now time.Time, current *view) int {
+	search := &c.search
+	if c.hasDemand() && (c.active == nil || c.hasPassed(now, search.progressTime.Add(search.getStallTimeout(current)))) {
+		period := 2 * current.getFailureTimeout()
+		c.wakeAt(now.Add(period))
+		return min(1+int(now.Sub(search.progressTime)/period), maxWatchers)
+	}
+	if c.active == nil || current.SwitchoverTarget == "" {
+		search.switchoverTime = time.Time{}
+		return 0
+	}
+	if search.switchoverTime.IsZero() {
+		search.switchoverTime = now.Add(time.Duration(search.jitter * float64(switchoverSpread)))
+	}
+	if c.hasPassed(now, search.switchoverTime) {
+		return 1
+	}
+	return 0
+}
+
+// extendSearch goes through the candidates until watcherCount of them, besides
+// the primary, are answering. It dials one at a time, and passes over a silent
+// one without abandoning it, so that an overloaded node's work is not wasted.
+func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
+	for _, candidate := range current.candidates {
+		existing := c.search.findLink(candidate.Name)
+		switch {
+		case existing == nil:
+			if c.hasPassed(now, c.search.failures[candidate.Name].redialTime) {
+				c.dial(candidate, now)
+				c.wakeAt(now.Add(c.search.getStallTimeout(current)))
+				return
+			}
+		case existing == c.active:
+		case existing.conn == nil || !existing.hasAnswered:
+			if !c.hasPassed(now, existing.locateTime.Add(c.search.getStallTimeout(current))) {
+				return
+			}
+		default:
+			c.locate(existing, now)
+			if !current.isPrimary(candidate.Name) {
+				watcherCount--
+			}
+			if watcherCount == 0 {
+				return
+			}
+		}
+	}
+}
+
+// expireLinks replaces the links that have owed an answer for too long, since a
+// connection can be lost without either end being told.
+func (c *Client) expireLinks(now time.Time) {
+	for index := len(c.search.links) - 1; index >= 0; index-- {
+		l := c.search.links[index]
+		since := l.locateTime
+		if l == c.active && c.hasDemand() {
+			since = l.receiveTime
+			if c.search.progressTime.After(since) {
+				since = c.search.progressTime
+			}
+		}
+		if !since.IsZero() && c.hasPassed(now, since.Add(c.search.silenceTimeout)) {
+			if l == c.active {
+				c.search.silenceTimeout *= 2
+			}
+			c.failLink(l, errSilent)
+		}
+	}
+}
+
+// checkRejection fails all waiting calls if no node is left to ask and one of
+// them rejected the Client's certificate, cluster or protocol.
+func (c *Client) checkRejection() {
+	var rejection error
+	for _, candidate := range c.cluster.view.Load().candidates {
+		failed, hasFailed := c.search.failures[candidate.Name]
+		if !hasFailed {
+			return
+		}
+		if isRejection(failed.err) {
+			rejection = failed.err
+		}
+	}
+	if rejection != nil {
+		c.search.lastErr, c.search.failures = rejection, nil
+		c.search.rejectionCount++
+		c.producer.Cancel(nil, rejection)
+		c.notifyWaiters()
+	}
+}

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// The goroutine that made a request due writes it itself, which saves a
+	// thread wake-up, while the socket's buffer surely has room and few
+	// requests are in flight. Beyond that a writer goroutine takes over, and
+	// the appends that arrive during one write share the next request.
+	maxInlineBytes    = 32 << 10
+	maxInlineRequests = 4
+	// maxWriteBytes ends the gathering of requests for one write.
+	maxWriteBytes = 256 << 10
+
+	minResendDelay = 5 * time.Millisecond
+	maxResendDelay = 200 * time.Millisecond
+)
+
+var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// transmit sends the requests that are ready, and releases the mutex.
+func (c *Client) transmit() {
+	l := c.active
+	if l == nil || l.isWriting || !c.producer.HasNext() {
+		c.mutex.Unlock()
+		return
+	}
+	l.isWriting = true
+	if c.producer.GetBufferedBytes() <= maxInlineBytes && c.producer.GetInFlightCount() < maxInlineRequests {
+		c.writeRequests(l)
+	}
+	if l.isWriting = l == c.active && c.producer.HasNext(); l.isWriting {
+		go c.runWriter(l)
+	}
+	c.mutex.Unlock()
+}
+
+func (c *Client) runWriter(l *link) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for l == c.active && c.producer.HasNext() {
+		c.writeRequests(l)
+	}
+	l.isWriting = false
+}
+
+// writeRequests makes one write, during which it releases the mutex.
+func (c *Client) writeRequests(l *link) {
+	pooled, _ := writeBufferPool.Get().(*[]byte)
+	buffer, requestCount := (*pooled)[:0], 0
+	for ; len(buffer) < maxWriteBytes; requestCount++ {
+		request, ok := c.producer.Next()
+		if !ok {
+			break
+		}
+		buffer = request.AppendFrame(buffer)
+	}
+	c.mutex.Unlock()
+	if _, err := l.conn.Write(buffer); err != nil {
+		// The link's reader fails too, after the results that did arrive.
+		_ = l.conn.SetReadDeadline(time.Now().Add(minRedialDelay))
+	} else if onSend := c.cluster.options.Hooks.OnSend; onSend != nil {
+		onSend(requestCount, len(buffer))
+	}
+	if cap(buffer) <= 4*maxWriteBytes {
+		*pooled = buffer
+		writeBufferPool.Put(pooled)
+	}
+	c.mutex.Lock()
+}
+
+func (c *Client) handleResult(l *link, result wire.AppendResult) {
+	c.producer.HandleResult(result)
+	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict {
+		c.recordProgress(l)
+	}
+	if !c.producer.IsAwaitingResume() {
+		return
+	}
+	cause := c.producer.GetLastRefusal()
+	if hasCode(cause, wire.CodeNotPrimary, wire.CodeDeposed, wire.CodeRemoved) {
+		c.deactivate()
+		c.search.lastErr = cause
+	} else if cause != nil && !errors.Is(cause, &wire.Error{Code: wire.CodeExpired}) {
+		c.scheduleResend(l.receiveTime, cause)
+	}
+	c.reconcile()
+}
+
+func (c *Client) recordProgress(l *link) {
+	c.search.progressTime, c.search.silenceTimeout = l.receiveTime, minSilenceTimeout
+	c.resendTime, c.resendDelay = time.Time{}, 0
+}
+
+// scheduleResend backs off from the previous resend, not from now: the time
+// for which the primary held a request counts as backoff.
+func (c *Client) scheduleResend(now time.Time, cause error) {
+	c.resendDelay = min(max(2*c.resendDelay, minResendDelay), maxResendDelay)
+	c.resendTime = c.resendTime.Add(time.Duration((0.5 + c.search.jitter) * float64(c.resendDelay)))
+	if c.resendTime.Before(now) {
+		c.resendTime = now
+	}
+	if onRetry, delay := c.cluster.options.Hooks.OnRetry, c.resendTime.Sub(now); onRetry != nil {
+		c.hookCalls = append(c.hookCalls, func() { onRetry(cause, delay) })
+	}
+}
+
+func (c *Client) resumeProducer(now time.Time) {
+	if c.producer.IsAwaitingResume() && c.hasPassed(now, c.resendTime) {
+		c.producer.Resume()
+	}
+}
