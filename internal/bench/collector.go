@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+const shardCount = 64
+
+// sample is the outcome of one append. Times count from the start of the run.
+type sample struct {
+	first           recordID
+	offset          uint64
+	byteCount       int
+	due, delay, end time.Duration
+	err             error
+}
+
+// shard buffers samples, so that a callback does no more than append one.
+type shard struct {
+	mutex   sync.Mutex
+	samples []sample
+	spare   []sample
+	_       [64]byte // Keeps neighboring shards off one cache line.
+}
+
+// collector turns samples into a Report. Only add is safe for concurrent use.
+type collector struct {
+	shards  [shardCount]shard
+	options Options
+	report  Report
+	ledgers []ledger
+
+	latencies, intervalLatencies, delays histogram
+	measuredRecords, measuredBytes       int64
+	lastEnd, worstPause                  time.Duration
+	firstErr                             error
+}
+
+func newCollector(options Options) *collector {
+	return &collector{
+		options: options, ledgers: make([]ledger, options.Connections),
+		latencies: newHistogram(), intervalLatencies: newHistogram(), delays: newHistogram(),
+	}
+}
+
+func (c *collector) add(outcome sample) {
+	shard := &c.shards[outcome.first.connection%shardCount]
+	shard.mutex.Lock()
+	shard.samples = append(shard.samples, outcome)
+	shard.mutex.Unlock()
+}
+
+// collect ends one interval of the timeline.
+func (c *collector) collect(now time.Duration) Interval {
+	before := c.report
+	c.intervalLatencies.reset()
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		shard.samples, shard.spare = shard.spare[:0], shard.samples
+		shard.mutex.Unlock()
+		for sampleIndex := range shard.spare {
+			c.count(&shard.spare[sampleIndex])
+		}
+	}
+	interval := Interval{
+		EndSeconds: now.Round(time.Millisecond).Seconds(),
+		Saved:      c.report.Saved - before.Saved,
+		Failed:     c.report.Refused + c.report.Unknown - before.Refused - before.Unknown,
+		Latency:    c.intervalLatencies.summarize(),
+	}
+	c.report.Timeline = append(c.report.Timeline, interval)
+	if c.options.OnInterval != nil {
+		c.options.OnInterval(interval)
+	}
+	return interval
+}
+
+func (c *collector) count(outcome *sample) {
+	recordCount, latency := int64(c.options.BatchSize), outcome.end-outcome.due
+	ledger := &c.ledgers[outcome.first.connection]
+	switch {
+	case outcome.err == nil:
+		c.report.Saved += recordCount
+		c.intervalLatencies.record(latency)
+		ledger.addSaved(outcome.first, uint64(recordCount), outcome.offset)
+	case errors.Is(outcome.err, client.ErrRefused):
+		c.report.Refused += recordCount
+	default:
+		c.report.Unknown += recordCount
+		ledger.addUnknown(outcome.first, uint64(recordCount))
+	}
+	if c.firstErr == nil {
+		c.firstErr = outcome.err
+	}
+	c.lastEnd = max(c.lastEnd, outcome.end)
+	// Throughput goes by the time of completion, so that a backlog from the
+	// warmup neither inflates nor deflates it.
+	if outcome.err == nil && outcome.end >= c.options.Warmup {
+		c.measuredRecords += recordCount
+		c.measuredBytes += int64(outcome.byteCount)
+	}
+	if outcome.due >= c.options.Warmup {
+		c.worstPause = max(c.worstPause, latency)
+		c.delays.record(outcome.delay)
+		if outcome.err == nil {
+			c.latencies.record(latency)
+		}
+	}
+}
+
+func (c *collector) buildReport(start time.Time) *Report {
+	report := c.report
+	report.Start, report.Latency, report.WorstPauseMs = start, c.latencies.summarize(), toMilliseconds(c.worstPause)
+	report.ScheduleDelay = c.delays.summarize()
+	period := c.lastEnd - c.options.Warmup
+	if c.options.Rate > 0 {
+		// The last append of an open loop stands for the gap that follows it too.
+		period = max(period, time.Duration(c.delays.counts.TotalCount())*time.Duration(c.options.BatchSize)*time.Second/time.Duration(c.options.Rate))
+	}
+	if period > 0 {
+		report.Seconds = period.Seconds()
+		report.RecordsPerSecond = float64(c.measuredRecords) / report.Seconds
+		report.MegabytesPerSecond = float64(c.measuredBytes) / 1e6 / report.Seconds
+	}
+	if c.firstErr != nil {
+		report.FirstError = c.firstErr.Error()
+	}
+	return &report
+}
