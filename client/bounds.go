@@ -65,7 +65,7 @@ func (c *Client) handleBounds(l *link, body []byte, nodeErr error) error {
 	if call == nil && nodeErr == nil {
 		return errors.New("unexpected bounds frame")
 	}
-	if call == nil {
+	if _, isAnswer := errors.AsType[*wire.Error](nodeErr); call == nil || nodeErr != nil && !isAnswer {
 		return nodeErr
 	}
 	l.bounds, call.isDone, call.err = nil, true, nodeErr

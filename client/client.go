@@ -164,21 +164,35 @@ func (c *Client) explain(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", context.Cause(ctx), obstacle)
 }
 
-// unlock runs the callbacks and hooks that are due, releases the mutex, and
-// sends what the producer has ready.
+// unlock releases the mutex and sends what the producer has ready. Callbacks
+// that are due run on another goroutine, since the caller may hold a lock that
+// they need.
 func (c *Client) unlock() {
-	c.deliver()
+	if c.claimDelivery() {
+		go func() {
+			c.mutex.Lock()
+			c.deliver()
+			c.transmit()
+		}()
+	}
 	c.transmit()
 }
 
-// deliver runs callbacks and hooks in order, without the mutex. Only one
-// goroutine delivers at a time, and it takes over what others make due.
-func (c *Client) deliver() {
-	if c.isDelivering {
-		return
+// claimDelivery reports whether the caller must run deliver. Only one goroutine
+// delivers at a time, and it takes over what others make due.
+func (c *Client) claimDelivery() bool {
+	if c.isDelivering || !c.hasDeliveries() {
+		return false
 	}
 	c.isDelivering = true
-	for c.producer.HasCompletions() || len(c.hookCalls) > 0 {
+	return true
+}
+
+func (c *Client) hasDeliveries() bool { return c.producer.HasCompletions() || len(c.hookCalls) > 0 }
+
+// deliver runs callbacks and hooks in order, and releases the mutex meanwhile.
+func (c *Client) deliver() {
+	for c.hasDeliveries() {
 		completions, hookCalls := c.producer.TakeCompletions(c.spareCompletions), c.hookCalls
 		c.hookCalls = nil
 		c.notifyWaiters()

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -64,29 +65,37 @@ func (c *Client) runLink(ctx context.Context, l *link) error {
 
 	buffered := bufio.NewReaderSize(conn, replyBufferBytes)
 	frames := wire.NewReader(buffered)
-	for {
-		frameType, body, err := frames.ReadFrame(maxReplyBytes)
+	for err == nil {
+		frameType, body, readErr := frames.ReadFrame(maxReplyBytes)
 		c.mutex.Lock()
-		if err == nil || frameType == wire.TypeError {
-			err = c.handleFrame(l, frameType, body, err)
+		l.receiveTime = time.Now()
+		err = c.handleFrame(l, frameType, body, readErr)
+		// Sending only after the last buffered result makes larger requests.
+		for err == nil && hasWholeFrame(buffered) {
+			frameType, body, readErr = frames.ReadFrame(maxReplyBytes)
+			err = c.handleFrame(l, frameType, body, readErr)
 		}
-		if err == nil && buffered.Buffered() > 0 {
-			// Sending after the last of these results makes larger requests.
-			c.mutex.Unlock()
-			continue
+		if c.claimDelivery() {
+			c.deliver()
 		}
-		c.unlock()
-		if err != nil {
-			return err
-		}
+		c.transmit()
 	}
+	return err
 }
 
-func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, nodeErr error) error {
+func hasWholeFrame(buffered *bufio.Reader) bool {
+	data, _ := buffered.Peek(buffered.Buffered())
+	return len(data) >= wire.FrameHeaderSize && int(binary.LittleEndian.Uint32(data)) <= len(data)-wire.FrameHeaderSize
+}
+
+// handleFrame takes the results of ReadFrame. An error ends the link.
+func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, readErr error) error {
+	if readErr != nil && frameType != wire.TypeError {
+		return readErr
+	}
 	if l.isClosed {
 		return ErrClosed
 	}
-	l.receiveTime = time.Now()
 	switch frameType { //nolint:exhaustive // A client link carries no other type.
 	case wire.TypeAppendResult:
 		result, err := wire.ParseAppendResult(body)
@@ -101,7 +110,7 @@ func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, nodeErr 
 		}
 		return err
 	case wire.TypeBounds, wire.TypeError:
-		return c.handleBounds(l, body, nodeErr)
+		return c.handleBounds(l, body, readErr)
 	case wire.TypeKeepalive:
 		return nil
 	default:

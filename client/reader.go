@@ -57,6 +57,9 @@ type Record struct {
 // an upper bound on the age of any saved record that the node lacks.
 type Lag = wire.Lag
 
+// UnknownStaleness is the Staleness of a node that can prove no bound.
+const UnknownStaleness = wire.UnknownStaleness
+
 // Reader streams saved records in order. When its node fails, it continues on
 // another without a gap or repeat. It is not safe for concurrent use.
 type Reader struct {

@@ -9,17 +9,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
-	trimAttemptTimeout = 5 * time.Second
-	trimRetryDelay     = 200 * time.Millisecond
-	maxErrorBodyBytes  = 64 << 10
+	httpTimeout    = 5 * time.Second
+	trimRetryDelay = 200 * time.Millisecond
 )
 
 // Trim lets go of the records before offset, which must not exceed the saved
@@ -35,55 +34,76 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	}
 	httpClient := c.cluster.dialer.NewHTTPClient()
 	defer httpClient.CloseIdleConnections()
-	// A data node redirects to a witness, in case the listed ones were replaced.
-	endpoints := slices.Concat(c.cluster.options.Witnesses, c.cluster.view.Load().candidates)
-	outcome, lastErr := ErrRefused, errors.New("no witness was asked")
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		status, mayBeApplied, err := postTrim(ctx, httpClient, endpoints[attempt%len(endpoints)], body)
-		if err == nil {
-			return nil
+	outcome, lastErr := ErrRefused, errors.New("no witness is reachable")
+	for witnesses := c.cluster.options.Witnesses; ctx.Err() == nil; witnesses = c.fetchWitnesses(ctx, httpClient) {
+		for _, witness := range witnesses {
+			status, mayBeApplied, err := postTrim(ctx, httpClient, witness, body)
+			if err == nil {
+				return nil
+			}
+			if mayBeApplied {
+				outcome = ErrUnknown
+			}
+			if status/100 == 4 && status != http.StatusMisdirectedRequest || isRejection(err) {
+				return fmt.Errorf("%w: trim to offset %d: %w", outcome, offset, err)
+			}
+			if ctx.Err() == nil {
+				lastErr = err
+			}
 		}
-		if mayBeApplied {
-			outcome = ErrUnknown
-		}
-		if status/100 == 4 || isRejection(err) {
-			return fmt.Errorf("%w: trim to offset %d: %w", outcome, offset, err)
-		}
-		if lastErr = err; (attempt+1)%len(endpoints) == 0 {
-			sleep(ctx, trimRetryDelay)
-		}
+		sleep(ctx, trimRetryDelay)
 	}
 	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, context.Cause(ctx), lastErr)
 }
 
-func postTrim(ctx context.Context, httpClient *http.Client, endpoint Endpoint, body []byte) (status int, mayBeApplied bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, trimAttemptTimeout)
-	defer cancel()
+// fetchWitnesses asks a data node for the current witnesses, since those in the
+// options may have been replaced.
+func (c *Client) fetchWitnesses(ctx context.Context, httpClient *http.Client) []Endpoint {
+	for _, node := range c.cluster.view.Load().candidates {
+		var configuration struct {
+			Witnesses []Endpoint `json:"witnesses"`
+		}
+		status, err := exchangeJSON(ctx, httpClient, http.MethodGet, "https://"+node.Address+"/v1/configuration", nil, &configuration)
+		if err == nil && status == http.StatusOK && len(configuration.Witnesses) > 0 {
+			return configuration.Witnesses
+		}
+	}
+	return c.cluster.options.Witnesses
+}
+
+func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, body []byte) (status int, mayBeApplied bool, err error) {
 	var wasConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+endpoint.Address+"/v1/trim", bytes.NewReader(body))
+	var reply struct {
+		Message string `json:"message"`
+	}
+	status, err = exchangeJSON(ctx, httpClient, http.MethodPost, "https://"+witness.Address+"/v1/trim", body, &reply)
+	switch {
+	case status == http.StatusOK:
+		return status, true, nil
+	case err != nil:
+		return status, wasConnected.Load(), err
+	case status == http.StatusForbidden:
+		return status, false, wire.NewError(wire.CodeForbidden, "%s", reply.Message)
+	default:
+		return status, status/100 == 5 && status != http.StatusServiceUnavailable, errors.New(reply.Message)
+	}
+}
+
+func exchangeJSON(ctx context.Context, httpClient *http.Client, method, url string, body []byte, reply any) (status int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, httpTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, false, err
+		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return 0, wasConnected.Load(), err
+		return 0, err
 	}
 	defer response.Body.Close()
-	status = response.StatusCode
-	if status == http.StatusOK {
-		return status, true, nil
-	}
-	failure := struct {
-		Message string `json:"message"`
-	}{Message: response.Status}
-	// A body of another shape leaves the status as the message.
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBodyBytes)).Decode(&failure)
-	if status == http.StatusForbidden {
-		return status, false, fmt.Errorf("%w: %s", ErrForbidden, failure.Message)
-	}
-	return status, status/100 == 5 && status != http.StatusServiceUnavailable, fmt.Errorf("%s: %s", endpoint.Name, failure.Message)
+	return response.StatusCode, json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply)
 }
 
 // sleep returns after duration, or sooner if ctx ends.
