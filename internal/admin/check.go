@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
@@ -24,7 +26,8 @@ type CheckOptions struct {
 	MaxLag time.Duration
 	// CertificateWarning is how long before its expiry a certificate is a warning.
 	CertificateWarning time.Duration
-	// ClientCertificateExpiry, if set, is that of the caller's own certificate.
+	// Context and ClientCertificateExpiry, if set, are the caller's own.
+	Context *config.Context
 	ClientCertificateExpiry time.Time
 }
 
@@ -42,6 +45,9 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	findings := append(findingList{}, status.Findings...)
 	findings = append(findings, checkWitnessPlacement(status.Configuration)...)
 	findings.checkCertificates(status, options)
+	if options.Context != nil {
+		findings.checkContext(status.Configuration, options.Context)
+	}
 	for index := range status.Members {
 		member := &status.Members[index]
 		findings.checkDisk(status, member)
@@ -116,6 +122,21 @@ func (l *findingList) checkCertificates(status *Status, options CheckOptions) {
 	}
 	l.add(severity, "certificate_expiring", "epochlog cert renew NAME", "the certificates of %s expire, the first in %s (%s)",
 		formatNames(names), FormatSeconds(max(timeLeft, 0).Seconds()), earliest.UTC().Format(time.RFC3339))
+}
+
+// checkContext warns well before the last address that a context lists is gone.
+func (l *findingList) checkContext(configuration *topology.Configuration, clientContext *config.Context) {
+	seeds, current := slices.Concat(clientContext.Nodes, clientContext.Witnesses), listEndpoints(configuration)
+	staleCount := 0
+	for _, seed := range seeds {
+		if !slices.ContainsFunc(current, func(endpoint wire.Endpoint) bool { return endpoint.Name == seed.Name }) {
+			staleCount++
+		}
+	}
+	if staleCount*2 > len(seeds) {
+		l.add(SeverityWarning, "context_outdated", "epochlog context refresh",
+			"%d of the %d processes that the context file lists have left the cluster", staleCount, len(seeds))
+	}
 }
 
 // checkDisk warns if the history window, rather than a hold, outgrows a disk.

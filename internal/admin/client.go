@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -64,8 +65,8 @@ func NewClient(clientContext *config.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientTLS("")}}
-	return NewClientWithHTTP(httpClient, clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes)), nil
+	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
+	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes)), nil
 }
 
 // NewClientWithHTTP returns a client that sends its requests with httpClient.

@@ -134,14 +134,42 @@ func listEndpoints(configuration *topology.Configuration) []wire.Endpoint {
 	if configuration == nil {
 		return nil
 	}
+	return append(ListWitnessEndpoints(configuration), ListNodeEndpoints(configuration)...)
+}
+
+// ListWitnessEndpoints returns where the witnesses of configuration are.
+func ListWitnessEndpoints(configuration *topology.Configuration) []wire.Endpoint {
 	var endpoints []wire.Endpoint
 	for _, witness := range configuration.Witnesses {
 		endpoints = append(endpoints, wire.Endpoint{Name: witness.Name, Address: witness.Address})
 	}
+	return endpoints
+}
+
+// ListNodeEndpoints returns where the data nodes of configuration are.
+func ListNodeEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+	var endpoints []wire.Endpoint
 	for _, member := range configuration.Members {
 		endpoints = append(endpoints, wire.Endpoint{Name: member.Name, Address: member.Address})
 	}
 	return endpoints
+}
+
+// GetConfiguration returns the newest configuration that a majority of the
+// witnesses knows or, without one, that any process knows.
+func (c *Client) GetConfiguration(ctx context.Context) (*topology.Configuration, error) {
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	if err != nil {
+		return nil, err
+	}
+	return status.Configuration, nil
+}
+
+// hasWitnessLeader accepts a partial status that has the newest committed epoch.
+func hasWitnessLeader(status *Status) bool {
+	return status.WitnessMajority && slices.ContainsFunc(status.Witnesses, func(witness WitnessStatus) bool {
+		return witness.Leader && *witness.Epoch >= status.Epoch
+	})
 }
 
 // History is the response of PathHistory.
@@ -152,11 +180,7 @@ type History struct {
 // GetHistory returns every epoch, oldest first, from the reachable witness that
 // knows the newest one. It works without a witness majority.
 func (c *Client) GetHistory(ctx context.Context) ([]topology.HistoryEntry, error) {
-	status, err := c.collectStatus(ctx, func(status *Status) bool {
-		return status.WitnessMajority && slices.ContainsFunc(status.Witnesses, func(witness WitnessStatus) bool {
-			return witness.Leader && *witness.Epoch >= status.Epoch
-		})
-	})
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
 	if err != nil {
 		return nil, err
 	}

@@ -13,11 +13,13 @@ import (
 // Severity grades a Finding.
 type Severity string
 
-// SeverityOK marks work in progress that needs no action.
+// SeverityOK marks work in progress that needs no action. SeverityUnknown grades
+// a check that got no status.
 const (
 	SeverityOK       Severity = "ok"
 	SeverityWarning  Severity = "warning"
 	SeverityCritical Severity = "critical"
+	SeverityUnknown  Severity = "unknown"
 )
 
 // Finding is something that the cluster waits for or that needs attention.

@@ -37,6 +37,23 @@ type ChangeRequest struct {
 	DryRun bool `json:"dry_run,omitempty"`
 }
 
+// TrimRequest is the body of a POST to PathTrim, which writers may call too.
+type TrimRequest struct {
+	Offset  *ids.Offset   `json:"offset"`
+	Request ids.RequestID `json:"request_id,omitempty"`
+	IfEpoch ids.Epoch     `json:"if_epoch,omitempty"`
+	Reason  string        `json:"reason,omitempty"`
+	DryRun  bool          `json:"dry_run,omitempty"`
+}
+
+// selectEndpoint returns the path that needs the lowest role, and its body.
+func (r ChangeRequest) selectEndpoint() (path string, body any) {
+	if r.Kind == topology.KindTrim {
+		return PathTrim, TrimRequest{Offset: &r.Offset, Request: r.Request, IfEpoch: r.IfEpoch, Reason: r.Reason, DryRun: r.DryRun}
+	}
+	return PathChanges, r
+}
+
 // Submit commits an operator's change, and returns without waiting for the data
 // nodes to carry it out; see WaitForChange. It retries across witnesses under
 // one request ID, so the change is made at most once.
@@ -102,7 +119,8 @@ func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, atte
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	outcome := &Outcome{}
-	err = c.callEndpoint(ctx, requestTimeout, witness.Address, PathChanges, request, outcome)
+	path, body := request.selectEndpoint()
+	err = c.callEndpoint(ctx, requestTimeout, witness.Address, path, body, outcome)
 	if failure, found := errors.AsType[*ResponseError](err); found && failure.Outcome == "refused" {
 		return nil, attemptResult{err: err, isFinal: !hasErrorCode(err, wire.CodeUnavailable)}
 	}

@@ -49,6 +49,9 @@ type Progress struct {
 	Done bool `json:"done"`
 	// Abandoned is true if a later change undid this one.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// OnlyPropagating is true if the goal is committed, and all that remains is
+	// for a primary to learn of it.
+	OnlyPropagating bool `json:"only_propagating,omitempty"`
 	// Message says what was reached, or what the change waits for.
 	Message string `json:"message"`
 	// Copying is the member whose copy the change waits for, if any.
@@ -117,14 +120,14 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 }
 
 func assessAdoption(status *Status, epoch ids.Epoch) Progress {
-	switch {
-	case status.primary == nil:
-		return newPending("a primary: %s", status.Reason)
-	case status.primary.Report.Epoch < epoch:
-		return newPending("the primary %s to learn of epoch %d", status.Primary, epoch)
-	default:
+	progress := newPending("the primary %s to learn of epoch %d", status.Primary, epoch)
+	if status.primary == nil {
+		progress = newPending("a primary: %s", status.Reason)
+	} else if status.primary.Report.Epoch >= epoch {
 		return newDone("the primary %s has adopted epoch %d", status.Primary, epoch)
 	}
+	progress.OnlyPropagating = true
+	return progress
 }
 
 func assessWrites(status *Status) Progress {
@@ -170,7 +173,8 @@ func assessRemoval(status *Status, name string, committed *topology.Configuratio
 		epoch, id = tombstone.Removed, tombstone.Member.ID
 	}
 	if adoption := assessAdoption(status, epoch); !adoption.Done || status.findStandbyView(id) != nil {
-		return Progress{Message: fmt.Sprintf("the removal of %s is committed, but no primary has confirmed that it dropped the hold (%s)", name, adoption.Message)}
+		message := fmt.Sprintf("the removal of %s is committed, but no primary has confirmed that it dropped the hold; %s", name, adoption.Message)
+		return Progress{OnlyPropagating: true, Message: message}
 	}
 	return newDone("%s is removed, and the primary %s holds no log for it", name, status.Primary)
 }

@@ -58,10 +58,20 @@ func NewRootCommand() *cobra.Command {
 		"context `file` with the cluster's addresses and your certificate (default $EPOCHLOG_CONTEXT, else .epochlog/context.toml)")
 
 	addCommandGroup(root, "Data:", []*cobra.Command{
-		// append, read, trim, bench, postgres
+		// append, read, bench, postgres
+		newTrimCommand(),
 	})
 	addCommandGroup(root, "Operations:", []*cobra.Command{
-		// status, standby, policy, switchover, failover, history, verify, check, dashboard, inspect
+		// dashboard, inspect
+		newStatusCommand(),
+		newCheckCommand(),
+		newStandbyCommand(),
+		newPolicyCommand(),
+		newSwitchoverCommand(),
+		newFailoverCommand(),
+		newHistoryCommand(),
+		newVerifyCommand(),
+		newContextCommand(),
 	})
 	addCommandGroup(root, "Deployment:", []*cobra.Command{
 		// init, node, witness, cert, version

@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// implicitWaitTimeout bounds the wait of a change that waits without --wait. It
+// outlasts a failover.
+const implicitWaitTimeout = 15 * time.Second
+
+// changeFlags are the flags of every command that changes the configuration.
+type changeFlags struct {
+	dryRun  bool
+	wait    bool
+	ifEpoch uint64
+	reason  string
+	timeout units.Duration
+}
+
+func addChangeFlags(command *cobra.Command) *changeFlags {
+	flags := &changeFlags{}
+	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "show the plan and change nothing")
+	command.Flags().BoolVar(&flags.wait, "wait", false, "wait until the change has taken full effect; interrupting abandons nothing")
+	command.Flags().Var(&flags.timeout, "timeout", "stop waiting after this time (default: never with --wait)")
+	command.Flags().Uint64Var(&flags.ifEpoch, "if-epoch", 0, "refuse unless the current epoch is `N`")
+	command.Flags().StringVar(&flags.reason, "reason", "", "`text` to record in the history")
+	addYesFlag(command)
+	addJSONFlag(command)
+	return flags
+}
+
+// defineChange completes a command whose whole job is the change that
+// buildChange makes of its arguments.
+func defineChange(command *cobra.Command, buildChange func(arguments []string) (topology.Change, error)) *cobra.Command {
+	flags := addChangeFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		change, err := buildChange(arguments)
+		if err != nil {
+			return withExitStatus(exitUsage, err)
+		}
+		return runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			return flags.runChange(command, client, change, nil)
+		})(command, arguments)
+	}
+	return command
+}
+
+// changeReport is the --json output of a change.
+type changeReport struct {
+	*admin.Outcome
+	// Bundle is the directory that was written for a new host.
+	Bundle string `json:"bundle,omitempty"`
+	// Progress is set if the command waited.
+	Progress *admin.Progress `json:"progress,omitempty"`
+}
+
+// runChange is executeChange, followed by the JSON report if it is requested.
+func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) error {
+	report, err := f.executeChange(command, client, change, onCommit)
+	if report == nil || !isJSONRequested(command) {
+		return err
+	}
+	return errors.Join(err, printJSON(command, report))
+}
+
+// executeChange confirms, commits and awaits a change, and prints its text
+// report as it goes. It calls onCommit, if not nil, before it waits. It returns
+// a report whenever the change was planned or committed, even with an error.
+func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) (*changeReport, error) {
+	if command.Flags().Changed("if-epoch") && f.ifEpoch == 0 {
+		return nil, newUsageError("--if-epoch is 0, but epochs start at 1")
+	}
+	change.IfEpoch, change.Reason = ids.Epoch(f.ifEpoch), f.reason
+	outcome, isShown, err := f.commitChange(command, client, change)
+	if err != nil {
+		return nil, err
+	}
+	summary := *outcome
+	summary.Configuration = nil
+	report := &changeReport{Outcome: outcome}
+	defer func() { report.Outcome = &summary }()
+	if err := printText(command, func(output io.Writer) { writeOutcome(output, outcome, !isShown) }); err != nil || f.dryRun {
+		return report, err
+	}
+	if onCommit != nil {
+		if err := onCommit(report); err != nil {
+			return report, err
+		}
+	}
+	if !f.wait && !isAwaitedByDefault(change.Kind) {
+		return report, nil
+	}
+	return report, f.awaitChange(command, client, change, report)
+}
+
+// printText is printReport for a command that prints its JSON later, at once.
+func printText(command *cobra.Command, writeText func(io.Writer)) error {
+	if isJSONRequested(command) {
+		return nil
+	}
+	return printReport(command, nil, writeText)
+}
+
+// isAwaitedByDefault reports whether a change commits only an intent, or has an
+// effect that the next command is likely to depend on.
+func isAwaitedByDefault(kind topology.Kind) bool {
+	return kind == topology.KindRemoveStandby || kind == topology.KindRequestSwitchover || kind == topology.KindTrim || kind.IsOverride()
+}
+
+// commitChange asks for confirmation if the plan has risks. isShown is true if
+// it showed the plan.
+func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client, change topology.Change) (outcome *admin.Outcome, isShown bool, err error) {
+	ctx := command.Context()
+	isConfirmed, _ := command.Flags().GetBool(yesFlag)
+	isInteractive := isTerminal(command.InOrStdin())
+	// Trimming is an application's routine, and its argument names what it destroys.
+	isConfirmed = isConfirmed || change.Kind == topology.KindTrim && !isInteractive
+	if f.dryRun || !isConfirmed {
+		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
+			return outcome, false, classifyChangeError(err)
+		}
+		if isShown = len(outcome.Risks) > 0; isShown {
+			_, _ = fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
+			writePlanDetails(command.ErrOrStderr(), outcome)
+			if !isInteractive {
+				return nil, true, withExitStatus(exitRefused,
+					errors.New("this change needs confirmation and stdin is not a terminal, so nothing was changed; pass --yes to confirm it"))
+			}
+			if err := confirmAction(command, "Proceed?"); err != nil {
+				return nil, true, err
+			}
+		}
+		if change.Kind.IsOverride() {
+			// The operator judged the evidence of this epoch.
+			change.IfEpoch, isShown = outcome.PreviousEpoch, false
+		}
+	}
+	outcome, err = client.Submit(ctx, change)
+	return outcome, isShown, classifyChangeError(err)
+}
+
+func classifyChangeError(err error) error {
+	switch {
+	case errors.Is(err, admin.ErrUnknown):
+		return withExitStatus(exitUnknown, err)
+	case errors.Is(err, admin.ErrRefused):
+		return withExitStatus(exitRefused, err)
+	default:
+		return err
+	}
+}
+
+func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, change topology.Change, report *changeReport) error {
+	ctx, timeout := command.Context(), time.Duration(f.timeout)
+	if timeout == 0 && !f.wait {
+		timeout = implicitWaitTimeout
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	line := newProgressLine(command.ErrOrStderr())
+	progress, err := client.WaitForChange(ctx, change, report.Outcome, func(progress admin.Progress) { showChangeProgress(line, progress) })
+	line.finish()
+	report.Progress = &progress
+	switch {
+	case progress.Abandoned:
+		return errors.New(progress.Message)
+	case err != nil && (f.wait || !progress.OnlyPropagating):
+		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but epoch %d is committed and the change carries on: %s", report.Epoch, progress.Message))
+	}
+	return printText(command, func(output io.Writer) {
+		label := "Done"
+		if !progress.Done {
+			label = "Pending"
+		}
+		_, _ = fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(progress.Message))
+	})
+}
+
+func showChangeProgress(line *progressLine, progress admin.Progress) {
+	member := progress.Copying
+	if member == nil {
+		line.showStage(progress.Message)
+		return
+	}
+	timeLeft := "not gaining on the primary"
+	if member.CatchUpSeconds != nil {
+		timeLeft = admin.FormatSeconds(*member.CatchUpSeconds) + " left"
+	}
+	remainingBytes := int64(*member.LagBytes)
+	line.showBar("copying to "+member.Name, *member.RetainedBytes, *member.RetainedBytes+remainingBytes,
+		fmt.Sprintf("%s to go, %s, %s", units.FormatBytes(remainingBytes), admin.FormatRate(*member.ReceiveBytesPerSecond), timeLeft))
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// checkExitStatuses follows the convention of Nagios plugins.
+var checkExitStatuses = map[admin.Severity]int{
+	admin.SeverityOK: 0, admin.SeverityWarning: 1, admin.SeverityCritical: 2, admin.SeverityUnknown: 3,
+}
+
+func newCheckCommand() *cobra.Command {
+	var maxLag units.Duration
+	certificateWarning := units.Duration(admin.DefaultCertificateWarning)
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Grade the cluster's health, with the exit statuses of a monitoring plugin",
+		Long: `Report what 'status' finds, and the risks that have done no harm yet: witness
+placement, expiring certificates, filling disks and an outdated context file.
+
+Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
+		Args: cobra.NoArgs,
+	}
+	timeout := addReplyTimeoutFlag(command)
+	command.Flags().Var(&maxLag, "max-lag", "warn of an async standby that lags by more than this")
+	command.Flags().Var(&certificateWarning, "certificate-warning", "warn of a certificate that expires within this time")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *timeout <= 0 {
+			return newUsageError("--timeout must be positive")
+		}
+		options := admin.CheckOptions{MaxLag: time.Duration(maxLag), CertificateWarning: time.Duration(certificateWarning)}
+		report, err := checkCluster(command, time.Duration(*timeout), options)
+		if err != nil {
+			report = admin.CheckReport{Severity: admin.SeverityUnknown, Summary: err.Error(), Findings: []admin.Finding{}}
+		}
+		err = printReport(command, report, func(output io.Writer) {
+			_, _ = fmt.Fprintf(output, "EPOCHLOG %s: %s\n", strings.ToUpper(string(report.Severity)), report.Summary)
+			writeFindings(output, report.Findings)
+		})
+		if err != nil || report.Severity == admin.SeverityOK {
+			return err
+		}
+		return withExitStatus(checkExitStatuses[report.Severity], errors.New(""))
+	}
+	return command
+}
+
+func checkCluster(command *cobra.Command, timeout time.Duration, options admin.CheckOptions) (admin.CheckReport, error) {
+	clientContext, err := loadContext(command)
+	if err != nil {
+		return admin.CheckReport{}, err
+	}
+	credentials, err := pki.Load(clientContext.TLS)
+	if err != nil {
+		return admin.CheckReport{}, err
+	}
+	client, err := admin.NewClient(clientContext)
+	if err != nil {
+		return admin.CheckReport{}, err
+	}
+	defer client.Close()
+	client.ReplyTimeout = timeout
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return admin.CheckReport{}, err
+	}
+	options.Context, options.ClientCertificateExpiry = clientContext, credentials.GetIdentity().NotAfter
+	return admin.CheckStatus(status, options), nil
+}

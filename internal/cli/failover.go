@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func newFailoverCommand() *cobra.Command {
+	var trustDisks, allowDataLoss bool
+	command := &cobra.Command{
+		Use:   "failover --trust-disks | --allow-data-loss",
+		Short: "Override or pause automatic failover",
+		Long: `The witnesses fail over by themselves whenever they can prove that nothing saved is
+lost. When they cannot, 'status' says why and names one of these overrides. Each
+shows its evidence and asks first. To move a healthy primary, use 'switchover'.
+
+--trust-disks stops waiting for a process that has not returned since a restart of
+the others. It is safe unless a remaining disk was restored from an older image.
+
+--allow-data-loss appoints the best log on any reachable node, async standbys
+included. Saved records that only unreachable nodes have are lost; when such a node
+returns, it quarantines them.`,
+		Args: cobra.NoArgs,
+	}
+	command.Flags().BoolVar(&trustDisks, "trust-disks", false, "appoint the best log among the commit set members that are reachable")
+	command.Flags().BoolVar(&allowDataLoss, "allow-data-loss", false, "appoint the best log among all reachable data nodes")
+	command.MarkFlagsMutuallyExclusive("trust-disks", "allow-data-loss")
+	command.MarkFlagsOneRequired("trust-disks", "allow-data-loss")
+	flags := addChangeFlags(command)
+	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+		if allowDataLoss {
+			return flags.runChange(command, client, topology.Change{Kind: topology.KindAllowDataLoss}, nil)
+		}
+		return flags.runChange(command, client, topology.Change{Kind: topology.KindTrustDisks}, nil)
+	})
+	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())
+	return command
+}
+
+func newFailoverPauseCommand() *cobra.Command {
+	duration := units.Duration(time.Hour)
+	command := &cobra.Command{
+		Use:   "pause",
+		Short: "Suspend automatic failover for maintenance, with an expiry",
+		Long: `Suspend automatic failover. If the primary fails or restarts meanwhile, writes stop
+until the pause ends. Switchovers and standby changes still work.`,
+		Example: "  epochlog failover pause --for 30m --reason 'switch firmware update'",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().Var(&duration, "for", "length of the pause, at most 7d")
+	return defineChange(command, func([]string) (topology.Change, error) {
+		if duration <= 0 || time.Duration(duration) > topology.MaxFailoverPause {
+			return topology.Change{}, errors.New("--for must be positive and at most 7d")
+		}
+		return topology.Change{Kind: topology.KindPauseFailover, Until: time.Now().Add(time.Duration(duration))}, nil
+	})
+}
+
+func newFailoverResumeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "resume", Short: "End a pause of automatic failover", Args: cobra.NoArgs}
+	return defineChange(command, func([]string) (topology.Change, error) {
+		return topology.Change{Kind: topology.KindPauseFailover}, nil
+	})
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func writeOutcome(output io.Writer, outcome *admin.Outcome, withDetails bool) {
+	summary := sanitizeText(outcome.Summary)
+	switch {
+	case outcome.AlreadyDone:
+		_, _ = fmt.Fprintf(output, "Already in effect; the epoch stays %d\n", outcome.Epoch)
+	case outcome.DryRun:
+		_, _ = fmt.Fprintf(output, "Dry run, nothing changed. Epoch %d -> %d would record: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
+	default:
+		_, _ = fmt.Fprintf(output, "Epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
+	}
+	if withDetails {
+		writePlanDetails(output, outcome)
+	}
+}
+
+func writePlanDetails(output io.Writer, outcome *admin.Outcome) {
+	var rows [][]string
+	addRow := func(label, text string) { rows = append(rows, []string{"  " + label + ":", text}) }
+	if outcome.CopyBytes != nil {
+		addRow("Copy", units.FormatBytes(*outcome.CopyBytes))
+	}
+	if freeBytes := outcome.FreeBytes; freeBytes != nil && *freeBytes > 0 {
+		addRow("Free", "up to "+units.FormatBytes(*freeBytes)+" on each node")
+	} else if freeBytes != nil {
+		addRow("Free", "0 B")
+	}
+	if outcome.Site != nil {
+		addRow("Site "+outcome.Site.Name, describeSiteMembers(outcome.Site.Members))
+	}
+	for _, note := range outcome.Notes {
+		addRow("Note", note)
+	}
+	for _, risk := range outcome.Risks {
+		addRow("Caution", risk)
+	}
+	if outcome.Appointment != nil {
+		writeAppointment(output, outcome.Appointment)
+	}
+	writeTable(output, rows)
+}
+
+func describeSiteMembers(members []admin.SiteMember) string {
+	if len(members) == 0 {
+		return "no data node remains"
+	}
+	descriptions := make([]string, len(members))
+	for index, member := range members {
+		state := string(member.Role)
+		if member.Disconnected {
+			state += ", disconnected"
+		}
+		descriptions[index] = fmt.Sprintf("%s (%s)", member.Name, state)
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+func writeAppointment(output io.Writer, appointment *admin.Appointment) {
+	_, _ = fmt.Fprintf(output, "  %d of %d witnesses find the primary unreachable. Offset %d is known to have been saved.\n\n",
+		appointment.VoteCount, appointment.VoterCount, appointment.KnownSavedOffset)
+	rows := [][]string{{"  NODE", "ROLE", "LAST TERM", "END OFFSET", "SAVED OFFSET", ""}}
+	for _, log := range appointment.Logs {
+		row := []string{"  " + log.Name, string(log.Role), "?", "?", "?", "no report"}
+		if report := log.Report; report != nil {
+			row = append(row[:2], fmt.Sprint(report.LastTerm), fmt.Sprint(report.End.Offset), fmt.Sprint(report.Saved.Offset))
+			if log.Name == appointment.Primary {
+				row = append(row, "new primary")
+			} else if report.Damaged {
+				row = append(row, "damaged")
+			} else {
+				row = append(row, "")
+			}
+		}
+		rows = append(rows, row)
+	}
+	writeTable(output, rows)
+	_, _ = fmt.Fprintln(output)
+}

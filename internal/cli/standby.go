@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+func newStandbyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "standby", Short: "Add, retire and resync data nodes while writes go on"}
+	command.AddCommand(newStandbyAddCommand(), newStandbyRemoveCommand(), newStandbyResyncCommand(), newStandbySetCommand())
+	return command
+}
+
+func newStandbyAddCommand() *cobra.Command {
+	var member topology.Member
+	var history string
+	command := &cobra.Command{
+		Use:   "add NAME --site SITE --address HOST:PORT",
+		Short: "Add an async standby",
+		Long: `Add a data node. It joins by copying the retained log from the primary, which
+holds that log from this change on.
+
+If the context names the cluster's authority, this also writes the node's bundle.
+Copy it to the new host and run 'epochlog node' there, before or after this
+command returns. Repeating the command is safe.`,
+		Example: "  epochlog standby add east-4 --site east --address 10.2.0.14:7400 --wait",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&member.Site, "site", "", "`name` of the node's site")
+	command.Flags().StringVar(&member.Address, "address", "", "`HOST:PORT` at which the other processes reach the node")
+	command.Flags().BoolVar(&member.SyncEligible, "sync-eligible", true, "let the node become a synchronous standby or the primary")
+	command.Flags().StringVar(&history, "history", "", "keep a longer `window` than the policy: a size, a duration or until_trim")
+	requireFlags(command, "site", "address")
+	flags := addChangeFlags(command)
+	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		member.Name = arguments[0]
+		if history != "" {
+			window, err := topology.ParseHistoryWindow(history)
+			if err != nil {
+				return withExitStatus(exitUsage, err)
+			}
+			member.History = &window
+		}
+		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, nil)
+	})
+	return command
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		_ = command.MarkFlagRequired(name) // It fails only for a flag that is not defined.
+	}
+}
+
+func newStandbyRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Retire a data node and free the log held for it",
+		Long: `Remove a data node, running or not. A synchronous standby is replaced first, and
+the primary switches over first. The change is refused if too few reachable nodes
+would remain for the synchronous set.
+
+The command returns once the removal is committed and the primary has dropped the
+node's hold. Without --wait it gives that 15 seconds: it then says so and exits
+with 0 if only the hold is unconfirmed, or with 4 if the node is still being
+replaced. Repeating the command is safe.`,
+		Example: "  epochlog standby remove east-1 --reason 'end of lease' --yes",
+		Args:    cobra.ExactArgs(1),
+	}
+	return defineChange(command, func(arguments []string) (topology.Change, error) {
+		return topology.Change{Kind: topology.KindRemoveStandby, Name: arguments[0]}, nil
+	})
+}
+
+func newStandbyResyncCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resync NAME",
+		Short: "Make an async standby or a removed node join again",
+		Long: `Make a node join again under a new member ID, at the address that it had. Its log
+is reused where it is proven to match the primary's, and is otherwise quarantined.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return defineChange(command, func(arguments []string) (topology.Change, error) {
+		return topology.Change{Kind: topology.KindResyncStandby, Name: arguments[0]}, nil
+	})
+}
+
+func newStandbySetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set NAME KEY VALUE",
+		Short: "Change a setting of one data node",
+		Long: `Change a setting of one data node.
+
+  sync_eligible  whether it may become a synchronous standby or the primary
+  history        a longer window than the policy: a size, a duration, until_trim or default`,
+		Example: "  epochlog standby set west-1 history 30d",
+		Args:    cobra.ExactArgs(3),
+	}
+	return defineChange(command, func(arguments []string) (topology.Change, error) {
+		return topology.Change{Kind: topology.KindSetMember, Name: arguments[0], Key: arguments[1], Value: arguments[2]}, nil
+	})
+}

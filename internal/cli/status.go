@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func newStatusCommand() *cobra.Command {
+	var watch bool
+	interval := units.Duration(time.Second)
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show whether writes are accepted, and every node's role, lag and held log",
+		Long: `Show the cluster at a glance. It asks every process directly, so it works
+without a primary or a witness majority; "?" (null in JSON) is unknown.
+
+BEHIND is the saved log that a node lacks, and LAG bounds how stale its reads are.
+HELD is the log that every node keeps for it. TIME LEFT is how long, at the current
+rates, until that hold is dropped and the node needs a resync.
+
+The exit status is 0 whenever a status is shown. For monitoring, use 'check'.`,
+		Args: cobra.NoArgs,
+	}
+	timeout := addReplyTimeoutFlag(command)
+	command.Flags().BoolVarP(&watch, "watch", "w", false, "repeat until interrupted; with --json, print one object on each line")
+	command.Flags().Var(&interval, "interval", "time between the updates of --watch")
+	addJSONFlag(command)
+	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+		if *timeout <= 0 || interval <= 0 {
+			return newUsageError("--timeout and --interval must be positive")
+		}
+		client.ReplyTimeout = time.Duration(*timeout)
+		if watch {
+			return watchStatus(command, client, time.Duration(interval))
+		}
+		status, err := client.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		return printReport(command, status, func(output io.Writer) { writeStatus(output, status) })
+	})
+	return command
+}
+
+func addReplyTimeoutFlag(command *cobra.Command) *units.Duration {
+	timeout := units.Duration(admin.DefaultReplyTimeout)
+	command.Flags().Var(&timeout, "timeout", "time after which a silent process counts as unreachable")
+	return &timeout
+}
+
+func watchStatus(command *cobra.Command, client *admin.Client, interval time.Duration) error {
+	const clearScreen = "\x1b[H\x1b[2J"
+	ctx, output := command.Context(), command.OutOrStdout()
+	for ticks := time.Tick(interval); ; {
+		status, err := client.GetStatus(ctx)
+		var frame bytes.Buffer
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil:
+			printProgress(command, "epochlog: %v", err)
+		case isJSONRequested(command):
+			if err := json.NewEncoder(&frame).Encode(status); err != nil {
+				return err
+			}
+		default:
+			if isTerminal(output) {
+				frame.WriteString(clearScreen)
+			}
+			fmt.Fprintln(&frame, status.Time.Format(time.DateTime))
+			writeStatus(&frame, status)
+			fmt.Fprintln(&frame)
+		}
+		if _, err := output.Write(frame.Bytes()); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+func writeStatus(output io.Writer, status *admin.Status) {
+	writes := "NOT ACCEPTED: " + status.Reason
+	if status.Writable {
+		writes = fmt.Sprintf("accepted by %s, at %s", status.Primary, admin.FormatRate(*status.WriteBytesPerSecond))
+	}
+	saved := fmt.Sprintf("unknown, at least %d", status.MinSavedOffset)
+	if status.SavedOffset != nil {
+		saved = fmt.Sprint(*status.SavedOffset)
+	}
+	epoch := fmt.Sprintf("%d (term %d)", status.Epoch, status.Term)
+	if !status.WitnessMajority {
+		epoch += ", not confirmed by a witness majority"
+	}
+	writeTable(output, [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}})
+
+	rows := [][]string{{"NODE", "SITE", "ROLE", "STATE", "LAG", "BEHIND", "HELD", "TIME LEFT", "LOG", "FREE"}}
+	for _, member := range status.Members {
+		rows = append(rows, formatMemberRow(status, member))
+	}
+	_, _ = fmt.Fprintln(output)
+	writeTable(output, rows)
+
+	rows = [][]string{{"WITNESS", "SITE", "STATE", "EPOCH"}}
+	for _, witness := range status.Witnesses {
+		epoch := "?"
+		if witness.Epoch != nil {
+			epoch = fmt.Sprint(*witness.Epoch)
+		}
+		rows = append(rows, []string{witness.Name, witness.Site, describeWitnessState(witness), epoch})
+	}
+	_, _ = fmt.Fprintln(output)
+	writeTable(output, rows)
+
+	if len(status.Findings) > 0 {
+		_, _ = fmt.Fprintln(output)
+		writeFindings(output, status.Findings)
+	}
+}
+
+func formatMemberRow(status *admin.Status, member admin.MemberStatus) []string {
+	role := string(member.Role)
+	if member.Retiring {
+		role += ", retiring"
+	}
+	lag := formatOptional(member.LagSeconds, admin.FormatSeconds)
+	behind := formatOptional(member.LagBytes, func(count uint64) string { return units.FormatBytes(int64(count)) })
+	held := formatOptional(member.HeldBytes, units.FormatBytes)
+	timeLeft := "-"
+	if member.HoldSecondsLeft != nil {
+		timeLeft = admin.FormatSeconds(*member.HoldSecondsLeft)
+	}
+	if member.Role == topology.RolePrimary {
+		lag, behind, held = "-", "-", "-"
+	}
+	return []string{
+		member.Name, member.Site, role, describeMemberState(status, member), lag, behind, held, timeLeft,
+		formatOptional(member.RetainedBytes, units.FormatBytes), formatOptional(member.FreeBytes, units.FormatBytes),
+	}
+}
+
+func describeMemberState(status *admin.Status, member admin.MemberStatus) string {
+	switch {
+	case !member.Reachable:
+		return "UNREACHABLE"
+	case member.Role == topology.RolePrimary && status.Writable:
+		return "writable"
+	case member.Role == topology.RolePrimary:
+		return "NOT WRITABLE"
+	case member.HeldBytes == nil:
+		return "no primary"
+	case !member.Connected:
+		return "DISCONNECTED"
+	case member.Role == topology.RoleJoining:
+		return "copying"
+	case !member.Readable || member.CatchUpSeconds != nil:
+		return "catching up"
+	default:
+		return "streaming"
+	}
+}
+
+func describeWitnessState(witness admin.WitnessStatus) string {
+	switch {
+	case !witness.Reachable:
+		return "UNREACHABLE"
+	case witness.Learner:
+		return "learner"
+	case !witness.Voting:
+		return "NOT VOTING"
+	case witness.Leader:
+		return "leader"
+	default:
+		return "follower"
+	}
+}
+
+func writeFindings(output io.Writer, findings []admin.Finding) {
+	for _, finding := range findings {
+		label := cmp.Or(map[admin.Severity]string{admin.SeverityOK: "Note"}[finding.Severity], strings.ToUpper(string(finding.Severity)))
+		_, _ = fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(finding.Message))
+		if finding.Command != "" {
+			_, _ = fmt.Fprintf(output, "    $ %s\n", sanitizeText(finding.Command))
+		}
+	}
+}

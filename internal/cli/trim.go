@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+func newTrimCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "trim OFFSET",
+		Short: "Let go of the records before OFFSET",
+		Long: `Make the records before OFFSET unreadable on every node. Their disk space returns,
+a whole segment at a time, once no standby needs them. OFFSET may not exceed the
+saved offset.
+
+It needs the writer role, and asks for confirmation only at a terminal.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return defineChange(command, func(arguments []string) (topology.Change, error) {
+		offset, err := strconv.ParseUint(arguments[0], 10, 63)
+		if err != nil {
+			return topology.Change{}, fmt.Errorf("OFFSET is %q, expected a non-negative integer", arguments[0])
+		}
+		return topology.Change{Kind: topology.KindTrim, Offset: ids.Offset(offset)}, nil
+	})
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func newVerifyCommand() *cobra.Command {
+	var maxRate units.Bytes
+	var requireAll bool
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Reread every replica from disk and compare checksums",
+		Long: `Make every reachable data node reread its saved log from disk, in parallel, and
+compare the checksums. Writes and release go on meanwhile. A node that finds
+damage repairs it from a peer.
+
+Exit status: 0 if the replicas that were read are identical, 1 if one is damaged
+or differs, 4 if too few could be read to tell.`,
+		Args: cobra.NoArgs,
+		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			line := newProgressLine(command.ErrOrStderr())
+			report, err := client.Verify(command.Context(), admin.VerifyOptions{
+				MaxBytesPerSecond: int64(maxRate),
+				ReportProgress:    func(doneBytes, totalBytes int64) { showVerifyProgress(line, doneBytes, totalBytes) },
+			})
+			line.finish()
+			if err != nil {
+				return withExitStatus(exitUnknown, err)
+			}
+			if err := printReport(command, report, func(output io.Writer) { writeVerifyReport(output, report) }); err != nil {
+				return err
+			}
+			return judgeVerifyReport(report, requireAll)
+		}),
+	}
+	command.Flags().Var(&maxRate, "max-rate", "bytes that each node may read in a second, on average (default: no limit)")
+	command.Flags().BoolVar(&requireAll, "require-all", false, "exit with 4 unless every data node was read")
+	addJSONFlag(command)
+	return command
+}
+
+func showVerifyProgress(line *progressLine, doneBytes, totalBytes int64) {
+	rate := float64(doneBytes) / time.Since(line.started).Seconds()
+	line.showBar("verifying", doneBytes, totalBytes, fmt.Sprintf("%s of %s, %s, %s left", units.FormatBytes(doneBytes),
+		units.FormatBytes(totalBytes), admin.FormatRate(int64(rate)), admin.FormatSeconds(float64(totalBytes-doneBytes)/rate)))
+}
+
+func listUnreadReplicas(report *admin.VerifyReport) []string {
+	var names []string
+	for _, replica := range report.Replicas {
+		if replica.Error != "" {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
+}
+
+func judgeVerifyReport(report *admin.VerifyReport, requireAll bool) error {
+	unread := listUnreadReplicas(report)
+	switch {
+	case !report.Identical:
+		return errors.New("the replicas are not identical")
+	case len(unread) > 0 && (requireAll || len(report.Replicas)-len(unread) < 2):
+		return withExitStatus(exitUnknown, fmt.Errorf("could not read %s", strings.Join(unread, ", ")))
+	default:
+		return nil
+	}
+}
+
+func writeVerifyReport(output io.Writer, report *admin.VerifyReport) {
+	results := map[string]string{}
+	for _, difference := range report.Differences {
+		results[difference.Name] = "DIFFERS"
+	}
+	rows := [][]string{{"NODE", "FIRST OFFSET", "END OFFSET", "READ", "COMPARED", "RESULT"}}
+	for _, replica := range report.Replicas {
+		result, differs := results[replica.Name]
+		switch {
+		case differs:
+		case replica.Error != "":
+			result = "NOT CHECKED: " + replica.Error
+		case replica.ReleasedBytes > 0:
+			result = fmt.Sprintf("ok (%s released meanwhile)", units.FormatBytes(replica.ReleasedBytes))
+		default:
+			result = "ok"
+		}
+		rows = append(rows, []string{
+			replica.Name, fmt.Sprint(replica.First.Offset), fmt.Sprint(replica.End.Offset),
+			units.FormatBytes(replica.ReadBytes), units.FormatBytes(replica.ComparedBytes), result,
+		})
+	}
+	writeTable(output, rows)
+	_, _ = fmt.Fprintln(output)
+	for _, difference := range report.Differences {
+		_, _ = fmt.Fprintf(output, "%s differs between offsets %d and %d (positions %d and %d): %s\n", difference.Name,
+			difference.From.Offset, difference.To.Offset, difference.From.Position, difference.To.Position, sanitizeText(difference.Reason))
+	}
+	if readCount := len(report.Replicas) - len(listUnreadReplicas(report)); report.Identical {
+		_, _ = fmt.Fprintf(output, "No difference; %d of %d replicas were read.\n", readCount, len(report.Replicas))
+	}
+}
