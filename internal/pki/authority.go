@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -10,9 +11,12 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -92,34 +96,62 @@ func (a *Authority) Encode() (certificatePEM, keyPEM []byte, err error) {
 // Issue creates a key and its certificate. Only a server role gets the serverAuth usage, so
 // no TLS library accepts a client's certificate from a server.
 func (a *Authority) Issue(request Request) (Bundle, error) {
-	if _, err := ParseRole(string(request.Role)); err != nil {
-		return Bundle{}, err
-	}
-	if err := topology.ValidateName("name", request.Name); err != nil {
-		return Bundle{}, err
-	}
-	if request.Validity == 0 {
-		request.Validity = DefaultValidity
-	}
-	now := time.Now()
-	template := &x509.Certificate{
-		Subject:   pkix.Name{OrganizationalUnit: []string{string(request.Role)}, CommonName: request.Name},
-		URIs:      []*url.URL{formatURI(a.cluster, request.Role, request.Name, now)},
-		NotBefore: now.Add(-maxClockSkew), NotAfter: now.Add(min(request.Validity, a.certificate.NotAfter.Sub(now))),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, BasicConstraintsValid: true,
-	}
-	if request.Role.IsServer() {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		addHosts(template, append([]string{request.Name}, request.Hosts...))
-	}
-	key, err := generateKey()
+	template, key, err := request.buildTemplate(a.cluster)
 	if err != nil {
 		return Bundle{}, err
 	}
+	now := time.Now()
+	template.URIs[0].RawQuery = issuedParameter + "=" + strconv.FormatInt(now.UnixMicro(), 10)
+	template.NotBefore = now.Add(-maxClockSkew)
+	template.NotAfter = now.Add(min(cmp.Or(request.Validity, DefaultValidity), a.certificate.NotAfter.Sub(now)))
 	bundle, err := signCertificate(template, key, a.certificate, a.key)
 	bundle.Authority = a.certificatePEM
 	return bundle, err
+}
+
+// CreateSigningRequest creates a key, and a PKCS #10 request for another authority to sign.
+func CreateSigningRequest(cluster ids.ClusterID, request Request) (requestPEM, keyPEM []byte, err error) {
+	template, key, err := request.buildTemplate(cluster)
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{
+		Subject: template.Subject, URIs: template.URIs, DNSNames: template.DNSNames, IPAddresses: template.IPAddresses,
+	}, key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("create the signing request of %s: %w", request.Name, err)
+	}
+	keyPEM, err = encodeKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE REQUEST", Bytes: encoded}), keyPEM, err
+}
+
+func (r *Request) buildTemplate(cluster ids.ClusterID) (*x509.Certificate, *ecdsa.PrivateKey, error) {
+	_, roleError := ParseRole(string(r.Role))
+	if err := cmp.Or(roleError, topology.ValidateName("name", r.Name)); err != nil {
+		return nil, nil, err
+	}
+	for _, host := range r.Hosts {
+		if topology.ValidateAddress(net.JoinHostPort(host, "1")) != nil || strings.Contains(host, ":") && !isIPAddress(host) {
+			return nil, nil, fmt.Errorf("host %.80q of %s must be a DNS name or an IP address, without a port", host, r.Name)
+		}
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{OrganizationalUnit: []string{string(r.Role)}, CommonName: r.Name},
+		URIs:        []*url.URL{{Scheme: uriScheme, Host: string(cluster), Path: "/" + string(r.Role) + "/" + r.Name}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, BasicConstraintsValid: true,
+	}
+	if r.Role.IsServer() {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		addHosts(template, append([]string{r.Name}, r.Hosts...))
+	}
+	key, err := generateKey()
+	return template, key, err
+}
+
+func isIPAddress(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil
 }
 
 func addHosts(template *x509.Certificate, hosts []string) {

@@ -121,21 +121,28 @@ func parseBundle(bundle Bundle) (*snapshot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("authority: %w", err)
 	}
-	chain, err := ParseCertificates(bundle.Certificate)
+	chain, identity, err := ParseChain(bundle.Certificate)
 	if err != nil {
 		return nil, err
 	}
-	parsed := &snapshot{bundle: bundle, verifier: newVerifier(roots)}
+	parsed := &snapshot{bundle: bundle, identity: identity, verifier: newVerifier(roots)}
 	if parsed.certificate, err = tls.X509KeyPair(trimByteOrderMark(bundle.Certificate), trimByteOrderMark(bundle.Key)); err != nil {
-		return nil, err
-	}
-	if parsed.identity, err = ParseIdentity(chain[0]); err != nil {
 		return nil, err
 	}
 	if err := parsed.verifier.verifyChain(chain, x509.ExtKeyUsageClientAuth); err != nil || !parsed.identity.Role.IsServer() {
 		return parsed, err
 	}
 	return parsed, parsed.verifier.verifyChain(chain, x509.ExtKeyUsageServerAuth)
+}
+
+// ParseChain returns the certificates in a PEM file and the identity in the first, unverified.
+func ParseChain(content []byte) ([]*x509.Certificate, Identity, error) {
+	chain, err := ParseCertificates(content)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	identity, err := parseIdentity(chain[0])
+	return chain, identity, err
 }
 
 // ParseCertificates returns the certificates in a PEM file: at least one.

@@ -83,11 +83,11 @@ func IdentifyPeer(state *tls.ConnectionState) (Identity, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer presented no certificate")
 	}
-	return ParseIdentity(state.PeerCertificates[0])
+	return parseIdentity(state.PeerCertificates[0])
 }
 
-// ParseIdentity reads the identity in a certificate, without verifying its signature.
-func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
+// parseIdentity reads the identity in a certificate, without verifying its signature.
+func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	uris := slices.DeleteFunc(slices.Clone(certificate.URIs), func(uri *url.URL) bool { return uri.Scheme != uriScheme })
 	if len(uris) != 1 {
 		return Identity{}, fmt.Errorf("certificate %.80q has %d subject alternative names of the form URI:epochlog://CLUSTER/ROLE/NAME, expected 1",
@@ -110,11 +110,4 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		identity.IssuedAt = time.UnixMicro(microseconds).UTC()
 	}
 	return identity, nil
-}
-
-func formatURI(cluster ids.ClusterID, role Role, name string, issuedAt time.Time) *url.URL {
-	return &url.URL{
-		Scheme: uriScheme, Host: string(cluster), Path: "/" + string(role) + "/" + name,
-		RawQuery: issuedParameter + "=" + strconv.FormatInt(issuedAt.UnixMicro(), 10),
-	}
 }

@@ -252,7 +252,9 @@ func (a *acceptor) logRefusal(accepted *socket, err error) {
 	if isAlert(err) {
 		err = fmt.Errorf("the peer rejected this process's certificate; it may expect another cluster, name or authority: %w", err)
 	}
-	a.logLimiter.Do(func() { a.logger.Warn("connection refused", "peer_address", accepted.RemoteAddr().String(), "error", err) })
+	a.logLimiter.Do(func() {
+		a.logger.Warn("connection refused", "peer_address", accepted.RemoteAddr().String(), "error", err)
+	})
 }
 
 // isAlert reports whether err is a TLS alert from the peer, which crypto/tls marks in this way.
