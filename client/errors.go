@@ -39,6 +39,8 @@ var (
 	ErrOutOfRange error = wire.NewError(wire.CodeOutOfRange, "the offset is beyond the saved offset")
 	// ErrLagging means that no permitted node meets MaxLag or MinOffset.
 	ErrLagging error = wire.NewError(wire.CodeLagging, "the node lags too far")
+	// ErrRemoved means that the node is no longer a member of the cluster.
+	ErrRemoved error = wire.NewError(wire.CodeRemoved, "the node is not a member")
 	// ErrDiverged means that a failover with data loss replaced records that
 	// the Reader had already returned.
 	ErrDiverged error = wire.NewError(wire.CodeDiverged, "the log diverged")

@@ -71,12 +71,10 @@ func (p *Pipeline) Flush() error {
 // Close flushes the Pipeline and releases it. To abandon the queued appends
 // instead, end its context first.
 func (p *Pipeline) Close() error {
-	err := p.Flush()
-	p.stopWatching()
+	defer p.stopWatching()
 	p.client.mutex.Lock()
-	defer p.client.mutex.Unlock()
-	if p.stream.Err == nil {
-		p.stream.Err = ErrClosed
-	}
-	return err
+	p.stream.Close(ErrClosed)
+	p.client.notifyWaiters()
+	p.client.mutex.Unlock()
+	return p.Flush()
 }

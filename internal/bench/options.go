@@ -62,6 +62,8 @@ func (o Options) Validate() error {
 		return errors.New("rate, connections, depth and batch size must not be negative")
 	case o.Duration < 0 || o.Warmup < 0 || o.Timeout < 0 || o.Interval < 0:
 		return errors.New("duration, warmup, timeout and interval must not be negative")
+	case o.Connections > maxConnections:
+		return fmt.Errorf("connections is %d, expected at most %d", o.Connections, maxConnections)
 	case o.Skew < 0 || math.IsNaN(o.Skew):
 		return fmt.Errorf("skew is %g, expected at least 0", o.Skew)
 	case o.Size != SizeWAL && o.Size < headerBytes:

@@ -14,7 +14,9 @@ import (
 
 const (
 	// headerBytes holds a record's run ID, connection index and serial number.
-	headerBytes = 16
+	headerBytes    = 16
+	connectionBits = 20
+	maxConnections = 1 << connectionBits
 	// corpusBytes is beyond the window of common compressors.
 	corpusBytes = 32 << 20
 	pageBytes   = 8192
@@ -67,21 +69,22 @@ type recordID struct {
 // workload derives a record's size and content from its ID, so that the
 // verifier needs no copy of what was written.
 type workload struct {
-	runID  uint32
+	runID  uint64
 	size   Size
 	corpus []byte
 }
 
 func newWorkload(options Options) *workload {
-	w := &workload{runID: rand.Uint32(), size: options.Size}
+	w := &workload{runID: rand.Uint64N(1 << (56 - connectionBits)), size: options.Size}
 	var seed [32]byte
-	binary.LittleEndian.PutUint32(seed[:], w.runID)
+	binary.LittleEndian.PutUint64(seed[:], w.runID)
 	source := rand.NewChaCha8(seed)
 	w.corpus = make([]byte, corpusBytes+options.Size.getMaxBytes())
 	if options.Compressible {
 		fillWithRows(w.corpus, rand.New(source))
 	} else {
 		_, _ = source.Read(w.corpus) // It never fails.
+		w.corpus = bytes.ReplaceAll(w.corpus, []byte{'\n'}, []byte{' '})
 	}
 	return w
 }
@@ -91,7 +94,7 @@ func fillWithRows(corpus []byte, random *rand.Rand) {
 	states := []string{"admitted", "observed", "transferred", "discharged"}
 	var row []byte
 	for index := 0; len(corpus) > 0; index++ {
-		row = fmt.Appendf(row[:0], "id=%09d patient=%07d ward=%02d state=%-12s value=%08x\n",
+		row = fmt.Appendf(row[:0], "id=%09d patient=%07d ward=%02d state=%-12s value=%08x;",
 			index, random.IntN(500_000), random.IntN(40), states[random.IntN(len(states))], random.Uint32())
 		corpus = corpus[copy(corpus, row):]
 	}
@@ -99,7 +102,7 @@ func fillWithRows(corpus []byte, random *rand.Rand) {
 
 // getBody returns the bytes of a record after its header.
 func (w *workload) getBody(id recordID) []byte {
-	hash := hashRecord(id, uint64(w.runID))
+	hash := hashRecord(id, w.runID)
 	size := uint64(w.size)
 	if w.size == SizeWAL {
 		size = 40 + (hash>>48)%57
@@ -111,17 +114,34 @@ func (w *workload) getBody(id recordID) []byte {
 }
 
 func (w *workload) appendRecord(buffer []byte, id recordID) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, w.runID)
-	buffer = binary.LittleEndian.AppendUint32(buffer, id.connection)
-	return append(binary.LittleEndian.AppendUint64(buffer, id.serial), w.getBody(id)...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, spreadBits(w.runID<<connectionBits|uint64(id.connection)))
+	return append(binary.LittleEndian.AppendUint64(buffer, spreadBits(id.serial)), w.getBody(id)...)
 }
 
 // parseRecord returns the ID of a record, and false if it is another writer's.
 func (w *workload) parseRecord(data []byte) (recordID, bool) {
-	if len(data) < headerBytes || binary.LittleEndian.Uint32(data) != w.runID {
+	if len(data) < headerBytes {
 		return recordID{}, false
 	}
-	return recordID{connection: binary.LittleEndian.Uint32(data[4:]), serial: binary.LittleEndian.Uint64(data[8:])}, true
+	origin := gatherBits(binary.LittleEndian.Uint64(data))
+	id := recordID{connection: uint32(origin % maxConnections), serial: gatherBits(binary.LittleEndian.Uint64(data[8:]))}
+	return id, origin>>connectionBits == w.runID
+}
+
+// spreadBits puts 56 bits into bytes whose top bit is set. No record then
+// contains a newline, and `epochlog read` can print a log that bench wrote.
+func spreadBits(value uint64) (spread uint64) {
+	for index := range 8 {
+		spread |= (value>>(7*index)&0x7f | 0x80) << (8 * index)
+	}
+	return spread
+}
+
+func gatherBits(spread uint64) (value uint64) {
+	for index := range 8 {
+		value |= spread >> (8 * index) & 0x7f << (7 * index)
+	}
+	return value
 }
 
 func (w *workload) isIntact(id recordID, data []byte) bool {

@@ -47,8 +47,13 @@ type Producer struct {
 	isPaused      bool
 	lastRefusal   error
 	// stopping holds the streams to cancel once no result is outstanding.
-	stopping    []*Stream
+	stopping    []stop
 	completions []Completion
+}
+
+type stop struct {
+	stream *Stream
+	cause  error
 }
 
 // New returns a disconnected Producer.
@@ -233,8 +238,8 @@ func (p *Producer) completeRequests() {
 	if p.inFlightCount == 0 {
 		stopping := p.stopping
 		p.stopping = nil
-		for _, stream := range stopping {
-			p.Cancel(stream, stream.Err)
+		for _, due := range stopping {
+			p.Cancel(due.stream, due.cause)
 		}
 	}
 }
@@ -276,17 +281,19 @@ func (p *Producer) Cancel(stream *Stream, cause error) {
 // Stop cancels stream as soon as no result is outstanding, so that an append
 // in flight gets a definite outcome.
 func (p *Producer) Stop(stream *Stream, cause error) {
-	stream.cancel(cause)
-	p.stopping = append(p.stopping, stream)
+	stream.Close(cause)
+	p.stopping = append(p.stopping, stop{stream: stream, cause: cause})
 	p.completeRequests()
 }
 
 func (p *Producer) cancelCalls(stream *Stream, cause error) {
-	stream.cancel(cause)
-	p.stopping = slices.DeleteFunc(p.stopping, func(stopping *Stream) bool { return stream == nil || stopping == stream })
+	if stream != nil {
+		stream.Close(cause)
+	}
+	p.stopping = slices.DeleteFunc(p.stopping, func(due stop) bool { return stream == nil || due.stream == stream })
 	p.requests = slices.DeleteFunc(p.requests, func(request *request) bool {
 		if first := request.calls[0].stream; stream == nil && first != nil && first.Ordered {
-			first.cancel(cause)
+			first.Close(cause)
 		}
 		if !p.completeCalls(request, stream, cause) {
 			return false

@@ -20,15 +20,16 @@ type Stream struct {
 // GetFailure returns the error of the earliest append that failed, or nil.
 func (s *Stream) GetFailure() error { return cmp.Or(s.failure, s.rejection) }
 
-// Reject records an append that was refused without being queued. The queued
-// ones continue, and later ones are refused.
+// Reject records an append that was refused without being queued, and closes
+// the stream.
 func (s *Stream) Reject(err error) {
 	s.rejection = cmp.Or(s.rejection, err)
-	s.cancel(errEarlierFailure)
+	s.Close(errEarlierFailure)
 }
 
-func (s *Stream) cancel(cause error) {
-	if s != nil && s.Err == nil {
+// Close refuses later appends with cause. The queued ones continue.
+func (s *Stream) Close(cause error) {
+	if s.Err == nil {
 		s.Err = cause
 	}
 }

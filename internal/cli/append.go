@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/framing"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// appendJob is one run of the append command.
+type appendJob struct {
+	format   framing.Format
+	timeout  units.Duration
+	isAtomic bool
+	// expectedOffset, if not nil, is the condition of the next append.
+	expectedOffset *client.Offset
+	pipeline       *client.Pipeline
+	results        *appendResults
+}
+
+func newAppendCommand() *cobra.Command {
+	job := &appendJob{format: framing.Lines, timeout: units.Duration(10 * time.Second)}
+	command := &cobra.Command{
+		Use:   "append",
+		Short: "Append one record for each line of stdin, and print each saved offset",
+		Long: `Append one record for each line of stdin, and print each offset once it is saved.
+
+Records are pipelined and stored in order, once each, through failovers. The
+first failure ends the command, so the stored records are a prefix of the input.
+Exit status 3 means that exactly the printed records are stored. Status 4 means
+that some more may be.`,
+		Example: `  echo hello | epochlog append
+  epochlog append --format raw --expected-offset 42 < image.png`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return withOutcomeStatus(job.run(command)) },
+	}
+	flags := command.Flags()
+	flags.Var(&job.timeout, "timeout", "fail when records are waiting and none is saved for this long")
+	flags.Uint64("expected-offset", 0, "append only if the first record gets this `offset` and no other writer interleaves")
+	flags.Var(&job.format, "format", "how stdin separates records: "+framing.Names)
+	flags.BoolVar(&job.isAtomic, "atomic", false, "store all records, at consecutive offsets, or none")
+	addJSONFlag(command)
+	return command
+}
+
+func (j *appendJob) run(command *cobra.Command) error {
+	if j.timeout <= 0 {
+		return newUsageError("--timeout is %s, expected a positive duration", j.timeout)
+	}
+	logClient, err := openClient(command)
+	if err != nil {
+		return err
+	}
+	defer logClient.Close()
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
+	j.expectedOffset, j.pipeline = getOptionalOffset(command, "expected-offset"), logClient.NewPipeline(ctx)
+	j.results = newAppendResults()
+	go j.results.watchProgress(ctx, time.Duration(j.timeout), cancel)
+	printed := make(chan error, 1)
+	go func() {
+		err := j.results.printOffsets(command.OutOrStdout(), isJSONRequested(command))
+		cancel(err)
+		printed <- err
+	}()
+
+	// A read of stdin cannot be canceled, so a failure does not wait for it.
+	submitted := make(chan error, 1)
+	go func() { submitted <- j.submitInput(command.InOrStdin()) }()
+	var inputErr error
+	select {
+	case inputErr = <-submitted:
+	case <-j.results.failed:
+	case <-ctx.Done():
+		inputErr = context.Cause(ctx)
+	}
+	appendErr := j.pipeline.Close()
+	j.results.close()
+	if err := <-printed; err != nil {
+		return withExitStatus(exitUnknown, fmt.Errorf("print the offsets of saved records: %w", err))
+	}
+	return j.results.describeFailure(cmp.Or(appendErr, inputErr))
+}
+
+func (j *appendJob) submitInput(input io.Reader) error {
+	var held [][]byte
+	heldBytes, done := 0, j.results.newCallback(1)
+	for data, err := range framing.Records(input, j.format, record.MaxRecordBytes) {
+		if heldBytes > record.MaxRecordBytes {
+			err = fmt.Errorf("%w: an atomic append is limited to %d bytes", framing.ErrTooLarge, record.MaxRecordBytes)
+		}
+		switch {
+		case errors.Is(err, framing.ErrTooLarge):
+			return fmt.Errorf("%w: %w", client.ErrRefused, err)
+		case err != nil:
+			return fmt.Errorf("read stdin: %w", err)
+		case j.isAtomic:
+			held, heldBytes = append(held, bytes.Clone(data)), heldBytes+len(data)+1
+		default:
+			if err := j.submit(done, data); err != nil {
+				return err
+			}
+		}
+	}
+	if len(held) == 0 {
+		return nil
+	}
+	return j.submit(j.results.newCallback(len(held)), held...)
+}
+
+func (j *appendJob) submit(done func(client.Offset, error), records ...[]byte) error {
+	j.results.submittedCount.Add(int64(len(records)))
+	if j.expectedOffset == nil {
+		return j.pipeline.Append(done, records...)
+	}
+	expectedOffset := *j.expectedOffset
+	*j.expectedOffset += client.Offset(len(records))
+	return j.pipeline.AppendAt(expectedOffset, done, records...)
+}

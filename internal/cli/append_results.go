@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+type offsetRange struct{ from, to client.Offset }
+
+// appendResults passes saved offsets from the client's callbacks, which must
+// not block, to stdout, which may.
+type appendResults struct {
+	submittedCount atomic.Int64
+	// failed is closed at the first failed append.
+	failed chan struct{}
+	// ready signals that unprinted is no longer empty.
+	ready chan struct{}
+
+	mutex       sync.Mutex
+	unprinted   []offsetRange
+	savedCount  int64
+	failedCount int64
+	// unknownErr and lastUnknownNumber, which counts from 1, describe the last
+	// record whose outcome is unknown.
+	unknownErr        error
+	lastUnknownNumber int64
+}
+
+func newAppendResults() *appendResults {
+	return &appendResults{failed: make(chan struct{}), ready: make(chan struct{}, 1)}
+}
+
+// newCallback returns the callback for appends of recordCount records.
+func (r *appendResults) newCallback(recordCount int) func(client.Offset, error) {
+	return func(offset client.Offset, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err == nil {
+			r.savedCount += int64(recordCount)
+			r.addRange(offsetRange{from: offset, to: offset + client.Offset(recordCount)})
+			return
+		}
+		if r.failedCount == 0 {
+			close(r.failed)
+		}
+		r.failedCount += int64(recordCount)
+		if errors.Is(err, client.ErrUnknown) {
+			r.unknownErr, r.lastUnknownNumber = err, r.savedCount+r.failedCount
+		}
+	}
+}
+
+func (r *appendResults) addRange(saved offsetRange) {
+	if last := len(r.unprinted) - 1; last >= 0 && r.unprinted[last].to == saved.from {
+		r.unprinted[last].to = saved.to
+		return
+	}
+	r.unprinted = append(r.unprinted, saved)
+	select {
+	case r.ready <- struct{}{}:
+	default:
+	}
+}
+
+// close ends printOffsets. No callback may run afterwards.
+func (r *appendResults) close() { close(r.ready) }
+
+func (r *appendResults) printOffsets(stdout io.Writer, isJSON bool) error {
+	prefix, suffix := "", "\n"
+	if isJSON {
+		prefix, suffix = `{"offset":`, "}\n"
+	}
+	output := bufio.NewWriterSize(stdout, 64<<10)
+	var line []byte
+	for range r.ready {
+		r.mutex.Lock()
+		ranges := r.unprinted
+		r.unprinted = nil
+		r.mutex.Unlock()
+		for _, saved := range ranges {
+			for offset := saved.from; offset < saved.to; offset++ {
+				line = append(strconv.AppendUint(append(line[:0], prefix...), uint64(offset), 10), suffix...)
+				_, _ = output.Write(line) // Flush reports the error.
+			}
+		}
+		if err := output.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchProgress cancels ctx once records have waited for timeout with none saved.
+func (r *appendResults) watchProgress(ctx context.Context, timeout time.Duration, cancel context.CancelCauseFunc) {
+	ticker := time.NewTicker(max(timeout/20, time.Millisecond))
+	defer ticker.Stop()
+	for lastCount, wasIdle, progressTime := int64(0), false, time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		r.mutex.Lock()
+		savedCount := r.savedCount
+		r.mutex.Unlock()
+		isIdle := savedCount == r.submittedCount.Load()
+		if isIdle || wasIdle || savedCount > lastCount {
+			progressTime = time.Now()
+		} else if time.Since(progressTime) >= timeout {
+			cancel(fmt.Errorf("no record was saved for %s", timeout))
+		}
+		lastCount, wasIdle = savedCount, isIdle
+	}
+}
+
+// describeFailure says which records err, the earliest failure, applies to.
+func (r *appendResults) describeFailure(err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.lastUnknownNumber > r.savedCount+1:
+		return fmt.Errorf("input records %d to %d: %w", r.savedCount+1, r.lastUnknownNumber, r.unknownErr)
+	case r.unknownErr != nil:
+		err = r.unknownErr
+	case err == nil:
+		return nil
+	}
+	return fmt.Errorf("input record %d: %w", r.savedCount+1, err)
+}

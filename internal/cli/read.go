@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/framing"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+const readOutputBytes = 256 << 10
+
+func newReadCommand() *cobra.Command {
+	var options client.ReadOptions
+	format, maxLag, timeout := framing.Lines, units.Duration(0), units.Duration(10*time.Second)
+	command := &cobra.Command{
+		Use:   "read",
+		Short: "Print saved records, one on each line",
+		Long: `Print saved records, one on each line.
+
+By default the output includes every record that was saved before the command
+began. With --node or --site it needs no primary, ends where that node's copy
+ends, and reports the node's lag. Exit status 3 means that the range is released,
+not yet saved, or not available within --max-lag or --min-offset.`,
+		Example: `  epochlog read --from 100 --count 10
+  epochlog read --node east-1 --follow --max-lag 5s`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.From, options.MinOffset = getOptionalOffset(command, "from"), getOptionalOffset(command, "min-offset")
+			options.MaxLag, options.Timeout = time.Duration(maxLag), time.Duration(timeout)
+			if command.Flags().Changed("max-lag") && maxLag <= 0 {
+				return newUsageError("--max-lag is %s, expected a positive duration", maxLag)
+			}
+			if command.Flags().Changed("count") && options.Count == 0 {
+				return nil
+			}
+			return withOutcomeStatus(runRead(command, options, format))
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64("from", 0, "first `offset` to read (default: the first retained one)")
+	flags.Uint64Var(&options.Count, "count", 0, "stop after this `number` of records")
+	flags.BoolVarP(&options.Follow, "follow", "f", false, "wait for new records")
+	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
+	flags.StringVar(&options.Site, "site", "", "read from any node of the site with this `name`")
+	flags.Uint64("min-offset", 0, "require a node that has the record at this `offset`")
+	flags.Var(&maxLag, "max-lag", "require a node that is provably no more stale than this")
+	flags.BoolVar(&options.AllowUnconfirmed, "allow-unconfirmed", false, "accept a restarted node that cannot confirm its membership, as after losing a site")
+	flags.Var(&timeout, "timeout", "fail when no node serves the read for this long (0: never)")
+	flags.Var(&format, "format", "how stdout separates records: "+framing.Names)
+	addJSONFlag(command)
+	command.MarkFlagsMutuallyExclusive("node", "site")
+	command.MarkFlagsMutuallyExclusive("format", jsonFlag)
+	return command
+}
+
+func runRead(command *cobra.Command, options client.ReadOptions, format framing.Format) error {
+	logClient, err := openClient(command)
+	if err != nil {
+		return err
+	}
+	defer logClient.Close()
+	reader := logClient.NewReader(options)
+	defer reader.Close()
+	encode := func(output []byte, record client.Record) ([]byte, error) {
+		return framing.AppendRecord(output, format, record.Data)
+	}
+	if isJSONRequested(command) {
+		encode = appendJSONRecord
+	}
+	err = copyRecords(command.Context(), reader, command.OutOrStdout(), encode)
+	isPinned := options.Node != "" || options.Site != ""
+	switch {
+	case options.Follow && command.Context().Err() != nil:
+		return nil // An interrupt is the normal end of --follow.
+	case err == nil && isPinned:
+		printProgress(command, "%s: %s", reader.GetNode(), describeReaderLag(reader.GetLag()))
+	case errors.Is(err, context.DeadlineExceeded) && !isPinned:
+		return fmt.Errorf("%w; --node or --site reads without a primary", err)
+	}
+	return err
+}
+
+func copyRecords(ctx context.Context, reader *client.Reader, stdout io.Writer, encode func([]byte, client.Record) ([]byte, error)) error {
+	for output := []byte(nil); ; {
+		record, err := reader.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		output, err = encode(output, record)
+		if err != nil || reader.Buffered() == 0 || len(output) >= readOutputBytes {
+			if _, err := stdout.Write(output); err != nil {
+				return err
+			}
+			output = output[:0]
+		}
+		if err != nil {
+			return fmt.Errorf("offset %d: %w; use --format base64 or --json", record.Offset, err)
+		}
+	}
+}
+
+func appendJSONRecord(output []byte, record client.Record) ([]byte, error) {
+	output = strconv.AppendUint(append(output, `{"offset":`...), uint64(record.Offset), 10)
+	output = record.Time.UTC().AppendFormat(append(output, `,"time":"`...), time.RFC3339Nano)
+	output = base64.StdEncoding.AppendEncode(append(output, `","data":"`...), record.Data)
+	return append(output, "\"}\n"...), nil
+}
+
+func describeReaderLag(lag client.Lag) string {
+	if lag.Staleness == client.UnknownStaleness {
+		return "lag is unknown: the node has not caught up with a primary since it started"
+	}
+	return fmt.Sprintf("lag is %d records, %s, at most %s", lag.Records, units.FormatBytes(int64(lag.Bytes)), lag.Staleness.Round(time.Millisecond))
+}
