@@ -23,6 +23,8 @@ var ErrAlreadyDone = errors.New("the change is already in effect")
 // RefusalError is returned by Apply for a change that is not allowed.
 type RefusalError struct {
 	Reason string `json:"reason"`
+	// EpochMismatch is true if the only known fault is a stale Change.IfEpoch.
+	EpochMismatch bool `json:"epoch_mismatch,omitempty"`
 }
 
 // Error implements error.
@@ -63,6 +65,7 @@ var rules = map[Kind]rule{
 
 	KindFailover:       {OriginWitness, failOver},
 	KindRecover:        {OriginWitness, appointBestLog},
+	KindAdopt:          {OriginWitness, adoptConfiguration},
 	KindPromoteWitness: {OriginWitness, promoteWitness},
 	KindReadmitWitness: {OriginWitness, readmitWitness},
 }
@@ -94,7 +97,8 @@ func checkPreconditions(current *Configuration, change Change) error {
 	case change.IfEpoch == 0 && origin != OriginOperator:
 		return Refuse("a %s change must set if_epoch", change.Kind)
 	case change.IfEpoch != 0 && change.IfEpoch != current.Epoch:
-		return Refuse("the change requires epoch %d, but the current epoch is %d", change.IfEpoch, current.Epoch)
+		reason := fmt.Sprintf("the change requires epoch %d, but the current epoch is %d", change.IfEpoch, current.Epoch)
+		return &RefusalError{Reason: reason, EpochMismatch: true}
 	case origin == OriginPrimary && (change.Proposer != current.Primary() || change.Proposer.Boot == ""):
 		return Refuse("only the primary of term %d may propose a %s change", current.Term, change.Kind)
 	}

@@ -69,6 +69,9 @@ const (
 	// KindRecover starts a new term under the best log in Evidence.Reports,
 	// which must cover the whole commit set.
 	KindRecover Kind = "recover"
+	// KindAdopt continues from Evidence.Configuration, a later epoch that the
+	// witnesses committed and then lost with their disks.
+	KindAdopt Kind = "adopt"
 	// KindPromoteWitness gives the learner Witness.ID a vote.
 	KindPromoteWitness Kind = "promote_witness"
 	// KindReadmitWitness makes Witness.ID, whose disk is empty, a learner under
@@ -119,17 +122,19 @@ type Change struct {
 	Proposer   Process    `json:"proposer,omitzero"`
 	CommitSet  []Process  `json:"commit_set,omitempty"`
 	Successor  Process    `json:"successor,omitzero"`
-	// Evidence is set by the witness leader, for changes that depose a primary.
+	// Evidence is set by a witness, for changes that depose a primary.
 	Evidence *Evidence `json:"evidence,omitempty"`
 }
 
-// Evidence is what the witness leader collected in one round, all of it after
-// it had committed the epoch that the change is computed against.
+// Evidence is what a witness collected in one round, all of it after
+// it had applied the epoch that the change is computed against.
 type Evidence struct {
 	Votes   []Vote   `json:"votes,omitempty"`
 	Reports []Report `json:"reports,omitempty"`
 	// RecordedSaved is the highest saved offset that the witnesses recorded.
 	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
+	// Configuration is the newest one that a data node returned, for KindAdopt.
+	Configuration *Configuration `json:"configuration,omitempty"`
 }
 
 // Vote is one witness's finding that the primary of Epoch is unreachable.

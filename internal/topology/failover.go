@@ -42,7 +42,7 @@ func (e *Evidence) FindReport(member ids.MemberID) *Report {
 func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset {
 	saved := e.RecordedSaved
 	for _, report := range e.Reports {
-		if report.Confirmed && report.LastTerm >= c.ForcedTerm && c.FindMember(report.Process.Member) != nil {
+		if report.LastTerm >= c.ForcedTerm {
 			saved = max(saved, report.Saved.Offset)
 		}
 	}
@@ -124,7 +124,8 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			missing = append(missing, c.getMemberName(member))
 		case report.Process == c.Primary() && report.Healthy:
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
-		case !report.Damaged && (best == nil || compareReports(report, best) > 0):
+		case report.Damaged || !report.Healthy && kind.IsOverride():
+		case best == nil || c.compareReports(report, best) > 0:
 			best = report
 		}
 	}
@@ -157,10 +158,24 @@ func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 	return candidates
 }
 
-func compareReports(left, right *Report) int {
-	order := cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.End.Position, right.End.Position))
-	if order == 0 && left.Healthy && !right.Healthy {
+// compareReports ranks a process that the commit set names above any restarted
+// one: it holds every saved record, even those saved since it reported.
+func (c *Configuration) compareReports(left, right *Report) int {
+	return cmp.Or(
+		compareBools(slices.Contains(c.CommitSet, left.Process), slices.Contains(c.CommitSet, right.Process)),
+		cmp.Compare(left.LastTerm, right.LastTerm),
+		cmp.Compare(left.End.Position, right.End.Position),
+		compareBools(left.Healthy, right.Healthy),
+	)
+}
+
+func compareBools(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
 		return 1
+	default:
+		return -1
 	}
-	return order
 }

@@ -26,6 +26,9 @@ func NewHistoryEntry(previous, current *Configuration, change Change) HistoryEnt
 			summary += "; removed " + tombstone.Member.Name
 		}
 	}
+	if change.Kind == KindAdopt {
+		change.Evidence = nil // It is a whole configuration.
+	}
 	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: summary}
 }
 
@@ -50,6 +53,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("witness %s caught up and votes", previous.FindWitness(change.Witness.ID).Name)
 	case KindReadmitWitness:
 		return fmt.Sprintf("witness %s lost its disk and is a learner", previous.FindWitness(change.Witness.ID).Name)
+	case KindAdopt:
+		return fmt.Sprintf("adopted epoch %d from a data node; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
 	case KindSetPolicy:
 		return fmt.Sprintf("set %s to %s", change.Key, strings.TrimSpace(change.Value))
 	case KindSetMember:

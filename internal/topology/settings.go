@@ -115,6 +115,28 @@ func (p *Policy) setValue(key, value string) (err error) {
 	return err
 }
 
+// FormatValue returns the value of one of PolicyKeys as KindSetPolicy accepts
+// it, or "" for a history key that is not in use.
+func (p Policy) FormatValue(key string) string {
+	values := map[string]string{
+		"sync_standbys":    strconv.Itoa(p.SyncStandbys),
+		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
+		"failure_timeout":  units.Duration(p.FailureTimeout).String(),
+		"max_hold_bytes":   units.Bytes(p.MaxHoldBytes).String(),
+		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
+		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
+	}
+	switch {
+	case p.History.UntilTrim:
+		values["history_until_trim"] = "true"
+	case p.History.Age > 0:
+		values["history_age"] = units.Duration(p.History.Age).String()
+	default:
+		values["history_bytes"] = units.Bytes(p.History.Bytes).String()
+	}
+	return values[key]
+}
+
 func trimHistory(c *Configuration, change Change) error {
 	if change.Offset <= c.TrimOffset {
 		return ErrAlreadyDone

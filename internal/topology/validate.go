@@ -35,6 +35,24 @@ func ValidateAddress(address string) error {
 	return nil
 }
 
+// Validate checks what code that reads a decoded configuration relies on.
+func (c *Configuration) Validate() error {
+	if len(c.CommitSet) == 0 || c.CountVoters() == 0 {
+		return Refuse("epoch %d has no commit set or no voting witness", c.Epoch)
+	}
+	for _, process := range c.CommitSet {
+		if c.FindMember(process.Member) == nil {
+			return Refuse("the commit set of epoch %d names member ID %d, which is not a member", c.Epoch, process.Member)
+		}
+	}
+	for index, witness := range c.Witnesses {
+		if witness.ID == 0 || c.FindWitness(witness.ID) != &c.Witnesses[index] {
+			return Refuse("witness %.80q of epoch %d has a zero or duplicate ID", witness.Name, c.Epoch)
+		}
+	}
+	return c.Policy.Validate()
+}
+
 // checkNewProcess checks the identity of a member or witness that is to be added.
 func (c *Configuration) checkNewProcess(name, site, address string) error {
 	if err := ValidateName("name", name); err != nil {

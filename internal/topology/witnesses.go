@@ -67,6 +67,24 @@ func readmitWitness(c *Configuration, change Change) error {
 	return nil
 }
 
+// adoptConfiguration keeps the current witnesses, since they are the Raft group
+// that commits the change.
+func adoptConfiguration(c *Configuration, change Change) error {
+	if change.Evidence == nil || change.Evidence.Configuration == nil {
+		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
+	}
+	adopted := change.Evidence.Configuration.clone()
+	if adopted.Cluster != c.Cluster || adopted.Epoch <= c.Epoch {
+		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.Cluster, c.Epoch, c.Cluster)
+	}
+	if err := adopted.Validate(); err != nil {
+		return err
+	}
+	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
+	*c = *adopted
+	return nil
+}
+
 func (c *Configuration) insertWitness(witness Witness) error {
 	if err := c.checkNewProcess(witness.Name, witness.Site, witness.Address); err != nil {
 		return err
