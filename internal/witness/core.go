@@ -1,0 +1,231 @@
+// Package witness agrees on numbered configurations, and replaces a primary
+// that a majority of the witnesses cannot reach.
+//
+// Core holds every decision, as a deterministic state machine: messages, ticks
+// and the time go in, and messages and disk writes come out. Server runs a Core
+// on sockets and a clock. docs/witnesses.md explains the protocols.
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// TickInterval is how often Core.Tick must be called. Ticks drive probes,
+// retransmissions and timeouts; everything else happens on the causing event.
+const TickInterval = 50 * time.Millisecond
+
+// CoreOptions connects a Core to its environment.
+type CoreOptions struct {
+	FS        vfs.FS
+	Directory string
+	Cluster   ids.ClusterID
+	Self      wire.Endpoint
+	// Seeds are the witnesses to ask when the disk is empty or out of date.
+	Seeds  []wire.Endpoint
+	Boot   ids.BootID
+	Random *rand.Rand
+	Logger *slog.Logger
+	// Send must not block or call the Core. It may lose the message.
+	Send func(wire.Endpoint, *wire.Control)
+}
+
+// Core is one witness. It is not safe for concurrent use. Its methods wait for
+// the disk, and return an error only if the disk failed or its content is
+// invalid. Such an error is permanent, and the process must exit.
+type Core struct {
+	options    CoreOptions
+	logger     *slog.Logger
+	storage    *storage
+	now        time.Time
+	tickCount  int
+	nonceCount uint64
+	fatalError error
+
+	// replica is nil while the disk is empty.
+	replica *replica
+	// Exactly one of restart and group is set.
+	restart *restart
+	group   *group
+	// leadership is set while this witness leads the Raft group.
+	leadership    *leadership
+	transferredAt time.Time
+
+	// announced is the configuration that reactToConfiguration last handled.
+	announced   *topology.Configuration
+	detector    detector
+	heldVote    *heldVoteRequest
+	reads       []*read
+	submissions []*submission
+	// checkingEpoch is true during the read that tests a data node's higher epoch.
+	checkingEpoch bool
+}
+
+// NewCore locks and reads the data directory. The witness takes part in the
+// group once the restart rule allows it.
+func NewCore(options CoreOptions, now time.Time) (*Core, error) {
+	c := &Core{options: options, logger: options.Logger, now: now}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	var err error
+	if c.storage, err = openStorage(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
+	if c.replica, err = c.storage.loadReplica(c.logger); err != nil {
+		return nil, errors.Join(err, c.storage.close())
+	}
+	if stored := c.GetConfiguration(); stored != nil && stored.Cluster != options.Cluster {
+		err := fmt.Errorf("data directory %s belongs to cluster %s, not %s", options.Directory, stored.Cluster, options.Cluster)
+		return nil, errors.Join(err, c.storage.close())
+	}
+	c.beginRestart()
+	return c, nil
+}
+
+// Close releases the data directory, and fails every pending request.
+func (c *Core) Close() error {
+	c.recordFailure(errors.New("the witness has stopped"))
+	c.abandonRequests()
+	return c.storage.close()
+}
+
+// Step handles a message from an authenticated data node or witness. It
+// ignores a message that is malformed or that the sender may not send.
+func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error {
+	return c.runEvent(now, func() {
+		if from.IsWitness && control.Witness != nil {
+			c.handleWitnessMessage(from.Endpoint, control.Witness)
+		} else if !from.IsWitness && c.group != nil {
+			c.handleNodeMessage(from, control)
+		}
+	})
+}
+
+// Tick advances the timers. A witness that was suspended must not make up for
+// the ticks that it missed.
+func (c *Core) Tick(now time.Time) error {
+	return c.runEvent(now, func() {
+		c.tickCount++
+		if c.restart != nil {
+			c.tickRestart()
+			return
+		}
+		c.tickGroup()
+		c.tickDetector()
+		c.tickReads()
+		c.tickSubmissions()
+		if c.isLeader() {
+			c.tickLeadership()
+		}
+	})
+}
+
+// HandleRefused reports that a connection to endpoint failed with ECONNREFUSED.
+func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint) error {
+	return c.runEvent(now, func() {
+		if c.group == nil {
+			return
+		}
+		c.handleWitnessRefused(endpoint)
+		c.handlePrimaryRefused(endpoint)
+		for _, active := range c.listRounds() {
+			active.refused[endpoint.Name] = true
+		}
+	})
+}
+
+// GetConfiguration returns the newest configuration that this witness knows to
+// be committed, or nil if its disk is empty.
+func (c *Core) GetConfiguration() *topology.Configuration {
+	if c.replica == nil {
+		return nil
+	}
+	return c.getConfiguration()
+}
+
+// GetHistory returns the changes that this witness has applied, oldest first.
+// The caller must not modify the result.
+func (c *Core) GetHistory() []topology.HistoryEntry {
+	if c.replica == nil {
+		return nil
+	}
+	return slices.Clip(c.replica.History)
+}
+
+func (c *Core) getConfiguration() *topology.Configuration { return c.replica.Configuration }
+
+// runEvent handles one event and then all of its consequences.
+func (c *Core) runEvent(now time.Time, handle func()) error {
+	if c.fatalError != nil {
+		return c.fatalError
+	}
+	c.now = now
+	handle()
+	for c.fatalError == nil {
+		if !c.hasReady() {
+			if c.react(); !c.hasReady() {
+				break
+			}
+		}
+		c.recordFailure(c.handleReady())
+	}
+	return c.fatalError
+}
+
+// react takes every step that the current state allows. It runs only when Raft
+// has no pending work, so the applied state is the committed state.
+func (c *Core) react() {
+	if c.group != nil {
+		c.reactToLeader()
+		c.reactToConfiguration()
+	}
+	c.completeReads()
+	c.advanceSubmissions()
+	if c.isLeader() {
+		c.advanceFailover()
+	}
+}
+
+func (c *Core) reactToConfiguration() {
+	previous, current := c.announced, c.getConfiguration()
+	if previous == current {
+		return
+	}
+	c.announced = current
+	c.announceConfiguration(previous)
+	if self := current.FindWitnessByName(c.options.Self.Name); self != nil && self.ID != c.group.id {
+		c.beginRestart()
+		return
+	}
+	c.group.addPeers(current)
+	c.retargetDetector()
+	c.answerVoteRequest()
+	if c.leadership != nil {
+		c.leadership.beginEpoch()
+	}
+}
+
+func (c *Core) recordFailure(err error) {
+	if c.fatalError == nil {
+		c.fatalError = err
+	}
+}
+
+func (c *Core) newNonce() wire.Nonce {
+	c.nonceCount++
+	return wire.Nonce{Boot: c.options.Boot, Count: c.nonceCount}
+}
+
+func (c *Core) hasElapsed(since time.Time, duration time.Duration) bool {
+	return c.now.Sub(since) >= duration
+}

@@ -1,0 +1,150 @@
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// refusalsAsProof is how many refused connections in a row prove that the
+// primary's process is gone.
+const refusalsAsProof = 2
+
+// detector is this witness's own judgment of the primary's process. It lasts
+// for one term, so no other change resets or trips it.
+type detector struct {
+	term    ids.Term
+	primary topology.Process
+	since   time.Time
+	// firstCount excludes replies to probes from before this term, which may
+	// come from an earlier process at the primary's address.
+	firstCount uint64
+	timeout    time.Duration
+
+	// silence is for how long probes have gone unanswered while this witness ran.
+	silence      time.Duration
+	awaiting     bool
+	probedAt     time.Time
+	refusalCount int
+	unhealthy    bool
+	replaced     bool
+	wasSuspected bool
+
+	savedOffset ids.Offset
+	timedCount  uint64
+	timedAt     time.Time
+	roundTrip   time.Duration
+}
+
+// getVerdict returns why the primary is unreachable, or "" if it is reachable.
+func (d *detector) getVerdict() string {
+	switch {
+	case d.primary.Boot == "":
+		return "no primary has been appointed"
+	case d.replaced:
+		return "another process answers at its address"
+	case d.refusalCount >= refusalsAsProof:
+		return "its address refuses connections"
+	case d.unhealthy:
+		return "its flushes do not complete"
+	case d.silence >= d.timeout:
+		return fmt.Sprintf("no reply for %v", d.timeout)
+	default:
+		return ""
+	}
+}
+
+func (c *Core) getPrimaryMember() *topology.Member {
+	return c.getConfiguration().FindMember(c.getConfiguration().Primary().Member)
+}
+
+// getPrimaryRoundTrip returns 0 unless the primary is reachable.
+func (c *Core) getPrimaryRoundTrip() time.Duration {
+	if c.detector.getVerdict() != "" {
+		return 0
+	}
+	return c.detector.roundTrip
+}
+
+func (c *Core) retargetDetector() {
+	current := c.getConfiguration()
+	if c.detector.term != current.Term || c.detector.primary != current.Primary() {
+		c.detector = detector{term: current.Term, primary: current.Primary(), since: c.now, firstCount: c.nonceCount + 1}
+	}
+	c.detector.timeout = current.Policy.FailureTimeout
+}
+
+func (c *Core) tickDetector() {
+	if c.getConfiguration().FindWitness(c.group.id) == nil {
+		return
+	}
+	d := &c.detector
+	if d.awaiting {
+		// A longer gap means that this witness was suspended, not the primary.
+		d.silence += min(c.now.Sub(d.probedAt), 2*TickInterval)
+	}
+	nonce := c.newNonce()
+	d.awaiting, d.probedAt = true, c.now
+	if d.timedCount == 0 || c.hasElapsed(d.timedAt, d.timeout) {
+		d.timedCount, d.timedAt = nonce.Count, c.now
+	}
+	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), &wire.Control{Probe: &wire.Probe{Nonce: nonce}})
+	c.publishVerdict(true)
+}
+
+func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint) {
+	if endpoint == getMemberEndpoint(c.getPrimaryMember()) {
+		c.detector.refusalCount++
+		c.publishVerdict(false)
+	}
+}
+
+// handlePrimaryReply judges the process alone. A new primary that does not know
+// its appointment yet is reachable.
+func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
+	d, report := &c.detector, reply.Report
+	if reply.Nonce.Count < d.firstCount {
+		return
+	}
+	if report.Process.Boot != d.primary.Boot {
+		d.replaced = true
+	} else {
+		d.silence, d.awaiting, d.refusalCount, d.unhealthy = 0, false, 0, !report.Healthy
+		if report.Epoch >= ids.Epoch(d.term) {
+			d.savedOffset = max(d.savedOffset, report.Saved.Offset)
+		}
+		if reply.Nonce.Count == d.timedCount {
+			d.recordRoundTrip(c.now.Sub(d.timedAt))
+		}
+	}
+	c.publishVerdict(false)
+}
+
+// recordRoundTrip follows a lower sample at once and a higher one slowly, since
+// queueing only ever adds to the distance.
+func (d *detector) recordRoundTrip(sample time.Duration) {
+	if sample = max(sample, 1); d.roundTrip == 0 || sample < d.roundTrip {
+		d.roundTrip = sample
+	} else {
+		d.roundTrip += min(sample-d.roundTrip, d.roundTrip) / 16
+	}
+	d.timedCount = 0
+}
+
+// publishVerdict tells the leader of a new suspicion, or of a lasting one if
+// repeat is true.
+func (c *Core) publishVerdict(repeat bool) {
+	verdict := c.detector.getVerdict()
+	isSuspected := verdict != ""
+	changed := isSuspected != c.detector.wasSuspected
+	if c.detector.wasSuspected = isSuspected; changed {
+		c.logger.Info("the primary's reachability changed", "primary", c.getPrimaryMember().Name, "reachable", !isSuspected, "reason", verdict)
+		c.answerVoteRequest()
+	}
+	if isSuspected && (changed || repeat) {
+		c.sendToLeader(message{Suspicion: &c.getConfiguration().Epoch})
+	}
+}

@@ -1,0 +1,119 @@
+package witness
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// Timeouts in ticks. Each election timeout is randomized up to twice its value.
+const (
+	heartbeatTicks = 2
+	// electionTicks is how long a leader may be silent.
+	electionTicks = 16
+	// preVoteTicks is short because a pre-vote writes and disrupts nothing.
+	preVoteTicks = 3
+	// candidateTicks doubles with each failed election, for slow disks and links.
+	candidateTicks = 5
+)
+
+// electionTimer replaces Raft's own, which draws from crypto/rand and so could
+// not be replayed from a seed.
+type electionTimer struct {
+	remainingTicks int
+	failureCount   int
+	isCandidate    bool
+}
+
+// resetElectionTimer gives witnesses in the primary's site a head start.
+func (c *Core) resetElectionTimer(minimumTicks int) {
+	ticks := minimumTicks + c.options.Random.IntN(max(minimumTicks, preVoteTicks))
+	if !c.isInPrimarySite(c.group.id) {
+		ticks += preVoteTicks
+	}
+	c.group.election.remainingTicks = ticks
+}
+
+func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
+	witness := c.getConfiguration().FindWitness(id)
+	return witness != nil && witness.Site == c.getPrimaryMember().Site
+}
+
+func (c *Core) tickGroup() {
+	if c.detector.getVerdict() == "" {
+		c.recordFailure(c.compactLog())
+	}
+	if c.isLeader() {
+		c.group.node.Tick()
+		return
+	}
+	c.group.node.TickQuiesced() //nolint:staticcheck // The only way to expire the leader's lease without Raft's random timer.
+	if c.group.election.remainingTicks--; c.group.election.remainingTicks <= 0 {
+		c.resetElectionTimer(preVoteTicks)
+		// Campaign never fails. It does nothing on a learner or a removed witness.
+		_ = c.group.node.Campaign()
+		_ = c.group.node.ForgetLeader()
+	}
+}
+
+// observeRaftMessage postpones the election after a message from the leader, or
+// from the candidate that this witness voted for.
+func (c *Core) observeRaftMessage(received *raftpb.Message) {
+	status, sender := c.group.node.BasicStatus(), received.GetFrom()
+	fromCandidate := received.GetType() == raftpb.MsgVote && status.GetVote() == sender
+	if received.GetTerm() == status.GetTerm() && (status.Lead == sender || fromCandidate) {
+		c.resetElectionTimer(electionTicks)
+	}
+}
+
+// handleWitnessRefused replaces a leader whose process is gone without waiting
+// for the election timeout.
+func (c *Core) handleWitnessRefused(endpoint wire.Endpoint) {
+	if leader := c.findLeader(); leader != nil && leader.endpoint == endpoint {
+		_ = c.group.node.ForgetLeader()
+		c.resetElectionTimer(0)
+	}
+}
+
+// reactToLeader handles a change of Raft state.
+func (c *Core) reactToLeader() {
+	status, timer := c.group.node.BasicStatus(), &c.group.election
+	isCandidate := status.RaftState == raft.StateCandidate
+	if isCandidate && !timer.isCandidate {
+		c.resetElectionTimer(candidateTicks << min(timer.failureCount, 3))
+		timer.failureCount++
+	}
+	timer.isCandidate = isCandidate
+	if status.Lead == c.group.leader && status.GetTerm() == c.group.term {
+		return
+	}
+	c.group.leader, c.group.term, c.leadership = status.Lead, status.GetTerm(), nil
+	if status.Lead == raft.None {
+		return
+	}
+	timer.failureCount = 0
+	c.logger.Info("the witnesses have a leader", "leader", c.findLeader().endpoint.Name, "raft_term", status.GetTerm())
+	if status.RaftState == raft.StateLeader {
+		c.leadership = &leadership{since: c.now, barriers: map[string]*barrier{}}
+		c.announceConfiguration(nil)
+	}
+	c.requestReadIndex()
+}
+
+// isLeader reports whether this witness leads, and has c.leadership for that term.
+func (c *Core) isLeader() bool {
+	if c.leadership == nil {
+		return false
+	}
+	status := c.group.node.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == c.group.term
+}
+
+func (c *Core) findLeader() *peer {
+	if c.group == nil || c.group.leader == raft.None {
+		return nil
+	}
+	return c.group.peers[ids.WitnessID(c.group.leader)]
+}

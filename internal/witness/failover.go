@@ -1,0 +1,112 @@
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+const (
+	// suspicionTimeout ends a round once no witness repeats its suspicion.
+	suspicionTimeout = 500 * time.Millisecond
+	// successorTimeout is how long a silent standby keeps its rank in the order
+	// of succession. Clients wait at the first one.
+	successorTimeout = 100 * time.Millisecond
+)
+
+// obstacle is something that the cluster waits for, and the command that would end the wait.
+type obstacle struct {
+	description string
+	command     string
+}
+
+func (c *Core) handleSuspicion(epoch ids.Epoch) {
+	if c.isLeader() && epoch == c.getConfiguration().Epoch {
+		c.leadership.suspectedAt = c.now
+	}
+}
+
+// advanceFailover keeps a round going while any witness suspects the primary,
+// and proposes an appointment as soon as its evidence supports one.
+func (c *Core) advanceFailover() {
+	leading := c.leadership
+	if c.hasElapsed(leading.suspectedAt, suspicionTimeout) || c.replica.Halt != nil {
+		leading.round, leading.obstacle = nil, obstacle{}
+		return
+	}
+	if !c.canProposeChange() {
+		return
+	}
+	if !c.isRoundCurrent(leading.round) {
+		leading.round = c.startRound()
+	}
+	found := c.attemptAppointment(leading.round)
+	if c.hasElapsed(leading.round.since, 2*stragglerTimeout) && found != leading.obstacle {
+		if leading.obstacle = found; found.description != "" {
+			c.logger.Warn("cannot appoint a primary", "reason", found.description, "command", found.command)
+		}
+	}
+}
+
+func (c *Core) attemptAppointment(active *round) obstacle {
+	current, evidence := c.getConfiguration(), c.collectEvidence(active)
+	if current.CountVotes(evidence.Votes) < current.GetMajority() {
+		return obstacle{}
+	}
+	if current.IsFailoverPaused(c.now) {
+		until := current.FailoverPausedUntil.Format(time.RFC3339)
+		return obstacle{fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until), commandResumeFailover}
+	}
+	change := c.newOwnChange(topology.KindFailover)
+	change.Evidence, change.Reason = evidence, evidence.Votes[0].Reason
+	successor, isDecided := c.chooseSuccessor(active)
+	if !isDecided {
+		return obstacle{}
+	}
+	if change.Successor = successor; successor == (topology.Process{}) {
+		return c.attemptRecovery(active, change)
+	}
+	c.proposeChange(change)
+	return obstacle{}
+}
+
+// chooseSuccessor returns the first synchronous standby whose process still runs
+// and is fit to lead, or the zero Process if there is none.
+func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDecided bool) {
+	current := c.getConfiguration()
+	for _, process := range current.CommitSet[1:] {
+		name := current.FindMember(process.Member).Name
+		report, hasReported := active.reports[name]
+		switch {
+		case process.Boot == "":
+		case !hasReported && !active.refused[name] && !c.hasElapsed(active.since, successorTimeout):
+			return topology.Process{}, false
+		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.RecordedSaved:
+			return process, true
+		}
+	}
+	return topology.Process{}, true
+}
+
+// attemptRecovery compares the disks of the whole commit set. It first gives the
+// other members time to report the saved offsets that they know.
+func (c *Core) attemptRecovery(active *round, change topology.Change) obstacle {
+	current := c.getConfiguration()
+	c.widenRound(active)
+	change.Kind = topology.KindRecover
+	if _, err := current.ChooseBestLog(change.Kind, change.Evidence); err != nil {
+		found := obstacle{description: "no primary can be appointed: " + err.Error()}
+		if _, err := current.ChooseBestLog(topology.KindTrustDisks, change.Evidence); err == nil {
+			found.command = commandTrustDisks
+		} else if _, err := current.ChooseBestLog(topology.KindAllowDataLoss, change.Evidence); err == nil {
+			found.command = commandAllowDataLoss
+		}
+		return found
+	}
+	if c.hasAllReports(active) || c.hasElapsed(active.widenedAt, stragglerTimeout) {
+		c.proposeChange(change)
+	}
+	return obstacle{}
+}

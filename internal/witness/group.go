@@ -1,0 +1,259 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// minSnapshotEntries is the least number of entries between two snapshots.
+	minSnapshotEntries = 512
+	// retainedEntries stay in memory after a snapshot, for followers that lag.
+	retainedEntries = 64
+)
+
+// group is this witness's part in the Raft group.
+type group struct {
+	node *raft.RawNode
+	id   ids.WitnessID
+	// session is new each time that the restart rule admits this witness.
+	session wire.Nonce
+	// peers also holds removed witnesses, and those known only by their messages.
+	peers map[ids.WitnessID]*peer
+	// leader and term are what reactToLeader last handled.
+	leader, term  uint64
+	election      electionTimer
+	snapshotIndex uint64
+}
+
+type peer struct {
+	endpoint         wire.Endpoint
+	heardAt          time.Time
+	session          wire.Nonce
+	primaryRoundTrip time.Duration
+}
+
+// joinGroup durably replaces this witness's state with source, and starts Raft.
+func (c *Core) joinGroup(source *image) error {
+	restored, err := restoreReplica(source)
+	if err != nil {
+		return err
+	}
+	self := restored.Configuration.FindWitnessByName(c.options.Self.Name)
+	if self == nil || restored.Configuration.Cluster != c.options.Cluster {
+		return fmt.Errorf("epoch %d of cluster %s does not include this witness", restored.Configuration.Epoch, restored.Configuration.Cluster)
+	}
+	if c.recordFailure(c.storage.replaceImage(source)); c.fatalError != nil {
+		return c.fatalError
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(self.ID),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   restored.log,
+		Applied:                   restored.index,
+		MaxSizePerMsg:             1 << 20,
+		MaxInflightMsgs:           64,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return err
+	}
+	c.replica, c.restart = restored, nil
+	c.group = &group{node: node, id: self.ID, session: c.newNonce(), peers: map[ids.WitnessID]*peer{}, snapshotIndex: restored.index}
+	c.group.addPeers(restored.Configuration)
+	c.retargetDetector()
+	c.resetElectionTimer(0)
+	c.logger.Info("joined the witness group", "id", self.ID, "epoch", restored.Configuration.Epoch)
+	return nil
+}
+
+func (g *group) addPeers(configuration *topology.Configuration) {
+	for _, witness := range configuration.Witnesses {
+		if g.peers[witness.ID] == nil {
+			g.peers[witness.ID] = &peer{}
+		}
+		g.peers[witness.ID].endpoint = getWitnessEndpoint(witness)
+	}
+}
+
+func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
+	received, err := decodeProto(envelope.Message)
+	if err != nil || received.GetType() == raftpb.MsgProp || raft.IsLocalMsg(received.GetType()) {
+		c.logger.Warn("ignoring an invalid Raft message", "from", from.Name, "error", err)
+		return
+	}
+	senderID := ids.WitnessID(received.GetFrom())
+	if c.group.peers[senderID] == nil {
+		c.group.peers[senderID] = &peer{endpoint: from}
+	}
+	sender := c.group.peers[senderID]
+	switch {
+	case sender.endpoint.Name != from.Name || senderID == c.group.id || received.GetTo() < uint64(c.group.id):
+	case received.GetTo() > uint64(c.group.id) || c.isCommitBeyondLog(received):
+		// The group knows this witness under a newer ID, or with a longer log.
+		c.beginRestart()
+	case received.GetType() == raftpb.MsgVoteResp && envelope.Session != c.group.session:
+	default:
+		sender.heardAt, sender.session, sender.primaryRoundTrip = c.now, envelope.Session, envelope.PrimaryRoundTrip
+		// Step fails only for a response from a witness that is no longer a member.
+		_ = c.group.node.Step(received)
+		c.observeRaftMessage(received)
+	}
+}
+
+// isCommitBeyondLog reports a heartbeat on which Raft would panic. The restart
+// rule excludes it, unless an operator overrode the rule.
+func (c *Core) isCommitBeyondLog(received *raftpb.Message) bool {
+	_, lastIndex := c.replica.getLastEntryID()
+	return received.GetType() == raftpb.MsgHeartbeat && received.GetTerm() >= c.replica.getHardState().GetTerm() && received.GetCommit() > lastIndex
+}
+
+func (c *Core) hasReady() bool { return c.group != nil && c.group.node.HasReady() }
+
+func (c *Core) handleReady() error {
+	ready := c.group.node.Ready()
+	// Only votes and acknowledgements depend on this witness's disk, so the
+	// leader flushes in parallel with its followers (Raft thesis, 10.2.1).
+	c.sendRaftMessages(ready.Messages, false)
+	if err := c.persistReady(ready); err != nil {
+		return fmt.Errorf("store Raft state: %w", err)
+	}
+	c.sendRaftMessages(ready.Messages, true)
+	for _, entry := range ready.CommittedEntries {
+		if err := c.applyEntry(entry); err != nil {
+			return err
+		}
+	}
+	c.recordReadIndexes(ready.ReadStates)
+	c.group.node.Advance(ready)
+	for _, sent := range ready.Messages {
+		if sent.GetType() == raftpb.MsgSnap {
+			// If it is lost, the follower rejects the next append and gets another.
+			c.group.node.ReportSnapshot(sent.GetTo(), raft.SnapshotFinish)
+		}
+	}
+	return nil
+}
+
+func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
+	for _, outgoing := range messages {
+		recipient, kind := c.group.peers[ids.WitnessID(outgoing.GetTo())], outgoing.GetType()
+		needsFlush := kind == raftpb.MsgAppResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp
+		if recipient == nil || needsFlush != afterFlush {
+			continue
+		}
+		envelope := &raftEnvelope{Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip()}
+		if kind == raftpb.MsgVote {
+			envelope.Session = c.group.session
+		} else if kind == raftpb.MsgVoteResp {
+			envelope.Session = recipient.session
+		}
+		c.sendMessage(recipient.endpoint, message{Raft: envelope})
+	}
+}
+
+func (c *Core) persistReady(ready raft.Ready) error {
+	log := c.replica.log
+	if !raft.IsEmptyHardState(ready.HardState) {
+		if err := log.SetHardState(ready.HardState); err != nil {
+			return err
+		}
+	} else if len(ready.Entries) == 0 && raft.IsEmptySnap(ready.Snapshot) {
+		return nil
+	}
+	increment := newIncrement(c.replica.getHardState(), ready.Entries)
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		increment.Snapshot = ready.Snapshot
+		return c.installSnapshot(increment)
+	}
+	if err := errors.Join(log.Append(ready.Entries), c.storage.appendIncrement(increment)); err != nil {
+		return err
+	}
+	// A witness that forgot that a membership change is committed would wait
+	// for a removed witness when it restarts.
+	changesMembers := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
+	if ready.MustSync || slices.ContainsFunc(ready.CommittedEntries, changesMembers) {
+		return c.storage.flush()
+	}
+	return nil
+}
+
+func (c *Core) installSnapshot(whole *image) error {
+	installed, err := decodeState(whole.Snapshot)
+	if err != nil {
+		return err
+	}
+	c.replica.state, c.group.snapshotIndex = installed, installed.index
+	return errors.Join(c.storage.replaceImage(whole), c.replica.log.ApplySnapshot(whole.Snapshot), c.replica.log.Append(whole.Entries))
+}
+
+func (c *Core) applyEntry(entry *raftpb.Entry) error {
+	previous := c.getConfiguration()
+	applied, err := c.replica.applyEntry(entry)
+	if err != nil {
+		return err
+	}
+	if current := c.getConfiguration(); current != previous {
+		// One at a time: Raft would take several at once as a joint consensus.
+		for _, change := range diffWitnesses(previous, current) {
+			c.group.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+		}
+		c.group.addPeers(current)
+		c.logger.Info("committed a configuration", "epoch", current.Epoch, "term", current.Term, "change", applied.Transition.Entry.Summary)
+		c.markSubmissionsCommitted(previous, applied.Transition.Entry)
+	}
+	if applied.Barrier != nil && c.isLeader() {
+		c.confirmBarrier(*applied.Barrier, entry.GetTerm())
+	}
+	return nil
+}
+
+// diffWitnesses returns the Raft membership changes between two configurations.
+// topology.Apply changes at most one voter.
+func diffWitnesses(previous, current *topology.Configuration) []*raftpb.ConfChangeSingle {
+	var changes []*raftpb.ConfChangeSingle
+	add := func(kind raftpb.ConfChangeType, id ids.WitnessID) {
+		changes = append(changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+	}
+	for _, witness := range current.Witnesses {
+		if old := previous.FindWitness(witness.ID); old == nil {
+			add(raftpb.ConfChangeAddLearnerNode, witness.ID)
+		} else if old.Learner && !witness.Learner {
+			add(raftpb.ConfChangeAddNode, witness.ID)
+		}
+	}
+	for _, witness := range previous.Witnesses {
+		if current.FindWitness(witness.ID) == nil {
+			add(raftpb.ConfChangeRemoveNode, witness.ID)
+		}
+	}
+	return changes
+}
+
+// compactLog takes a snapshot if one is due. The interval grows with the
+// history, so the cost for each entry stays constant.
+func (c *Core) compactLog() error {
+	index := c.replica.index
+	if index-c.group.snapshotIndex < uint64(max(minSnapshotEntries, len(c.replica.History)/4)) {
+		return nil
+	}
+	whole := c.replica.exportImage()
+	c.group.snapshotIndex = index
+	_, err := c.replica.log.CreateSnapshot(index, whole.Snapshot.Metadata.ConfState, whole.Snapshot.Data)
+	return errors.Join(err, c.replica.log.Compact(index-retainedEntries), c.storage.replaceImage(whole))
+}

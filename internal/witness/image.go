@@ -1,0 +1,96 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// image is a witness's whole Raft state: Term, Vote, Commit, Snapshot and the
+// Entries that follow it. Raft's own storage messages use the same fields. An
+// image without a snapshot is an increment to the previous one.
+type image = raftpb.Message
+
+// replica is the Raft log in memory, and the state that its committed prefix gives.
+type replica struct {
+	*state
+	log *raft.MemoryStorage
+}
+
+// restoreReplica checks an image and applies its committed entries.
+func restoreReplica(source *image) (*replica, error) {
+	restored, err := decodeState(source.GetSnapshot())
+	if err != nil {
+		return nil, err
+	}
+	var uncommitted []*raftpb.Entry
+	nextIndex := restored.index + 1
+	for _, entry := range source.GetEntries() {
+		if entry.GetIndex() != nextIndex {
+			return nil, fmt.Errorf("expected Raft entry %d, found %d", nextIndex, entry.GetIndex())
+		}
+		nextIndex++
+		if entry.GetIndex() > source.GetCommit() {
+			uncommitted = append(uncommitted, entry)
+		} else if _, err := restored.applyEntry(entry); err != nil {
+			return nil, err
+		}
+	}
+	log := raft.NewMemoryStorage()
+	hardState := &raftpb.HardState{Term: new(source.GetTerm()), Vote: new(source.GetVote()), Commit: new(restored.index)}
+	err = errors.Join(log.ApplySnapshot(restored.encodeSnapshot()), log.Append(uncommitted), log.SetHardState(hardState))
+	return &replica{state: restored, log: log}, err
+}
+
+// MemoryStorage fails only for indexes out of range, which the methods below
+// do not use.
+
+func (r *replica) getHardState() *raftpb.HardState {
+	hardState, _, _ := r.log.InitialState()
+	return hardState
+}
+
+func (r *replica) getLastEntryID() (term, index uint64) {
+	index, _ = r.log.LastIndex()
+	term, _ = r.log.Term(index)
+	return term, index
+}
+
+func (r *replica) listUnappliedEntries() []*raftpb.Entry {
+	_, lastIndex := r.getLastEntryID()
+	if lastIndex == r.index {
+		return nil
+	}
+	entries, _ := r.log.Entries(r.index+1, lastIndex+1, math.MaxUint64)
+	return entries
+}
+
+// exportImage returns an image whose snapshot is at the last applied entry.
+func (r *replica) exportImage() *image {
+	exported := newIncrement(r.getHardState(), r.listUnappliedEntries())
+	exported.Snapshot = r.encodeSnapshot()
+	return exported
+}
+
+func newIncrement(hardState *raftpb.HardState, entries []*raftpb.Entry) *image {
+	return &image{Term: new(hardState.GetTerm()), Vote: new(hardState.GetVote()), Commit: new(hardState.GetCommit()), Entries: entries}
+}
+
+// encodeProto encodes a Raft message. Those have no required field and no
+// string, so an error is a bug.
+func encodeProto(message *raftpb.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("encode Raft message: %v", err))
+	}
+	return data
+}
+
+func decodeProto(data []byte) (*raftpb.Message, error) {
+	message := &raftpb.Message{}
+	return message, proto.Unmarshal(data, message)
+}

@@ -1,0 +1,160 @@
+package witness
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+const (
+	savedOffsetInterval = time.Second
+	// activePeerTimeout is how recently a witness must have answered to be
+	// promoted or made leader.
+	activePeerTimeout = 300 * time.Millisecond
+	// settleTime is how long a leader and a primary must have lasted before
+	// leadership moves, since a transfer delays proposals.
+	settleTime       = 500 * time.Millisecond
+	transferInterval = 10 * time.Second
+)
+
+// leadership is what the leader keeps for one Raft term.
+type leadership struct {
+	since time.Time
+	// changeInFlight is true from a proposal until its epoch ends. Every other
+	// change that was computed against that epoch is bound to fail.
+	changeInFlight bool
+	// haltInFlight is true from the proposal of a halt until the halt ends.
+	haltInFlight bool
+	barriers     map[string]*barrier
+	recordedAt   time.Time
+
+	round       *round
+	suspectedAt time.Time
+	// obstacle is why the last mature round appointed nobody.
+	obstacle obstacle
+}
+
+func (l *leadership) beginEpoch() {
+	l.changeInFlight, l.haltInFlight = false, false
+	l.round, l.suspectedAt, l.obstacle = nil, time.Time{}, obstacle{}
+}
+
+// canProposeChange reports whether the applied configuration is the last one in the log.
+func (c *Core) canProposeChange() bool {
+	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch
+}
+
+// proposeChange proposes a change if that is possible now. Every caller tries
+// again until the epoch ends.
+func (c *Core) proposeChange(change topology.Change) {
+	current := c.getConfiguration()
+	if !c.canProposeChange() || change.IfEpoch != current.Epoch {
+		return
+	}
+	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
+		return
+	}
+	next, err := topology.Apply(current, change)
+	if err != nil {
+		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)
+		return
+	}
+	if next.FindWitness(c.group.id) == nil {
+		// A leader that removed itself might be the only one to know that the
+		// removal is committed.
+		c.transferLeadership(func(ids.WitnessID, *peer) bool { return true })
+		return
+	}
+	data := encodeJSON(command{Transition: &transition{Configuration: next, Entry: topology.NewHistoryEntry(current, next, change)}})
+	if members := diffWitnesses(current, next); len(members) > 0 {
+		err = c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})
+	} else {
+		err = c.group.node.Propose(data)
+	}
+	c.leadership.changeInFlight = err == nil
+}
+
+// newOwnChange returns a change that this witness originates.
+func (c *Core) newOwnChange(kind topology.Kind) topology.Change {
+	return topology.Change{Kind: kind, IfEpoch: c.getConfiguration().Epoch, Actor: c.options.Self.Name, Time: c.now.UTC()}
+}
+
+// proposeCommand reports whether Raft accepted the entry, which it does not
+// during a transfer of leadership.
+func (c *Core) proposeCommand(proposed command) bool {
+	return c.group.node.Propose(encodeJSON(proposed)) == nil
+}
+
+func (c *Core) tickLeadership() {
+	if c.leadership.round != nil {
+		c.solicitRound(c.leadership.round)
+	}
+	c.recordSavedOffset()
+	c.promoteLearner()
+	c.moveLeadershipToPrimary()
+}
+
+// recordSavedOffset writes nothing while the saved offset stands still.
+func (c *Core) recordSavedOffset() {
+	offset := c.detector.savedOffset
+	if offset > c.replica.RecordedSaved && c.hasElapsed(c.leadership.recordedAt, savedOffsetInterval) {
+		c.leadership.recordedAt = c.now
+		c.proposeCommand(command{Saved: &savedOffset{Term: c.detector.term, Offset: offset}})
+	}
+}
+
+// listCurrentPeers returns the voters or the learners that answer promptly and
+// hold every committed entry.
+func (c *Core) listCurrentPeers(kind raft.ProgressType) []ids.WitnessID {
+	var current []ids.WitnessID
+	c.group.node.WithProgress(func(raftID uint64, actualKind raft.ProgressType, progress tracker.Progress) {
+		id := ids.WitnessID(raftID)
+		if actualKind == kind && id != c.group.id && progress.Match >= c.replica.index && !c.hasElapsed(c.group.peers[id].heardAt, activePeerTimeout) {
+			current = append(current, id)
+		}
+	})
+	return current
+}
+
+func (c *Core) promoteLearner() {
+	if learners := c.listCurrentPeers(raft.ProgressTypeLearner); len(learners) > 0 {
+		change := c.newOwnChange(topology.KindPromoteWitness)
+		change.Witness.ID = learners[0]
+		c.proposeChange(change)
+	}
+}
+
+// moveLeadershipToPrimary keeps the leader near the primary, whose proposals
+// block writes while they wait.
+func (c *Core) moveLeadershipToPrimary() {
+	ownRoundTrip := c.getPrimaryRoundTrip()
+	isSettled := c.hasElapsed(c.leadership.since, settleTime) && c.hasElapsed(c.detector.since, settleTime) && c.hasElapsed(c.transferredAt, transferInterval)
+	if !isSettled || ownRoundTrip == 0 || c.isInPrimarySite(c.group.id) || !c.canProposeChange() || c.leadership.round != nil {
+		return
+	}
+	c.transferLeadership(func(id ids.WitnessID, candidate *peer) bool {
+		// The margin keeps noise from moving leadership back and forth.
+		isCloser := c.isInPrimarySite(id) || 2*candidate.primaryRoundTrip+2*time.Millisecond < ownRoundTrip
+		return candidate.primaryRoundTrip > 0 && isCloser
+	})
+}
+
+// transferLeadership hands over to the acceptable voter nearest to the primary.
+func (c *Core) transferLeadership(isAcceptable func(ids.WitnessID, *peer) bool) {
+	var best ids.WitnessID
+	for _, id := range c.listCurrentPeers(raft.ProgressTypePeer) {
+		candidate := c.group.peers[id]
+		if isAcceptable(id, candidate) && (best == 0 || candidate.primaryRoundTrip < c.group.peers[best].primaryRoundTrip) {
+			best = id
+		}
+	}
+	if best != 0 {
+		c.transferredAt = c.now
+		c.group.node.TransferLeader(uint64(best))
+	}
+}

@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// message is the content of wire.Control.Witness. Exactly one field is set.
+type message struct {
+	Raft *raftEnvelope `json:"raft,omitempty"`
+
+	RestartQuery *restartQuery `json:"restart_query,omitempty"`
+	DiskReport   *diskReport   `json:"disk_report,omitempty"`
+	Admission    *admission    `json:"admission,omitempty"`
+
+	// Suspicion tells the leader that the sender finds the primary of this
+	// epoch unreachable. It starts a round, and never counts as a vote.
+	Suspicion   *ids.Epoch   `json:"suspicion,omitempty"`
+	VoteRequest *voteRequest `json:"vote_request,omitempty"`
+	VoteReply   *voteReply   `json:"vote_reply,omitempty"`
+
+	// Forward asks the leader to commit a change whose IfEpoch is set. The
+	// sender repeats it until that epoch ends, so it needs no reply.
+	Forward *topology.Change `json:"forward,omitempty"`
+	Halt    *halt            `json:"halt,omitempty"`
+}
+
+type raftEnvelope struct {
+	Message []byte `json:"message"`
+	// Session is, in a Raft vote request and its response, the candidate's
+	// session. A restarted candidate must not count votes for its former log.
+	Session wire.Nonce `json:"session,omitzero"`
+	// PrimaryRoundTrip is the sender's round trip to a healthy primary.
+	PrimaryRoundTrip time.Duration `json:"primary_round_trip_ns,omitempty"`
+}
+
+// restartQuery is sent to every witness by one that may not use its disk yet.
+type restartQuery struct {
+	Nonce        wire.Nonce `json:"nonce"`
+	Empty        bool       `json:"empty,omitempty"`
+	IncludeImage bool       `json:"include_image,omitempty"`
+}
+
+// diskReport answers a restartQuery. All numbers are 0 for an empty disk.
+type diskReport struct {
+	Nonce     wire.Nonce `json:"nonce"`
+	Running   bool       `json:"running,omitempty"`
+	Leading   bool       `json:"leading,omitempty"`
+	Term      uint64     `json:"term"`
+	LastTerm  uint64     `json:"last_term"`
+	LastIndex uint64     `json:"last_index"`
+	Commit    uint64     `json:"commit"`
+	// Witnesses marks as a voter every witness that is one in the applied
+	// configuration, or in any later one in the log.
+	Witnesses []topology.Witness `json:"witnesses,omitempty"`
+	Image     []byte             `json:"image,omitempty"`
+
+	sender wire.Endpoint
+}
+
+// admission gives a restarted witness the leader's snapshot, term and vote.
+type admission struct {
+	Nonce wire.Nonce `json:"nonce"`
+	Image []byte     `json:"image"`
+}
+
+type voteRequest struct {
+	Nonce wire.Nonce `json:"nonce"`
+	Epoch ids.Epoch  `json:"epoch"`
+}
+
+// voteReply answers a voteRequest. An empty Reason means that the primary is reachable.
+type voteReply struct {
+	Nonce wire.Nonce    `json:"nonce"`
+	Vote  topology.Vote `json:"vote"`
+}
+
+func getWitnessEndpoint(witness topology.Witness) wire.Endpoint {
+	return wire.Endpoint{Name: witness.Name, Address: witness.Address}
+}
+
+func getMemberEndpoint(member *topology.Member) wire.Endpoint {
+	return wire.Endpoint{Name: member.Name, Address: member.Address}
+}
+
+func (c *Core) sendMessage(to wire.Endpoint, content message) {
+	c.options.Send(to, &wire.Control{Witness: encodeJSON(content)})
+}
+
+// sendToLeader drops the message if no leader is known.
+func (c *Core) sendToLeader(content message) {
+	if c.isLeader() {
+		c.dispatchMessage(c.options.Self, content)
+	} else if leader := c.findLeader(); leader != nil {
+		c.sendMessage(leader.endpoint, content)
+	}
+}
+
+func (c *Core) handleWitnessMessage(from wire.Endpoint, data []byte) {
+	var content message
+	if err := json.Unmarshal(data, &content); err != nil {
+		c.logger.Warn("ignoring a malformed message", "from", from.Name, "error", err)
+		return
+	}
+	c.dispatchMessage(from, content)
+}
+
+func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
+	switch {
+	case content.RestartQuery != nil:
+		c.handleRestartQuery(from, content.RestartQuery)
+	case c.restart != nil && content.DiskReport != nil:
+		c.handleDiskReport(from, content.DiskReport)
+	case c.restart != nil && content.Admission != nil:
+		c.handleAdmission(from, content.Admission)
+	case c.restart != nil:
+	case content.Raft != nil:
+		c.handleRaftMessage(from, content.Raft)
+	case c.getConfiguration().FindWitnessByName(from.Name) == nil:
+	case content.Suspicion != nil:
+		c.handleSuspicion(*content.Suspicion)
+	case content.VoteRequest != nil:
+		c.handleVoteRequest(from, *content.VoteRequest)
+	case content.VoteReply != nil:
+		c.handleVoteReply(from, content.VoteReply)
+	case content.Forward != nil:
+		c.proposeChange(*content.Forward)
+	case content.Halt != nil:
+		c.proposeHalt(*content.Halt)
+	}
+}

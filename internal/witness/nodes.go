@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
+	switch {
+	case control.Poll != nil:
+		c.handlePoll(from.Endpoint, *control.Poll)
+	case c.getConfiguration().FindMemberByName(from.Name) == nil:
+		if control.Propose != nil {
+			c.announceIfNewer(from.Endpoint, control.Propose.IfEpoch)
+		}
+	case control.Propose != nil:
+		c.handleProposal(from, *control.Propose)
+	case control.ProbeReply != nil && control.ProbeReply.Nonce.Boot == c.options.Boot:
+		c.handleProbeReply(from.Endpoint, control.ProbeReply)
+	case control.Announce != nil && control.Announce.Configuration != nil:
+		c.recordNodeConfiguration(control.Announce.Configuration)
+	}
+}
+
+// handlePoll also answers nodes that are not members, so they learn that.
+func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
+	c.checkNodeEpoch(from.Name, poll.Epoch)
+	if poll.Nonce == (wire.Nonce{}) {
+		c.announceIfNewer(from, poll.Epoch)
+		return
+	}
+	c.startRead(func(err error) {
+		if err == nil && c.replica.Halt == nil && c.getConfiguration().Epoch >= poll.Epoch {
+			c.options.Send(from, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration(), Nonce: poll.Nonce}})
+		}
+	})
+}
+
+// handleProposal checks the certificate and the kind. topology.Apply checks the
+// boot ID and the epoch.
+func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
+	c.checkNodeEpoch(from.Name, change.IfEpoch)
+	c.announceIfNewer(from.Endpoint, change.IfEpoch)
+	if change.IfEpoch != c.getConfiguration().Epoch {
+		return
+	}
+	if change.Kind.GetOrigin() != topology.OriginPrimary || from.Name != c.getPrimaryMember().Name {
+		c.logger.Warn("ignoring a proposal that its sender may not make", "from", from.Name, "kind", change.Kind)
+		return
+	}
+	change.Actor, change.Certificate, change.Time = from.Name, from.Certificate, c.now.UTC()
+	change.Request, change.Evidence = "", nil
+	c.sendToLeader(message{Forward: &change})
+}
+
+func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
+	c.checkNodeEpoch(from.Name, reply.Report.Epoch)
+	c.announceIfNewer(from, reply.Report.Epoch)
+	if from.Name == c.getPrimaryMember().Name {
+		c.handlePrimaryReply(reply)
+	}
+	for _, active := range c.listRounds() {
+		if active.nonce == reply.Nonce {
+			active.reports[from.Name] = reply.Report
+		}
+	}
+}
+
+func (c *Core) announceIfNewer(to wire.Endpoint, knownEpoch ids.Epoch) {
+	if c.getConfiguration().Epoch > knownEpoch {
+		c.options.Send(to, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration()}})
+	}
+}
+
+// announceConfiguration pushes the configuration to the commit set, whose writes
+// may be waiting for it. The leader then tells all others, removed ones included.
+func (c *Core) announceConfiguration(previous *topology.Configuration) {
+	current := c.getConfiguration()
+	recipients := listMembersInOrder(current)
+	if !c.isLeader() {
+		recipients = recipients[:len(current.CommitSet)]
+	} else if previous != nil {
+		for _, member := range listMembersInOrder(previous) {
+			if current.FindMemberByName(member.Name) == nil {
+				recipients = append(recipients, member)
+			}
+		}
+	}
+	for _, member := range recipients {
+		c.announceIfNewer(getMemberEndpoint(member), 0)
+	}
+}
+
+// listMembersInOrder returns the commit set, then the other members.
+func listMembersInOrder(configuration *topology.Configuration) []*topology.Member {
+	members := make([]*topology.Member, 0, len(configuration.Members))
+	for _, process := range configuration.CommitSet {
+		members = append(members, configuration.FindMember(process.Member))
+	}
+	for index := range configuration.Members {
+		if member := &configuration.Members[index]; !configuration.IsInCommitSet(member.ID) {
+			members = append(members, member)
+		}
+	}
+	return members
+}

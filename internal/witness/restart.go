@@ -1,0 +1,205 @@
+package witness
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	restartQueryTicks = 2
+	// imageInterval limits how often an image, which may be large, is sent again.
+	imageInterval = time.Second
+	// reportTimeout is how long reachable witnesses need to report.
+	reportTimeout = time.Second
+)
+
+// restart is the state of a witness that may not use its disk yet. The disk may
+// be an old copy, and Raft is unsafe if a member forgets a vote or an entry. So
+// the witness steps no Raft message until one of these holds:
+//
+//   - A leader has committed an entry without it, after it started. Whatever it
+//     acknowledged before is then in that leader's snapshot or can never be
+//     committed, and no election that counted its vote can still succeed.
+//   - Every other voter has reported its disk. Whatever it acknowledged is then
+//     in the newest of those logs or can never be committed, so it adopts that
+//     log, and a term above all of theirs. A majority of reports is not enough:
+//     an entry may be on the leader and this witness's lost disk alone.
+type restart struct {
+	nonce        wire.Nonce
+	since        time.Time
+	reports      map[string]*diskReport
+	leaderSeenAt time.Time
+	fetchedAt    map[string]time.Time
+	// trusted is true after an operator waived the missing reports.
+	trusted bool
+}
+
+// TrustDisks lets a witness that waits for reports from other witnesses go on
+// with those that it has. It returns false if the witness was not waiting. If
+// the newest epoch is only on the missing witnesses, the group loses it.
+func (c *Core) TrustDisks(now time.Time) (wasWaiting bool, err error) {
+	err = c.runEvent(now, func() {
+		if wasWaiting = c.needsTrustDisks(); wasWaiting {
+			c.logger.Warn("an operator waived the restart rule", "missing", c.listMissingReports())
+			c.restart.trusted = true
+			c.resolveWithoutLeader()
+		}
+	})
+	return wasWaiting, err
+}
+
+func (c *Core) beginRestart() {
+	c.group, c.leadership, c.heldVote, c.detector = nil, nil, nil, detector{}
+	c.restart = &restart{nonce: c.newNonce(), since: c.now, reports: map[string]*diskReport{}, fetchedAt: map[string]time.Time{}}
+	c.restart.reports[c.options.Self.Name] = c.describeDisk()
+}
+
+func (c *Core) tickRestart() {
+	if c.tickCount%restartQueryTicks == 1 {
+		queried := map[string]bool{c.options.Self.Name: true}
+		var endpoints []wire.Endpoint
+		for _, witness := range c.getNewestReport().Witnesses {
+			endpoints = append(endpoints, getWitnessEndpoint(witness))
+		}
+		for _, endpoint := range append(endpoints, c.options.Seeds...) {
+			if !queried[endpoint.Name] {
+				queried[endpoint.Name] = true
+				c.sendRestartQuery(endpoint, false)
+			}
+		}
+	}
+	c.resolveWithoutLeader()
+}
+
+func (c *Core) sendRestartQuery(to wire.Endpoint, includeImage bool) {
+	c.sendMessage(to, message{RestartQuery: &restartQuery{Nonce: c.restart.nonce, Empty: c.replica == nil, IncludeImage: includeImage}})
+}
+
+func (c *Core) handleAdmission(from wire.Endpoint, granted *admission) {
+	if granted.Nonce != c.restart.nonce {
+		return
+	}
+	source, err := decodeProto(granted.Image)
+	if err == nil {
+		err = c.joinGroup(source)
+	}
+	if err != nil {
+		c.logger.Warn("cannot use the leader's snapshot", "from", from.Name, "error", err)
+		return
+	}
+	c.resetElectionTimer(electionTicks)
+}
+
+func (c *Core) handleDiskReport(from wire.Endpoint, report *diskReport) {
+	if report.Nonce != c.restart.nonce || from.Name == c.options.Self.Name {
+		return
+	}
+	if report.Leading {
+		c.restart.leaderSeenAt = c.now
+	}
+	report.sender = from
+	c.restart.reports[from.Name] = report
+	c.resolveWithoutLeader()
+}
+
+// findNewestReport returns the witness with the newest log. Among equals it
+// prefers this one.
+func (c *Core) findNewestReport() string {
+	reports := c.restart.reports
+	names := append([]string{c.options.Self.Name}, slices.Sorted(maps.Keys(reports))...)
+	return slices.MaxFunc(names, func(leftName, rightName string) int {
+		left, right := reports[leftName], reports[rightName]
+		return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex),
+			cmp.Compare(left.Commit, right.Commit))
+	})
+}
+
+func (c *Core) getNewestReport() *diskReport { return c.restart.reports[c.findNewestReport()] }
+
+// isInNewestReport reports whether the group knows this witness, at this address.
+func (c *Core) isInNewestReport() bool {
+	return slices.ContainsFunc(c.getNewestReport().Witnesses, func(witness topology.Witness) bool {
+		return getWitnessEndpoint(witness) == c.options.Self
+	})
+}
+
+func (c *Core) listMissingReports() []string {
+	var missing []string
+	for _, witness := range c.getNewestReport().Witnesses {
+		if !witness.Learner && c.restart.reports[witness.Name] == nil {
+			missing = append(missing, witness.Name)
+		}
+	}
+	return missing
+}
+
+// isAdmissionExpected reports whether a leader has a majority without this
+// witness. Waiting for it avoids the election that a higher term would force.
+func (c *Core) isAdmissionExpected() bool {
+	balance := 0
+	for _, witness := range c.getNewestReport().Witnesses {
+		if report := c.restart.reports[witness.Name]; witness.Learner {
+			continue
+		} else if report != nil && !report.Running {
+			balance--
+		} else {
+			balance++
+		}
+	}
+	return balance > 0 && !c.hasElapsed(c.restart.leaderSeenAt, reportTimeout)
+}
+
+// isBlockedWithoutLeader reports whether the reports so far cannot admit this
+// witness. An empty disk is admitted only by a leader, under a new ID.
+func (c *Core) isBlockedWithoutLeader() bool {
+	return c.replica == nil || len(c.listMissingReports()) > 0
+}
+
+func (c *Core) needsTrustDisks() bool {
+	return c.restart != nil && c.hasElapsed(c.restart.since, reportTimeout) && c.isInNewestReport() &&
+		!c.isAdmissionExpected() && c.isBlockedWithoutLeader()
+}
+
+func (c *Core) resolveWithoutLeader() {
+	if !c.isInNewestReport() || c.isAdmissionExpected() || c.isBlockedWithoutLeader() && !c.restart.trusted {
+		return
+	}
+	name := c.findNewestReport()
+	source, err := c.getReportedImage(name)
+	if source != nil && err == nil {
+		var term uint64
+		for _, report := range c.restart.reports {
+			term = max(term, report.Term)
+			source.Commit = new(max(source.GetCommit(), report.Commit))
+		}
+		// A leader from before the restart remembers how long this witness's log
+		// was. The higher term deposes it.
+		source.Term, source.Vote = new(term+1), nil
+		err = c.joinGroup(source)
+	}
+	if err != nil {
+		c.logger.Warn("cannot use the newest witness log", "from", name, "error", err)
+	}
+}
+
+// getReportedImage returns nil while it waits for the image.
+func (c *Core) getReportedImage(name string) (*image, error) {
+	report := c.restart.reports[name]
+	if name == c.options.Self.Name {
+		return c.replica.exportImage(), nil
+	}
+	if data := report.Image; data != nil {
+		report.Image = nil
+		return decodeProto(data)
+	}
+	if c.hasElapsed(c.restart.fetchedAt[name], imageInterval) {
+		c.restart.fetchedAt[name] = c.now
+		c.sendRestartQuery(report.sender, true)
+	}
+	return nil, nil
+}

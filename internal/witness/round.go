@@ -1,0 +1,162 @@
+package witness
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// roundLifetime bounds the age of the votes and reports behind a decision.
+	roundLifetime = 2 * time.Second
+	// stragglerTimeout is how long a decision waits for replies that it can do without.
+	stragglerTimeout = 250 * time.Millisecond
+)
+
+// round collects votes from the witnesses and reports from the data nodes. Its
+// nonce is fresh and it ends with its epoch, so nothing older can count. It asks
+// again on every tick, and keeps the latest answers.
+type round struct {
+	nonce   wire.Nonce
+	epoch   ids.Epoch
+	since   time.Time
+	votes   map[ids.WitnessID]topology.Vote
+	reports map[string]topology.Report
+	refused map[string]bool
+	// widenedAt is when it began to probe members outside the commit set too.
+	widenedAt time.Time
+	// nodeConfiguration is the newest one that a data node sent during a halt.
+	nodeConfiguration *topology.Configuration
+}
+
+// heldVoteRequest is answered again when this witness reaches the request's
+// epoch or changes its verdict, so the round need not wait for its next tick.
+type heldVoteRequest struct {
+	voteRequest
+	from       wire.Endpoint
+	receivedAt time.Time
+}
+
+func (c *Core) startRound() *round {
+	started := &round{
+		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now,
+		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{},
+	}
+	c.solicitRound(started)
+	return started
+}
+
+func (c *Core) isRoundCurrent(candidate *round) bool {
+	return candidate != nil && candidate.epoch == c.getConfiguration().Epoch && !c.hasElapsed(candidate.since, roundLifetime)
+}
+
+func (c *Core) widenRound(active *round) {
+	if active.widenedAt.IsZero() {
+		active.widenedAt = c.now
+		c.solicitRound(active)
+	}
+}
+
+func (c *Core) solicitRound(active *round) {
+	for _, witness := range c.getConfiguration().Witnesses {
+		if witness.ID != c.group.id && !witness.Learner {
+			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: &voteRequest{Nonce: active.nonce, Epoch: active.epoch}})
+		}
+	}
+	for _, member := range c.listProbedMembers(active) {
+		if c.replica.Halt != nil && active.reports[member.Name].Process.Boot == "" {
+			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: active.epoch}})
+		}
+		c.options.Send(getMemberEndpoint(member), &wire.Control{Probe: &wire.Probe{Nonce: active.nonce}})
+	}
+}
+
+func (c *Core) listProbedMembers(active *round) []*topology.Member {
+	members := listMembersInOrder(c.getConfiguration())
+	if active.widenedAt.IsZero() {
+		return members[:len(c.getConfiguration().CommitSet)]
+	}
+	return members
+}
+
+func (c *Core) listRounds() []*round {
+	var rounds []*round
+	if c.leadership != nil && c.leadership.round != nil {
+		rounds = append(rounds, c.leadership.round)
+	}
+	for _, pending := range c.submissions {
+		if pending.round != nil {
+			rounds = append(rounds, pending.round)
+		}
+	}
+	return rounds
+}
+
+func (c *Core) handleVoteRequest(from wire.Endpoint, request voteRequest) {
+	c.heldVote = &heldVoteRequest{voteRequest: request, from: from, receivedAt: c.now}
+	c.answerVoteRequest()
+}
+
+func (c *Core) answerVoteRequest() {
+	if held := c.heldVote; held != nil && held.Epoch == c.getConfiguration().Epoch && !c.hasElapsed(held.receivedAt, roundLifetime) {
+		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote()}})
+	}
+}
+
+func (c *Core) castVote() topology.Vote {
+	return topology.Vote{Witness: c.group.id, Epoch: c.getConfiguration().Epoch, Reason: c.detector.getVerdict()}
+}
+
+func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
+	if c.getConfiguration().FindWitnessByName(from.Name).ID != reply.Vote.Witness {
+		return
+	}
+	for _, active := range c.listRounds() {
+		if active.nonce == reply.Nonce {
+			active.votes[reply.Vote.Witness] = reply.Vote
+		}
+	}
+}
+
+// collectEvidence returns the votes against the primary, and the reports.
+func (c *Core) collectEvidence(active *round) *topology.Evidence {
+	current := c.getConfiguration()
+	evidence := &topology.Evidence{RecordedSaved: c.replica.RecordedSaved, Configuration: active.nodeConfiguration}
+	active.votes[c.group.id] = c.castVote()
+	for _, witness := range current.Witnesses {
+		if vote := active.votes[witness.ID]; vote.Reason != "" {
+			evidence.Votes = append(evidence.Votes, vote)
+		}
+	}
+	for _, member := range listMembersInOrder(current) {
+		if report, found := active.reports[member.Name]; found {
+			// A node speaks only for the member that its certificate names.
+			report.Confirmed = report.Confirmed && report.Process.Member == member.ID
+			report.Process.Member = member.ID
+			evidence.Reports = append(evidence.Reports, report)
+		}
+	}
+	return evidence
+}
+
+// hasAllReports reports whether every probed member replied or is known to be down.
+func (c *Core) hasAllReports(active *round) bool {
+	for _, member := range c.listProbedMembers(active) {
+		if _, found := active.reports[member.Name]; !found && !active.refused[member.Name] {
+			return false
+		}
+	}
+	return true
+}
+
+// hasAllVotes is like hasAllReports, for the other voting witnesses.
+func (c *Core) hasAllVotes(active *round) bool {
+	for _, witness := range c.getConfiguration().Witnesses {
+		if _, found := active.votes[witness.ID]; !found && !active.refused[witness.Name] && !witness.Learner && witness.ID != c.group.id {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,206 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// Server is a witness process. Each event runs on the goroutine that received
+// it, under one mutex. A Server is safe for concurrent use.
+type Server struct {
+	process     *config.Process
+	logger      *slog.Logger
+	credentials *pki.Credentials
+	mesh        *transport.Mesh
+
+	mutex sync.Mutex
+	core  *Core
+	// configuration is readable while an event waits for the disk.
+	configuration atomic.Pointer[topology.Configuration]
+
+	// lifetime ends, with the cause, when the server must stop.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+}
+
+// New locks and reads the witness's data directory. Serve releases it.
+func New(process *config.Process, logger *slog.Logger) (*Server, error) {
+	credentials, err := pki.Load(process.TLS)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{process: process, logger: logger, credentials: credentials}
+	dialer := &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, LinkEmulator: process.LinkEmulator}
+	s.mesh = transport.NewMesh(dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
+	s.core, err = NewCore(CoreOptions{
+		FS:        vfs.OS,
+		Directory: process.DataDirectory,
+		Cluster:   process.Cluster,
+		Self:      wire.Endpoint{Name: process.Name, Address: process.Address},
+		Seeds:     process.Witnesses,
+		Boot:      ids.NewBootID(),
+		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:    logger,
+		Send:      s.mesh.Send,
+	}, time.Now())
+	if err != nil {
+		s.mesh.Close()
+		return nil, err
+	}
+	s.lifetime, s.stop = context.WithCancelCause(context.Background())
+	s.publishConfiguration()
+	return s, nil
+}
+
+// Serve runs the witness until ctx ends, or returns the error of a failed disk.
+func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
+	defer context.AfterFunc(ctx, func() { s.stop(nil) })()
+	var ticks sync.WaitGroup
+	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", s.process.ListenAddress)
+	if err == nil {
+		s.logger.Info("witness started", "address", s.process.Address)
+		ticks.Go(s.runTicks)
+		listener := &transport.Server{
+			Credentials:    s.credentials,
+			Cluster:        s.process.Cluster,
+			Logger:         s.logger,
+			MaxConnections: s.process.MaxConnections,
+			HTTP:           handler,
+			Services:       map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceControl: s.mesh.ServeConn},
+		}
+		err = listener.Serve(s.lifetime, socket)
+	}
+	s.stop(err)
+	ticks.Wait()
+	s.mesh.Close()
+	if err = context.Cause(s.lifetime); errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	return errors.Join(err, queryCore(s, s.core.Close))
+}
+
+func (s *Server) runTicks() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for s.runEvent(s.core.Tick) == nil {
+		select {
+		case <-ticker.C:
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+}
+
+// runEvent stops the server if the event fails.
+func (s *Server) runEvent(event func(now time.Time) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := event(time.Now())
+	if err != nil {
+		s.stop(err)
+	}
+	s.publishConfiguration()
+	return err
+}
+
+func (s *Server) publishConfiguration() {
+	if current := s.core.GetConfiguration(); s.configuration.Swap(current) != current {
+		s.credentials.SetRevocations(current.Revocations)
+	}
+}
+
+func queryCore[T any](s *Server, get func() T) T {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return get()
+}
+
+func (s *Server) handleControl(from wire.Peer, control *wire.Control) {
+	_ = s.runEvent(func(now time.Time) error { return s.core.Step(now, from, control) })
+}
+
+func (s *Server) handleRefused(endpoint wire.Endpoint) {
+	_ = s.runEvent(func(now time.Time) error { return s.core.HandleRefused(now, endpoint) })
+}
+
+type outcome[T any] struct {
+	value T
+	err   error
+}
+
+// Submit decides an operator's request, and blocks until its change is committed.
+// The error is a *topology.RefusalError or ErrUnavailable if the change will
+// never be committed, and otherwise ErrOutcomeUnknown.
+func (s *Server) Submit(ctx context.Context, request Request) (Result, error) {
+	outcomes := make(chan outcome[Result], 1)
+	var cancel func()
+	// If the disk fails, the server's lifetime ends and cancel reports the outcome.
+	_ = s.runEvent(func(now time.Time) (err error) {
+		cancel, err = s.core.Submit(now, request, func(result Result, err error) { outcomes <- outcome[Result]{result, err} })
+		return err
+	})
+	select {
+	case finished := <-outcomes:
+		// The event that finished it may not have published its configuration yet.
+		return finished.value, queryCore(s, func() error { return finished.err })
+	case <-ctx.Done():
+	case <-s.lifetime.Done():
+	}
+	finished := queryCore(s, func() outcome[Result] { cancel(); return <-outcomes })
+	return finished.value, finished.err
+}
+
+// ReadConfiguration returns the newest committed configuration, by a
+// linearizable read. Every error matches ErrUnavailable.
+func (s *Server) ReadConfiguration(ctx context.Context) (*topology.Configuration, error) {
+	outcomes := make(chan outcome[*topology.Configuration], 1)
+	_ = s.runEvent(func(now time.Time) error {
+		return s.core.ReadConfiguration(now, func(current *topology.Configuration, err error) {
+			outcomes <- outcome[*topology.Configuration]{current, err}
+		})
+	})
+	select {
+	case finished := <-outcomes:
+		return finished.value, finished.err
+	case <-ctx.Done():
+	case <-s.lifetime.Done():
+	}
+	return nil, queryCore(s, s.core.newUnavailableError)
+}
+
+// TrustDisks calls Core.TrustDisks. It affects this witness only.
+func (s *Server) TrustDisks() (wasWaiting bool, err error) {
+	err = s.runEvent(func(now time.Time) (err error) {
+		wasWaiting, err = s.core.TrustDisks(now)
+		return err
+	})
+	return wasWaiting, err
+}
+
+// GetConfiguration returns the newest configuration that this witness has
+// applied, or nil if its disk is empty.
+func (s *Server) GetConfiguration() *topology.Configuration { return s.configuration.Load() }
+
+// GetHistory returns the applied changes, oldest first. The caller must not modify it.
+func (s *Server) GetHistory() []topology.HistoryEntry { return queryCore(s, s.core.GetHistory) }
+
+// GetStatus returns this witness's view of the cluster.
+func (s *Server) GetStatus() Status { return queryCore(s, s.core.GetStatus) }
+
+// GetCredentials returns the witness's certificate.
+func (s *Server) GetCredentials() *pki.Credentials { return s.credentials }

@@ -1,0 +1,171 @@
+package witness
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// MaxHistoryEntries is the number of epochs that the history keeps. It bounds
+// the size of a snapshot, and the time for which a request ID is remembered.
+const MaxHistoryEntries = 10_000
+
+// command is the content of a Raft entry. At most one field is set.
+type command struct {
+	Transition *transition  `json:"transition,omitempty"`
+	Saved      *savedOffset `json:"saved,omitempty"`
+	Halt       *halt        `json:"halt,omitempty"`
+	// Barrier changes nothing. Its commit admits the restarted witness that
+	// sent this nonce.
+	Barrier *wire.Nonce `json:"barrier,omitempty"`
+}
+
+// transition carries the result of topology.Apply and not only its input, so
+// that witnesses of different releases cannot disagree about an epoch.
+type transition struct {
+	Configuration *topology.Configuration `json:"configuration"`
+	Entry         topology.HistoryEntry   `json:"entry"`
+}
+
+// savedOffset is a lower bound on what the primary of Term has saved.
+type savedOffset struct {
+	Term   ids.Term   `json:"term"`
+	Offset ids.Offset `json:"offset"`
+}
+
+// halt records that a data node knows an epoch that the witnesses have lost.
+type halt struct {
+	Node  string    `json:"node"`
+	Epoch ids.Epoch `json:"epoch"`
+}
+
+// state is the replicated state machine. Its JSON form is the snapshot.
+type state struct {
+	Configuration *topology.Configuration `json:"configuration"`
+	History       []topology.HistoryEntry `json:"history"`
+	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
+	Halt          *halt                   `json:"halt,omitempty"`
+
+	// index and term identify the last applied Raft entry.
+	index, term uint64
+	requests    map[ids.RequestID]topology.HistoryEntry
+}
+
+func decodeState(snapshot *raftpb.Snapshot) (*state, error) {
+	decoded := &state{
+		index:    snapshot.GetMetadata().GetIndex(),
+		term:     snapshot.GetMetadata().GetTerm(),
+		requests: map[ids.RequestID]topology.HistoryEntry{},
+	}
+	if err := json.Unmarshal(snapshot.GetData(), decoded); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	if decoded.Configuration == nil || decoded.index == 0 {
+		return nil, errors.New("snapshot has no configuration or no index")
+	}
+	for _, entry := range decoded.History {
+		decoded.indexRequest(entry)
+	}
+	return decoded, decoded.Configuration.Validate()
+}
+
+func (s *state) encodeSnapshot() *raftpb.Snapshot {
+	members := &raftpb.ConfState{}
+	for _, witness := range s.Configuration.Witnesses {
+		if witness.Learner {
+			members.Learners = append(members.Learners, uint64(witness.ID))
+		} else {
+			members.Voters = append(members.Voters, uint64(witness.ID))
+		}
+	}
+	return &raftpb.Snapshot{
+		Data:     encodeJSON(s),
+		Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: new(s.index), Term: new(s.term)},
+	}
+}
+
+func decodeCommand(entry *raftpb.Entry) (command, error) {
+	var decoded command
+	data := entry.GetData()
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		var change raftpb.ConfChangeV2
+		if err := proto.Unmarshal(data, &change); err != nil {
+			return decoded, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
+		}
+		data = change.GetContext()
+	}
+	if len(data) == 0 {
+		return decoded, nil
+	}
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return decoded, fmt.Errorf("decode Raft entry %d: %w", entry.GetIndex(), err)
+	}
+	if decoded.Transition == nil {
+		return decoded, nil
+	}
+	if decoded.Transition.Configuration == nil {
+		return decoded, fmt.Errorf("the transition in Raft entry %d has no configuration", entry.GetIndex())
+	}
+	return decoded, decoded.Transition.Configuration.Validate()
+}
+
+// applyEntry applies a committed entry and returns its command.
+func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
+	decoded, err := decodeCommand(entry)
+	if err != nil {
+		return decoded, err
+	}
+	s.index, s.term = entry.GetIndex(), entry.GetTerm()
+	switch {
+	case decoded.Transition != nil && decoded.Transition.Entry.Change.IfEpoch == s.Configuration.Epoch:
+		s.applyTransition(decoded.Transition)
+	case decoded.Saved != nil && decoded.Saved.Term == s.Configuration.Term:
+		s.RecordedSaved = max(s.RecordedSaved, decoded.Saved.Offset)
+	case decoded.Halt != nil && s.isHaltNeeded(*decoded.Halt):
+		s.Halt = decoded.Halt
+	}
+	return decoded, nil
+}
+
+func (s *state) isHaltNeeded(cause halt) bool {
+	return cause.Epoch > s.Configuration.Epoch && (s.Halt == nil || cause.Epoch > s.Halt.Epoch)
+}
+
+func (s *state) applyTransition(next *transition) {
+	if next.Configuration.ForcedTerm != s.Configuration.ForcedTerm {
+		s.RecordedSaved = 0
+	}
+	if next.Entry.Change.Kind == topology.KindAdopt {
+		s.Halt = nil
+	}
+	s.Configuration = next.Configuration
+	if len(s.History) >= MaxHistoryEntries {
+		delete(s.requests, s.History[0].Change.Request)
+		s.History = s.History[1:]
+	}
+	s.History = append(s.History, next.Entry)
+	s.indexRequest(next.Entry)
+}
+
+func (s *state) indexRequest(entry topology.HistoryEntry) {
+	if entry.Change.Request != "" {
+		s.requests[entry.Change.Request] = entry
+	}
+}
+
+// encodeJSON encodes a value of this package's own types. Every change in one
+// was encoded or decoded before, so an error is a bug.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}

@@ -1,0 +1,120 @@
+package witness
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/ids"
+)
+
+const (
+	commandTrustDisks     = "epochlog failover --trust-disks"
+	commandAllowDataLoss  = "epochlog failover --allow-data-loss"
+	commandResumeFailover = "epochlog failover resume"
+)
+
+// State is a witness's part in the group.
+type State string
+
+// A witness is restarting until the restart rule admits it.
+const (
+	StateRestarting State = "restarting"
+	StateLearner    State = "learner"
+	StateFollower   State = "follower"
+	StateLeader     State = "leader"
+	StateNotMember  State = "not_member"
+)
+
+// Status is one witness's view of the cluster.
+type Status struct {
+	Name  string `json:"name"`
+	State State  `json:"state"`
+	// Epoch and Term are 0 while the disk is empty.
+	Epoch ids.Epoch `json:"epoch"`
+	Term  ids.Term  `json:"term"`
+	// Leader names the witness that leads. Quorum is true if there is one: a
+	// leader without a majority steps down within two seconds.
+	Leader string `json:"leader,omitempty"`
+	Quorum bool   `json:"quorum"`
+	// PrimaryUnreachable is why this witness would vote for a failover, if it would.
+	PrimaryUnreachable  string     `json:"primary_unreachable,omitempty"`
+	RecordedSavedOffset ids.Offset `json:"recorded_saved_offset"`
+	// Halted is true while a data node knows an epoch that the witnesses lost.
+	Halted bool `json:"halted,omitempty"`
+	// NeedsTrustDisks is true if TrustDisks would let this witness continue.
+	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
+	// WaitingFor says what blocks this witness or, on the leader, the appointment
+	// of a primary. Command, if set, is the command that ends the wait.
+	WaitingFor string `json:"waiting_for,omitempty"`
+	Command    string `json:"command,omitempty"`
+}
+
+// GetStatus returns this witness's view as of its last event.
+func (c *Core) GetStatus() Status {
+	found := c.findObstacle()
+	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks(), WaitingFor: found.description, Command: found.command}
+	if c.replica != nil {
+		status.Epoch, status.Term = c.getConfiguration().Epoch, c.getConfiguration().Term
+		status.RecordedSavedOffset, status.Halted = c.replica.RecordedSaved, c.replica.Halt != nil
+	}
+	if c.group != nil && status.State != StateNotMember {
+		status.PrimaryUnreachable = c.detector.getVerdict()
+		if leader := c.findLeader(); leader != nil {
+			status.Leader, status.Quorum = leader.endpoint.Name, true
+		}
+	}
+	return status
+}
+
+func (c *Core) getState() State {
+	if c.restart != nil {
+		if len(c.getNewestReport().Witnesses) > 0 && !c.isInNewestReport() {
+			return StateNotMember
+		}
+		return StateRestarting
+	}
+	switch self := c.getConfiguration().FindWitness(c.group.id); {
+	case self == nil:
+		return StateNotMember
+	case self.Learner:
+		return StateLearner
+	case c.isLeader():
+		return StateLeader
+	default:
+		return StateFollower
+	}
+}
+
+func (c *Core) findObstacle() obstacle {
+	self := c.options.Self
+	switch state := c.getState(); {
+	case state == StateNotMember:
+		return obstacle{fmt.Sprintf("%s at %s is not a witness of this cluster", self.Name, self.Address), "epochlog witness add " + self.Name}
+	case state == StateRestarting:
+		return c.describeRestart()
+	case c.findLeader() == nil:
+		current := c.getConfiguration()
+		return obstacle{description: fmt.Sprintf("changes and failover wait until %d of the %d voting witnesses are running and can reach each other",
+			current.GetMajority(), current.CountVoters())}
+	case c.replica.Halt != nil:
+		return obstacle{c.describeHalt(*c.replica.Halt), commandTrustDisks}
+	case state == StateLeader:
+		return c.leadership.obstacle
+	default:
+		return obstacle{}
+	}
+}
+
+func (c *Core) describeRestart() obstacle {
+	name := c.options.Self.Name
+	found := obstacle{description: name + " restarted, and waits to be admitted by the other witnesses"}
+	if c.replica == nil {
+		found.description = name + " has an empty disk, and waits for a majority of the other witnesses to elect a leader"
+	} else if missing := c.listMissingReports(); len(missing) > 0 && !c.isAdmissionExpected() {
+		found.description = fmt.Sprintf("%s restarted while the witnesses have no leader, and waits to compare its disk with %s", name, strings.Join(missing, ", "))
+	}
+	if c.needsTrustDisks() {
+		found.command = commandTrustDisks
+	}
+	return found
+}

@@ -1,0 +1,106 @@
+package witness
+
+import (
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// Evidence is what an operator needs to judge an override.
+type Evidence struct {
+	// Votes maps each witness that finds the primary unreachable to its reason.
+	Votes map[string]string `json:"votes"`
+	// Members lists the commit set, then the other members.
+	Members []MemberEvidence `json:"members"`
+	// Appointee is empty if the override can appoint nobody.
+	Appointee string `json:"appointee,omitempty"`
+	// EndOffset is where the appointee's log ends. Any later record is lost.
+	EndOffset ids.Offset `json:"end_offset"`
+	// KnownSavedOffset is a lower bound on what was saved. The members that do
+	// not report may have saved more.
+	KnownSavedOffset ids.Offset `json:"known_saved_offset"`
+}
+
+// MemberEvidence is one member's part of Evidence.
+type MemberEvidence struct {
+	Name        string `json:"name"`
+	InCommitSet bool   `json:"in_commit_set"`
+	// Report is nil if the member did not report.
+	Report *topology.Report `json:"report,omitempty"`
+}
+
+// surveyCluster runs a round for a request that depends on the state of other
+// processes. It reports whether the request can be decided now.
+func (c *Core) surveyCluster(pending *submission) bool {
+	change := pending.request.Change
+	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset()
+	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved {
+		return true
+	}
+	if !c.isRoundCurrent(pending.round) {
+		pending.round = c.startRound()
+	}
+	active := pending.round
+	if change.Kind.IsOverride() {
+		c.widenRound(active)
+	}
+	return c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.since, surveyTimeout)
+}
+
+func (c *Core) getKnownSavedOffset() ids.Offset {
+	return max(c.replica.RecordedSaved, c.detector.savedOffset, c.getConfiguration().TrimOffset)
+}
+
+// checkChange adds the survey's evidence to change, and applies it with the
+// checks that topology.Apply lacks the facts for.
+func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Configuration, error) {
+	if change.Kind.IsOverride() {
+		change.Evidence = c.collectEvidence(survey)
+	}
+	if c.replica.Halt != nil {
+		if err := c.resolveHalt(change); err != nil {
+			return nil, err
+		}
+	}
+	next, err := topology.Apply(c.getConfiguration(), *change)
+	switch {
+	case err != nil:
+		return nil, err
+	case change.Kind == topology.KindRemoveWitness:
+		return next, c.checkWitnessMajority(next, survey)
+	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset():
+		if saved := c.collectEvidence(survey).GetKnownSaved(next); change.Offset > saved {
+			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
+		}
+	}
+	return next, nil
+}
+
+func (c *Core) checkWitnessMajority(next *topology.Configuration, survey *round) error {
+	reachableCount := 0
+	for _, witness := range next.Witnesses {
+		if _, replied := survey.votes[witness.ID]; !witness.Learner && (replied || witness.ID == c.group.id) {
+			reachableCount++
+		}
+	}
+	if reachableCount < next.GetMajority() {
+		return topology.Refuse("only %d of the remaining %d voting witnesses are reachable, and a majority is %d; remove an unreachable witness first",
+			reachableCount, next.CountVoters(), next.GetMajority())
+	}
+	return nil
+}
+
+func describeEvidence(current *topology.Configuration, change topology.Change) *Evidence {
+	described := &Evidence{Votes: map[string]string{}, KnownSavedOffset: change.Evidence.GetKnownSaved(current)}
+	for _, vote := range change.Evidence.Votes {
+		described.Votes[current.FindWitness(vote.Witness).Name] = vote.Reason
+	}
+	for _, member := range listMembersInOrder(current) {
+		described.Members = append(described.Members, MemberEvidence{
+			Name: member.Name, InCommitSet: current.IsInCommitSet(member.ID), Report: change.Evidence.FindReport(member.ID),
+		})
+	}
+	if best, err := current.ChooseBestLog(change.Kind, change.Evidence); err == nil {
+		described.Appointee, described.EndOffset = current.FindMember(best.Process.Member).Name, best.End.Offset
+	}
+	return described
+}
