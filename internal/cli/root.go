@@ -62,7 +62,7 @@ func NewRootCommand() *cobra.Command {
 		newTrimCommand(),
 	})
 	addCommandGroup(root, "Operations:", []*cobra.Command{
-		// dashboard, inspect
+		// inspect
 		newStatusCommand(),
 		newCheckCommand(),
 		newStandbyCommand(),
@@ -71,6 +71,7 @@ func NewRootCommand() *cobra.Command {
 		newFailoverCommand(),
 		newHistoryCommand(),
 		newVerifyCommand(),
+		newDashboardCommand(),
 		newContextCommand(),
 	})
 	addCommandGroup(root, "Deployment:", []*cobra.Command{

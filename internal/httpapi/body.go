@@ -22,8 +22,6 @@ const (
 	largeBudgetBytes = 3 * (maxAppendBodyBytes + 1)
 	// maxBudgetWait is how long a request waits for memory before its refusal.
 	maxBudgetWait = 2 * time.Second
-	// minUploadBytesPerSecond extends ioTimeout for a large body.
-	minUploadBytesPerSecond = 1 << 20
 )
 
 // bodyBudget bounds the memory of all append bodies together. A request
@@ -62,7 +60,7 @@ func (b *bodyBudget) readBody(writer http.ResponseWriter, request *http.Request,
 		}
 		release = releaseNext
 		if limit > 0 {
-			setReadDeadline(writer, time.Now().Add(ioTimeout+time.Duration(limit)*time.Second/minUploadBytesPerSecond))
+			setReadDeadline(writer, limit)
 		}
 		body, err = fillBuffer(append(make([]byte, 0, limit+1), body...), request.Body)
 		if errors.Is(err, io.EOF) {

@@ -74,10 +74,14 @@ func (a *nodeAPI) checkStandby(request *http.Request) error {
 	if err := checkReadable(status); err != nil {
 		return err
 	}
-	if maxLag > 0 && status.Lag.Staleness > maxLag {
-		return fmt.Errorf("lag is %s, above max_lag %s", status.Lag.Staleness.Round(time.Millisecond), maxLag)
+	switch staleness := status.Lag.Staleness; {
+	case maxLag == 0 || staleness <= maxLag:
+		return nil
+	case staleness == wire.UnknownStaleness:
+		return errors.New("lag is unknown: the node has not caught up with a primary since it started")
+	default:
+		return fmt.Errorf("lag is %s, above max_lag %s", staleness.Round(time.Millisecond), maxLag)
 	}
-	return nil
 }
 
 // getProbeStatus returns 200, 400 for invalid parameters, or else 503.
@@ -126,7 +130,7 @@ func ServeHealth(ctx context.Context, listener net.Listener, handler http.Handle
 		Handler:           handler,
 		ReadHeaderTimeout: healthReadTimeout,
 		ReadTimeout:       healthReadTimeout,
-		WriteTimeout:      ioTimeout,
+		WriteTimeout:      baseTransferTimeout,
 		MaxHeaderBytes:    maxHealthHeaderBytes,
 	}
 	server.SetKeepAlivesEnabled(false)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -34,7 +33,7 @@ func writeJSONStatus(writer http.ResponseWriter, status int, value any) error {
 // writeBody sends a whole response. A failure to write cannot be reported to
 // the client, and net/http closes the connection after one.
 func writeBody(writer http.ResponseWriter, status int, mediaType string, body []byte) {
-	extendWriteDeadline(writer)
+	setWriteDeadline(writer, int64(len(body)))
 	writer.Header().Set("Content-Type", mediaType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(status)
@@ -59,15 +58,4 @@ func convertBodyError(err error) error {
 		return wire.NewError(wire.CodeTooLarge, "request body exceeds the limit of %d bytes", tooLarge.Limit)
 	}
 	return wire.NewError(wire.CodeMalformed, "invalid request body: %v", err)
-}
-
-// Setting a deadline fails only on a closed connection, which the next read or
-// write reports.
-
-func setReadDeadline(writer http.ResponseWriter, deadline time.Time) {
-	_ = http.NewResponseController(writer).SetReadDeadline(deadline)
-}
-
-func extendWriteDeadline(writer http.ResponseWriter) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(ioTimeout))
 }

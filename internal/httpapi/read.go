@@ -11,13 +11,18 @@ import (
 
 // lagReport is a wire.Lag with its staleness in seconds.
 type lagReport struct {
-	Records uint64  `json:"records"`
-	Bytes   uint64  `json:"bytes"`
-	Seconds float64 `json:"seconds"`
+	Records uint64 `json:"records"`
+	Bytes   uint64 `json:"bytes"`
+	// Seconds is nil if the node knows no bound.
+	Seconds *float64 `json:"seconds"`
 }
 
 func newLagReport(lag wire.Lag) lagReport {
-	return lagReport{Records: lag.Records, Bytes: lag.Bytes, Seconds: lag.Staleness.Seconds()}
+	report := lagReport{Records: lag.Records, Bytes: lag.Bytes}
+	if lag.Staleness != wire.UnknownStaleness {
+		report.Seconds = new(lag.Staleness.Seconds())
+	}
+	return report
 }
 
 // handleReadStream streams records as JSON lines. The last line has the type
@@ -76,7 +81,9 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 			header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
 			header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
 			header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
-			header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(data.Lag.Staleness.Seconds(), 'f', -1, 64))
+			if seconds := newLagReport(data.Lag).Seconds; seconds != nil {
+				header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(*seconds, 'f', -1, 64))
+			}
 			writeBody(writer, http.StatusOK, mediaTypeRecord, content)
 		})
 	})

@@ -10,15 +10,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/wire"
 )
-
-// ioTimeout is how long a client may stall while it sends a request body or
-// receives a response.
-const ioTimeout = 10 * time.Second
 
 // roleAny as the role of a route admits every certificate of the cluster.
 const roleAny pki.Role = ""
@@ -62,7 +57,7 @@ func newRouter(routes []route) http.Handler {
 		if request.ContentLength != 0 {
 			// This also covers a body that no handler reads, which net/http
 			// drains. It clears the deadline at the end of the body.
-			setReadDeadline(writer, time.Now().Add(ioTimeout))
+			setReadDeadline(writer, 0)
 		}
 		mux.ServeHTTP(writer, request)
 	})

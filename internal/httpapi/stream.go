@@ -20,6 +20,8 @@ const (
 	// output is buffered. It is a multiple of 3, so base64 adds no padding
 	// inside a record.
 	streamChunkBytes = 24 << 10
+	// recordLineOverheadBytes estimates a record line without its content.
+	recordLineOverheadBytes = 64
 )
 
 // streamBuffers lends a buffer for one delivery, so an idle tail holds none.
@@ -53,6 +55,7 @@ type recordStream struct {
 
 // writeData sends the records of data, then a progress line.
 func (s *recordStream) writeData(data *wire.ReadData) error {
+	setWriteDeadline(s.writer, 2*int64(len(data.Batches))+recordLineOverheadBytes*int64(data.To-data.From))
 	return s.sendLines(func() error {
 		if err := visitRecords(data, s.writeRecord); err != nil {
 			return err
@@ -72,6 +75,7 @@ func (s *recordStream) writeFailure(err error) {
 
 func (s *recordStream) writeFinalLine(line finalLine) {
 	line.NextOffset = s.nextOffset
+	setWriteDeadline(s.writer, 0)
 	_ = s.sendLines(func() error { s.writeLine(line); return nil }) // A failure here cannot be reported.
 }
 
@@ -121,7 +125,6 @@ func (s *recordStream) writeLine(line any) {
 
 func (s *recordStream) drainBuffer() {
 	if s.err == nil {
-		extendWriteDeadline(s.writer)
 		_, s.err = s.writer.Write(s.buffer)
 	}
 	s.buffer = s.buffer[:0]

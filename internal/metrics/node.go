@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochlog/epochlog/internal/topology"
@@ -40,8 +42,8 @@ var nodeGauges = newGaugeGroup(nil, []gauge[*wire.NodeStatus]{
 		func(s *wire.NodeStatus) float64 { return float64(s.Lag.Records) }},
 	{"node_lag_bytes", "Saved bytes that the node knows it lacks.",
 		func(s *wire.NodeStatus) float64 { return float64(s.Lag.Bytes) }},
-	{"node_lag_seconds", "Upper bound on the staleness of reads from the node. It grows while the node is cut off.",
-		func(s *wire.NodeStatus) float64 { return s.Lag.Staleness.Seconds() }},
+	{"node_lag_seconds", "Upper bound on the staleness of reads from the node. It grows while the node is cut off, and is +Inf if unknown.",
+		func(s *wire.NodeStatus) float64 { return convertStaleness(s.Lag) }},
 })
 
 var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
@@ -67,8 +69,8 @@ var standbyGauges = newGaugeGroup([]string{"member"}, []gauge[*wire.StandbyStatu
 		func(s *wire.StandbyStatus) float64 { return float64(s.Lag.Records) }},
 	{"standby_lag_bytes", "Saved bytes that the standby has not acknowledged.",
 		func(s *wire.StandbyStatus) float64 { return float64(s.Lag.Bytes) }},
-	{"standby_lag_seconds", "Upper bound on the standby's staleness, as the primary sees it.",
-		func(s *wire.StandbyStatus) float64 { return s.Lag.Staleness.Seconds() }},
+	{"standby_lag_seconds", "Upper bound on the standby's staleness, as the primary sees it, or +Inf if unknown.",
+		func(s *wire.StandbyStatus) float64 { return convertStaleness(s.Lag) }},
 	{"standby_receive_bytes_per_second", "Recent progress of the standby.",
 		func(s *wire.StandbyStatus) float64 { return float64(s.ReceiveBytesPerSecond) }},
 	{"standby_round_trip_seconds", "Round-trip time from the primary to the standby.",
@@ -94,4 +96,11 @@ func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus
 	for _, standby := range primary.Standbys {
 		standbyGauges.collect(output, &standby, standby.Name)
 	}
+}
+
+func convertStaleness(lag wire.Lag) float64 {
+	if lag.Staleness == wire.UnknownStaleness {
+		return math.Inf(1)
+	}
+	return lag.Staleness.Seconds()
 }

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/dashboard"
+)
+
+func newDashboardCommand() *cobra.Command {
+	var port uint16
+	command := &cobra.Command{
+		Use:   "dashboard",
+		Short: "Serve a live, read-only page about the cluster on loopback",
+		Long: `Serve a page with the sites and their nodes, plots of latency, lag and held log,
+and the epoch timeline. It listens on 127.0.0.1 only and runs until interrupted.
+
+The link on stdout works once. Whenever a browser uses it, a new one is printed.
+A certificate with the monitor role is enough.`,
+		Args: cobra.NoArgs,
+		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			return dashboard.Serve(command.Context(), client, port, func(link string) {
+				printProgress(command, "Open this link in a browser. It works once:")
+				fmt.Fprintln(command.OutOrStdout(), link)
+			})
+		}),
+	}
+	command.Flags().Uint16Var(&port, "port", 0, "loopback port (default: any free one)")
+	return command
+}

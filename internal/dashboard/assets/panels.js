@@ -1,0 +1,111 @@
+// @ts-check
+// The parts of the page that show the current status and the history.
+
+import { createElement } from "./dom.js";
+import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } from "./format.js";
+
+/**
+ * @typedef {import("./main.js").Sample} Sample
+ * @typedef {import("./format.js").OptionalNumber} OptionalNumber
+ * @typedef {{name: string, site: string, address: string, reachable: boolean, detail?: string}} Process
+ * @typedef {Process & {role: string, retiring: boolean, connected: boolean, lag_seconds: OptionalNumber, held_bytes: OptionalNumber,
+ *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, catch_up_seconds: OptionalNumber}} Member
+ * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
+ * @typedef {{severity: string, message: string, command?: string}} Finding
+ * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
+ *   saved_offset: OptionalNumber, write_bytes_per_second: OptionalNumber, witness_majority: boolean,
+ *   members: Member[], witnesses: Witness[], findings: Finding[]|null}} Status
+ * @typedef {{epoch: number, term: number, summary: string, change: {time?: string, actor?: string, reason?: string}}} HistoryEntry
+ */
+
+/** @type {(label: string, value: string, detail: string, severity?: string) => HTMLElement} */
+function createTile(label, value, detail, severity = "") {
+  return createElement("div", `tile ${severity}`,
+    createElement("span", "muted", label), createElement("strong", "", value), createElement("span", "muted", detail));
+}
+
+/** @type {(status: Status, sample: Sample) => HTMLElement[]} */
+export function renderSummary(status, sample) {
+  const voters = status.witnesses.filter((witness) => !witness.learner);
+  const votingCount = voters.filter((witness) => witness.voting).length;
+  const witnessSeverity = votingCount < voters.length ? "warning" : "";
+  return [
+    status.writable ? createTile("Writes", "Accepted", `primary ${status.primary}`, "ok") : createTile("Writes", "Not accepted", status.reason, "critical"),
+    createTile("Records per second", formatCount(sample.records_per_second),
+      status.write_bytes_per_second == null ? UNKNOWN : `${formatBytes(status.write_bytes_per_second)}/s`),
+    createTile("Commit latency, p99", formatSeconds(sample.latency_seconds?.p99), `p50 ${formatSeconds(sample.latency_seconds?.p50)}`),
+    createTile("Saved offset", formatCount(status.saved_offset), status.saved_offset == null ? "not confirmed" : "confirmed by the primary"),
+    createTile("Epoch", String(status.epoch), `term ${status.term}`),
+    createTile("Witnesses voting", `${votingCount} of ${voters.length}`,
+      status.witness_majority ? "majority present" : "no majority", status.witness_majority ? witnessSeverity : "critical"),
+  ];
+}
+
+/** @type {(finding: Finding) => HTMLElement} */
+export function renderFinding(finding) {
+  const command = finding.command ? [createElement("code", "", finding.command)] : [];
+  return createElement("p", `finding ${finding.severity}`, createElement("span", "", finding.message), ...command);
+}
+
+/** @type {(status: Status, getColorClass: (name: string) => string) => HTMLElement[]} */
+export function renderSites(status, getColorClass) {
+  const sites = new Set([...status.members, ...status.witnesses].map((process) => process.site));
+  return [...sites].map((site) => {
+    const members = status.members.filter((member) => member.site === site);
+    const witnesses = status.witnesses.filter((witness) => witness.site === site);
+    const reachableCount = [...members, ...witnesses].filter((process) => process.reachable).length;
+    const header = createElement("tr", "", ...["Node", "Role", "Lag", "Held", "Free"].map((title) => createElement("th", "", title)));
+    const rows = members.flatMap((member) => renderMember(member, getColorClass(member.name)));
+    return createElement("article", "card site",
+      createElement("div", "heading", createElement("h2", "", site),
+        createElement("span", "muted", `${reachableCount} of ${members.length + witnesses.length} reachable`)),
+      ...(rows.length ? [createElement("table", "", header, ...rows)] : []),
+      createElement("div", "witnesses", ...witnesses.map(renderWitness)));
+  });
+}
+
+/** @type {(member: Member, colorClass: string) => HTMLElement[]} */
+function renderMember(member, colorClass) {
+  const isPrimary = member.role === "primary";
+  const cells = [
+    [createElement("i", `swatch ${colorClass}`), member.name],
+    [createElement("span", `role ${member.role}`, member.role.replace("_", " "))],
+    [isPrimary ? "" : formatSeconds(member.lag_seconds)],
+    [isPrimary ? "" : formatBytes(member.held_bytes)],
+    [formatBytes(member.free_bytes)],
+  ];
+  const row = createElement("tr", "member", ...cells.map((children) => createElement("td", "", ...children)));
+  row.title = member.address;
+  const notes = [
+    member.reachable ? "" : "unreachable",
+    member.retiring ? "retiring" : "",
+    member.detail ?? "",
+    member.hold_seconds_left == null ? "" : `needs a resync in ${formatSeconds(member.hold_seconds_left)}`,
+    member.role === "joining" && member.catch_up_seconds != null ? `catches up in ${formatSeconds(member.catch_up_seconds)}` : "",
+  ].filter(Boolean);
+  if (!notes.length) return [row];
+  const note = createElement("td", member.reachable ? "warning" : "critical", notes.join(" · "));
+  note.setAttribute("colspan", String(cells.length));
+  return [row, createElement("tr", "note", note)];
+}
+
+/** @type {(witness: Witness) => HTMLElement} */
+function renderWitness(witness) {
+  const facts = witness.reachable
+    ? [`epoch ${formatCount(witness.epoch)}`, witness.leader ? "leader" : "", witness.learner ? "learner" : "", witness.voting ? "" : "not voting"]
+    : ["unreachable"];
+  const severity = witness.reachable ? (witness.voting ? "ok" : "warning") : "critical";
+  const element = createElement("span", `witness ${severity}`, witness.name, createElement("span", "muted", facts.filter(Boolean).join(" · ")));
+  element.title = witness.detail ?? witness.address;
+  return element;
+}
+
+/** @type {(entry: HistoryEntry) => HTMLElement} */
+export function renderEpoch({ epoch, term, summary, change }) {
+  const origin = [change.time ? formatTimestamp(change.time) : "", change.actor ?? ""].filter(Boolean).join(" · ");
+  return createElement("li", epoch === term ? "new-term" : "",
+    createElement("span", "number", String(epoch)),
+    createElement("span", "muted", origin),
+    createElement("span", "", summary),
+    ...(change.reason ? [createElement("q", "muted", change.reason)] : []));
+}
