@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // processReply is the result of one status request.
@@ -67,21 +68,16 @@ func rankRole(role topology.Role) int {
 }
 
 func (s *Status) addWitnesses(replies replySet) {
-	for _, witness := range s.Configuration.Witnesses {
-		entry := WitnessStatus{Name: witness.Name, Site: witness.Site, Address: witness.Address, Learner: witness.Learner}
+	for _, member := range s.Configuration.Witnesses {
+		entry := WitnessStatus{Name: member.Name, Site: member.Site, Address: member.Address, Learner: member.Learner}
 		var process *ProcessStatus
-		process, entry.Detail = replies.findProcess(witness.Name, witness.Address)
+		process, entry.Detail = replies.findProcess(member.Name, member.Address)
 		if process != nil && process.Witness != nil {
 			report := process.Witness
 			entry.report, entry.Reachable, entry.CertificateExpiry = report, true, process.CertificateExpiry
-			entry.Epoch, entry.Leader = new(report.Epoch), report.IsLeader
-			entry.Voting = !witness.Learner && report.HasQuorum && !report.Recovering
-			switch {
-			case report.Recovering:
-				entry.Detail = "restarted; not voting yet"
-			case !report.HasQuorum:
-				entry.Detail = "has no leader"
-			}
+			entry.Epoch, entry.Detail, entry.NeedsTrustDisks = new(report.Epoch), report.WaitingFor, report.NeedsTrustDisks
+			entry.Leader = report.State == witness.StateLeader
+			entry.Voting = !member.Learner && report.Quorum && (entry.Leader || report.State == witness.StateFollower)
 		}
 		s.Witnesses = append(s.Witnesses, entry)
 	}

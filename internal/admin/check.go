@@ -27,7 +27,7 @@ type CheckOptions struct {
 	// CertificateWarning is how long before its expiry a certificate is a warning.
 	CertificateWarning time.Duration
 	// Context and ClientCertificateExpiry, if set, are the caller's own.
-	Context *config.Context
+	Context                 *config.Context
 	ClientCertificateExpiry time.Time
 }
 

@@ -31,6 +31,7 @@ const (
 	PathHistory       = "/v1/history"
 	PathChanges       = "/v1/changes"
 	PathTrim          = "/v1/trim"
+	PathTrustDisks    = "/v1/trust-disks"
 	PathSegments      = "/v1/segments"
 	PathDigests       = "/v1/digests"
 )

@@ -167,9 +167,8 @@ func (c *Client) GetConfiguration(ctx context.Context) (*topology.Configuration,
 
 // hasWitnessLeader accepts a partial status that has the newest committed epoch.
 func hasWitnessLeader(status *Status) bool {
-	return status.WitnessMajority && slices.ContainsFunc(status.Witnesses, func(witness WitnessStatus) bool {
-		return witness.Leader && *witness.Epoch >= status.Epoch
-	})
+	leader := findWitnessLeader(status)
+	return status.WitnessMajority && leader != nil && *leader.Epoch >= status.Epoch
 }
 
 // History is the response of PathHistory.

@@ -95,11 +95,9 @@ func (l *findingList) diagnoseFailover(status *Status) {
 		l.add(SeverityCritical, "no_primary", "", "no primary answers, and appointing one needs a witness majority")
 		return
 	}
-	for _, witness := range status.Witnesses {
-		if witness.Leader && witness.report.Waiting != "" {
-			l.add(SeverityCritical, "no_primary", witness.report.Command, "%s", witness.report.Waiting)
-			return
-		}
+	if leader := findWitnessLeader(status); leader != nil && leader.Detail != "" && !leader.report.Halted {
+		l.add(SeverityCritical, "no_primary", leader.report.Command, "%s", leader.Detail)
+		return
 	}
 	l.add(SeverityCritical, "no_primary", "", "%s; the witnesses appoint a successor once a majority has not reached it for %s",
 		status.Reason, status.Configuration.Policy.FailureTimeout)
@@ -114,8 +112,8 @@ func (l *findingList) diagnoseWitnesses(status *Status) {
 	}
 	var command string
 	for _, witness := range status.Witnesses {
-		if witness.Reachable && witness.report.Recovering {
-			command = cmp.Or(command, witness.report.Command)
+		if witness.NeedsTrustDisks {
+			command = witness.report.Command
 		}
 	}
 	l.add(SeverityCritical, "no_witness_majority", command, "%s", describeMissingMajority(status))
@@ -149,7 +147,9 @@ func (l *findingList) diagnoseWitness(witness WitnessStatus) {
 			"witness %s is unreachable (%s); start it, or replace it", witness.Name, witness.Detail)
 	case !witness.Voting:
 		l.add(SeverityWarning, "witness_not_voting", witness.report.Command,
-			"witness %s does not vote: %s", witness.Name, cmp.Or(witness.report.Waiting, witness.Detail))
+			"witness %s does not vote: %s", witness.Name, cmp.Or(witness.Detail, "it has no leader"))
+	case witness.Leader && witness.report.Halted:
+		l.add(SeverityCritical, "witnesses_halted", witness.report.Command, "%s", witness.Detail)
 	}
 }
 

@@ -6,9 +6,10 @@ import (
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
-// The guards refuse changes that topology.Apply permits but that would stop the
-// cluster, given who is reachable now. They protect availability only: no
-// safety promise depends on them.
+// The guards refuse changes that topology.Apply permits but that would stop
+// writes, given which data nodes are reachable now. They protect availability
+// only: no safety promise depends on them. The witnesses themselves check a trim
+// against the saved offset, and a witness's removal against their majority.
 
 // listUsableMembers returns the members of configuration that could be in its
 // commit set now.
@@ -41,15 +42,11 @@ func countSpareMembers(status *Status, configuration *topology.Configuration) in
 // findObstacle returns why change, which turns previous into next, must be
 // refused, or "" if it is safe.
 func findObstacle(status *Status, change topology.Change, previous, next *topology.Configuration) string {
-	switch change.Kind {
-	case topology.KindTrustDisks, topology.KindAllowDataLoss:
+	if change.Kind.IsOverride() {
 		return ""
-	case topology.KindTrim:
-		return findTrimObstacle(status, change)
-	case topology.KindRequestSwitchover:
+	}
+	if change.Kind == topology.KindRequestSwitchover {
 		return findSwitchoverObstacle(status, next)
-	case topology.KindRemoveWitness, topology.KindAddWitness:
-		return findWitnessObstacle(status, next)
 	}
 	// A change that makes an unmet set no worse is allowed: it may be the repair.
 	if spareCount := countSpareMembers(status, next); spareCount >= 0 || spareCount >= countSpareMembers(status, previous) {
@@ -66,17 +63,6 @@ func isDecided(status *Status, change topology.Change, previous, next *topology.
 	return status.primary != nil && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == ""
 }
 
-func findTrimObstacle(status *Status, change topology.Change) string {
-	switch {
-	case status.SavedOffset == nil:
-		return fmt.Sprintf("offset %d cannot be checked against the saved offset, because %s", change.Offset, status.Reason)
-	case change.Offset > *status.SavedOffset:
-		return fmt.Sprintf("offset %d is beyond the saved offset %d", change.Offset, *status.SavedOffset)
-	default:
-		return ""
-	}
-}
-
 func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {
 	if status.primary == nil {
 		return fmt.Sprintf("a switchover needs the primary's consent, but %s", status.Reason)
@@ -89,19 +75,4 @@ func findSwitchoverObstacle(status *Status, next *topology.Configuration) string
 		return fmt.Sprintf("the switchover target %s is not available (%s)", target.Name, found.Detail)
 	}
 	return ""
-}
-
-func findWitnessObstacle(status *Status, next *topology.Configuration) string {
-	votingCount := status.countVoting(next)
-	if votingCount >= next.GetMajority() {
-		return ""
-	}
-	var absent []string
-	for _, witness := range status.Witnesses {
-		if !witness.Learner && !witness.Voting {
-			absent = append(absent, witness.Name)
-		}
-	}
-	return fmt.Sprintf("the witnesses would have no majority: %d of %d would be voting, and %d are needed; first start or remove %s",
-		votingCount, next.CountVoters(), next.GetMajority(), formatNames(absent))
 }

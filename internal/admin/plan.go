@@ -8,6 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // Outcome describes a change that was committed, was already in effect, or in a
@@ -31,8 +32,8 @@ type Outcome struct {
 	// Risks says what the change destroys or weakens. The command line asks for
 	// confirmation if there is any.
 	Risks []string `json:"risks,omitempty"`
-	// Appointment is the evidence behind a failover override.
-	Appointment *Appointment `json:"appointment,omitempty"`
+	// Evidence is what a failover override appoints a primary on.
+	Evidence *witness.Evidence `json:"evidence,omitempty"`
 	// Configuration is the configuration of Epoch.
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
 }
@@ -60,13 +61,17 @@ type planner struct {
 	previous, next *topology.Configuration
 }
 
-func buildOutcome(status *Status, change topology.Change, previous, next *topology.Configuration) *Outcome {
+// buildOutcome needs no status if result.AlreadyDone.
+func buildOutcome(status *Status, change topology.Change, result witness.Result) *Outcome {
 	plan := planner{
 		Outcome: &Outcome{
-			PreviousEpoch: previous.Epoch, Epoch: next.Epoch, Configuration: next,
-			Summary: topology.NewHistoryEntry(previous, next, change).Summary,
+			AlreadyDone: result.AlreadyDone, PreviousEpoch: result.Previous.Epoch, Epoch: result.Current.Epoch,
+			Summary: result.Summary, Evidence: result.Evidence, Configuration: result.Current,
 		},
-		status: status, change: change, previous: previous, next: next,
+		status: status, change: change, previous: result.Previous, next: result.Current,
+	}
+	if result.AlreadyDone {
+		return plan.Outcome
 	}
 	switch change.Kind {
 	case topology.KindAddStandby:
@@ -91,7 +96,7 @@ func buildOutcome(status *Status, change topology.Change, previous, next *topolo
 			plan.addNote("if the primary fails before then, writes stop until 'epochlog failover resume'")
 		}
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
-		plan.describeAppointment()
+		plan.describeOverride()
 	}
 	return plan.Outcome
 }
@@ -214,11 +219,11 @@ func mayShortenHistory(previous, next topology.HistoryWindow) bool {
 }
 
 func (p planner) describeTrim() {
-	primary := p.status.primary // The guard has refused a trim without one.
-	if p.change.Offset <= primary.FirstOffset {
+	p.addRisk("the records before offset %d become unreadable on every node", p.change.Offset)
+	primary := p.status.primary
+	if primary == nil || p.change.Offset <= primary.Report.First.Offset {
 		return
 	}
-	p.addRisk("the records from offset %d to %d become unreadable on every node", primary.FirstOffset, p.change.Offset-1)
 	// The index of another process is not at hand, so assume records of equal size.
 	first, end := primary.Report.First.Offset, max(primary.Report.End.Offset, p.change.Offset)
 	p.FreeBytes = new(int64(float64(getRetainedBytes(primary)) * float64(p.change.Offset-first) / float64(end-first)))
@@ -237,61 +242,25 @@ func (p planner) describeSwitchover() {
 	}
 }
 
-// Appointment is the evidence on which an override appoints a primary.
-type Appointment struct {
-	Primary string `json:"primary"`
-	// EndOffset is where the appointed log ends.
-	EndOffset ids.Offset `json:"end_offset"`
-	// KnownSavedOffset is a lower bound on what was acknowledged.
-	KnownSavedOffset ids.Offset  `json:"known_saved_offset"`
-	VoteCount        int         `json:"vote_count"`
-	VoterCount       int         `json:"voter_count"`
-	Logs             []LogReport `json:"logs"`
-}
-
-// LogReport is what one member reported of its log.
-type LogReport struct {
-	Name string        `json:"name"`
-	Role topology.Role `json:"role"`
-	// Report is nil if the member did not report.
-	Report *topology.Report `json:"report"`
-}
-
-func (p planner) describeAppointment() {
-	evidence := p.change.Evidence
-	appointee := p.next.FindMember(p.next.Primary().Member)
-	appointment := &Appointment{
-		Primary:          appointee.Name,
-		EndOffset:        evidence.FindReport(appointee.ID).End.Offset,
-		KnownSavedOffset: evidence.GetKnownSaved(p.previous),
-		VoteCount:        p.previous.CountVotes(evidence.Votes),
-		VoterCount:       p.previous.CountVoters(),
+func (p planner) describeOverride() {
+	if slices.ContainsFunc(p.status.Witnesses, func(witness WitnessStatus) bool { return witness.Reachable && witness.report.Halted }) {
+		p.Evidence = nil // Nobody is appointed.
+		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost")
+		return
 	}
-	var missing []string
-	for index := range p.previous.Members {
-		member := &p.previous.Members[index]
-		log := LogReport{Name: member.Name, Role: p.previous.GetRole(member), Report: evidence.FindReport(member.ID)}
-		if log.Report == nil && p.previous.IsInCommitSet(member.ID) {
-			missing = append(missing, member.Name)
-		}
-		appointment.Logs = append(appointment.Logs, log)
-	}
-	p.Appointment = appointment
-
-	if appointment.KnownSavedOffset > appointment.EndOffset {
+	evidence := p.Evidence
+	if evidence.KnownSavedOffset > evidence.EndOffset {
 		p.addRisk("at least %d saved records are lost: offset %d was saved, and the log of %s ends at offset %d",
-			appointment.KnownSavedOffset-appointment.EndOffset, appointment.KnownSavedOffset, appointee.Name, appointment.EndOffset)
+			evidence.KnownSavedOffset-evidence.EndOffset, evidence.KnownSavedOffset, evidence.Appointee, evidence.EndOffset)
 	}
 	if p.change.Kind == topology.KindTrustDisks {
-		p.addRisk("if the disk of %s was restored from an older image, records saved from offset %d on are lost", appointee.Name, appointment.EndOffset)
+		p.addRisk("if the disk of %s was restored from an older image, records saved from offset %d on are lost", evidence.Appointee, evidence.EndOffset)
 	} else {
-		p.addRisk("any record saved from offset %d on is lost, and its offset is used again", appointment.EndOffset)
+		p.addRisk("any record saved from offset %d on is lost, and its offset is used again", evidence.EndOffset)
 	}
-	if len(missing) > 0 {
-		p.addNote("no report from %s; log that diverges from the new term is quarantined when a node returns", formatNames(missing))
-	}
-	usable := slices.DeleteFunc(listUsableMembers(p.status, p.next), func(name string) bool { return name == appointee.Name })
-	if len(usable) < p.next.Policy.SyncStandbys {
-		p.addNote("writes resume once %d synchronous standbys are available; now: %s", p.next.Policy.SyncStandbys, formatNames(usable))
+	p.addNote("a node that returns quarantines the log that diverges from the new term")
+	if countSpareMembers(p.status, p.next) < 0 {
+		p.addNote("writes resume once %d sync-eligible members are available; now: %s",
+			p.next.Policy.SyncStandbys+1, formatNames(listUsableMembers(p.status, p.next)))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // ProcessStatus is what one process says about itself. Exactly one of Node and
@@ -26,21 +27,8 @@ type ProcessStatus struct {
 	Node          *wire.NodeStatus        `json:"node,omitempty"`
 	// Bounds is set only if the process confirmed, after the request arrived,
 	// that it still leads its term.
-	Bounds  *wire.Bounds   `json:"bounds,omitempty"`
-	Witness *WitnessReport `json:"witness,omitempty"`
-}
-
-// WitnessReport is a witness's view of the Raft group and of failover.
-type WitnessReport struct {
-	Epoch    ids.Epoch `json:"epoch"`
-	IsLeader bool      `json:"is_leader"`
-	// HasQuorum is true while the witness is in contact with a leader.
-	HasQuorum bool `json:"has_quorum"`
-	// Recovering is true from a restart until the witness may vote again.
-	Recovering bool `json:"recovering,omitempty"`
-	// Waiting says what blocks the witness, and Command what would help.
-	Waiting string `json:"waiting,omitempty"`
-	Command string `json:"command,omitempty"`
+	Bounds  *wire.Bounds    `json:"bounds,omitempty"`
+	Witness *witness.Status `json:"witness,omitempty"`
 }
 
 // Status is the cluster at a glance. A nil number is unknown.
@@ -125,12 +113,15 @@ type WitnessStatus struct {
 	Leader    bool       `json:"leader"`
 	Learner   bool       `json:"learner"`
 	// Voting is true if the witness is reachable, has a vote and has a leader.
-	Voting            bool      `json:"voting"`
+	Voting bool `json:"voting"`
+	// NeedsTrustDisks is true if it restarted and waits for a witness that is down.
+	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
+	// Detail says why the witness is unreachable, or what it waits for.
 	Detail            string    `json:"detail,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 
 	// report is the witness's own report, or nil.
-	report *WitnessReport
+	report *witness.Status
 }
 
 // FindMember returns the member with the given name, or nil.

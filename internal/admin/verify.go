@@ -38,7 +38,8 @@ type Digest struct {
 	// earlier ones. It is valid unless Released or Damage is set.
 	Checksum record.Checksum `json:"checksum"`
 	Released bool            `json:"released,omitempty"`
-	Damage   string          `json:"damage,omitempty"`
+	// Damage says why the range is not a valid sequence of whole batches.
+	Damage string `json:"damage,omitempty"`
 }
 
 // DigestList is the response of PathDigests.

@@ -123,9 +123,8 @@ func isAwaitedByDefault(kind topology.Kind) bool {
 func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client, change topology.Change) (outcome *admin.Outcome, isShown bool, err error) {
 	ctx := command.Context()
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
-	isInteractive := isTerminal(command.InOrStdin())
 	// Trimming is an application's routine, and its argument names what it destroys.
-	isConfirmed = isConfirmed || change.Kind == topology.KindTrim && !isInteractive
+	isConfirmed = isConfirmed || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
 	if f.dryRun || !isConfirmed {
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)
@@ -133,11 +132,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 		if isShown = len(outcome.Risks) > 0; isShown {
 			_, _ = fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
 			writePlanDetails(command.ErrOrStderr(), outcome)
-			if !isInteractive {
-				return nil, true, withExitStatus(exitRefused,
-					errors.New("this change needs confirmation and stdin is not a terminal, so nothing was changed; pass --yes to confirm it"))
-			}
-			if err := confirmAction(command, "Proceed?"); err != nil {
+			if err := confirmPlan(command); err != nil {
 				return nil, true, err
 			}
 		}
@@ -148,6 +143,15 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	}
 	outcome, err = client.Submit(ctx, change)
 	return outcome, isShown, classifyChangeError(err)
+}
+
+// confirmPlan never reads a script's stdin, which may stay open or hold its data.
+func confirmPlan(command *cobra.Command) error {
+	if isConfirmed, _ := command.Flags().GetBool(yesFlag); !isConfirmed && !isTerminal(command.InOrStdin()) {
+		return withExitStatus(exitRefused,
+			errors.New("this change needs confirmation and stdin is not a terminal, so nothing was changed; pass --yes to confirm it"))
+	}
+	return confirmAction(command, "Proceed?")
 }
 
 func classifyChangeError(err error) error {

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,10 +40,46 @@ returns, it quarantines them.`,
 		if allowDataLoss {
 			return flags.runChange(command, client, topology.Change{Kind: topology.KindAllowDataLoss}, nil)
 		}
-		return flags.runChange(command, client, topology.Change{Kind: topology.KindTrustDisks}, nil)
+		return runTrustDisks(command, client, flags)
 	})
 	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())
 	return command
+}
+
+// runTrustDisks first restores the witness majority, if restarted witnesses wait
+// for one that is down: without a majority no change can be committed.
+func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFlags) error {
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return withExitStatus(exitRefused, err)
+	}
+	if outcome := admin.PlanWitnessOverride(status); outcome != nil {
+		if flags.ifEpoch != 0 && flags.ifEpoch != uint64(status.Epoch) {
+			return withExitStatus(exitRefused, fmt.Errorf("--if-epoch is %d, but the newest known epoch is %d", flags.ifEpoch, status.Epoch))
+		}
+		outcome.DryRun = flags.dryRun
+		printProgress(command, "Plan: %s", outcome.Summary)
+		writePlanDetails(command.ErrOrStderr(), outcome)
+		if flags.dryRun {
+			return printReport(command, outcome, func(output io.Writer) { _, _ = fmt.Fprintln(output, "Dry run, nothing changed.") })
+		}
+		if err := confirmPlan(command); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), implicitWaitTimeout)
+		defer cancel()
+		if status, err = client.OverrideWitnesses(ctx, status); err != nil {
+			return withExitStatus(exitUnknown, err)
+		}
+		if !admin.NeedsTrustDisks(status) {
+			return printReport(command, outcome, func(output io.Writer) {
+				_, _ = fmt.Fprintln(output, "Done: the witnesses have a majority again")
+				writeFindings(output, status.Findings)
+			})
+		}
+		printProgress(command, "The witnesses have a majority again, and need a further override.")
+	}
+	return flags.runChange(command, client, topology.Change{Kind: topology.KindTrustDisks}, nil)
 }
 
 func newFailoverPauseCommand() *cobra.Command {

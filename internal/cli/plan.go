@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 func writeOutcome(output io.Writer, outcome *admin.Outcome, withDetails bool) {
@@ -44,8 +47,8 @@ func writePlanDetails(output io.Writer, outcome *admin.Outcome) {
 	for _, risk := range outcome.Risks {
 		addRow("Caution", risk)
 	}
-	if outcome.Appointment != nil {
-		writeAppointment(output, outcome.Appointment)
+	if outcome.Evidence != nil {
+		writeEvidence(output, outcome.Evidence)
 	}
 	writeTable(output, rows)
 }
@@ -65,20 +68,21 @@ func describeSiteMembers(members []admin.SiteMember) string {
 	return strings.Join(descriptions, ", ")
 }
 
-func writeAppointment(output io.Writer, appointment *admin.Appointment) {
-	_, _ = fmt.Fprintf(output, "  %d of %d witnesses find the primary unreachable. Offset %d is known to have been saved.\n\n",
-		appointment.VoteCount, appointment.VoterCount, appointment.KnownSavedOffset)
-	rows := [][]string{{"  NODE", "ROLE", "LAST TERM", "END OFFSET", "SAVED OFFSET", ""}}
-	for _, log := range appointment.Logs {
-		row := []string{"  " + log.Name, string(log.Role), "?", "?", "?", "no report"}
-		if report := log.Report; report != nil {
-			row = append(row[:2], fmt.Sprint(report.LastTerm), fmt.Sprint(report.End.Offset), fmt.Sprint(report.Saved.Offset))
-			if log.Name == appointment.Primary {
-				row = append(row, "new primary")
+func writeEvidence(output io.Writer, evidence *witness.Evidence) {
+	_, _ = fmt.Fprintf(output, "  The primary is unreachable from %s.\n  Offset %d is known to have been saved.\n\n",
+		strings.Join(slices.Sorted(maps.Keys(evidence.Votes)), ", "), evidence.KnownSavedOffset)
+	rows := [][]string{{"  NODE", "COMMIT SET", "LAST TERM", "END OFFSET", "SAVED OFFSET", ""}}
+	for _, member := range evidence.Members {
+		row := []string{"  " + member.Name, "no", "?", "?", "?", "no report"}
+		if member.InCommitSet {
+			row[1] = "yes"
+		}
+		if report := member.Report; report != nil {
+			row = append(row[:2], fmt.Sprint(report.LastTerm), fmt.Sprint(report.End.Offset), fmt.Sprint(report.Saved.Offset), "")
+			if member.Name == evidence.Appointee {
+				row[5] = "new primary"
 			} else if report.Damaged {
-				row = append(row, "damaged")
-			} else {
-				row = append(row, "")
+				row[5] = "damaged"
 			}
 		}
 		rows = append(rows, row)

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// TrustDisksResult is the response of PathTrustDisks.
+type TrustDisksResult struct {
+	// WasWaiting is false if the witness did not need the override.
+	WasWaiting bool `json:"was_waiting"`
+}
+
+// PlanWitnessOverride describes what OverrideWitnesses would do, or returns nil
+// if no restarted witness waits for another. This override spends no epoch.
+func PlanWitnessOverride(status *Status) *Outcome {
+	var waiting, missing, epochs []string
+	for _, witness := range status.Witnesses {
+		if witness.NeedsTrustDisks {
+			waiting = append(waiting, witness.Name)
+		}
+		if witness.Reachable {
+			epochs = append(epochs, fmt.Sprintf("%s has epoch %d", witness.Name, *witness.Epoch))
+		} else {
+			missing = append(missing, witness.Name)
+		}
+	}
+	if len(waiting) == 0 || status.WitnessMajority {
+		return nil
+	}
+	return &Outcome{
+		PreviousEpoch: status.Epoch, Epoch: status.Epoch,
+		Summary: fmt.Sprintf("let %s vote without comparing disks with every other witness", formatNames(waiting)),
+		Notes: []string{
+			strings.Join(epochs, ", "),
+			fmt.Sprintf("the newest epoch on any reachable process is %d; unreachable witnesses: %s", status.Epoch, formatNames(missing)),
+		},
+		Risks: []string{"if one of these disks is empty or was restored from an older image, the newest epochs may be lost"},
+	}
+}
+
+// OverrideWitnesses waives the restart rule on each witness that waits in
+// status. It returns once the group has a majority and has either found a
+// primary or said why it cannot appoint one.
+func (c *Client) OverrideWitnesses(ctx context.Context, status *Status) (*Status, error) {
+	for _, witness := range status.Witnesses {
+		if !witness.NeedsTrustDisks {
+			continue
+		}
+		if err := c.callEndpoint(ctx, requestTimeout, witness.Address, PathTrustDisks, struct{}{}, &TrustDisksResult{}); err != nil {
+			return nil, fmt.Errorf("witness %s: %w", witness.Name, err)
+		}
+	}
+	isSettled := func(status *Status) bool {
+		leader := findWitnessLeader(status)
+		return status.WitnessMajority && leader != nil && (status.primary != nil || leader.Detail != "")
+	}
+	status, err := c.WaitUntil(ctx, isSettled)
+	if err != nil {
+		if status != nil && !status.WitnessMajority {
+			err = fmt.Errorf("%s: %w", describeMissingMajority(status), ctx.Err())
+		}
+		return nil, fmt.Errorf("the override was delivered, but %w", err)
+	}
+	return c.GetStatus(ctx)
+}
+
+// NeedsTrustDisks reports whether the witness leader asks for that override.
+func NeedsTrustDisks(status *Status) bool {
+	leader := findWitnessLeader(status)
+	return leader != nil && strings.HasSuffix(leader.report.Command, "--trust-disks")
+}
+
+func findWitnessLeader(status *Status) *WitnessStatus {
+	if index := slices.IndexFunc(status.Witnesses, func(witness WitnessStatus) bool { return witness.Leader }); index >= 0 {
+		return &status.Witnesses[index]
+	}
+	return nil
+}
