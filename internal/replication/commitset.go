@@ -20,6 +20,8 @@ const (
 	// another. After a recovery those nodes are themselves just starting.
 	failoverGrace = 20 * time.Millisecond
 	recoveryGrace = time.Second
+	// proposalRetryInterval is the period at which a proposal is repeated.
+	proposalRetryInterval = 50 * time.Millisecond
 )
 
 // swapState is the progress of a change of the commit set. One mechanism serves
@@ -33,6 +35,7 @@ const (
 type swapState struct {
 	// proposal is the commit set change of step 4, or nil.
 	proposal         *topology.Change
+	proposalRetry    timer
 	preferLocalUntil time.Time
 }
 
@@ -59,6 +62,9 @@ func (p *primary) reviewCommitSet(now time.Time) {
 		selected := p.selectStandbys(now)
 		p.setWaitSet(selected)
 		p.proposeIfReady(selected)
+		p.proposalRetry.firedAt = now
+	} else if p.proposalRetry.fire(now, proposalRetryInterval) {
+		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
 	}
 	for _, s := range p.standbys {
 		s.setAwaited(now, slices.Contains(p.waitSet, waitEntry{s.process, s}))

@@ -24,6 +24,9 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 	case message.Probe != nil:
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
 		n.effects.SendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
+	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
+		// Witnesses whose disks were rolled back recover the configuration this way.
+		n.effects.SendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
 	case message.Announce != nil:
 		n.handleAnnounce(now, message.Announce)
 	}

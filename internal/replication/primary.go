@@ -257,9 +257,7 @@ func (p *primary) keepHouse(now time.Time) {
 	if p.node.GetUnflushedBytes() > 0 {
 		p.node.effects.RequestFlush() // Repeats one that found no space.
 	}
-	if p.proposal != nil {
-		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
-	} else if change, found := p.findMaintenanceChange(now); found {
+	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
 		p.propose(change)
 	}
 	p.loadProducers(now)
