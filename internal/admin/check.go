@@ -43,7 +43,7 @@ type CheckReport struct {
 // status, and grades the whole.
 func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	findings := append(findingList{}, status.Findings...)
-	findings = append(findings, checkWitnessPlacement(status.Configuration)...)
+	findings = append(findings, CheckWitnessPlacement(status.Configuration)...)
 	findings.checkCertificates(status, options)
 	if options.Context != nil {
 		findings.checkContext(status.Configuration, options.Context)
@@ -64,8 +64,9 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	return report
 }
 
-// checkWitnessPlacement counts learners too, since they are about to vote.
-func checkWitnessPlacement(configuration *topology.Configuration) findingList {
+// CheckWitnessPlacement warns of too few or badly spread witnesses. It
+// counts learners too, since they are about to vote.
+func CheckWitnessPlacement(configuration *topology.Configuration) []Finding {
 	const addCommand = "epochlog witness add NAME --site SITE --address HOST:PORT"
 	var findings findingList
 	total := len(configuration.Witnesses)

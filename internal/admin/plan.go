@@ -181,7 +181,7 @@ func (p planner) describeSite(site string) {
 func (p planner) describeWitnesses() {
 	count := len(p.next.Witnesses)
 	p.addNote("the group has %d witnesses, and tolerates the loss of %d", count, (count-1)/2)
-	for _, finding := range checkWitnessPlacement(p.next) {
+	for _, finding := range CheckWitnessPlacement(p.next) {
 		p.addNote("%s", finding.Message)
 	}
 	if p.change.Kind == topology.KindRemoveWitness {

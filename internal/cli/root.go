@@ -75,7 +75,11 @@ func NewRootCommand() *cobra.Command {
 		newContextCommand(),
 	})
 	addCommandGroup(root, "Deployment:", []*cobra.Command{
-		// init, node, witness, cert, version
+		newInitCommand(),
+		newNodeCommand(),
+		newWitnessCommand(),
+		newCertCommand(),
+		newVersionCommand(),
 	})
 	addCommandGroup(root, "One machine:", []*cobra.Command{
 		// demo, dev, faults

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+type initReport struct {
+	Cluster  ids.ClusterID      `json:"cluster"`
+	Context  string             `json:"context"`
+	Bundles  []provision.Bundle `json:"bundles"`
+	Warnings []string           `json:"warnings"`
+}
+
+func newInitCommand() *cobra.Command {
+	var directory, rootsPath string
+	command := &cobra.Command{
+		Use:   "init TOPOLOGY.toml",
+		Short: "Create a cluster: its authority, and a bundle for each process",
+		Long: `Create a cluster from a topology file. The output directory gets a certificate
+authority, an admin's context.toml, and one bundle for each node and witness, to
+be copied to its host. Nothing is ever overwritten.
+
+Keep the output directory private and backed up: its authority can issue any
+certificate, and 'standby add' and 'cert' need it.`,
+		Example: "  epochlog init topology.toml --output cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := createCluster(arguments[0], directory, rootsPath)
+			if err != nil {
+				return err
+			}
+			report := initReport{Cluster: cluster.Genesis.Cluster, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}}
+			for _, finding := range admin.CheckWitnessPlacement(cluster.Genesis) {
+				report.Warnings = append(report.Warnings, finding.Message)
+				printProgress(command, "warning: %s", finding.Message)
+			}
+			return printReport(command, report, report.writeText)
+		},
+	}
+	command.Flags().StringVarP(&directory, "output", "o", filepath.Dir(config.DefaultContextPath), "`directory` to write")
+	command.Flags().StringVar(&rootsPath, "external-authority", "", "trust the root certificates in this PEM `file`, and write signing requests for that authority")
+	addJSONFlag(command)
+	return command
+}
+
+func createCluster(topologyPath, directory, rootsPath string) (*provision.Cluster, error) {
+	description, err := config.LoadTopology(topologyPath)
+	if err != nil {
+		return nil, err
+	}
+	var rootsPEM []byte
+	if rootsPath != "" {
+		if rootsPEM, err = os.ReadFile(rootsPath); err != nil {
+			return nil, err
+		}
+	}
+	cluster, err := provision.InitWithAuthority(description, directory, rootsPEM)
+	if err != nil {
+		return nil, classifyProvisionError(fmt.Errorf("cannot create a cluster from %s: %w", topologyPath, err))
+	}
+	return cluster, nil
+}
+
+func classifyProvisionError(err error) error {
+	if _, isRefusal := errors.AsType[*topology.RefusalError](err); isRefusal {
+		return withExitStatus(exitRefused, err)
+	}
+	return err
+}
+
+func (r *initReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "Created cluster %s.\n\n", r.Cluster)
+	writeBundleTable(output, r.Bundles)
+	fmt.Fprintln(output)
+	if r.Bundles[0].SigningRequest != "" {
+		fmt.Fprintln(output, "First have your authority sign each tls/request.csr, and save the result beside it as certificate.pem.")
+	}
+	fmt.Fprintf(output, `Copy the bundle of each node and witness to its host, and there run one of:
+  sudo epochlog-install NAME                (as a systemd service)
+  epochlog ROLE --config NAME/config.toml
+Then, here:
+  epochlog status --context %s
+`, quoteShellWord(r.Context))
+}
+
+func writeBundleTable(output io.Writer, bundles []provision.Bundle) {
+	rows := [][]string{{"NAME", "ROLE", "SERIAL", "EXPIRES", "BUNDLE"}}
+	for _, bundle := range bundles {
+		serial, expiry := "-", "-"
+		if bundle.Serial != "" {
+			serial, expiry = bundle.Serial, bundle.NotAfter.Format(time.DateOnly)
+		}
+		rows = append(rows, []string{bundle.Name, string(bundle.Role), serial, expiry, bundle.Directory})
+	}
+	writeTable(output, rows)
+}
+
+// writeBundleInstructions says what remains to be done with a new bundle.
+func writeBundleInstructions(output io.Writer, bundle provision.Bundle) {
+	fmt.Fprintf(output, "Wrote the bundle %s\n", bundle.Directory)
+	if bundle.SigningRequest != "" {
+		fmt.Fprintf(output, "Have your authority sign %s, and save the result beside it as certificate.pem.\n", bundle.SigningRequest)
+	}
+	if bundle.Role.IsServer() {
+		fmt.Fprintf(output, "Copy it to the new host, and there run `sudo epochlog-install %[1]s` or `epochlog %[2]s --config %[1]s/config.toml`.\n", bundle.Name, bundle.Role)
+	}
+}
+
+var plainShellWord = regexp.MustCompile(`^[\w./-]+$`)
+
+func quoteShellWord(word string) string {
+	if plainShellWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/httpapi"
+	"github.com/epochlog/epochlog/internal/node"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/profiling"
+	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+const profileDirectoryVariable = "EPOCHLOG_PROFILE_DIRECTORY"
+
+// service is an opened node or witness.
+type service struct {
+	serve       func(context.Context, http.Handler) error
+	api, health http.Handler
+}
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run a data node",
+		Long: `Run the data node of a bundle from 'init' or 'standby add', until SIGTERM or SIGINT.
+The witnesses decide whether it is the primary or a standby. It logs to stderr.`,
+	}
+	return defineProcess(command, pki.RoleNode, func(process *config.Process, logger *slog.Logger) (*service, error) {
+		server, err := node.New(process, logger)
+		if err != nil {
+			return nil, err
+		}
+		return &service{serve: server.Serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
+	})
+}
+
+func newWitnessCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "witness --config FILE",
+		Short: "Run a witness, or change the set of witnesses",
+		Long:  `Run the witness of a bundle from 'init' or 'witness add', until SIGTERM or SIGINT. It logs to stderr.`,
+	}
+	return defineProcess(command, pki.RoleWitness, func(process *config.Process, logger *slog.Logger) (*service, error) {
+		server, err := witness.New(process, logger)
+		if err != nil {
+			return nil, err
+		}
+		return &service{serve: server.Serve, api: httpapi.NewWitnessHandler(server, process), health: httpapi.NewWitnessHealthHandler(server)}, nil
+	})
+}
+
+// processRunner runs a node or witness as its flags say.
+type processRunner struct {
+	role pki.Role
+	open func(*config.Process, *slog.Logger) (*service, error)
+
+	configPath       string
+	logFormat        string
+	logLevel         slog.Level
+	profileDirectory string
+	profileDuration  units.Duration
+}
+
+func defineProcess(command *cobra.Command, role pki.Role, open func(*config.Process, *slog.Logger) (*service, error)) *cobra.Command {
+	runner := &processRunner{role: role, open: open, profileDuration: units.Duration(10 * time.Second)}
+	flags := command.Flags()
+	flags.StringVar(&runner.configPath, "config", "", "configuration `file`: config.toml in the bundle")
+	flags.StringVar(&runner.logFormat, "log-format", "json", "`format` of log lines: json or text")
+	flags.TextVar(&runner.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&runner.profileDirectory, "profile-directory", "",
+		"write profiles to this `directory` on SIGUSR1, and a trace on SIGUSR2 (default $"+profileDirectoryVariable+", else off)")
+	flags.Var(&runner.profileDuration, "profile-duration", "length of a profile or trace")
+	requireFlags(command, "config")
+	command.Args, command.RunE = cobra.NoArgs, runner.runCommand
+	return command
+}
+
+func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
+	var handler slog.Handler
+	switch options := (&slog.HandlerOptions{Level: r.logLevel}); r.logFormat {
+	case "json":
+		handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+	case "text":
+		handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+	default:
+		return newUsageError("--log-format is %q, expected json or text", r.logFormat)
+	}
+	process, err := r.loadProcess()
+	if err != nil {
+		return err
+	}
+	logger := slog.New(handler).With("process", process.Name)
+	slog.SetDefault(logger)
+	logger.Info("starting", "role", r.role, "cluster", process.Cluster, "version", describeBuild().Version, "pid", os.Getpid())
+	if err := r.runProcess(command.Context(), process, logger); err != nil {
+		logger.Error("stopped by an error", "error", err)
+		return withExitStatus(exitError, errors.New("")) // Logged already.
+	}
+	logger.Info("stopped")
+	return nil
+}
+
+// loadProcess checks that the configuration, the certificate and the command agree, before
+// anything is written to the data directory.
+func (r *processRunner) loadProcess() (*config.Process, error) {
+	process, err := config.LoadProcess(r.configPath)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.Load(process.TLS)
+	if err != nil {
+		return nil, err
+	}
+	if identity := credentials.GetIdentity(); identity.Role != r.role || identity.Name != process.Name || identity.Cluster != process.Cluster {
+		return nil, fmt.Errorf("certificate %s is for %s %s of cluster %s, but `epochlog %s --config %s` runs %s %s of cluster %s",
+			process.TLS.Certificate, identity.Role, identity.Name, identity.Cluster, r.role, r.configPath, r.role, process.Name, process.Cluster)
+	}
+	return process, nil
+}
+
+func (r *processRunner) runProcess(ctx context.Context, process *config.Process, logger *slog.Logger) error {
+	if directory := cmp.Or(r.profileDirectory, os.Getenv(profileDirectoryVariable)); directory != "" {
+		profiler := profiling.Profiler{Directory: directory, Name: process.Name, Duration: time.Duration(r.profileDuration), Logger: logger}
+		stopProfiler, err := profiler.Start()
+		if err != nil {
+			return err
+		}
+		defer stopProfiler()
+	}
+	opened, err := r.open(process, logger)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if process.HealthAddress != "" {
+		group.Go(func() error {
+			listener, err := net.Listen("tcp", process.HealthAddress)
+			if err != nil {
+				return fmt.Errorf("health_address: %w", err)
+			}
+			return httpapi.ServeHealth(ctx, listener, opened.health)
+		})
+	}
+	group.Go(func() error { return opened.serve(ctx, opened.api) })
+	return group.Wait()
+}
