@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/bench"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -60,7 +61,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 }
 
 func runBench(command *cobra.Command, options bench.Options, verifyNode string, hasTimeline bool) error {
-	clientOptions, err := loadClientOptions(command)
+	clientOptions, err := client.LoadOptions(findContextPath(command))
 	if err != nil {
 		return err
 	}

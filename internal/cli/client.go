@@ -8,14 +8,9 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-func loadClientOptions(command *cobra.Command) (client.Options, error) {
-	path, _ := command.Flags().GetString(contextFlag)
-	return client.LoadOptions(path)
-}
-
 // openClient returns a client for the command's context. The caller closes it.
 func openClient(command *cobra.Command) (*client.Client, error) {
-	options, err := loadClientOptions(command)
+	options, err := client.LoadOptions(findContextPath(command))
 	if err != nil {
 		return nil, err
 	}

@@ -58,8 +58,10 @@ func NewRootCommand() *cobra.Command {
 		"context `file` with the cluster's addresses and your certificate (default $EPOCHLOG_CONTEXT, else .epochlog/context.toml)")
 
 	addCommandGroup(root, "Data:", []*cobra.Command{
-		// append, read, bench, postgres
+		newAppendCommand(),
+		newReadCommand(),
 		newTrimCommand(),
+		newBenchCommand(),
 	})
 	addCommandGroup(root, "Operations:", []*cobra.Command{
 		// inspect
