@@ -62,6 +62,7 @@ func NewRootCommand() *cobra.Command {
 		newReadCommand(),
 		newTrimCommand(),
 		newBenchCommand(),
+		newPostgresCommand(),
 	})
 	addCommandGroup(root, "Operations:", []*cobra.Command{
 		// inspect
