@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/provision"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -26,6 +27,8 @@ type changeFlags struct {
 	ifEpoch uint64
 	reason  string
 	timeout units.Duration
+	// isConfirmed is set by a command that has already asked.
+	isConfirmed bool
 }
 
 func addChangeFlags(command *cobra.Command) *changeFlags {
@@ -37,6 +40,12 @@ func addChangeFlags(command *cobra.Command) *changeFlags {
 	command.Flags().StringVar(&flags.reason, "reason", "", "`text` to record in the history")
 	addYesFlag(command)
 	addJSONFlag(command)
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("if-epoch") && flags.ifEpoch == 0 {
+			return newUsageError("--if-epoch is 0, but epochs start at 1")
+		}
+		return nil
+	}
 	return flags
 }
 
@@ -59,8 +68,10 @@ func defineChange(command *cobra.Command, buildChange func(arguments []string) (
 // changeReport is the --json output of a change.
 type changeReport struct {
 	*admin.Outcome
-	// Bundle is the directory that was written for a new host.
-	Bundle string `json:"bundle,omitempty"`
+	// OmittedConfiguration is always nil. It hides the Outcome's long field.
+	OmittedConfiguration any `json:"configuration,omitempty"`
+	// Bundle is what was written for a new host.
+	Bundle *provision.Bundle `json:"bundle,omitempty"`
 	// Progress is set if the command waited.
 	Progress *admin.Progress `json:"progress,omitempty"`
 }
@@ -78,18 +89,12 @@ func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, ch
 // report as it goes. It calls onCommit, if not nil, before it waits. It returns
 // a report whenever the change was planned or committed, even with an error.
 func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) (*changeReport, error) {
-	if command.Flags().Changed("if-epoch") && f.ifEpoch == 0 {
-		return nil, newUsageError("--if-epoch is 0, but epochs start at 1")
-	}
 	change.IfEpoch, change.Reason = ids.Epoch(f.ifEpoch), f.reason
 	outcome, isShown, err := f.commitChange(command, client, change)
 	if err != nil {
 		return nil, err
 	}
-	summary := *outcome
-	summary.Configuration = nil
 	report := &changeReport{Outcome: outcome}
-	defer func() { report.Outcome = &summary }()
 	if err := printText(command, func(output io.Writer) { writeOutcome(output, outcome, !isShown) }); err != nil || f.dryRun {
 		return report, err
 	}
@@ -124,7 +129,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	ctx := command.Context()
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
 	// Trimming is an application's routine, and its argument names what it destroys.
-	isConfirmed = isConfirmed || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
+	isConfirmed = isConfirmed || f.isConfirmed || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
 	if f.dryRun || !isConfirmed {
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/provision"
 )
 
 func findContextPath(command *cobra.Command) string {
@@ -43,11 +43,7 @@ func refreshContext(command *cobra.Command, client *admin.Client, _ []string) er
 	}
 	clientContext.Nodes, clientContext.Witnesses = admin.ListNodeEndpoints(configuration), admin.ListWitnessEndpoints(configuration)
 	path := findContextPath(command)
-	content, err := clientContext.Encode(path)
-	if err != nil {
-		return err
-	}
-	if err := vfs.WriteFileAtomic(vfs.OS, path, content); err != nil {
+	if err := provision.WriteContext(path, clientContext); err != nil {
 		return err
 	}
 	printProgress(command, "%s lists the %d data nodes and %d witnesses of epoch %d", path,

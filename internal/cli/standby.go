@@ -4,6 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
@@ -43,7 +45,9 @@ command returns. Repeating the command is safe.`,
 			}
 			member.History = &window
 		}
-		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, nil)
+		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, func(report *changeReport) error {
+			return writeNewBundle(command, report, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
+		})
 	})
 	return command
 }
