@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -34,7 +35,7 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 		if !result.AlreadyDone && !request.DryRun {
 			change.IfEpoch = result.Previous.Epoch
 			result, err = committer.Submit(ctx, witness.Request{Change: change})
-			if err != nil && result.Previous != nil && result.Previous.Epoch > change.IfEpoch {
+			if refusal, found := errors.AsType[*topology.RefusalError](err); found && refusal.EpochMismatch {
 				continue // The next dry run refuses it if the caller set IfEpoch.
 			} else if err != nil {
 				return nil, err

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/units"
 )
 
 func newPolicyCommand() *cobra.Command {
@@ -27,41 +25,17 @@ func newPolicyShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings := listPolicySettings(configuration.Policy)
-			return printReport(command, settings, func(output io.Writer) {
-				rows := [][]string{{"KEY", "VALUE"}}
-				for _, key := range topology.PolicyKeys {
-					if value, found := settings[key]; found {
-						rows = append(rows, []string{key, fmt.Sprint(value)})
-					}
+			settings, rows := map[string]string{}, [][]string{{"KEY", "VALUE"}}
+			for _, key := range topology.PolicyKeys {
+				if value := configuration.Policy.FormatValue(key); value != "" {
+					settings[key], rows = value, append(rows, []string{key, value})
 				}
-				writeTable(output, rows)
-			})
+			}
+			return printReport(command, settings, func(output io.Writer) { writeTable(output, rows) })
 		}),
 	}
 	addJSONFlag(command)
 	return command
-}
-
-// listPolicySettings omits the two history keys that are not in force.
-func listPolicySettings(policy topology.Policy) map[string]any {
-	settings := map[string]any{
-		"sync_standbys":    policy.SyncStandbys,
-		"sync_timeout":     units.Duration(policy.SyncTimeout),
-		"failure_timeout":  units.Duration(policy.FailureTimeout),
-		"max_hold_bytes":   units.Bytes(policy.MaxHoldBytes),
-		"max_record_bytes": units.Bytes(policy.MaxRecordBytes),
-		"segment_bytes":    units.Bytes(policy.SegmentBytes),
-	}
-	switch window := policy.History; {
-	case window.UntilTrim:
-		settings["history_until_trim"] = true
-	case window.Age > 0:
-		settings["history_age"] = units.Duration(window.Age)
-	default:
-		settings["history_bytes"] = units.Bytes(window.Bytes)
-	}
-	return settings
 }
 
 func newPolicySetCommand() *cobra.Command {
