@@ -53,6 +53,7 @@ func newWitnessCommand() *cobra.Command {
 		Short: "Run a witness, or change the set of witnesses",
 		Long:  `Run the witness of a bundle from 'init' or 'witness add', until SIGTERM or SIGINT. It logs to stderr.`,
 	}
+	command.AddCommand(newWitnessAddCommand(), newWitnessRemoveCommand(), newWitnessReplaceCommand())
 	return defineProcess(command, pki.RoleWitness, func(process *config.Process, logger *slog.Logger) (*service, error) {
 		server, err := witness.New(process, logger)
 		if err != nil {

@@ -15,11 +15,6 @@ import (
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
-// listWitnessChangeCommands returns the subcommands of `witness`.
-func listWitnessChangeCommands() []*cobra.Command {
-	return []*cobra.Command{newWitnessAddCommand(), newWitnessRemoveCommand(), newWitnessReplaceCommand()}
-}
-
 func addWitnessFlags(command *cobra.Command) *topology.Witness {
 	added := &topology.Witness{}
 	command.Flags().StringVar(&added.Site, "site", "", "`name` of the new witness's site")
