@@ -102,6 +102,13 @@ type conditions struct {
 	replaced   chan struct{} // closed when a newer version exists
 }
 
+func (c *conditions) setLink(link Link) {
+	c.channels = slices.DeleteFunc(c.channels, func(old *channel) bool {
+		return old.A == link.A && old.B == link.B || old.A == link.B && old.B == link.A
+	})
+	c.channels = append(c.channels, &channel{Link: link}, &channel{Link: Link{A: link.B, B: link.A, Shape: link.Shape}})
+}
+
 var idealChannel = &channel{}
 
 // route is the effect of one version of the conditions on one direction.

@@ -72,12 +72,16 @@ func (e *Emulator) AddHost(host Host, listener net.Listener) {
 // SetLink shapes a link, including its open connections. Where links overlap,
 // the latest applies.
 func (e *Emulator) SetLink(link Link) {
-	reverse := Link{A: link.B, B: link.A, Shape: link.Shape}
+	e.updateConditions(func(next *conditions) { next.setLink(link) })
+}
+
+// ResetLinks replaces every link by links.
+func (e *Emulator) ResetLinks(links []Link) {
 	e.updateConditions(func(next *conditions) {
-		next.channels = slices.DeleteFunc(next.channels, func(c *channel) bool {
-			return c.A == link.A && c.B == link.B || c.A == link.B && c.B == link.A
-		})
-		next.channels = append(next.channels, &channel{Link: link}, &channel{Link: reverse})
+		next.channels = nil
+		for _, link := range links {
+			next.setLink(link)
+		}
 	})
 }
 

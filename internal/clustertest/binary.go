@@ -1,0 +1,102 @@
+// Package clustertest gives this repository's tests the epochlog binary and
+// clusters of real processes. A package that uses it declares:
+//
+//	func TestMain(m *testing.M) { clustertest.Main(m) }
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Timeout bounds each command and each wait. It is long, because tests assert
+// outcomes and must pass on a slow, busy machine.
+const Timeout = 90 * time.Second
+
+var buildDirectory string
+
+// Main runs the tests, and then deletes the binary.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "epochlog-binary-")
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(directory) }()
+	buildDirectory = directory
+	m.Run() // The test binary exits with this result when TestMain returns.
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	if buildDirectory == "" {
+		return "", errors.New("TestMain must call clustertest.Main")
+	}
+	path := filepath.Join(buildDirectory, "epochlog")
+	output, err := exec.Command("go", "build", fmt.Sprintf("-race=%t", IsRaceBuild()), "-buildvcs=false", "-o", path, //nolint:noctx // It is shared by all tests.
+		"github.com/epochlog/epochlog/cmd/epochlog").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build the binary: %w\n%s", err, output)
+	}
+	// A race in a node then counts as a crash.
+	return path, os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+})
+
+// IsRaceBuild reports whether the tests, and so the binary, use the race detector.
+func IsRaceBuild() bool {
+	info, found := debug.ReadBuildInfo()
+	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// GetBinary returns the path of the epochlog binary, which it builds once.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Result is what a command printed, and its exit status.
+type Result struct {
+	Stdout, Stderr string
+	Status         int
+}
+
+func (r Result) String() string {
+	return fmt.Sprintf("exit status %d\nstdout: %.4000s\nstderr: %.4000s", r.Status, r.Stdout, r.Stderr)
+}
+
+// NewCommand returns an epochlog command that ends with ctx or the test binary.
+func NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cmd {
+	t.Helper()
+	command := exec.CommandContext(ctx, GetBinary(t), arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// RunBinary runs epochlog in directory, with stdin as its input.
+func RunBinary(t testing.TB, directory, stdin string, arguments ...string) Result {
+	t.Helper()
+	GetBinary(t) // The build does not count against the timeout.
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	command := NewCommand(ctx, t, arguments...)
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = directory, strings.NewReader(stdin), &stdout, &stderr
+	if err := command.Run(); command.ProcessState == nil {
+		t.Fatalf("run epochlog %q: %v", arguments, err)
+	}
+	return Result{Stdout: stdout.String(), Stderr: stderr.String(), Status: command.ProcessState.ExitCode()}
+}

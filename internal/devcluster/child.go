@@ -1,0 +1,84 @@
+package devcluster
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const terminationTimeout = 10 * time.Second
+
+// child is one start of a process.
+type child struct {
+	command *exec.Cmd
+	exited  chan struct{}
+	// exitExpected is set before the supervisor sends a fatal signal.
+	exitExpected atomic.Bool
+}
+
+// startChild runs command with its output appended to logPath, and calls
+// reportCrash if it exits without having been told to.
+func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessState)) (*child, error) {
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	command.Stdout, command.Stderr = log, log
+	// Its own process group keeps a terminal's Ctrl-C for the supervisor.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	started := &child{command: command, exited: make(chan struct{})}
+	startResult := make(chan error)
+	go func() {
+		defer close(started.exited)
+		// Pdeathsig fires when the forking thread ends, so the thread is kept.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		startResult <- err
+		if err == nil {
+			_ = command.Wait()
+			if !started.exitExpected.Load() {
+				reportCrash(command.ProcessState)
+			}
+		}
+	}()
+	return started, <-startResult
+}
+
+func (c *child) hasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *child) sendSignal(signal syscall.Signal) {
+	if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+		c.exitExpected.Store(true)
+	}
+	_ = c.command.Process.Signal(signal) // fails only if the process has exited
+}
+
+// waitForExit kills the process if it outlasts terminationTimeout.
+func (c *child) waitForExit() {
+	timer := time.AfterFunc(terminationTimeout, func() { c.sendSignal(syscall.SIGKILL) })
+	defer timer.Stop()
+	<-c.exited
+}
+
+// waitForStop returns once every thread has stopped or the process has exited.
+func (c *child) waitForStop() {
+	var info unix.Siginfo
+	for errors.Is(unix.Waitid(unix.P_PID, c.command.Process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+		continue
+	}
+}
