@@ -85,7 +85,7 @@ func NewRootCommand() *cobra.Command {
 		newVersionCommand(),
 	})
 	addCommandGroup(root, "One machine:", []*cobra.Command{
-		// demo, dev, faults
+		newDemoCommand(), newDevCommand(), newFaultsCommand(),
 	})
 	classifyErrors(root)
 	return root

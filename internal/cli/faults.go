@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/faults"
+	"github.com/epochlog/epochlog/internal/history"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// harnessFlags describe the load and the temporary cluster of a `faults` command.
+type harnessFlags struct {
+	rate, connections int
+	directory         string
+	topology          string
+	historyBytes      units.Bytes
+}
+
+func newFaultsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "faults", Short: "Check this build's promises and recovery times under faults"}
+	command.AddCommand(newFaultsRunCommand(), newFaultsObserveCommand(),
+		newFaultsRecoveryCommand(), newFaultsStandInCommand(), newFaultsChurnCommand(), newFaultsSoakCommand())
+	return command
+}
+
+func (f *harnessFlags) addLoadFlags(command *cobra.Command, rate, connections int) {
+	command.Flags().IntVar(&f.rate, "rate", rate, "records of 1 KiB per second")
+	command.Flags().IntVar(&f.connections, "connections", connections, "number of writing connections")
+	addTemporaryDirectoryFlag(command, &f.directory)
+	addJSONFlag(command)
+	command.Args = cobra.NoArgs
+	command.PreRunE = func(*cobra.Command, []string) error {
+		f.directory = cmp.Or(f.directory, devcluster.GetDiskTemporaryDirectory())
+		return f.getSessionOptions("").Validate()
+	}
+}
+
+func (f *harnessFlags) addClusterFlags(command *cobra.Command) {
+	f.historyBytes = 256 << 20
+	command.Flags().StringVar(&f.topology, "topology", "birchmoor", "birchmoor, small or a topology `file`")
+	command.Flags().Var(&f.historyBytes, "history-bytes", "saved log that each node keeps")
+}
+
+func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
+	return faults.Options{ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, RecordBytes: experiment.RecordBytes}
+}
+
+func (f *harnessFlags) runWithCluster(ctx context.Context, directLocal bool, use func(*devcluster.Cluster) error) error {
+	description, err := devcluster.LoadTopology(f.topology)
+	if err != nil {
+		return err
+	}
+	description.Policy.History = topology.HistoryWindow{Bytes: int64(f.historyBytes)}
+	description.Policy.SegmentBytes = min(description.Policy.SegmentBytes, int64(f.historyBytes)/4)
+	return devcluster.RunTemporary(ctx, devcluster.Options{Directory: f.directory, Topology: description, DirectLocal: directLocal}, use)
+}
+
+func newFaultsRunCommand() *cobra.Command {
+	var flags harnessFlags
+	schedule, maxPause := faults.Schedule{Duration: 2 * time.Minute}, faults.PromisedMaxPause
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Inject seeded faults into a temporary cluster, and check every promise",
+		Long: "Start a temporary cluster under a mixed load, then kill, pause, partition, wipe and roll back its processes\n" +
+			"and change its membership. Every call and result is checked. The exit status is 1 on a violation.",
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("seed") {
+				schedule.Seed = uint64(rand.Uint32())
+			}
+			schedule.Log = newProgressLog(command)
+			schedule.Log("seed %d", schedule.Seed)
+			return flags.runWithCluster(command.Context(), false, func(cluster *devcluster.Cluster) error {
+				options := flags.getSessionOptions(cluster.GetContextPath())
+				options.MaxPause = maxPause
+				session, err := faults.StartSession(command.Context(), options)
+				if err != nil {
+					return err
+				}
+				faults.NewInjector(session, cluster).RunSchedule(command.Context(), schedule)
+				return finishSession(command, session)
+			})
+		},
+	}
+	flags.addLoadFlags(command, 2000, 100)
+	flags.addClusterFlags(command)
+	command.Flags().Uint64Var(&schedule.Seed, "seed", 0, "seed of the fault schedule (default random)")
+	command.Flags().Var((*units.Duration)(&schedule.Duration), "duration", "how long to start new faults")
+	command.Flags().Var((*units.Duration)(&maxPause), "max-pause", "longest wait to accept during an async change")
+	return command
+}
+
+func newFaultsObserveCommand() *cobra.Command {
+	var flags harnessFlags
+	duration := 2 * time.Minute
+	command := &cobra.Command{
+		Use:   "observe",
+		Short: "Load and check an existing cluster while you inject the faults",
+		Long: "Append a mixed load to the cluster of --context, which must have no other writer, and check every call and\n" +
+			"result. The records stay in the log. After --duration or Ctrl-C, every process has two minutes to return.",
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := flags.getSessionOptions(findContextPath(command))
+			options.ExternalFaults = true
+			session, err := faults.StartSession(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			log := newProgressLog(command)
+			ctx, cancel := context.WithTimeout(command.Context(), duration)
+			defer cancel()
+			for ctx.Err() == nil {
+				log("%s", session.DescribeProgress())
+				select {
+				case <-ctx.Done():
+				case <-time.After(10 * time.Second):
+				}
+			}
+			return finishSession(command, session)
+		},
+	}
+	flags.addLoadFlags(command, 2000, 100)
+	command.Flags().Var((*units.Duration)(&duration), "duration", "how long to offer load")
+	return command
+}
+
+// finishSession also runs after an interrupt, which only ends the load early.
+func finishSession(command *cobra.Command, session *faults.Session) error {
+	newProgressLog(command)("waiting for the cluster to recover, and reading every node's log")
+	report, err := session.Finish(context.WithoutCancel(command.Context()))
+	if !report.IsPassing() {
+		err = errors.Join(errors.New("a promise was violated"), err)
+	}
+	return errors.Join(printReport(command, report, func(output io.Writer) { writeVerdicts(output, report) }), err)
+}
+
+func writeVerdicts(output io.Writer, report *history.Report) {
+	_, _ = fmt.Fprintf(output, "Appends: %d saved, %d refused, %d unknown, %d conflicts. Records read: %d (%d were released unread).\n",
+		report.Saved, report.Refused, report.Unknown, report.Conflicts, report.RecordsRead, report.ReleasedUnread)
+	_, _ = fmt.Fprintf(output, "Queries of the saved offset: %d. Epochs: %d. Failovers: %d.\n\n", report.SavedOffsetQueries, report.Epochs, report.Failovers)
+	rows := [][]string{{"", "PROMISE", "CHECKS", "RESULT"}}
+	for _, verdict := range report.Verdicts {
+		result := "kept"
+		if verdict.ViolationCount > 0 {
+			result = fmt.Sprintf("VIOLATED %d times", verdict.ViolationCount)
+		} else if verdict.CheckCount == 0 {
+			result = "not exercised"
+		}
+		rows = append(rows, []string{strconv.Itoa(int(verdict.Promise)), verdict.Description, strconv.FormatUint(verdict.CheckCount, 10), result})
+	}
+	writeTable(output, rows)
+	for _, verdict := range report.Verdicts {
+		for _, example := range verdict.Examples {
+			_, _ = fmt.Fprintf(output, "Promise %d: %s\n", verdict.Promise, example)
+		}
+	}
+}

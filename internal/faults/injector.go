@@ -1,0 +1,153 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/history"
+	"github.com/epochlog/epochlog/internal/linkemulator"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// Injector injects faults into a local cluster and tells a Session's checker
+// about them. Its methods take the names of processes, not of sites. It is not
+// safe for concurrent use.
+type Injector struct {
+	session *Session
+	cluster *devcluster.Cluster
+	// The functions that end the recorded faults of each process, and those of
+	// the partitions.
+	processFaults   map[string][]func()
+	partitionFaults []func()
+}
+
+// NewInjector returns an Injector for the cluster that session runs against.
+func NewInjector(session *Session, cluster *devcluster.Cluster) *Injector {
+	return &Injector{session: session, cluster: cluster, processFaults: map[string][]func(){}}
+}
+
+// Kill kills processes at one moment.
+func (i *Injector) Kill(names ...string) error {
+	return i.haltProcesses(names, history.EffectStopped, i.cluster.Kill)
+}
+
+// Terminate stops processes with SIGTERM.
+func (i *Injector) Terminate(names ...string) error {
+	return i.haltProcesses(names, history.EffectStopped, i.cluster.Terminate)
+}
+
+// Pause freezes processes.
+func (i *Injector) Pause(names ...string) error {
+	return i.haltProcesses(names, history.EffectPaused, i.cluster.Pause)
+}
+
+func (i *Injector) haltProcesses(names []string, effect history.Effect, halt func(...string) error) error {
+	i.recordFaults(names, effect)
+	if err := halt(names...); err != nil {
+		return err
+	}
+	for _, name := range names {
+		i.session.observer.setHalted(name, true)
+	}
+	return nil
+}
+
+func (i *Injector) recordFaults(names []string, effect history.Effect) {
+	i.session.isDisturbed.Store(true)
+	for _, name := range names {
+		i.processFaults[name] = append(i.processFaults[name], i.session.checker.RecordFault(name, effect))
+	}
+}
+
+// Restore resumes or starts processes.
+func (i *Injector) Restore(names ...string) error {
+	for _, name := range names {
+		i.session.observer.setHalted(name, false)
+	}
+	err := errors.Join(i.cluster.Resume(names...), i.cluster.Start(names...))
+	for _, name := range names {
+		endFaults(i.processFaults[name])
+		delete(i.processFaults, name)
+	}
+	return err
+}
+
+// Wipe kills processes and empties their disks.
+func (i *Injector) Wipe(names ...string) error {
+	i.recordFaults(names, history.EffectDiskReplaced)
+	return errors.Join(i.Kill(names...), i.cluster.Wipe(names...))
+}
+
+// SaveImage freezes running processes for as long as it takes to copy their disks.
+func (i *Injector) SaveImage(names ...string) error {
+	return errors.Join(i.Pause(names...), i.cluster.SaveImage(names...), i.Restore(names...))
+}
+
+// RollBack kills processes and puts their saved images in place of their disks.
+func (i *Injector) RollBack(names ...string) error {
+	i.recordFaults(names, history.EffectDiskReplaced)
+	return errors.Join(i.Kill(names...), i.cluster.RestoreImage(names...))
+}
+
+// AddPartition drops traffic until Heal.
+func (i *Injector) AddPartition(partition linkemulator.Partition) error {
+	i.session.isDisturbed.Store(true)
+	processes := i.cluster.ListProcesses()
+	for _, process := range processes {
+		if slices.ContainsFunc(processes, func(other devcluster.Process) bool {
+			return other.IsWitness && (partition.Blocks(process.Host, other.Host) || partition.Blocks(other.Host, process.Host))
+		}) {
+			i.partitionFaults = append(i.partitionFaults, i.session.checker.RecordFault(process.Name, history.EffectPartitioned))
+		}
+	}
+	return i.cluster.AddPartition(partition)
+}
+
+// Heal ends every partition.
+func (i *Injector) Heal() {
+	i.cluster.Heal()
+	endFaults(i.partitionFaults)
+	i.partitionFaults = nil
+}
+
+func endFaults(ends []func()) {
+	for _, end := range ends {
+		end()
+	}
+}
+
+// RestoreAll ends every fault.
+func (i *Injector) RestoreAll() error {
+	i.Heal()
+	var names []string
+	for name := range i.processFaults {
+		names = append(names, name)
+	}
+	return i.Restore(names...)
+}
+
+// WaitUntilCalm waits until the cluster is healthy and the writers have seen it.
+func (i *Injector) WaitUntilCalm(ctx context.Context) error {
+	if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	if i.session.isDisturbed.Swap(false) {
+		sleepFor(ctx, minAppendTimeout+maxAppendTimeout)
+	}
+	return ctx.Err()
+}
+
+// ApplyAsyncChange adds or removes an async standby of a calm cluster, and has
+// the checker look for a pause or a failover meanwhile.
+func (i *Injector) ApplyAsyncChange(ctx context.Context, change topology.Change) error {
+	start := time.Now()
+	err := i.cluster.ApplyChange(ctx, change)
+	sleepFor(ctx, PromisedMaxPause) // Releasing the log outlasts the change.
+	description := fmt.Sprintf("%s %s%s", change.Kind, change.Name, change.Member.Name)
+	i.session.checker.RecordAsyncChange(description, history.Interval{Start: start, End: time.Now()})
+	return err
+}
