@@ -91,7 +91,7 @@ func defineProcess(command *cobra.Command, role pki.Role, open func(*config.Proc
 
 func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
 	var handler slog.Handler
-	switch options := (&slog.HandlerOptions{Level: r.logLevel}); r.logFormat {
+	switch options := (&slog.HandlerOptions{Level: r.logLevel, ReplaceAttr: formatLogDuration}); r.logFormat {
 	case "json":
 		handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 	case "text":
@@ -112,6 +112,14 @@ func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
 	}
 	logger.Info("stopped")
 	return nil
+}
+
+// formatLogDuration gives durations a unit; the JSON handler would print bare nanoseconds.
+func formatLogDuration(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Value.Kind() == slog.KindDuration {
+		return slog.String(attribute.Key, attribute.Value.Duration().String())
+	}
+	return attribute
 }
 
 // loadProcess checks that the configuration, the certificate and the command agree, before

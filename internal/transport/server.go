@@ -107,7 +107,7 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener)
 		case err == nil:
 			a.startConnection(ctx, connection)
 		case ctx.Err() != nil:
-			return nil
+			return nil //nolint:nilerr // Serve closed the listener, to stop.
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
