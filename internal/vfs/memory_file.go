@@ -129,6 +129,8 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+func (f *memoryFile) DropCache() error { return nil }
+
 func (f *memoryFile) Close() error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()

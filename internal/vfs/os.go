@@ -109,6 +109,10 @@ func (f osFile) Sync() error {
 	}
 }
 
+func (f osFile) DropCache() error {
+	return newPathError("fadvise", f.Name(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -60,6 +60,8 @@ type File interface {
 	Sync() error
 	GetSize() (int64, error)
 	Truncate(size int64) error
+	// DropCache makes later reads of synced content come from the device.
+	DropCache() error
 }
 
 // ReadFile returns the content of a file.

@@ -39,6 +39,14 @@ func (l *Log) readSegment(source segment, destination []byte, position ids.Posit
 	return errors.Join(readPadded(file, destination, source.getFileOffset(position)), file.Close())
 }
 
+// dropCache makes the next read of a segment come from the device. A failure
+// is left for that read to report.
+func (l *Log) dropCache(source segment) {
+	if file, err := l.fs.Open(l.getPath(source), vfs.ReadOnly); err == nil {
+		_ = errors.Join(file.DropCache(), file.Close())
+	}
+}
+
 // readPadded fills destination, with zeros after the end of the file.
 func readPadded(file vfs.File, destination []byte, offset int64) error {
 	count, err := file.ReadAt(destination, offset)

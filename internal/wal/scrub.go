@@ -40,6 +40,9 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 
 func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, error) {
 	source := view.findExtent(l.scrubPosition)
+	if l.scrubPosition == source.start.Position {
+		l.dropCache(source.segment)
+	}
 	buffer, err := l.readFromDisk(view, buffer, Range{l.scrubPosition, noLimit}, maxBytes)
 	if errors.Is(err, ErrDamaged) {
 		if damaged, found := l.findDamage(l.scrubPosition); found {
@@ -89,6 +92,11 @@ func (l *Log) Digest(from, to ids.Position) (record.Checksum, error) {
 		err := l.retryIfStale(func(view *snapshot) (err error) {
 			if to > view.End.Position {
 				return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, to, view.End.Position)
+			}
+			if position >= view.First.Position {
+				if source := view.findExtent(position); position == from || position == source.start.Position {
+					l.dropCache(source.segment)
+				}
 			}
 			buffer, err = l.readBatches(view, buffer[:0], Range{position, to}, digestReadBytes, view.Durable.Position)
 			return err
