@@ -74,6 +74,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		if f.mode&ReadWrite == 0 {
 			return syscall.EBADF
 		}
+		if f.mode&Direct != 0 && (offset|int64(len(data)))%DirectAlignment != 0 {
+			return syscall.EINVAL
+		}
 		count = len(data)
 		if growth := offset + int64(count-len(f.inode.data)); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
 			count = max(0, count-int(max(0, growth-f.memory.countFreeBytes())))

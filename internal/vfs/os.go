@@ -29,7 +29,13 @@ func (osFS) Open(path string, mode Mode) (File, error) {
 	if mode&Create != 0 {
 		flags |= os.O_CREATE
 	}
+	if mode&Direct != 0 {
+		flags |= unix.O_DIRECT
+	}
 	file, err := os.OpenFile(path, flags, filePermissions)
+	if errors.Is(err, unix.EINVAL) { // tmpfs before Linux 6.6 has no O_DIRECT.
+		file, err = os.OpenFile(path, flags&^unix.O_DIRECT, filePermissions)
+	}
 	if err != nil {
 		return nil, err
 	}

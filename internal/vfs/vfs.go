@@ -15,6 +15,9 @@ import (
 // sector with its old or its new content, independently of the others.
 const SectorSize = 512
 
+// DirectAlignment is a multiple of the logical block size of common devices.
+const DirectAlignment = 4096
+
 // ErrLocked reports a lock file that another process holds.
 var ErrLocked = errors.New("locked by another process")
 
@@ -28,6 +31,9 @@ const (
 	ReadWrite Mode = 1 << iota
 	// Create creates the file if it does not exist.
 	Create
+	// Direct bypasses the page cache. Buffers, offsets and lengths must be
+	// multiples of DirectAlignment.
+	Direct
 )
 
 // FS is a file system. It is safe for concurrent use. Errors match

@@ -83,4 +83,4 @@ func writeZeros(file vfs.File, from, to int64) error {
 	return nil
 }
 
-var zeros = allocateAligned(1 << 20)
+var zeros = allocateAligned(maxWriteBytes)

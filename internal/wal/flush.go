@@ -77,11 +77,15 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 		l.addGarbage(file.path, file.size.Load())
 		return errors.Join(err, file.Close())
 	}
+	previous := l.writer
 	if err := errors.Join(l.replaceWriter(next), l.fs.SyncDirectory(l.directory)); err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if previous != nil && previous.file.size.Load() > computeMaxFileBytes(previous.getFileOffset(previous.end)) {
+		l.space.oversized = append(l.space.oversized, previous.start.Position)
+	}
 	for l.indexes[0].points[0] != target.start {
 		l.indexes = l.indexes[1:]
 	}

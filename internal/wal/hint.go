@@ -107,11 +107,15 @@ func readHint(fileSystem vfs.FS, directory string) (hint, error) {
 	return parseHint(data)
 }
 
+func isHintLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errCorruptHint)
+}
+
 // recoverHint loads the hint and makes both copies durable. Without a hint the
 // log is still valid, but damage in its last segment looks like a torn tail.
 func (l *Log) recoverHint() error {
 	stored, err := readHint(l.fs, l.directory)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errCorruptHint) {
+	if isHintLost(err) {
 		return vfs.WriteFileAtomic(l.fs, filepath.Join(l.directory, hintName), bytes.Repeat(l.hint.encode(), 2))
 	}
 	if err != nil {

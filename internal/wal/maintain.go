@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+
+	"github.com/epochlog/epochlog/internal/vfs"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	maxHeadroomBytes = 8 << 20
 	// bulkFlushBytes is the mean flush size above which zero-filling costs more
 	// bandwidth than it saves in latency.
-	bulkFlushBytes = 256 << 10
+	bulkFlushBytes = 128 << 10
 	// recentSegmentCount is how many segments predict the length of the next.
 	recentSegmentCount = 4
 )
@@ -32,19 +34,45 @@ func (l *Log) Maintain() (more bool, err error) {
 	if view.failure != nil {
 		return false, view.failure
 	}
-	more, err = l.reclaimFiles(&view)
-	if err == nil {
-		err = l.refreshSpace()
-	}
-	if err == nil {
-		var isPreparing bool
-		isPreparing, err = l.prepareFiles(&view)
-		more = more || isPreparing
-	}
-	if err != nil && !errors.Is(err, ErrNoSpace) {
-		return false, fmt.Errorf("maintain the log: %w", err)
+	refreshSpace := func(*snapshot) (bool, error) { return false, l.refreshSpace() }
+	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, l.prepareFiles} {
+		didWork, err := step(&view)
+		if err != nil && !errors.Is(err, ErrNoSpace) {
+			return false, fmt.Errorf("maintain the log: %w", err)
+		}
+		more = more || didWork && err == nil
 	}
 	return more, nil
+}
+
+// computeMaxFileBytes returns the file size that a complete segment may keep.
+func computeMaxFileBytes(segmentBytes int64) int64 {
+	return roundUpToBlock(segmentBytes + segmentBytes/32 + computeMaxIndexBytes(segmentBytes))
+}
+
+// shrinkSegment frees the unused end of a file that was prepared for a longer segment.
+func (l *Log) shrinkSegment(*snapshot) (found bool, err error) {
+	l.mutex.Lock()
+	if len(l.space.oversized) == 0 {
+		l.mutex.Unlock()
+		return false, nil
+	}
+	start := l.space.oversized[0]
+	l.space.oversized = l.space.oversized[1:]
+	isComplete := l.writer != nil && start < l.writer.start.Position
+	l.mutex.Unlock()
+	view := l.getSnapshot()
+	if !isComplete || start < view.First.Position {
+		return true, nil
+	}
+	target := view.findExtent(start)
+	return true, updateFile(l.fs, l.getPath(target.segment), func(file vfs.File) error {
+		size, err := file.GetSize()
+		if err != nil {
+			return err
+		}
+		return file.Truncate(min(size, computeMaxFileBytes(target.getFileOffset(target.end.Position))))
+	})
 }
 
 // reclaimFiles reports whether it found a file to recycle or delete.
@@ -129,7 +157,10 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 	l.mutex.Lock()
 	writer, space := l.writer, l.space
 	l.mutex.Unlock()
-	if writer == nil || space.volumeFreeBytes < l.reserveBytes {
+	if space.volumeFreeBytes < l.reserveBytes {
+		return len(space.spares) > 0, l.discardSpares()
+	}
+	if writer == nil {
 		return false, nil
 	}
 	if len(space.spares) == 0 {
@@ -160,7 +191,7 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 func countMissingHeadroom(view *snapshot, writer *segmentWriter) int64 {
 	length, size := max(0, writer.getFileOffset(view.Durable.Position)), writer.file.size.Load()
 	headroom := min(length, maxHeadroomBytes)
-	if size-length >= headroom/2 {
+	if size-length >= headroom/2 || writer.start != view.LastCheckpoint {
 		return 0
 	}
 	if previousLength := int64(writer.start.Position - writer.previousPosition); length <= previousLength+previousLength/64 {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 	"strconv"
+
+	"github.com/epochlog/epochlog/internal/ids"
 )
 
 // space tracks the files that hold no retained log. The log's mutex guards it.
@@ -14,9 +16,12 @@ type space struct {
 	// released files still have their segment names. garbage has spare names.
 	released []releasedFile
 	garbage  []garbageFile
+	// oversized holds the starts of complete segments with much unused space.
+	oversized []ids.Position
 	// reclaimableBytes is the estimated size of released and garbage.
 	reclaimableBytes int64
-	// volumeFreeBytes is the volume's free space at the last refresh.
+	// volumeFreeBytes is the volume's free space at the last refresh, less
+	// what the unflushed log had yet to allocate.
 	volumeFreeBytes int64
 	// appendableBytes is the result of GetFreeBytes.
 	appendableBytes int64
@@ -61,15 +66,15 @@ func (l *Log) refreshSpace() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	durable = max(durable, l.state.First.Position)
-	total := volumeFreeBytes + l.space.reclaimableBytes - l.reserveBytes - int64(l.state.End.Position-durable)
-	for _, spare := range l.space.spares {
-		total += spare.size.Load()
-	}
+	headroomBytes := -int64(l.state.End.Position - max(durable, l.state.First.Position))
 	if l.writer != nil {
-		total += max(0, l.writer.file.size.Load()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
+		headroomBytes += max(0, l.writer.file.size.Load()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
 	}
-	l.space.volumeFreeBytes, l.space.appendableBytes = volumeFreeBytes, total
+	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
+	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.reclaimableBytes - l.reserveBytes
+	for _, spare := range l.space.spares {
+		l.space.appendableBytes += spare.size.Load()
+	}
 	return nil
 }
 

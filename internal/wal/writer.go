@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// blockSize aligns the writes of Flush, so that the kernel never has to read
-	// a block in order to change a part of it.
-	blockSize = 4096
-	// maxWriteBytes bounds one write, and with it the staging buffer.
-	maxWriteBytes = 4 << 20
+	blockSize = vfs.DirectAlignment
+	// maxWriteBytes bounds one write, because a small flush on the same device
+	// waits behind it. See journal/flush-path.md.
+	maxWriteBytes = 256 << 10
 )
 
 func roundUpToBlock(size int64) int64 { return (size + blockSize - 1) / blockSize * blockSize }
@@ -40,7 +39,7 @@ type writableFile struct {
 }
 
 func (l *Log) openWritable(path string) (*writableFile, error) {
-	file, err := l.fs.Open(path, vfs.ReadWrite|vfs.Create)
+	file, err := l.fs.Open(path, vfs.ReadWrite|vfs.Create|vfs.Direct)
 	if err != nil {
 		return nil, markNoSpace(err)
 	}

@@ -1,0 +1,136 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/vfs"
+)
+
+// readAtRandom seeks and reads, and checks that the result is a valid chain.
+func readAtRandom(log *Log) error {
+	state := log.GetState()
+	start, err := log.Seek(state.First.Offset + rand.N(state.End.Offset-state.First.Offset+1))
+	var data []byte
+	if err == nil {
+		data, err = log.Read(nil, start.Position, noLimit, 300_000)
+	}
+	if errors.Is(err, ErrReleased) || errors.Is(err, ErrOutOfRange) {
+		return nil // A release or truncation came first.
+	}
+	for batch, err := range record.Batches(data) {
+		if err = errors.Join(err, batch.Verify()); err != nil || batch.Start.Position != start.Position {
+			return errors.Join(err, fmt.Errorf("invalid batch at position %d", start.Position))
+		}
+		start = batch.End()
+	}
+	return err
+}
+
+func TestConcurrentUse(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]Options{
+		"memory": {FS: vfs.NewMemory(0), Directory: testDirectory},
+		"real":   {Directory: t.TempDir()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options.CacheBytes, options.ReserveBytes = 200_000, 1
+			log, err := Open(options)
+			requireNoError(t, err)
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			for _, step := range []func() error{
+				log.Flush,
+				func() error { return readAtRandom(log) },
+				func() error { return readAtRandom(log) },
+				func() error { _, err := log.Maintain(); return err },
+				func() error { _, err := log.Scrub(50_000); return err },
+				func() error {
+					err := log.RecordSaved(log.GetState().Durable)
+					if errors.Is(err, ErrOutOfRange) {
+						return nil // A truncation came first.
+					}
+					return err
+				},
+			} {
+				group.Go(func() {
+					for ctx.Err() == nil {
+						if err := step(); err != nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+			}
+			defer group.Wait()
+			defer cancel()
+			expected := writeAtRandom(t, log)
+			cancel()
+			group.Wait()
+			requireContent(t, log, expected)
+			requireNoError(t, errors.Join(log.Flush(), log.Close()))
+			log, err = Open(options)
+			requireNoError(t, err)
+			expected.firstIndex = expected.countBatchesBefore(log.GetState().First.Position)
+			requireContent(t, log, expected)
+			requireNoError(t, log.Close())
+		})
+	}
+}
+
+func writeAtRandom(t *testing.T, log *Log) *history {
+	expected := &history{}
+	requireNoError(t, log.Append(expected.addCheckpoint()))
+	for range 1000 {
+		switch choice := rand.N(20); choice {
+		case 0, 1:
+			requireNoError(t, log.Append(expected.addCheckpoint()))
+		case 2:
+			index := max(expected.firstIndex+1, len(expected.batches)-rand.N(8))
+			requireNoError(t, log.Truncate(expected.getPoint(index)))
+			expected.batches = expected.batches[:index]
+		case 3:
+			end := expected.getEnd().Position
+			log.Release(end - min(end, ids.Position(500_000)))
+			expected.firstIndex = expected.countBatchesBefore(log.GetState().First.Position)
+		default:
+			requireNoError(t, log.Append(expected.addRecords(rand.N(20_000))))
+		}
+	}
+	return expected
+}
+
+// If one of these calls waited for the disk, the test would deadlock.
+func TestMemoryOperationsDoNotWaitForTheDisk(t *testing.T) {
+	t.Parallel()
+	for name, operation := range map[string]func(*testLog) error{
+		"Flush":       func(log *testLog) error { return log.Flush() },
+		"RecordSaved": func(log *testLog) error { return log.RecordSaved(log.GetState().End) },
+		"Maintain":    func(log *testLog) error { _, err := log.Maintain(); return err },
+	} {
+		log, t := newTestLog(t, 2, 2, 100), labeledFailer{t, name}
+		requireNoError(t, log.Append(log.addRecords(100)))
+		callCount := 0
+		log.memory.SetFault(func(vfs.Operation, string) error {
+			callCount++
+			start := log.getEnd().Position
+			requireNoError(t, log.Append(log.addTermStart()))
+			actual, err := log.Read(nil, start, noLimit, 0)
+			requireNoError(t, err)
+			requireEqual(t, "batch", actual, log.batches[len(log.batches)-1].Bytes)
+			log.Release(0)
+			log.GetFreeBytes()
+			log.GetSaved()
+			log.GetDamage()
+			return nil
+		})
+		requireNoError(t, operation(log))
+		requireEqual(t, "used the disk", callCount > 0, true)
+	}
+}
