@@ -179,13 +179,25 @@ func (p *Producer) findSendable() *request {
 		if request.isInFlight || request.isResolved {
 			continue
 		}
-		isWindowFull := index > 0 && p.lastSequence+1-p.requests[0].sequence >= wire.MaxUnresolvedAppends
-		if request.sequence == 0 && (isWindowFull || !request.isClosed && p.inFlightCount >= maxPartialRequests) {
+		if request.sequence == 0 && index > 0 && !p.canExtendWindow(request, p.requests[:index]) {
 			return nil
 		}
 		return request
 	}
 	return nil
+}
+
+// canExtendWindow reports whether next may get a sequence after those of window.
+func (p *Producer) canExtendWindow(next *request, window []*request) bool {
+	if p.lastSequence+1-window[0].sequence >= wire.MaxUnresolvedAppends || !next.isClosed && p.inFlightCount >= maxPartialRequests {
+		return false
+	}
+	// The primary checks only that a sequence follows the last stored one. If
+	// another stream's request separated two of an ordered stream, the first
+	// could be abandoned and a late transmission of the second still be stored.
+	stream := next.calls[0].stream
+	isSameStream := func(earlier *request) bool { return earlier.calls[0].stream == stream }
+	return stream == nil || !stream.Ordered || isSameStream(window[len(window)-1]) || !slices.ContainsFunc(window, isSameStream)
 }
 
 // HandleResult applies a result from the current connection.
