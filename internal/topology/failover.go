@@ -131,7 +131,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	}
 	switch saved := evidence.GetKnownSaved(c); {
 	case kind == KindRecover && len(missing) > 0:
-		return nil, Refuse("every commit set member must report its log, and there is no report from %s", strings.Join(missing, ", "))
+		return nil, Refuse("every commit set member must report its log; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
 	case best == nil && kind == KindAllowDataLoss:
 		return nil, Refuse("no data node reports an undamaged log")
 	case best == nil:
