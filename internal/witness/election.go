@@ -89,6 +89,10 @@ func (c *Core) reactToLeader() {
 	if status.Lead == c.group.leader && status.GetTerm() == c.group.term {
 		return
 	}
+	if c.leadership != nil && status.Lead == raft.None && status.GetVote() == raft.None {
+		// A restarted witness's term deposed this leader, and nobody campaigns.
+		c.resetElectionTimer(0)
+	}
 	c.group.leader, c.group.term, c.leadership = status.Lead, status.GetTerm(), nil
 	if status.Lead == raft.None {
 		return

@@ -108,10 +108,14 @@ func (c *Core) findObstacle() obstacle {
 func (c *Core) describeRestart() obstacle {
 	name := c.options.Self.Name
 	found := obstacle{description: name + " restarted, and waits to be admitted by the other witnesses"}
+	if c.isAdmissionExpected() {
+		return found
+	}
 	if c.replica == nil {
 		found.description = name + " has an empty disk, and waits for a majority of the other witnesses to elect a leader"
-	} else if missing := c.listMissingReports(); len(missing) > 0 && !c.isAdmissionExpected() {
-		found.description = fmt.Sprintf("%s restarted while the witnesses have no leader, and waits to compare its disk with %s", name, strings.Join(missing, ", "))
+	}
+	if missing := c.listMissingReports(); len(missing) > 0 {
+		found.description += fmt.Sprintf("; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
 	}
 	if c.needsTrustDisks() {
 		found.command = commandTrustDisks

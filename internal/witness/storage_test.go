@@ -1,0 +1,155 @@
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+)
+
+// fixturePath holds a file that every later release must read. A new format
+// version gets a new fixture, written with -write-fixture.
+const fixturePath = "testdata/format-1/" + logFileName
+
+var (
+	writeFixture = flag.Bool("write-fixture", false, "write "+fixturePath)
+	testFilePath = filepath.Join(testDirectory, logFileName)
+)
+
+func readFixture(t testing.TB) []byte {
+	t.Helper()
+	data, err := os.ReadFile(fixturePath)
+	requireNoError(t, err)
+	return data
+}
+
+func openFile(t *testing.T, data []byte, cluster ids.ClusterID) (*Core, *vfs.Memory, error) {
+	t.Helper()
+	disk := vfs.NewMemory(1)
+	requireNoError(t, errors.Join(disk.MkdirAll(testDirectory), vfs.WriteFileAtomic(disk, testFilePath, data)))
+	core, err := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: cluster}, testStart)
+	return core, disk, err
+}
+
+func TestFixtureOpens(t *testing.T) {
+	if *writeFixture {
+		c := newHealthyCluster(t, 1)
+		for _, name := range c.nodes {
+			c.hosts[name].node.setLog(2, 42, 42)
+		}
+		c.runFor(2 * time.Second)
+		_, err := c.submitRequest("w1", Request{Change: topology.Change{Kind: topology.KindRemoveWitness, Name: "w5", Request: "fixture"}})
+		requireNoError(t, err)
+		c.killHost("main-1")
+		c.runFor(time.Second)
+		data, err := vfs.ReadFile(c.hosts["w1"].disk, testFilePath)
+		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(fixturePath), 0o700), os.WriteFile(fixturePath, data, 0o600)))
+	}
+	core, _, err := openFile(t, readFixture(t), testCluster)
+	requireNoError(t, err)
+	current := core.GetConfiguration()
+	if names := strings.Join(current.ListCommitSetNames(), " "); current.Epoch != 6 || current.Term != 5 || names != "main-2 main-3 east-1" || len(current.Witnesses) != 4 {
+		t.Errorf("unexpected configuration %+v", current)
+	}
+	if core.replica.RecordedSaved != 42 || core.replica.requests["fixture"].Epoch != 4 || len(core.GetHistory()[4].Change.Evidence.Votes) < 3 {
+		t.Errorf("unexpected recorded offset %d or history %+v", core.replica.RecordedSaved, core.GetHistory())
+	}
+}
+
+func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
+	fixture := readFixture(t)
+	intact, _, err := openFile(t, fixture, testCluster)
+	requireNoError(t, err)
+	for index := 0; index < len(fixture); index += 7 {
+		fixture[index] ^= 0x10
+		core, disk, err := openFile(t, fixture, testCluster)
+		fixture[index] ^= 0x10
+		requireNoError(t, err)
+		history := core.GetHistory()
+		if len(history) == 0 {
+			_, err := vfs.ReadFile(disk, testFilePath+".damaged")
+			requireNoError(t, err)
+		} else if string(encodeJSON(history)) != string(encodeJSON(intact.GetHistory()[:len(history)])) || core.replica.index >= intact.replica.index {
+			t.Fatalf("a flipped bit in byte %d gave a state that is not an earlier one", index)
+		}
+	}
+}
+
+func TestUnusableDirectoryIsRefused(t *testing.T) {
+	_, _, otherCluster := openFile(t, readFixture(t), "other")
+	_, _, otherVersion := openFile(t, appendRecord(nil, binary.LittleEndian.AppendUint32([]byte(fileMagic), FormatVersion+1)), testCluster)
+	core, disk, err := openFile(t, readFixture(t), testCluster)
+	requireNoError(t, err)
+	_, locked := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: testCluster}, testStart)
+	requireNoError(t, core.Close())
+	for expected, actual := range map[string]error{
+		"belongs to cluster cluster, not other": otherCluster,
+		"format version is 2":                   otherVersion,
+		"locked by another process":             locked,
+		"already exists":                        Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
+	} {
+		if actual == nil || !strings.Contains(actual.Error(), expected) {
+			t.Errorf("expected an error with %q, got %v", expected, actual)
+		}
+	}
+}
+
+// A group of one has no peer to hide a lost write.
+func TestPowerLossAtEveryDiskCall(t *testing.T) {
+	for failingCall, hasFailed := 0, true; hasFailed; failingCall++ {
+		c := newCluster(t, uint64(failingCall), "main")
+		only, callCount := c.hosts["w1"], 0
+		only.disk.SetFault(func(vfs.Operation, string) error {
+			if callCount++; callCount > failingCall {
+				return errors.New("power loss")
+			}
+			return nil
+		})
+		var err error
+		for ticks := 0; ticks < 10 && err == nil; ticks++ {
+			err = only.core.Tick(c.now)
+		}
+		acknowledged := 0
+		for value := 1; value <= 3 && err == nil; value++ {
+			_, err = only.core.Submit(c.now, newPolicyRequest(value), func(_ Result, err error) {
+				requireNoError(t, err)
+				acknowledged = value
+			})
+		}
+		hasFailed = err != nil
+		only.disk.SetFault(nil)
+		c.killHost("w1")
+		c.startHost("w1")
+		c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
+		if actual := c.newest.Policy.MaxHoldBytes; actual < int64(acknowledged) || !hasFailed && actual != 3 {
+			t.Fatalf("a power loss at call %d kept change %d of the %d acknowledged", failingCall, actual, acknowledged)
+		}
+	}
+}
+
+// FuzzFile frames its inputs as valid records, to get past the checksums.
+func FuzzFile(f *testing.F) {
+	payloads, _ := splitRecords(readFixture(f))
+	for _, increment := range payloads[2:] {
+		f.Add(payloads[1], increment, []byte("torn"))
+	}
+	f.Fuzz(func(t *testing.T, whole, increment, tail []byte) {
+		data := append(appendRecord(appendRecord(appendRecord(nil, payloads[0]), whole), increment), tail...)
+		core, _, err := openFile(t, data, testCluster)
+		if err != nil {
+			return
+		}
+		restored, err := restoreReplica(core.replica.exportImage())
+		if requireNoError(t, err); string(encodeJSON(restored.state)) != string(encodeJSON(core.replica.state)) {
+			t.Error("the state changed in a round trip through an image")
+		}
+	})
+}

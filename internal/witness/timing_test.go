@@ -1,0 +1,60 @@
+package witness
+
+import (
+	"testing"
+	"time"
+)
+
+// The clock is simulated, so these bounds count round trips and timeouts, and
+// do not depend on the machine.
+func TestProtocolLatency(t *testing.T) {
+	waitForNewTerm := func(c *cluster) time.Duration {
+		previous := c.newest.Term
+		return c.waitUntil("another primary has a full commit set", 10*time.Second, func() bool {
+			return c.newest.Term > previous && c.newest.CommitSet[2].Member != c.genesis.Primary().Member
+		})
+	}
+	cases := []struct {
+		name  string
+		limit time.Duration
+		run   func(*cluster) time.Duration
+	}{
+		{"primary killed", 200 * time.Millisecond, func(c *cluster) time.Duration {
+			c.killHost("main-1")
+			return waitForNewTerm(c)
+		}},
+		{"primary frozen", 2200 * time.Millisecond, func(c *cluster) time.Duration {
+			c.hosts["main-1"].frozen = true
+			return waitForNewTerm(c)
+		}},
+		{"primary and witness leader frozen", 2200 * time.Millisecond, func(c *cluster) time.Duration {
+			c.hosts["main-1"].frozen, c.hosts[c.findLeader()].frozen = true, true
+			return waitForNewTerm(c)
+		}},
+		{"all witnesses restarted", time.Second, func(c *cluster) time.Duration {
+			for _, name := range c.witnesses {
+				c.killHost(name)
+				c.startHost(name)
+			}
+			return c.waitUntil("the cluster is healthy", 10*time.Second, c.isHealthy)
+		}},
+		{"one follower restarted", 200 * time.Millisecond, func(c *cluster) time.Duration {
+			c.killHost("w5")
+			c.startHost("w5")
+			return c.waitUntil("the cluster is healthy", 10*time.Second, c.isHealthy)
+		}},
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.name, func(t *testing.T) {
+			var worst time.Duration
+			for seed := range uint64(20) {
+				c := newHealthyCluster(t, seed)
+				c.runFor(time.Duration(c.random.Int64N(int64(time.Second))))
+				worst = max(worst, testCase.run(c))
+			}
+			if t.Logf("worst of 20 seeds: %v", worst); worst > testCase.limit {
+				t.Errorf("expected at most %v", testCase.limit)
+			}
+		})
+	}
+}
