@@ -77,7 +77,7 @@ func (s *Status) addWitnesses(replies replySet) {
 			entry.report, entry.Reachable, entry.CertificateExpiry = report, true, process.CertificateExpiry
 			entry.Epoch, entry.Detail, entry.NeedsTrustDisks = new(report.Epoch), report.WaitingFor, report.NeedsTrustDisks
 			entry.Leader = report.State == witness.StateLeader
-			entry.Voting = !member.Learner && report.Quorum && (entry.Leader || report.State == witness.StateFollower)
+			entry.Voting = !member.Learner && report.IsVoting()
 		}
 		s.Witnesses = append(s.Witnesses, entry)
 	}

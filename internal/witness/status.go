@@ -49,6 +49,11 @@ type Status struct {
 	Command    string `json:"command,omitempty"`
 }
 
+// IsVoting reports whether the witness has a vote and is in contact with a leader.
+func (s Status) IsVoting() bool {
+	return s.Quorum && (s.State == StateLeader || s.State == StateFollower)
+}
+
 // GetStatus returns this witness's view as of its last event.
 func (c *Core) GetStatus() Status {
 	found := c.findObstacle()
