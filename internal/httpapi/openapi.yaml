@@ -1,0 +1,659 @@
+openapi: 3.0.3
+info:
+  title: epochlog
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    Every request needs a client certificate of the cluster (mutual TLS 1.3).
+    `x-role` is the lowest role that may call an operation: admin includes writer, writer includes
+    reader, and reader includes monitor. `any` also admits nodes and witnesses.
+    `x-served-by` lists the kinds of process that have the route.
+
+    Responses may gain fields. Unknown query parameters and unknown fields of a request are refused.
+servers:
+  - url: https://{address}
+    variables:
+      address: {default: "main-1.example.org:7400", description: The address of a data node or witness.}
+tags: [{name: data}, {name: administration}, {name: monitoring}]
+
+paths:
+  /v1/producers:
+    post:
+      operationId: createProducer
+      summary: Get a producer, which makes appends safe to retry
+      description: |
+        Send to the primary. The token is valid across failovers, until the producer has been idle for
+        an hour or is no longer among the 65,536 most recently active ones.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      responses:
+        "200":
+          description: A new producer.
+          content:
+            application/json:
+              schema: {type: object, required: [producer], properties: {producer: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/records:
+    post:
+      operationId: appendRecords
+      summary: Append one record or an atomic batch
+      description: |
+        Send to the primary. Only status 200 means saved. Any other response without
+        `"outcome": "refused"`, and no response at all, leaves the outcome unknown.
+        A body holds at most 45 MiB, and its records at most 33 MiB together.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node]
+      parameters:
+        - {name: producer, in: query, schema: {type: string}, description: A token from createProducer. Needs sequence.}
+        - name: sequence
+          in: query
+          schema: {type: integer, format: int64, minimum: 1}
+          description: |
+            Higher for each new append of the producer, and the same, with the same body, for a retry.
+            A producer has one append in flight.
+        - name: expected_offset
+          in: query
+          schema: {$ref: "#/components/schemas/Offset"}
+          description: Append only if the first record gets this offset.
+        - name: timeout
+          in: query
+          schema: {type: string, default: 10s}
+          description: How long to wait for the append to be saved. At most 1m.
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, description: One record.}
+          application/vnd.epochlog.records:
+            schema: {type: string, format: binary, description: "For each record, a big-endian 32-bit length and that many bytes."}
+          application/json:
+            schema:
+              type: object
+              required: [records]
+              additionalProperties: false
+              properties:
+                records:
+                  type: array
+                  minItems: 1
+                  items:
+                    type: object
+                    minProperties: 1
+                    maxProperties: 1
+                    additionalProperties: false
+                    properties:
+                      text: {type: string, description: Stored as UTF-8.}
+                      base64: {type: string, format: byte}
+      responses:
+        "200":
+          description: The records are saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AppendResponse"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: readRecords
+      summary: Read or follow saved records, on any data node
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Offset"}, description: The default is the first retained offset.}
+        - {name: count, in: query, schema: {type: integer, format: int64, minimum: 1}, description: End after at most this many records.}
+        - {name: follow, in: query, schema: {type: boolean}, description: Wait for new records instead of ending at the saved offset.}
+        - name: encoding
+          in: query
+          schema: {type: string, enum: [base64, text], default: base64}
+          description: With text, a record that is valid UTF-8 has the field text, and any other has base64.
+        - name: previous_term
+          in: query
+          schema: {type: integer, format: int64}
+          description: The term of the record before from. The code is diverged if a failover with data loss replaced that record.
+        - $ref: "#/components/parameters/MinOffset"
+        - $ref: "#/components/parameters/MaxLag"
+        - $ref: "#/components/parameters/AllowUnconfirmed"
+      responses:
+        "200":
+          description: |
+            One JSON object on each line. The read is complete only if the last line has the type end.
+            After a line of the type error, the connection closes without the final chunk.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/RecordLine"
+                  - $ref: "#/components/schemas/ProgressLine"
+                  - $ref: "#/components/schemas/FinalLine"
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/records/{offset}:
+    get:
+      operationId: readRecord
+      summary: Read the bytes of one saved record, on any data node
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      parameters:
+        - {name: offset, in: path, required: true, schema: {$ref: "#/components/schemas/Offset"}}
+        - $ref: "#/components/parameters/MinOffset"
+        - $ref: "#/components/parameters/MaxLag"
+        - $ref: "#/components/parameters/AllowUnconfirmed"
+      responses:
+        "200":
+          description: The record.
+          headers:
+            Epochlog-Term: {schema: {type: integer}}
+            Epochlog-Lag-Records: {schema: {type: integer}}
+            Epochlog-Lag-Bytes: {schema: {type: integer}}
+            Epochlog-Lag-Seconds: {schema: {type: number}, description: Absent if unknown.}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/bounds:
+    get:
+      operationId: getBounds
+      summary: Get the first offset and the linearizable saved offset, from the primary
+      tags: [data]
+      x-role: reader
+      x-served-by: [node]
+      responses:
+        "200":
+          description: The bounds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Bounds"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/trim:
+    post:
+      operationId: trimLog
+      summary: Let go of the history before an offset
+      description: A data node answers 421 with the addresses of the witnesses.
+      tags: [data]
+      x-role: writer
+      x-served-by: [node, witness]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TrimRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangeOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/changes:
+    post:
+      operationId: submitChange
+      summary: Commit or plan a configuration change
+      description: |
+        It returns once the change is committed; getStatus shows the data nodes carrying it out.
+        A data node answers 421 with the addresses of the witnesses.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node, witness]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ChangeOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/trust-disks:
+    post:
+      operationId: trustWitnessDisks
+      summary: Let this restarted witness continue without hearing from every other one
+      description: The witnesses' part of `epochlog failover --trust-disks`.
+      tags: [administration]
+      x-role: admin
+      x-served-by: [witness]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false}}}
+      responses:
+        "200":
+          description: Whether the witness needed the override.
+          content: {application/json: {schema: {type: object, properties: {was_waiting: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the status of the whole cluster, as this process can reach it
+      tags: [administration]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses:
+        "200":
+          description: The same document as `epochlog status --json`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/check:
+    get:
+      operationId: checkCluster
+      summary: Grade the cluster's health and risks
+      tags: [administration]
+      x-role: monitor
+      x-served-by: [node, witness]
+      parameters:
+        - {name: max_lag, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: Warn of async standbys that lag by more.}
+      responses:
+        "200":
+          description: The findings. The HTTP status is 200 at every severity.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: List the epochs, oldest first
+      description: A data node answers 421 with the addresses of the witnesses.
+      tags: [administration]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses:
+        "200":
+          description: The history that this witness knows.
+          content:
+            application/json:
+              schema: {type: object, properties: {entries: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/configuration:
+    get:
+      operationId: getConfiguration
+      summary: Get the newest configuration that this process knows
+      tags: [administration]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses:
+        "200":
+          description: The configuration.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Configuration"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/process:
+    get:
+      operationId: getProcess
+      summary: Get this process's own status, from which getStatus is assembled
+      tags: [administration]
+      x-role: any
+      x-served-by: [node, witness]
+      parameters:
+        - {name: known_epoch, in: query, schema: {type: integer, format: int64}, description: Omit the configuration unless it is newer.}
+      responses:
+        "200":
+          description: The process's status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProcessStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/segments:
+    get:
+      operationId: listSegments
+      summary: List the segments of this node's saved log
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node]
+      responses:
+        "200":
+          description: The start of each segment, and the end of the last.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SegmentList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/digests:
+    get:
+      operationId: computeDigests
+      summary: Reread ranges of this node's log from disk, as `epochlog verify` does
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node]
+      parameters:
+        - name: positions
+          in: query
+          required: true
+          explode: false
+          schema: {type: array, minItems: 2, maxItems: 129, items: {type: integer, format: int64}}
+          description: Increasing batch boundaries. Each adjacent pair is one range.
+      responses:
+        "200":
+          description: One digest for each range.
+          content:
+            application/json:
+              schema: {type: object, properties: {digests: {type: array, items: {$ref: "#/components/schemas/Digest"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /livez:
+    get:
+      operationId: checkLive
+      summary: Passes while the process answers
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses: &probeResponses
+        "200":
+          description: The probe passes. A failure has status 503.
+          content: {application/json: {schema: {type: object, properties: {ok: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: checkReady
+      summary: Passes while a data node serves reads, or a witness votes
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses: *probeResponses
+
+  /primary:
+    get:
+      operationId: checkPrimary
+      summary: Passes if other processes confirm, now, that this node is the primary
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node]
+      responses: *probeResponses
+
+  /standby:
+    get:
+      operationId: checkStandby
+      summary: Passes on a synchronous or async standby that serves reads
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node]
+      parameters:
+        - $ref: "#/components/parameters/MaxLag"
+      responses: *probeResponses
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this process's Prometheus metrics
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses:
+        "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: Get this document
+      tags: [monitoring]
+      x-role: monitor
+      x-served-by: [node, witness]
+      responses:
+        "200": {description: This document., content: {application/yaml: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  parameters:
+    MinOffset:
+      name: min_offset
+      in: query
+      schema: {$ref: "#/components/schemas/Offset"}
+      description: First wait, for a few seconds at most, until this node has the record at that offset.
+    MaxLag:
+      name: max_lag
+      in: query
+      schema: {$ref: "#/components/schemas/Duration"}
+      description: Fail whenever the node cannot prove that it is at most this stale.
+    AllowUnconfirmed:
+      name: allow_unconfirmed
+      in: query
+      schema: {type: boolean}
+      description: Read what the node knows to be saved, even if it has not reached the cluster since it started.
+
+  responses:
+    Error:
+      description: A failure.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    ChangeOutcome:
+      description: What the change did, or would do.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ChangeOutcome"}}}
+
+  schemas:
+    Offset: {type: integer, format: int64, minimum: 0}
+    OptionalInteger: {type: integer, format: int64, nullable: true, description: Null if unknown.}
+    OptionalSeconds: {type: number, nullable: true, description: Null if unknown.}
+    Duration: {type: string, example: 5s}
+    Severity: {type: string, enum: [ok, warning, critical]}
+
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, example: not_primary}
+        message: {type: string}
+        outcome:
+          type: string
+          enum: [refused, unknown]
+          description: Set for a POST. A refused retry does not settle an earlier attempt whose outcome was unknown.
+        primary: {$ref: "#/components/schemas/Endpoint"}
+        saved_offset: {$ref: "#/components/schemas/Offset"}
+    Endpoint:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+    AppendResponse:
+      type: object
+      required: [outcome, offset, count]
+      properties:
+        outcome: {type: string, enum: [saved]}
+        offset: {$ref: "#/components/schemas/Offset"}
+        count: {type: integer}
+    Bounds:
+      type: object
+      properties:
+        first_offset: {$ref: "#/components/schemas/Offset"}
+        saved_offset: {$ref: "#/components/schemas/Offset"}
+    RecordLine:
+      type: object
+      required: [type, offset, term]
+      properties:
+        type: {type: string, enum: [record]}
+        offset: {$ref: "#/components/schemas/Offset"}
+        term: {type: integer, format: int64}
+        text: {type: string}
+        base64: {type: string, format: byte}
+    ProgressLine:
+      type: object
+      description: Sent first, after each group of records, and twice a second on an idle stream.
+      required: [type, next_offset, saved_offset, lag]
+      properties:
+        type: {type: string, enum: [progress]}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        saved_offset: {$ref: "#/components/schemas/Offset"}
+        lag: {$ref: "#/components/schemas/Lag"}
+    FinalLine:
+      type: object
+      required: [type, next_offset]
+      properties:
+        type: {type: string, enum: [end, error]}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        code: {type: string}
+        message: {type: string}
+    Lag:
+      type: object
+      properties:
+        records: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+        seconds: {$ref: "#/components/schemas/OptionalSeconds"}
+
+    TrimRequest:
+      type: object
+      required: [offset]
+      properties:
+        offset: {$ref: "#/components/schemas/Offset"}
+        request_id: {type: string}
+        if_epoch: {type: integer, format: int64}
+        reason: {type: string}
+        dry_run: {type: boolean}
+    ChangeRequest:
+      type: object
+      required: [kind]
+      properties:
+        kind:
+          type: string
+          enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
+                 request_switchover, pause_failover, revoke, trust_disks, allow_data_loss]
+        request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
+        if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
+        reason: {type: string, description: Kept in the history.}
+        dry_run: {type: boolean, description: Report the plan and change nothing.}
+        name: {type: string, description: "The member or witness to remove, resync, set or switch over to."}
+        member: {$ref: "#/components/schemas/Member"}
+        witness: {$ref: "#/components/schemas/Witness"}
+        key: {type: string, description: For set_policy and set_member.}
+        value: {type: string, description: For set_policy and set_member.}
+        offset: {$ref: "#/components/schemas/Offset"}
+        until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
+        revocation: {$ref: "#/components/schemas/Revocation"}
+    ChangeOutcome:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        already_done: {type: boolean, description: "The goal held before the request, so no epoch was spent."}
+        previous_epoch: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        summary: {type: string}
+        copy_bytes: {type: integer, format: int64}
+        free_bytes: {type: integer, format: int64}
+        site: {type: object, description: The changed site's name and members afterwards.}
+        notes: {type: array, items: {type: string}}
+        risks: {type: array, items: {type: string}, description: What the change destroys or weakens. Read them in a dry run first.}
+        evidence: {type: object, description: The reports on which an override appoints a primary.}
+        configuration: {$ref: "#/components/schemas/Configuration"}
+    HistoryEntry:
+      type: object
+      properties:
+        epoch: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        summary: {type: string}
+        change: {type: object, description: "The fields of the request, with actor, certificate and time."}
+    Configuration:
+      type: object
+      properties:
+        cluster: {type: string}
+        epoch: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        commit_set: {type: array, items: {type: object}, description: "The primary, then its synchronous standbys."}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}}
+        tombstones: {type: array, items: {type: object}}
+        policy: {type: object}
+        trim_offset: {$ref: "#/components/schemas/Offset"}
+        failover_paused_until: {type: string, format: date-time}
+        revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+    Member:
+      type: object
+      required: [name, site, address]
+      properties:
+        id: {type: integer, format: int64, readOnly: true}
+        name: {type: string}
+        site: {type: string}
+        address: {type: string}
+        state: {type: string, enum: [joining, active, needs_resync], readOnly: true}
+        sync_eligible: {type: boolean, default: true}
+    Witness:
+      type: object
+      required: [name, site, address]
+      properties:
+        id: {type: integer, format: int64, readOnly: true}
+        name: {type: string}
+        site: {type: string}
+        address: {type: string}
+        learner: {type: boolean, readOnly: true}
+    Revocation:
+      type: object
+      properties:
+        serial: {type: string}
+        name: {type: string}
+        issued_before: {type: string, format: date-time}
+
+    Status:
+      type: object
+      properties:
+        cluster: {type: string}
+        time: {type: string, format: date-time}
+        epoch: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        primary: {type: string}
+        writable: {type: boolean}
+        reason: {type: string}
+        saved_offset: {$ref: "#/components/schemas/OptionalInteger"}
+        min_saved_offset: {$ref: "#/components/schemas/Offset"}
+        write_bytes_per_second: {$ref: "#/components/schemas/OptionalInteger"}
+        witness_majority: {type: boolean}
+        members: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}
+        witnesses: {type: array, items: {$ref: "#/components/schemas/WitnessStatus"}}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+    MemberStatus:
+      type: object
+      properties:
+        name: {type: string}
+        site: {type: string}
+        address: {type: string}
+        role: {type: string, enum: [primary, sync, async, joining, needs_resync]}
+        retiring: {type: boolean}
+        reachable: {type: boolean}
+        connected: {type: boolean}
+        readable: {type: boolean}
+        detail: {type: string}
+        first_offset: {$ref: "#/components/schemas/OptionalInteger"}
+        lag_records: {$ref: "#/components/schemas/OptionalInteger"}
+        lag_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        lag_seconds: {$ref: "#/components/schemas/OptionalSeconds"}
+        held_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        hold_seconds_left: {type: number, nullable: true, description: Null unless the hold grows.}
+        catch_up_seconds: {type: number, nullable: true, description: Null unless the member is behind and gaining.}
+        retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        free_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        certificate_expiry: {type: string, format: date-time}
+    WitnessStatus:
+      type: object
+      properties:
+        name: {type: string}
+        site: {type: string}
+        address: {type: string}
+        reachable: {type: boolean}
+        epoch: {$ref: "#/components/schemas/OptionalInteger"}
+        leader: {type: boolean}
+        learner: {type: boolean}
+        voting: {type: boolean}
+        detail: {type: string}
+    Finding:
+      type: object
+      properties:
+        severity: {$ref: "#/components/schemas/Severity"}
+        code: {type: string}
+        message: {type: string}
+        command: {type: string, description: The command that helps.}
+    CheckReport:
+      type: object
+      properties:
+        severity: {$ref: "#/components/schemas/Severity"}
+        summary: {type: string}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+    ProcessStatus:
+      type: object
+      properties:
+        name: {type: string}
+        certificate_expiry: {type: string, format: date-time}
+        configuration: {$ref: "#/components/schemas/Configuration"}
+        node: {type: object, description: Set by a data node.}
+        bounds: {$ref: "#/components/schemas/Bounds"}
+        witness: {type: object, description: Set by a witness.}
+    Point:
+      type: object
+      properties:
+        position: {type: integer, format: int64}
+        offset: {$ref: "#/components/schemas/Offset"}
+    SegmentList:
+      type: object
+      properties:
+        starts: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        end: {$ref: "#/components/schemas/Point"}
+    Digest:
+      type: object
+      properties:
+        checksum: {type: integer, format: int64}
+        released: {type: boolean}
+        damage: {type: string}

@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/metrics"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // Witness is the part of witness.Server that the HTTP interface uses.
@@ -31,6 +33,18 @@ func NewWitnessHealthHandler(server Witness) http.Handler {
 	return newHealthHandler(listWitnessProbes(server))
 }
 
-func listWitnessProbes(Witness) []probe {
-	return []probe{{"/livez", checkLive}}
+func listWitnessProbes(server Witness) []probe {
+	return []probe{
+		{"/livez", checkLive},
+		{"/readyz", func(*http.Request) error { return checkVoting(server.GetStatus()) }},
+	}
+}
+
+// checkVoting makes a rolling restart wait until this witness votes again,
+// before it stops the next one.
+func checkVoting(status witness.Status) error {
+	if !status.IsVoting() {
+		return fmt.Errorf("witness does not vote: state is %s and quorum is %t", status.State, status.Quorum)
+	}
+	return nil
 }
