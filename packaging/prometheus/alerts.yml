@@ -1,0 +1,111 @@
+# Alert rules for epochlog. Each cluster is one job whose name starts with "epochlog".
+# alerts_test.yml has a scenario for each alert: promtool test rules alerts_test.yml
+groups:
+  - name: epochlog-retention
+    rules:
+      # Only the primary exports a standby's series. Dropping the instance label keeps one
+      # series, and so a pending alert, across a failover.
+      - record: member:epochlog_standby_held_bytes:max
+        expr: max by (job, member) (epochlog_standby_held_bytes and on (job, instance) (epochlog_term == on (job) group_left max by (job) (epochlog_term)))
+      - record: member:epochlog_standby_held_bytes:deriv10m
+        expr: deriv(member:epochlog_standby_held_bytes:max[10m]) and member:epochlog_standby_held_bytes:max
+      - record: job:epochlog_node_free_bytes:min
+        expr: min by (job) (epochlog_node_free_bytes unless epochlog_node_removed == 1)
+
+      - alert: EpochlogRetentionLeak
+        expr: member:epochlog_standby_held_bytes:max > 1024 ^ 3 and member:epochlog_standby_held_bytes:deriv10m > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} holds {{ $value | humanize1024 }}B of log on every node, and the hold grows"
+          action: "Restore it, or if it has left for good: epochlog standby remove {{ $labels.member }}"
+      - alert: EpochlogHoldNearLimit
+        expr: |
+          member:epochlog_standby_held_bytes:deriv10m > 0 and (
+            member:epochlog_standby_held_bytes:deriv10m * 3600 > on (job) group_left job:epochlog_node_free_bytes:min
+            or
+            member:epochlog_standby_held_bytes:max + member:epochlog_standby_held_bytes:deriv10m * 3600
+              > on (job) group_left max by (job) (epochlog_max_hold_bytes > 0)
+          )
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log held for {{ $labels.member }} fills a disk or passes max_hold_bytes within an hour"
+          action: "Restore or remove {{ $labels.member }}. Otherwise its hold is dropped and it needs a resync."
+      - alert: EpochlogStandbyNeedsResync
+        expr: max by (job, member) (epochlog_member_info{role="needs_resync"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} needs a resync, and no log is held for it"
+      - alert: EpochlogDiskFilling
+        expr: (epochlog_node_free_bytes <= 0 or predict_linear(epochlog_node_free_bytes[30m], 4 * 3600) < 0) and epochlog_node_removed == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no space left for log, or will have none within 4 hours"
+
+  - name: epochlog-availability
+    rules:
+      # A deposed primary that is cut off may still report itself writable. Its term is old.
+      - alert: EpochlogNotWritable
+        expr: |
+          group by (job) (up{job=~"epochlog.*"}) unless on (job) (
+            epochlog_primary_writable == 1 and on (job, instance) (epochlog_term == on (job) group_left max by (job) (epochlog_term))
+          )
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No primary accepts appends; epochlog status says why"
+      - alert: EpochlogNoWitnessMajority
+        expr: group by (job) (up{job=~"epochlog.*"}) unless on (job) (epochlog_witness_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The witnesses have no leader, so failover and changes are impossible"
+      - alert: EpochlogWitnessNotVoting
+        expr: max by (job) (epochlog_witness_configured_voters and epochlog_witness_leader == 1) - sum by (job) (epochlog_witness_voting) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the witnesses cannot vote"
+      - alert: EpochlogProcessDown
+        expr: up{job=~"epochlog.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: EpochlogPrimaryChanged
+        expr: max by (job) (epochlog_term) > max by (job) (epochlog_term offset 10m > 0)
+        labels: {severity: info}
+        annotations:
+          summary: "A primary was appointed in epoch {{ $value }}; epochlog history says why"
+      - alert: EpochlogStandbyDisconnected
+        expr: max by (job, member) (epochlog_standby_connected) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary ships no log to {{ $labels.member }}"
+      - alert: EpochlogStandbyLagging
+        expr: min by (job, member) (epochlog_standby_lag_seconds) > 300 and on (job, member) epochlog_member_info{role="async"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} lags by more than 5 minutes"
+      - alert: EpochlogSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(epochlog_commit_duration_seconds_bucket[5m]))) > 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit latency is above 200 ms"
+      - alert: EpochlogLogDamaged
+        expr: epochlog_node_damaged == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged log that no peer has repaired"
+      - alert: EpochlogCertificateExpiring
+        expr: epochlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"

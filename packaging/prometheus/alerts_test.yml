@@ -1,0 +1,204 @@
+# An entry without exp_alerts asserts that the alert does not fire.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a departed standby alerts until it is removed; a healthy or joining one never does
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 2x40}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-1"}', values: 0+2147483648x30 stale}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-2"}', values: 1000000+1000x40}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-3"}', values: 107374182400-2147483648x40}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: EpochlogRetentionLeak}
+      - eval_time: 20m
+        alertname: EpochlogRetentionLeak
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: warning}
+            exp_annotations:
+              summary: "east-1 holds 40GiB of log on every node, and the hold grows"
+              action: "Restore it, or if it has left for good: epochlog standby remove east-1"
+      - {eval_time: 31m, alertname: EpochlogRetentionLeak}
+      - {eval_time: 31m, alertname: EpochlogHoldNearLimit}
+
+  - name: a failover does not restart the leak's timer, and the deposed primary's view is ignored
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 2x40}
+      - {series: 'epochlog_term{job="epochlog",instance="main-2"}', values: 2x9 3x30}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-1"}', values: 0+2147483648x40}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-2",member="east-1"}', values: _x10 21474836480+2147483648x15 stale}
+    alert_rule_test:
+      - eval_time: 17m
+        alertname: EpochlogRetentionLeak
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: warning}
+            exp_annotations:
+              summary: "east-1 holds 34GiB of log on every node, and the hold grows"
+              action: "Restore it, or if it has left for good: epochlog standby remove east-1"
+      - {eval_time: 26m, alertname: EpochlogRetentionLeak}
+      - {eval_time: 5m, alertname: EpochlogPrimaryChanged}
+      - eval_time: 11m
+        alertname: EpochlogPrimaryChanged
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: info}
+            exp_annotations:
+              summary: "A primary was appointed in epoch 3; epochlog history says why"
+      - {eval_time: 25m, alertname: EpochlogPrimaryChanged}
+
+  - name: a hold approaches the fullest member's disk; a removed node's disk does not count
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 2x60}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-1"}', values: 0+2147483648x60}
+      - {series: 'epochlog_max_hold_bytes{job="epochlog",instance="main-1"}', values: 0x60}
+      - {series: 'epochlog_node_free_bytes{job="epochlog",instance="main-2"}', values: 214748364800-2147483648x60}
+      - {series: 'epochlog_node_removed{job="epochlog",instance="main-2"}', values: 0x60}
+      - {series: 'epochlog_node_free_bytes{job="epochlog",instance="west-1"}', values: 0x60}
+      - {series: 'epochlog_node_removed{job="epochlog",instance="west-1"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 35m, alertname: EpochlogHoldNearLimit}
+      - eval_time: 50m
+        alertname: EpochlogHoldNearLimit
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: critical}
+            exp_annotations:
+              summary: "The log held for east-1 fills a disk or passes max_hold_bytes within an hour"
+              action: "Restore or remove east-1. Otherwise its hold is dropped and it needs a resync."
+      - {eval_time: 5m, alertname: EpochlogDiskFilling}
+      - eval_time: 20m
+        alertname: EpochlogDiskFilling
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-2, severity: warning}
+            exp_annotations:
+              summary: "main-2 has no space left for log, or will have none within 4 hours"
+
+  - name: a hold approaches max_hold_bytes
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 2x60}
+      - {series: 'epochlog_standby_held_bytes{job="epochlog",instance="main-1",member="east-1"}', values: 0+2147483648x60}
+      - {series: 'epochlog_max_hold_bytes{job="epochlog",instance="main-1"}', values: 214748364800x60}
+    alert_rule_test:
+      - {eval_time: 35m, alertname: EpochlogHoldNearLimit}
+      - eval_time: 50m
+        alertname: EpochlogHoldNearLimit
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: critical}
+            exp_annotations:
+              summary: "The log held for east-1 fills a disk or passes max_hold_bytes within an hour"
+              action: "Restore or remove east-1. Otherwise its hold is dropped and it needs a resync."
+
+  - name: a deposed primary that claims to be writable does not hide an outage
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epochlog",instance="main-1"}', values: 1x20}
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 2x20}
+      - {series: 'epochlog_primary_writable{job="epochlog",instance="main-1"}', values: 1x20}
+      - {series: 'epochlog_term{job="epochlog",instance="main-2"}', values: 2x9 3x10}
+      - {series: 'epochlog_primary_writable{job="epochlog",instance="main-2"}', values: _x10 0x4 1x5}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: EpochlogNotWritable}
+      - eval_time: 12m
+        alertname: EpochlogNotWritable
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: critical}
+            exp_annotations:
+              summary: "No primary accepts appends; epochlog status says why"
+      - {eval_time: 16m, alertname: EpochlogNotWritable}
+
+  - name: one witness stops, and later the majority
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epochlog",instance="witness-1"}', values: 1x30}
+      - {series: 'up{job="epochlog",instance="witness-3"}', values: 1x4 0x25}
+      - {series: 'epochlog_witness_leader{job="epochlog",instance="witness-1"}', values: 1x19 0x10}
+      - {series: 'epochlog_witness_configured_voters{job="epochlog",instance="witness-1"}', values: 3x30}
+      - {series: 'epochlog_witness_voting{job="epochlog",instance="witness-1"}', values: 1x19 0x10}
+      - {series: 'epochlog_witness_voting{job="epochlog",instance="witness-2"}', values: 1x19 stale}
+      - {series: 'epochlog_witness_voting{job="epochlog",instance="witness-3"}', values: 1x4 stale}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: EpochlogProcessDown}
+      - eval_time: 11m
+        alertname: EpochlogProcessDown
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: witness-3, severity: warning}
+            exp_annotations:
+              summary: "witness-3 does not answer"
+      - {eval_time: 11m, alertname: EpochlogWitnessNotVoting}
+      - eval_time: 16m
+        alertname: EpochlogWitnessNotVoting
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: warning}
+            exp_annotations:
+              summary: "1 of the witnesses cannot vote"
+      - {eval_time: 16m, alertname: EpochlogNoWitnessMajority}
+      - eval_time: 22m
+        alertname: EpochlogNoWitnessMajority
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: critical}
+            exp_annotations:
+              summary: "The witnesses have no leader, so failover and changes are impossible"
+
+  - name: standbys that are disconnected, lag or need a resync
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_member_info{job="epochlog",instance="main-1",member="east-1",role="async"}', values: 1x20}
+      - {series: 'epochlog_member_info{job="epochlog",instance="main-1",member="east-2",role="joining"}', values: 1x20}
+      - {series: 'epochlog_member_info{job="epochlog",instance="main-1",member="east-3",role="needs_resync"}', values: 1x20}
+      - {series: 'epochlog_standby_connected{job="epochlog",instance="main-1",member="east-1"}', values: 0x20}
+      - {series: 'epochlog_standby_connected{job="epochlog",instance="main-1",member="east-2"}', values: 1x20}
+      - {series: 'epochlog_standby_lag_seconds{job="epochlog",instance="main-1",member="east-1"}', values: 0+60x20}
+      - {series: 'epochlog_standby_lag_seconds{job="epochlog",instance="main-1",member="east-2"}', values: 9000x20}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: EpochlogStandbyLagging}
+      - eval_time: 12m
+        alertname: EpochlogStandbyLagging
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: warning}
+            exp_annotations:
+              summary: "east-1 lags by more than 5 minutes"
+      - eval_time: 6m
+        alertname: EpochlogStandbyDisconnected
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-1, severity: warning}
+            exp_annotations:
+              summary: "The primary ships no log to east-1"
+      - eval_time: 6m
+        alertname: EpochlogStandbyNeedsResync
+        exp_alerts:
+          - exp_labels: {job: epochlog, member: east-3, severity: warning}
+            exp_annotations:
+              summary: "east-3 needs a resync, and no log is held for it"
+
+  - name: slow commits, lasting damage and an expiring certificate
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_commit_duration_seconds_bucket{job="epochlog",instance="main-1",le="0.01"}', values: 0+1000x15 15000x20}
+      - {series: 'epochlog_commit_duration_seconds_bucket{job="epochlog",instance="main-1",le="1"}', values: 0+1000x36}
+      - {series: 'epochlog_commit_duration_seconds_bucket{job="epochlog",instance="main-1",le="+Inf"}', values: 0+1000x36}
+      - {series: 'epochlog_node_damaged{job="epochlog",instance="main-1"}', values: 0 1 0x10}
+      - {series: 'epochlog_node_damaged{job="epochlog",instance="main-2"}', values: 1x10}
+      - {series: 'epochlog_certificate_expiry_timestamp_seconds{job="epochlog",instance="main-1"}', values: 86400x5}
+      - {series: 'epochlog_certificate_expiry_timestamp_seconds{job="epochlog",instance="main-2"}', values: 8640000x5}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: EpochlogSlowCommits}
+      - eval_time: 30m
+        alertname: EpochlogSlowCommits
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: warning}
+            exp_annotations:
+              summary: "The p99 commit latency is above 200 ms"
+      - eval_time: 6m
+        alertname: EpochlogLogDamaged
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-2, severity: critical}
+            exp_annotations:
+              summary: "main-2 has damaged log that no peer has repaired"
+      - eval_time: 1m
+        alertname: EpochlogCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: warning}
+            exp_annotations:
+              summary: "The certificate of main-1 expires within 30 days"
