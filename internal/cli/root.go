@@ -65,7 +65,6 @@ func NewRootCommand() *cobra.Command {
 		newPostgresCommand(),
 	})
 	addCommandGroup(root, "Operations:", []*cobra.Command{
-		// inspect
 		newStatusCommand(),
 		newCheckCommand(),
 		newStandbyCommand(),
@@ -74,6 +73,7 @@ func NewRootCommand() *cobra.Command {
 		newFailoverCommand(),
 		newHistoryCommand(),
 		newVerifyCommand(),
+		newInspectCommand(),
 		newDashboardCommand(),
 		newContextCommand(),
 	})

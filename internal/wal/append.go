@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -30,7 +31,7 @@ func (l *Log) Append(batches []byte) error {
 	if len(l.segments) == 0 {
 		l.cache.reset(state.First.Position)
 	}
-	for batch := range record.Batches(batches) {
+	for batch := range iterateChecked(batches) {
 		if batch.Kind == record.KindCheckpoint {
 			l.startSegment(batch.Header)
 		}
@@ -41,6 +42,17 @@ func (l *Log) Append(batches []byte) error {
 	l.space.appendableBytes -= int64(len(batches))
 	l.state = state
 	return nil
+}
+
+// iterateChecked iterates over batches that are known to parse.
+func iterateChecked(batches []byte) iter.Seq[record.Batch] {
+	return func(yield func(record.Batch) bool) {
+		for batch, err := range record.Batches(batches) {
+			if err != nil || !yield(batch) {
+				return
+			}
+		}
+	}
 }
 
 // checkAppend returns the state that follows from appending batches.

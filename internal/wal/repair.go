@@ -76,6 +76,9 @@ func (l *Log) checkRepair(view *snapshot, batches []record.Batch, damageEnd ids.
 		return nil
 	}
 	for _, batch := range batches {
+		if batch.Kind == record.KindCheckpoint && batch.Start.Position > l.writer.start.Position {
+			return fmt.Errorf("%w: a segment starts at position %d, inside the last one", ErrDiscontinuous, batch.Start.Position)
+		}
 		if expected := selectTermsBefore(view.Terms, batch.Start.Position+1).LastTerm(); batch.Term != expected && !l.termsInferred {
 			return fmt.Errorf("%w: term at position %d is %d, expected %d", ErrDiscontinuous, batch.Start.Position, batch.Term, expected)
 		}

@@ -104,7 +104,7 @@ func (l *Log) Digest(from, to ids.Position) (record.Checksum, error) {
 		if err != nil {
 			return 0, err
 		}
-		for batch := range record.Batches(buffer) {
+		for batch := range iterateChecked(buffer) {
 			if batch.Start.Position != from {
 				if err := chain.checkSuccessor(batch.Header); err != nil {
 					return 0, fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -55,7 +55,7 @@ func (l *Log) findBatch(view *snapshot, owner extent, isAfter func(ids.Point) bo
 		if err != nil {
 			return start, end, err
 		}
-		for batch := range record.Batches(buffer) {
+		for batch := range iterateChecked(buffer) {
 			if isAfter(batch.End()) {
 				return batch.Start, batch.End(), nil
 			}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wal"
+)
+
+func newInspectCommand() *cobra.Command {
+	var printsRecords bool
+	command := &cobra.Command{
+		Use:   "inspect DIRECTORY",
+		Short: "Verify a stopped node's data directory or a quarantine, without changing it",
+		Long: `Verify every batch in the data directory of a stopped node, or in a quarantine
+directory, and describe the log. It changes nothing and needs no cluster.
+
+With --records it prints every intact record as "read --json" does, including
+any that were never saved.
+
+Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
+		Example: `  epochlog inspect /var/lib/epochlog/data
+  epochlog inspect --records /var/lib/epochlog/data/quarantine/0001-diverged > diverged.jsonl`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			inspect := printInspection
+			if printsRecords {
+				inspect = printStoredRecords
+			}
+			report, err := inspect(command, arguments[0])
+			switch {
+			case errors.Is(err, vfs.ErrLocked):
+				return fmt.Errorf("%w; stop the node first, or run 'epochlog verify'", err)
+			case err == nil && len(report.Damage) > 0:
+				return fmt.Errorf("the log in %s is damaged, first at positions %d to %d",
+					arguments[0], report.Damage[0].From, report.Damage[0].To)
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&printsRecords, "records", false, "print the records, one JSON object on each line, instead of the report")
+	addJSONFlag(command)
+	return command
+}
+
+func printInspection(command *cobra.Command, directory string) (*wal.Report, error) {
+	report, err := wal.Inspect(vfs.OS, directory, func(record.Batch) error { return context.Cause(command.Context()) })
+	if err != nil {
+		return nil, err
+	}
+	return report, printReport(command, report, func(output io.Writer) { writeInspection(output, report) })
+}
+
+func printStoredRecords(command *cobra.Command, directory string) (*wal.Report, error) {
+	output := bufio.NewWriterSize(command.OutOrStdout(), readOutputBytes)
+	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
+		for offset, data := range batch.Records() {
+			line, err := appendJSONRecord(output.AvailableBuffer(), client.Record{Offset: offset, Time: time.Unix(0, batch.UnixNano), Data: data})
+			if err == nil {
+				_, err = output.Write(line)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return context.Cause(command.Context())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, output.Flush()
+}
+
+func writeInspection(output io.Writer, report *wal.Report) {
+	writeField := func(name, format string, values ...any) {
+		fmt.Fprintf(output, "%-12s%s\n", name, fmt.Sprintf(format, values...))
+	}
+	writeField("records", "%d, from offset %d to before %d", report.End.Offset-report.First.Offset, report.First.Offset, report.End.Offset)
+	writeField("log", "%s, from position %d to %d",
+		units.FormatBytes(int64(report.End.Position-report.First.Position)), report.First.Position, report.End.Position)
+	writeField("segments", "%d", len(report.Segments))
+	writeField("checksum", "%08x", report.LastChecksum)
+	if report.HasHint {
+		writeField("saved", "at least the records before offset %d", report.Saved.Offset)
+	} else if !report.IsQuarantine {
+		writeField("saved", "unknown: the hint file is missing or corrupt")
+	}
+	for _, term := range report.Terms {
+		writeField("term", "%d, from offset %d", term.Term, term.Start.Offset)
+	}
+	if report.HasTornTail {
+		writeField("torn tail", "an unfinished flush follows the log; the node discards it when it starts")
+	}
+	for _, directory := range report.Quarantines {
+		writeField("quarantine", "%s", directory)
+	}
+	for _, damaged := range report.Damage {
+		writeField("damage", "from position %d to %d", damaged.From, damaged.To)
+	}
+	switch {
+	case len(report.Damage) == 0:
+		writeField("result", "intact")
+	case report.IsQuarantine:
+		writeField("result", "damaged; --records prints the intact records")
+	default:
+		writeField("result", "damaged; a running node repairs its log from a peer")
+	}
+}
