@@ -112,6 +112,7 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
 	_, _, damaged := node.log.GetDamage()
 	isJoining := node.member.State == topology.StateJoining
+	isCopied := common.Position < attach.First.Position && node.mayCopyLog(node.member)
 	switch {
 	case state.End.Position == 0:
 		return nil
@@ -128,9 +129,9 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset)
 	case isJoining && damaged:
 		return f.discardLog(ids.Point{}, "damaged")
-	case isJoining && common.Position < attach.First.Position && node.member.History != nil:
+	case isCopied && node.member.History != nil:
 		return f.discardLog(ids.Point{}, "extended-history") // No other node may have it.
-	case isJoining && common.Position < attach.First.Position:
+	case isCopied:
 		return f.discardLog(ids.Point{}, "")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)

@@ -146,6 +146,13 @@ func (n *Node) adoptMembership() {
 	n.identity.Member = member.ID
 }
 
+// mayCopyLog reports whether member, if its log ends before the primary's
+// begins, starts over from there. Any other member first needs a resync, but one
+// in the commit set cannot change state, and writes may be waiting for it.
+func (n *Node) mayCopyLog(member *topology.Member) bool {
+	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
+}
+
 // requireCatchUp stops reads until a primary has vouched for the log again.
 func (n *Node) requireCatchUp() {
 	n.caughtUp = false

@@ -122,13 +122,16 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.roundTrip = now.Sub(s.dialedAt) / 3
 	s.hold = s.ack.Durable.Position
 	s.link.cursor = s.ack.Received.Position
-	if s.member.State == topology.StateJoining && s.link.cursor == 0 {
+	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
 		s.link.cursor = first
 	}
 	s.isStranded = s.link.cursor < first
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
+	if s.isStranded && s.node.mayCopyLog(s.member) {
+		s.disconnect(now, errors.New("log was released while the link was being attached"))
+	}
 }
 
 func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
