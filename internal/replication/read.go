@@ -97,7 +97,8 @@ func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor,
 		return nil, newReleasedError(view, c.next)
 	case isAhead && request.From == nil:
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached the first retained offset, %d", view.name, c.next)
-	case isAhead && request.PreviousTerm != 0 && !view.IsPrimary:
+	case isAhead && request.PreviousTerm != 0 && log.GetState().Terms.FindTerm(c.next-1) <= request.PreviousTerm:
+		// Even a primary may be behind a reader: it is new, or has been deposed.
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached offset %d", view.name, c.next)
 	case isAhead && request.PreviousTerm == 0:
 		return nil, wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset of %s, which is %d",
