@@ -114,9 +114,9 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 			s.healthySince, s.penalizedUntil = now, now.Add(probation)
 		}
 		switch {
-		case isLeaving, s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && now.Before(p.preferLocalUntil):
+		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && now.Before(p.preferLocalUntil):
 			return rankUnfit
-		case now.Before(s.penalizedUntil), !s.isAwaited && !p.isCaughtUp(s):
+		case isLeaving, now.Before(s.penalizedUntil), !s.isAwaited && !p.isCaughtUp(s):
 			return rankLastResort
 		}
 	}

@@ -9,7 +9,8 @@ import (
 var errNoSuccessor = Refuse("the primary hands over only to a synchronous standby, and sync_standbys is 0; run `epochlog policy set sync_standbys 1` first")
 
 // setCommitSet accepts the current set too: the primary commits that empty
-// change to learn that an earlier proposal can no longer be applied.
+// change to learn that an earlier proposal can no longer be applied. A member that
+// is on its way out may still renew its boot ID, since it may have no replacement.
 func setCommitSet(c *Configuration, change Change) error {
 	proposed := change.CommitSet
 	if len(proposed) != c.Policy.SyncStandbys+1 && !slices.Equal(proposed, c.CommitSet) {
@@ -28,7 +29,7 @@ func setCommitSet(c *Configuration, change Change) error {
 		case slices.Contains(c.CommitSet, process):
 		case process.Boot == "":
 			return Refuse("the new commit_set entry for %s has no boot ID", member.Name)
-		case !member.CanEnterCommitSet():
+		case !member.CanEnterCommitSet() && !c.IsInCommitSet(member.ID):
 			return Refuse("%s cannot enter the commit set: it must be active, sync_eligible and not retiring", member.Name)
 		}
 	}

@@ -26,7 +26,7 @@ type read struct {
 	since   time.Time
 	// index is 0 until the leader has confirmed its leadership with a majority.
 	index uint64
-	done func(error)
+	done  func(error)
 }
 
 // ReadConfiguration calls done, within this call or a later one, with a
