@@ -45,10 +45,19 @@ func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind
 		}
 	case s.isStranded && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
-	case state == topology.StateJoining && p.isSavedKnown() && p.isCaughtUp(s) && s.ack.Durable.Position > 0:
+	case state == topology.StateJoining && p.hasCopiedLog(s):
 		return topology.KindFinishJoin, "it has copied the log"
 	}
 	return "", ""
+}
+
+// hasCopiedLog does not wait for the term's start marker to be saved, because
+// the joining standby may be the only one that can complete the commit set.
+func (p *primary) hasCopiedLog(s *standby) bool {
+	if p.node.saved.Position <= p.node.log.GetState().First.Position {
+		return !s.isStranded // No log is known to be saved, so none is shipped to it.
+	}
+	return p.isCaughtUp(s) && s.ack.Durable != s.ack.First
 }
 
 // findSwitchoverChange hands the term over when an operator asked for that or
