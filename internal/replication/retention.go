@@ -76,14 +76,14 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 		return nil, ""
 	}
 	heldBytes := laggard.getHeldBytes()
-	releasableBytes := measureDistance(laggard.getHold(), p.node.findWindowStart(now))
+	releasableBytes := measureDistance(laggard.getHold(), p.node.log.FindSegmentStart(p.node.findWindowStart(now)))
 	if laggard.member.State == topology.StateJoining {
 		heldBytes = releasableBytes // It starts out lacking the whole window.
 	}
 	if policy.MaxHoldBytes > 0 && heldBytes > policy.MaxHoldBytes {
 		return laggard, "its hold passed max_hold_bytes"
 	}
-	if name, found := p.findFillingDisk(laggard); found && releasableBytes >= policy.SegmentBytes {
+	if name, found := p.findFillingDisk(laggard); found && releasableBytes > 0 {
 		return laggard, "its hold would fill the disk of " + name
 	}
 	return nil, ""

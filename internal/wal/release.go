@@ -38,6 +38,16 @@ func estimateFileBytes(segments []segment, index int) int64 {
 	return segments[index].getFileOffset(segments[min(index+1, len(segments)-1)].start.Position)
 }
 
+// FindSegmentStart returns the highest segment start that is at most position,
+// or First. It does no I/O.
+func (l *Log) FindSegmentStart(position ids.Position) ids.Position {
+	view := l.getSnapshot()
+	if position <= view.First.Position || len(view.segments) == 0 {
+		return view.First.Position
+	}
+	return view.findExtent(position).start.Position
+}
+
 // FindReleaseLimit returns the highest segment start before which every record
 // is below offset, or First. It does no I/O.
 func (l *Log) FindReleaseLimit(offset ids.Offset) ids.Position {
