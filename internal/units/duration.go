@@ -12,7 +12,12 @@ import (
 // Day is 24 hours, regardless of daylight saving time.
 const Day = 24 * time.Hour
 
-var daysPattern = regexp.MustCompile(`^(\d{1,24}(?:\.\d{1,24})?)d(?:ays?)?(.*)$`)
+var (
+	daysPattern = regexp.MustCompile(`^(\d{1,24}(?:\.\d{1,24})?)d(?:ays?)?(.*)$`)
+	// ambiguousPattern matches a space inside a number, and a final "M", which could also mean
+	// months or mebibytes.
+	ambiguousPattern = regexp.MustCompile(`[\d.][\s\pZ]+[\d.]|M[\s\pZ]*$`)
+)
 
 // ParseDuration parses a non-negative duration in the syntax of time.ParseDuration, extended with
 // spaces and a leading number of days: "250ms", "1h 30m", "7d".
@@ -26,7 +31,7 @@ func ParseDuration(text string) (time.Duration, error) {
 		}
 	}
 	duration, err := time.ParseDuration(remainder)
-	if err != nil || duration < 0 || !fits || days > math.MaxInt64-int64(duration) {
+	if err != nil || ambiguousPattern.MatchString(text) || duration < 0 || !fits || days > math.MaxInt64-int64(duration) {
 		return 0, fmt.Errorf("invalid duration %q: expected a non-negative number and a unit (ms, s, m, h or d), such as 250ms or 7d, below 292 years", text)
 	}
 	return time.Duration(days) + duration, nil
