@@ -48,14 +48,14 @@ func (w HistoryWindow) Validate() error {
 }
 
 // ParseHistoryWindow reads a size, a duration or "until_trim". A value such as
-// "30m", which could be either, is a duration.
+// "30m" is a duration, and "30M", which could also mean months, is refused.
 func ParseHistoryWindow(text string) (HistoryWindow, error) {
 	var window HistoryWindow
 	if text == "until_trim" {
 		window.UntilTrim = true
 	} else if age, err := units.ParseDuration(text); err == nil {
 		window.Age = age
-	} else if window.Bytes, err = units.ParseBytes(text); err != nil {
+	} else if window.Bytes, err = units.ParseBytes(text); err != nil || strings.HasSuffix(text, "M") {
 		return window, Refuse("history %q must be a size (500GiB), a duration (7d) or until_trim", text)
 	}
 	return window, window.Validate()
