@@ -95,7 +95,10 @@ func (b Batch) Entries() iter.Seq2[Entry, error] {
 func (b Batch) Records() iter.Seq2[ids.Offset, []byte] {
 	return func(yield func(ids.Offset, []byte) bool) {
 		offset := b.Start.Offset
-		for entry := range b.Entries() {
+		for entry, err := range b.Entries() {
+			if err != nil {
+				return
+			}
 			for data := range entry.Payload.Records() {
 				if !yield(offset, data) {
 					return

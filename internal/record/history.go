@@ -1,6 +1,10 @@
 package record
 
-import "github.com/epochlog/epochlog/internal/ids"
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/ids"
+)
 
 // TermStart is the point at which a term's first batch begins.
 type TermStart struct {
@@ -23,9 +27,9 @@ func (h TermHistory) LastTerm() ids.Term {
 
 // FindTerm returns the term that wrote the record at offset.
 func (h TermHistory) FindTerm(offset ids.Offset) ids.Term {
-	for index := len(h) - 1; index >= 0; index-- {
-		if h[index].Start.Offset <= offset {
-			return h[index].Term
+	for _, term := range slices.Backward(h) {
+		if term.Start.Offset <= offset {
+			return term.Term
 		}
 	}
 	return 0

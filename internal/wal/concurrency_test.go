@@ -134,3 +134,30 @@ func TestMemoryOperationsDoNotWaitForTheDisk(t *testing.T) {
 		requireEqual(t, "used the disk", callCount > 0, true)
 	}
 }
+
+func TestReadThatOverlapsAChangeReportsNoDamage(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*testLog){
+		"truncation": func(log *testLog) {
+			requireNoError(t, log.Truncate(log.getPoint(1)))
+			log.batches = log.batches[:1]
+		},
+		"release": func(log *testLog) {
+			log.Release(noLimit)
+			maintainUntilIdle(t, log.Log)
+			log.firstIndex = 8
+		},
+	} {
+		log, t := newSavedLog(t, 3), labeledFailer{t, name}
+		log.memory.SetFault(func(vfs.Operation, string) error {
+			log.memory.SetFault(nil)
+			change(log)
+			return nil
+		})
+		data, err := log.Read(nil, log.getPoint(1).Position, noLimit, 0)
+		if len(data) > 0 || err != nil && !errors.Is(err, ErrReleased) {
+			t.Fatalf("Read returned %d bytes and %v, expected nothing or %v", len(data), err, ErrReleased)
+		}
+		requireContent(t, log.Log, log.history)
+	}
+}

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -273,46 +272,40 @@ func failOperation(failing vfs.Operation, err error) vfs.Fault {
 	}
 }
 
-// The log restarts at a position whose former segment has become a spare.
-func TestReleasedSegmentDoesNotReturnAfterReseeding(t *testing.T) {
+// With many terms a copy of the hint spans several sectors, and can tear.
+func TestCrashWhileStoringALongHint(t *testing.T) {
 	t.Parallel()
-	log := newTestLog(t, 3, 5, 4000)
-	log.Release(noLimit)
-	maintainUntilIdle(t, log.Log)
-	requireNoError(t, log.Truncate(ids.Point{}))
-	appendAndFlush(t, log.Log, log.batches[0].Bytes)
-	requireNotInLastSegment(t, log, log.batches[3])
-}
-
-func requireNotInLastSegment(t *testing.T, log *testLog, stale record.Batch) {
-	t.Helper()
-	data, err := vfs.ReadFile(log.memory, log.getPath(log.segments[len(log.segments)-1]))
-	requireNoError(t, err)
-	if bytes.Contains(data, stale.Bytes) {
-		t.Fatal("the new segment holds an old batch at its own position")
+	log := newSavedLog(t, 1)
+	previous := log.getEnd()
+	for range 2 * maxHintTerms {
+		appendAndFlush(t, log.Log, log.addTermStart())
 	}
+	log.memory.SetFault(func(vfs.Operation, string) error {
+		for seed := range uint64(30) {
+			image := log.memory.Clone(seed)
+			image.Crash()
+			if saved := openLog(t, image).GetSaved(); saved != previous && saved != log.getEnd() {
+				t.Fatalf("the hint is %+v, expected %+v or %+v", saved, previous, log.getEnd())
+			}
+		}
+		return nil
+	})
+	requireNoError(t, log.RecordSaved(log.getEnd()))
 }
 
-// A spare may be written while its rename from a released segment is not durable.
-func TestUnnamedSegmentIsNotRecycledAfterCrash(t *testing.T) {
+func TestReleaseDuringMaintainLeavesNoGap(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
-		log := newTestLog(t, 2, 5, 4000)
-		log.Release(noLimit)
-		maintainUntilIdle(t, log.Log)
-		var image *vfs.Memory
-		log.memory.SetFault(func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationRename {
-				image = log.memory.Clone(seed)
-			}
+	for seed := range uint64(10) {
+		log := newSavedLog(t, 6)
+		log.Release(log.getPoint(4).Position)
+		log.memory.SetFault(func(vfs.Operation, string) error {
+			log.Release(noLimit)
 			return nil
 		})
-		count := len(log.batches)
-		appendAndFlush(t, log.Log, log.addSegments(1, 5, 4000))
-		log.memory = image
+		_, err := log.Maintain()
+		requireNoError(t, err)
+		log.memory, log.firstIndex = log.memory.Clone(seed), 4
 		log.crashAndOpen(t)
-		maintainUntilIdle(t, log.Log)
-		appendAndFlush(t, log.Log, log.batches[count].Bytes)
-		requireNotInLastSegment(t, log, log.batches[count+3])
+		requireContent(t, log.Log, log.history)
 	}
 }
