@@ -47,7 +47,7 @@ func writeFixture(t *testing.T, directory string) {
 	}
 	log.Release(source.getPoint(4).Position)
 	requireNoError(t, log.RecordSaved(source.getPoint(10)))
-	requireNoError(t, os.Remove(log.getPath(log.space.released[0].segment)))
+	requireNoError(t, os.Remove(log.getPath(log.space.unused[0].segment)))
 	_, err = log.Quarantine(source.getPoint(11), "diverged")
 	requireNoError(t, err)
 	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 11)), listRecords(t, source.getBytes(11, 12))}

@@ -3,16 +3,9 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-
-	"github.com/epochlog/epochlog/internal/vfs"
 )
 
 const (
-	maxSpareCount = 2
-	// One step of Maintain deletes files until it reaches either of these limits.
-	maxDeletedBytes = 32 << 20
-	maxDeletedFiles = 64
 	// maxFillBytes is how many zeros one step of Maintain writes.
 	maxFillBytes = 1 << 20
 	// maxHeadroomBytes bounds the zeros ahead of a segment of unknown length.
@@ -43,100 +36,6 @@ func (l *Log) Maintain() (more bool, err error) {
 		more = more || didWork && err == nil
 	}
 	return more, nil
-}
-
-// computeMaxFileBytes returns the file size that a complete segment may keep.
-func computeMaxFileBytes(segmentBytes int64) int64 {
-	return roundUpToBlock(segmentBytes + segmentBytes/32 + computeMaxIndexBytes(segmentBytes))
-}
-
-// shrinkSegment frees the unused end of a file that was prepared for a longer segment.
-func (l *Log) shrinkSegment(*snapshot) (found bool, err error) {
-	l.mutex.Lock()
-	if len(l.space.oversized) == 0 {
-		l.mutex.Unlock()
-		return false, nil
-	}
-	start := l.space.oversized[0]
-	l.space.oversized = l.space.oversized[1:]
-	isComplete := l.writer != nil && start < l.writer.start.Position
-	l.mutex.Unlock()
-	view := l.getSnapshot()
-	if !isComplete || start < view.First.Position {
-		return true, nil
-	}
-	target := view.findExtent(start)
-	return true, updateFile(l.fs, l.getPath(target.segment), func(file vfs.File) error {
-		size, err := file.GetSize()
-		if err != nil {
-			return err
-		}
-		return file.Truncate(min(size, computeMaxFileBytes(target.getFileOffset(target.end.Position))))
-	})
-}
-
-// reclaimFiles reports whether it found a file to recycle or delete.
-func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
-	// With First in the hint, deletions need no order and no directory sync.
-	next := l.hint
-	if next.describeFirst(view); len(view.segments) > 0 && next.hasFirst && next.first != l.hint.first {
-		if err := l.storeHint(next); err != nil {
-			return false, err
-		}
-	}
-	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < maxDeletedBytes; fileCount++ {
-		size, ok, err := l.reclaimFile(view)
-		if !ok || err != nil {
-			return found, markNoSpace(err)
-		}
-		found, byteCount = true, byteCount+size
-	}
-	return found, nil
-}
-
-// reclaimFile recycles or deletes one file, if there is one. Only the holder of
-// maintenanceMutex removes entries from the queues.
-func (l *Log) reclaimFile(view *snapshot) (size int64, found bool, err error) {
-	space := l.getSpace()
-	isReleased := len(space.released) > 0 && space.released[0].start.Position < l.hint.first.start.Position
-	switch {
-	case isReleased:
-		file := space.released[0]
-		size = file.size
-		if file.isRecyclable && len(space.spares) < maxSpareCount && space.volumeFreeBytes >= l.reserveBytes &&
-			size <= 2*max(view.predictFileBytes(), blockSize) {
-			err = l.recycleFile(l.getPath(file.segment))
-		} else {
-			err = l.fs.Remove(l.getPath(file.segment))
-		}
-	case len(space.garbage) > 0:
-		size, err = space.garbage[0].size, l.fs.Remove(space.garbage[0].path)
-	default:
-		return 0, false, nil
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, true, err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.space.reclaimableBytes -= size; isReleased {
-		l.space.released = l.space.released[1:]
-	} else {
-		l.space.garbage = l.space.garbage[1:]
-	}
-	return size, true, nil
-}
-
-func (l *Log) recycleFile(path string) error {
-	sparePath := l.reserveSparePath()
-	if err := l.fs.Rename(path, sparePath); err != nil {
-		return err
-	}
-	err := l.addSpare(sparePath)
-	if err != nil {
-		l.addGarbage(sparePath, 0)
-	}
-	return err
 }
 
 // predictFileBytes returns the size that the next segment's file should have:

@@ -26,8 +26,7 @@ func (l *Log) Release(before ids.Position) {
 func (l *Log) releaseSegments(count int, isRecyclable bool) {
 	for index, released := range l.segments[:count] {
 		size := estimateFileBytes(l.segments, index)
-		l.space.released = append(l.space.released, releasedFile{released, size, isRecyclable})
-		l.space.reclaimableBytes += size
+		l.space.addUnused(unusedFile{segment: released, size: size, isRecyclable: isRecyclable})
 		l.space.appendableBytes += size
 	}
 	l.segments = l.segments[count:]

@@ -146,7 +146,7 @@ func (l *Log) rewriteBatches(batches []record.Batch) error {
 		l.state.Terms = mergeTerms(l.state.Terms, repaired.Terms)
 	}
 	if isMissing && target.start.Position < l.state.First.Position {
-		l.space.released = append(l.space.released, releasedFile{segment: target})
+		l.space.addUnused(unusedFile{segment: target})
 	} else if isMissing {
 		l.segments = insertSegment(l.segments, target)
 	}

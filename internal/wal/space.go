@@ -13,13 +13,11 @@ type space struct {
 	// spares are open files that will become segments, next one first.
 	spares          []*writableFile
 	nextSpareNumber int
-	// released files still have their segment names. garbage has spare names.
-	released []releasedFile
-	garbage  []garbageFile
+	// unused is the queue of files to recycle or delete.
+	unused      []unusedFile
+	unusedBytes int64
 	// oversized holds the starts of complete segments with much unused space.
 	oversized []ids.Position
-	// reclaimableBytes is the estimated size of released and garbage.
-	reclaimableBytes int64
 	// volumeFreeBytes is the volume's free space at the last refresh, less
 	// what the unflushed log had yet to allocate.
 	volumeFreeBytes int64
@@ -29,15 +27,21 @@ type space struct {
 	meanFlushBytes int64
 }
 
-type releasedFile struct {
-	segment
+// unusedFile is a released segment, or a file with a spare's name that must
+// not become a segment.
+type unusedFile struct {
+	segment   segment
+	sparePath string
+	// size is an estimate.
 	size         int64
 	isRecyclable bool
 }
 
-type garbageFile struct {
-	path string
-	size int64
+func (f unusedFile) isReleased() bool { return f.sparePath == "" }
+
+func (s *space) addUnused(file unusedFile) {
+	s.unused = append(s.unused, file)
+	s.unusedBytes += file.size
 }
 
 func (s *space) recordFlush(byteCount int64) { s.meanFlushBytes += (byteCount - s.meanFlushBytes) / 8 }
@@ -71,7 +75,7 @@ func (l *Log) refreshSpace() error {
 		headroomBytes += max(0, l.writer.file.size.Load()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
 	}
 	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
-	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.reclaimableBytes - l.reserveBytes
+	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.unusedBytes - l.reserveBytes
 	for _, spare := range l.space.spares {
 		l.space.appendableBytes += spare.size.Load()
 	}
@@ -129,16 +133,18 @@ func (l *Log) discardSpares() (err error) {
 func (l *Log) addGarbage(path string, size int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.space.garbage = append(l.space.garbage, garbageFile{path, size})
-	l.space.reclaimableBytes += size
+	l.space.addUnused(unusedFile{sparePath: path, size: size})
 }
 
 // forgetReleased is for a caller that removes the released files itself.
 func (l *Log) forgetReleased() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, file := range l.space.released {
-		l.space.reclaimableBytes -= file.size
+	files := l.space.unused
+	l.space.unused, l.space.unusedBytes = nil, 0
+	for _, file := range files {
+		if !file.isReleased() {
+			l.space.addUnused(file)
+		}
 	}
-	l.space.released = nil
 }

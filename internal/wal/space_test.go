@@ -134,3 +134,16 @@ func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
 		t.Fatalf("the volume has %d free bytes, expected about %d", freeBytes, reserveBytes)
 	}
 }
+
+func TestLargeFileIsDeletedInSteps(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 3, maxDeletedBytes-1000)
+	requireNoError(t, log.Truncate(log.getPoint(0)))
+	for range 3 {
+		usedBytes := log.memory.GetUsedBytes()
+		_, err := log.Maintain()
+		requireNoError(t, err)
+		requireEqual(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
+	}
+	requireEqual(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
+}
