@@ -228,6 +228,9 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 	if member.node.Report.Damaged {
 		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged log, which it repairs from a peer", member.Name)
 	}
+	if member.node.HasDamagedHistory {
+		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damage in history that a peer has released, so it may be beyond repair", member.Name)
+	}
 	if *member.FreeBytes <= 0 && member.Role != topology.RolePrimary {
 		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status), "%s has no free space above its reserve", member.Name)
 	}

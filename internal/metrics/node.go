@@ -27,7 +27,7 @@ var nodeGauges = newGaugeGroup(nil, []gauge[*wire.NodeStatus]{
 	{"node_flush_stalled", "1 while a flush has lasted longer than failure_timeout.",
 		func(s *wire.NodeStatus) float64 { return convertBool(!s.Report.Healthy) }},
 	{"node_damaged", "1 while the node knows of unrepaired damage in its log.",
-		func(s *wire.NodeStatus) float64 { return convertBool(s.Report.Damaged) }},
+		func(s *wire.NodeStatus) float64 { return convertBool(s.Report.Damaged || s.HasDamagedHistory) }},
 	{"node_first_offset", "First offset that the node serves.",
 		func(s *wire.NodeStatus) float64 { return float64(s.FirstOffset) }},
 	{"node_saved_offset", "End of the prefix that the node knows to be saved.",

@@ -38,6 +38,8 @@ type follower struct {
 	urgent bool
 	// diverged is set when checksums contradict the term history.
 	diverged bool
+	// primaryFirst is the position from which a primary last could supply log.
+	primaryFirst ids.Position
 	// primarySaved is the saved point that a primary last reported.
 	primarySaved ids.Point
 	// catchUpTarget is the first saved position heard since reads were stopped.
@@ -92,6 +94,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		return
 	}
 	f.detach()
+	f.primaryFirst = attach.First.Position
 	if err := f.reconcileLog(attach); err != nil {
 		link.close()
 		node.halt(now, err)
@@ -110,7 +113,6 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	state := node.log.GetState()
 	// The primary's own term has no end yet: it never takes back a batch.
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
-	_, _, damaged := node.log.GetDamage()
 	isJoining := node.member.State == topology.StateJoining
 	isCopied := common.Position < attach.First.Position && node.mayCopyLog(node.member)
 	switch {
@@ -127,7 +129,7 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	case common.Position < node.saved.Position:
 		return fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
 			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset)
-	case isJoining && damaged:
+	case isJoining && node.isDamaged():
 		return f.discardLog(ids.Point{}, "damaged")
 	case isCopied && node.member.History != nil:
 		return f.discardLog(ids.Point{}, "extended-history") // No other node may have it.
@@ -172,7 +174,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 			return
 		}
 	}
-	f.echo, f.urgent, node.floor = ship.Stamp, ship.Urgent, ship.Floor
+	f.echo, f.urgent, f.primaryFirst, node.floor = ship.Stamp, ship.Urgent, ship.First, ship.Floor
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {
 		f.learnSaved(ship, state.End)
@@ -223,7 +225,6 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 	f.keepalive.firedAt = now
 	state := node.log.GetState()
 	freeBytes := node.log.GetFreeBytes()
-	_, _, damaged := node.log.GetDamage()
 	return &wire.Ack{
 		Stamp:     node.getStamp(now),
 		Echo:      f.echo,
@@ -232,7 +233,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		Durable:   state.Durable,
 		FreeBytes: freeBytes,
 		Staleness: f.freshness.getStaleness(now),
-		Impaired:  damaged || freeBytes <= 0 || node.getFlushDuration(now) > slowFlushThreshold,
+		Impaired:  node.isDamaged() || freeBytes <= 0 || node.getFlushDuration(now) > slowFlushThreshold,
 	}
 }
 

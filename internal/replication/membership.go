@@ -162,13 +162,12 @@ func (n *Node) requireCatchUp() {
 
 func (n *Node) getReport(now time.Time) topology.Report {
 	state := n.log.GetState()
-	_, _, damaged := n.log.GetDamage()
 	report := topology.Report{
 		Process:   n.getProcess(),
 		Epoch:     n.getEpoch(),
 		Confirmed: n.member != nil,
 		Healthy:   n.member == nil || n.getFlushDuration(now) <= n.getPolicy().FailureTimeout,
-		Damaged:   damaged,
+		Damaged:   n.isDamaged(),
 		LastTerm:  state.Terms.LastTerm(),
 		First:     state.First,
 		End:       state.End,

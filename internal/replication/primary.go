@@ -33,6 +33,9 @@ type primary struct {
 	blockedSince time.Time
 	deferred     []Request
 
+	// copyStart is the result of findCopyStart after the last release of log.
+	copyStart ids.Point
+
 	writeRate rateMeter
 	// savedAtTick is the saved position at the previous tick.
 	savedAtTick ids.Position
@@ -52,6 +55,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
 	p := &primary{node: n, term: term, sequencer: sequencer, savedAtTick: n.saved.Position}
+	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
@@ -254,6 +258,7 @@ func (p *primary) tick(now time.Time) {
 
 // keepHouse does the work that can wait for housekeepingInterval.
 func (p *primary) keepHouse(now time.Time) {
+	p.copyStart = p.findCopyStart()
 	if p.node.GetUnflushedBytes() > 0 {
 		p.node.effects.RequestFlush() // Repeats one that found no space.
 	}

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -18,25 +19,71 @@ type repairState struct {
 	attemptCount int
 }
 
-func (n *Node) requestRepair(now time.Time) {
-	from, to, found := n.log.GetDamage()
-	if !found || !n.repairs.retry.fire(now, repairRetryInterval) {
-		return
+// findSharedStart returns the position before which a peer has no log. Damage
+// there may be beyond repair. It concerns only those who read that history, and
+// so keeps the node neither out of the commit set nor from leading.
+func (n *Node) findSharedStart() ids.Position {
+	if n.primary != nil {
+		return n.primary.findLatestFirst().Position
 	}
-	var sources []*Link
+	return n.follower.primaryFirst
+}
+
+func (p *primary) findLatestFirst() (latest ids.Point) {
+	for _, s := range p.standbys {
+		if s.ack.First.Position > latest.Position {
+			latest = s.ack.First
+		}
+	}
+	return latest
+}
+
+// isDamaged reports whether log that replication depends on awaits repair.
+func (n *Node) isDamaged() bool {
+	if _, _, found := n.log.GetDamage(); !found {
+		return false
+	}
+	_, _, found := n.log.GetDamageAfter(n.findSharedStart())
+	return found
+}
+
+func (n *Node) hasDamagedHistory() bool {
+	_, to, found := n.log.GetDamage()
+	return found && to <= n.findSharedStart()
+}
+
+// findCopyStart returns the point from which the primary can supply the log.
+func (p *primary) findCopyStart() ids.Point {
+	if from, _, _ := p.node.log.GetDamage(); p.node.hasDamagedHistory() && len(p.node.listRepairSources(from)) == 0 {
+		return p.findLatestFirst()
+	}
+	return p.node.log.GetState().First
+}
+
+// requestRepair asks for the lowest damaged range that a peer can supply.
+func (n *Node) requestRepair(now time.Time) {
+	for from, to, found := n.log.GetDamage(); found; from, to, found = n.log.GetDamageAfter(to) {
+		if sources := n.listRepairSources(from); len(sources) > 0 {
+			if n.repairs.retry.fire(now, repairRetryInterval) {
+				sources[n.repairs.attemptCount%len(sources)].send(&wire.RepairRequest{From: from, To: to})
+				n.repairs.attemptCount++
+			}
+			return
+		}
+	}
+}
+
+func (n *Node) listRepairSources(from ids.Position) (sources []*Link) {
 	if n.primary != nil {
 		for _, s := range n.primary.standbys {
 			if s.attached && s.ack.First.Position <= from && from < s.ack.Received.Position {
 				sources = append(sources, s.link)
 			}
 		}
-	} else if n.follower.link != nil {
+	} else if n.follower.link != nil && n.follower.primaryFirst <= from {
 		sources = append(sources, n.follower.link)
 	}
-	if len(sources) > 0 {
-		sources[n.repairs.attemptCount%len(sources)].send(&wire.RepairRequest{From: from, To: to})
-		n.repairs.attemptCount++
-	}
+	return sources
 }
 
 func (n *Node) serveRepair(link *Link, request *wire.RepairRequest) {
@@ -50,7 +97,7 @@ func (n *Node) serveRepair(link *Link, request *wire.RepairRequest) {
 
 func (n *Node) applyRepair(now time.Time, data *wire.RepairData) {
 	header, err := record.ParseHeader(data.Batches)
-	if from, _, found := n.log.GetDamage(); err != nil || !found || header.Start.Position != from {
+	if from, _, found := n.log.GetDamageAfter(header.Start.Position); err != nil || !found || header.Start.Position != from {
 		return // An answer to an earlier request.
 	}
 	if err := n.log.Repair(data.Batches); err != nil {

@@ -84,7 +84,7 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 	}
 	link.due = false
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
-	output.ship = wire.Ship{Stamp: p.node.getStamp(now), Urgent: s.isAwaited, Floor: p.node.floor}
+	output.ship = wire.Ship{Stamp: p.node.getStamp(now), Urgent: s.isAwaited, Floor: p.node.floor, First: p.copyStart.Position}
 	if p.isSavedKnown() {
 		output.ship.Saved = p.node.saved
 		// The standby took its stamp before ackedAt, so this errs on the early side.

@@ -88,13 +88,12 @@ func (s *standby) maintainLink(now time.Time) {
 	s.dialedAt = now
 	s.link = &Link{Peer: wire.Endpoint{Name: s.member.Name, Address: s.member.Address}, standby: s}
 	s.link.connection = s.node.effects.Dial(s.link)
-	state := s.node.log.GetState()
 	s.link.send(&wire.Attach{
 		Configuration: s.node.GetConfiguration(),
 		Standby:       s.member.ID,
 		Stamp:         s.node.getStamp(now),
-		Terms:         state.Terms,
-		First:         state.First,
+		Terms:         s.node.log.GetState().Terms,
+		First:         s.node.primary.copyStart,
 	})
 }
 
@@ -115,7 +114,7 @@ func (s *standby) disconnect(now time.Time, cause error) {
 }
 
 func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
-	first := s.node.log.GetState().First.Position
+	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
 	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
 	// Connecting, the TLS handshake and Attach take a round trip each.

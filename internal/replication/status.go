@@ -63,6 +63,8 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		Durable:     n.log.GetState().Durable,
 		Lag:         view.Lag,
 		FreeBytes:   n.log.GetFreeBytes(),
+
+		HasDamagedHistory: n.hasDamagedHistory(),
 	}
 	if view.refusal != nil {
 		status.Reason = view.refusal.Message

@@ -32,13 +32,18 @@ func subtractRange(ranges []Range, removed Range) []Range {
 
 // GetDamage returns the lowest range that is known to be damaged, without I/O.
 // Both ends are batch boundaries.
-func (l *Log) GetDamage() (from, to ids.Position, found bool) {
+func (l *Log) GetDamage() (from, to ids.Position, found bool) { return l.GetDamageAfter(0) }
+
+// GetDamageAfter is GetDamage for the ranges that end after position.
+func (l *Log) GetDamageAfter(position ids.Position) (from, to ids.Position, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.damage) == 0 {
-		return 0, 0, false
+	for _, damaged := range l.damage {
+		if damaged.To > position {
+			return damaged.From, damaged.To, true
+		}
 	}
-	return l.damage[0].From, l.damage[0].To, true
+	return 0, 0, false
 }
 
 func (l *Log) findDamage(position ids.Position) (Range, bool) {

@@ -8,13 +8,14 @@ import (
 	"github.com/epochlog/epochlog/internal/record"
 )
 
-// Repair durably replaces the lowest damaged range, or its beginning, with a
-// peer's whole batches. It ignores those outside the range, and returns
+// Repair durably replaces the first damaged range that a peer's whole batches
+// reach, or its beginning. It ignores the batches outside the range, and returns
 // ErrDiscontinuous if the others do not fit the log around them.
 func (l *Log) Repair(batches []byte) error {
 	defer l.excludeWriters()()
 	view := l.getSnapshot()
-	from, to, found := l.GetDamage()
+	first, _ := record.ParseHeader(batches) // selectRepairBatches reports an error.
+	from, to, found := l.GetDamageAfter(first.Start.Position)
 	if view.failure != nil || !found {
 		return view.failure
 	}

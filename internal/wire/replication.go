@@ -45,6 +45,8 @@ type Ship struct {
 	Urgent bool
 	// Floor is the position from which some member still needs the log.
 	Floor ids.Position
+	// First is the position from which the primary can supply the log.
+	First ids.Position
 	// Saved is zero until the primary's term start marker is saved.
 	Saved ids.Point
 	// FreshAt is a time on the standby's clock by which nothing beyond Saved
@@ -57,7 +59,7 @@ type Ship struct {
 const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
-	shipFixedBytes = 6 * 8
+	shipFixedBytes = 7 * 8
 	ackFixedBytes  = 11 * 8
 )
 
@@ -67,7 +69,7 @@ func (s *Ship) AppendFrame(buffer []byte) []byte { return append(s.AppendPrefix(
 // AppendPrefix appends the frame up to, but not including, the batches.
 func (s *Ship) AppendPrefix(buffer []byte) []byte {
 	return appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+len(s.Batches)),
-		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor),
+		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt))
 }
 
@@ -80,6 +82,7 @@ func parseShip(body []byte) (*Ship, error) {
 		Stamp:   Stamp(fields.readField()),
 		Urgent:  fields.readField() != 0,
 		Floor:   ids.Position(fields.readField()),
+		First:   ids.Position(fields.readField()),
 		Saved:   fields.readPoint(),
 		FreshAt: Stamp(fields.readField()),
 		Batches: body[shipFixedBytes:],

@@ -25,6 +25,9 @@ type NodeStatus struct {
 	Lag         Lag        `json:"lag"`
 	// FreeBytes is the space left for log, above the reserve.
 	FreeBytes int64 `json:"free_bytes"`
+	// HasDamagedHistory is true if there is damage in log that this node keeps
+	// for longer than its peers, so that they cannot repair it.
+	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 }
