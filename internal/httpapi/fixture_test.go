@@ -16,14 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/record"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
-
-const testCluster ids.ClusterID = "TESTCLUSTER"
 
 // fakeNode records appends, and answers with the functions that a test sets.
 type fakeNode struct {
@@ -79,22 +77,6 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func issueCredentials(t *testing.T, authority *pki.Authority, role pki.Role) *pki.Credentials {
-	t.Helper()
-	bundle, err := authority.Issue(pki.Request{Role: role, Name: "test-" + string(role)})
-	requireNoError(t, err)
-	credentials, err := pki.NewCredentials(bundle)
-	requireNoError(t, err)
-	return credentials
-}
-
-func newAuthority(t *testing.T) *pki.Authority {
-	t.Helper()
-	authority, err := pki.NewAuthority(testCluster)
-	requireNoError(t, err)
-	return authority
-}
-
 // startListener runs serve on a loopback port until the test ends.
 func startListener(t *testing.T, serve func(context.Context, net.Listener) error) string {
 	t.Helper()
@@ -108,13 +90,13 @@ func startListener(t *testing.T, serve func(context.Context, net.Listener) error
 
 func startFixture(t *testing.T, node *fakeNode) *fixture {
 	t.Helper()
-	authority := newAuthority(t)
-	node.credentials = issueCredentials(t, authority, pki.RoleNode)
+	authority := pkitest.NewAuthority(t)
+	node.credentials = authority.IssueCredentials(pki.RoleNode, "main-1")
 	server := &transport.Server{
-		Credentials: node.credentials, Cluster: testCluster, Logger: slog.New(slog.DiscardHandler),
-		HTTP: NewNodeHandler(node, &config.Process{Cluster: testCluster}),
+		Credentials: node.credentials, Cluster: authority.Cluster, Logger: slog.New(slog.DiscardHandler),
+		HTTP: NewNodeHandler(node, &config.Process{Cluster: authority.Cluster}),
 	}
-	dialer := &transport.Dialer{Credentials: issueCredentials(t, authority, pki.RoleWriter), Cluster: testCluster}
+	dialer := &transport.Dialer{Credentials: authority.IssueCredentials(pki.RoleWriter, "writer"), Cluster: authority.Cluster}
 	return &fixture{address: startListener(t, server.Serve), writer: dialer.Credentials, client: dialer.NewHTTPClient()}
 }
 

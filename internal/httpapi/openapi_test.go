@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -49,7 +50,7 @@ type fakeWitness struct {
 func (w *fakeWitness) GetCredentials() *pki.Credentials { return w.credentials }
 
 func TestOpenAPIMatchesRouteTables(t *testing.T) {
-	credentials := issueCredentials(t, newAuthority(t), pki.RoleNode)
+	credentials := pkitest.NewAuthority(t).IssueCredentials(pki.RoleNode, "main-1")
 	var served, documented []string
 	for kind, routes := range map[string][]route{
 		"node":    listNodeRoutes(&fakeNode{credentials: credentials}, &config.Process{}),

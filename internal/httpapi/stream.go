@@ -85,7 +85,7 @@ func (s *recordStream) sendLines(encode func() error) error {
 		s.started = true
 		s.writer.Header().Set("Content-Type", mediaTypeJSONLines)
 	}
-	pooled := streamBuffers.Get().(*[]byte) //nolint:forcetypeassert,errcheck // The pool holds one type.
+	pooled := streamBuffers.Get().(*[]byte)
 	s.buffer = (*pooled)[:0]
 	err := encode()
 	s.drainBuffer()
@@ -119,7 +119,7 @@ func (s *recordStream) writeRecord(offset ids.Offset, term ids.Term, content []b
 }
 
 func (s *recordStream) writeLine(line any) {
-	encoded, _ := json.Marshal(line) //nolint:errchkjson // The line types always marshal.
+	encoded, _ := json.Marshal(line) // The line types always marshal.
 	s.buffer = append(append(s.buffer, encoded...), '\n')
 }
 

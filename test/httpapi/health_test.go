@@ -1,0 +1,41 @@
+package httpapi_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/provision"
+)
+
+func TestHealthListener(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, nil)
+	addresses := map[string]string{"east-1": findFreeAddress(t), "witness-3": findFreeAddress(t)}
+	for name, address := range addresses {
+		process, err := config.LoadProcess(cluster.GetConfigPath(name))
+		requireNoError(t, err)
+		process.HealthAddress = address
+		requireNoError(t, provision.WriteProcess(cluster.GetConfigPath(name), process))
+		requireNoError(t, errors.Join(cluster.Terminate(name), cluster.Start(name)))
+	}
+	awaitStatus := func(name, path string, expected int) {
+		t.Helper()
+		clustertest.WaitUntil(t, func() error {
+			actual, err := sendRequest(t.Context(), http.DefaultClient, http.MethodGet, "http://"+addresses[name]+path, "", nil)
+			return errors.Join(err, expectStatus(name+path, actual, expected))
+		})
+	}
+	awaitStatus("witness-3", "/readyz", http.StatusOK)
+	awaitStatus("witness-3", "/metrics", http.StatusNotFound)
+	awaitStatus("east-1", "/standby?max_lag=2s", http.StatusOK)
+
+	cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-1"))
+	awaitStatus("east-1", "/readyz", http.StatusServiceUnavailable)
+	awaitStatus("east-1", "/livez", http.StatusOK)
+	cluster.Must(cluster.Kill("witness-1", "witness-2"))
+	awaitStatus("witness-3", "/readyz", http.StatusServiceUnavailable)
+	awaitStatus("witness-3", "/livez", http.StatusOK)
+}

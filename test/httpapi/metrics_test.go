@@ -1,0 +1,111 @@
+package httpapi_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/testenv"
+)
+
+var updateReference = flag.Bool("update", false, "rewrite the metrics reference in docs/monitoring.md")
+
+func TestMetrics(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, nil)
+	cluster.MustRun("a\n", "append")
+	scrape := func(name string) string { return callProcess(t, cluster, name, http.MethodGet, "/metrics", "").body }
+
+	t.Run("reference is current", func(t *testing.T) {
+		reference := formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"))
+		checkReference(t, reference)
+		suffix := regexp.MustCompile(`_bucket$`)
+		for _, match := range regexp.MustCompile(`[^:](epochlog_\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "packaging/prometheus/alerts.yml"), -1) {
+			if !strings.Contains(reference, "`"+suffix.ReplaceAllString(match[1], "")+"`") {
+				t.Errorf("alerts.yml uses %s, which no process exports", match[1])
+			}
+		}
+	})
+	t.Run("promtool accepts the names", func(t *testing.T) {
+		for _, name := range []string{"main-1", "witness-1"} {
+			command := newProgram(t.Context(), t, testenv.FindProgram(t, "promtool"), "check", "metrics")
+			command.Stdin = strings.NewReader(scrape(name))
+			requireNoError(t, command.Run())
+		}
+	})
+	t.Run("a stopped standby holds log until its removal ends its series", func(t *testing.T) {
+		cluster.Must(cluster.Kill("east-1"))
+		cluster.MustRun(strings.Repeat(strings.Repeat("a", 1<<10)+"\n", 3<<10), "append")
+		if held := regexp.MustCompile(`epochlog_standby_held_bytes\{member="east-1"\} \d\.\d+e\+06`); !held.MatchString(scrape("main-1")) {
+			t.Errorf("metrics do not match %s:\n%s", held, scrape("main-1"))
+		}
+		cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-1"))
+		for _, name := range []string{"main-1", "main-2", "witness-1"} {
+			if text := scrape(name); strings.Contains(text, "east-1") {
+				t.Errorf("%s still exports a series of east-1:\n%s", name, text)
+			}
+		}
+	})
+}
+
+func formatReference(t *testing.T, primary, standby, witness string) string {
+	parseFamilies := func(text string) map[string]*dto.MetricFamily {
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
+		requireNoError(t, err)
+		maps.DeleteFunc(families, func(name string, _ *dto.MetricFamily) bool { return !strings.HasPrefix(name, "epochlog_") })
+		return families
+	}
+	families, onStandby, onWitness := parseFamilies(primary), parseFamilies(standby), parseFamilies(witness)
+	maps.Copy(families, onWitness)
+	table := "| Metric | Type | Labels | Exported by | Meaning |\n|---|---|---|---|---|\n"
+	for _, name := range slices.Sorted(maps.Keys(families)) {
+		family := families[name]
+		var labels []string
+		for _, label := range family.GetMetric()[0].GetLabel() {
+			labels = append(labels, label.GetName())
+		}
+		source := map[[2]bool]string{
+			{true, true}: "all", {true, false}: "data nodes", {false, true}: "witnesses", {false, false}: "primary",
+		}[[2]bool{onStandby[name] != nil, onWitness[name] != nil}]
+		table += fmt.Sprintf("| `%s` | %s | %s | %s | %s |\n", name, strings.ToLower(family.GetType().String()), strings.Join(labels, ", "), source, family.GetHelp())
+	}
+	return table
+}
+
+// checkReference compares the table that ends the page.
+func checkReference(t *testing.T, expected string) {
+	const path, heading = "docs/monitoring.md", "## Metrics reference\n\n"
+	before, actual, _ := strings.Cut(readRepositoryFile(t, path), heading)
+	if *updateReference {
+		requireNoError(t, os.WriteFile(repositoryRoot+"/"+path, []byte(before+heading+expected), 0o600))
+	} else if actual != expected {
+		t.Errorf("%s is out of date; run: go test ./test/httpapi -run TestMetrics -update", path)
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{{"test", "rules", "alerts_test.yml"}, {"check", "config", "--syntax-only", "prometheus.yml"}} {
+		command := newProgram(t.Context(), t, testenv.FindProgram(t, "promtool"), arguments...)
+		command.Dir = repositoryRoot + "/packaging/prometheus"
+		requireNoError(t, command.Run())
+	}
+	scenarios, manual := readRepositoryFile(t, "packaging/prometheus/alerts_test.yml"), readRepositoryFile(t, "docs/monitoring.md")
+	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "packaging/prometheus/alerts.yml"), -1) {
+		if !strings.Contains(scenarios, "alertname: "+match[1]+"\n        exp_alerts:") || !strings.Contains(manual, match[1]) {
+			t.Errorf("alert %s needs a scenario in which it fires, and an entry in docs/monitoring.md", match[1])
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package httpapi_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// The expected access is written out here, and derived from nothing that the
+// servers use.
+var (
+	admins   = []pki.Role{pki.RoleAdmin}
+	writers  = []pki.Role{pki.RoleAdmin, pki.RoleWriter}
+	readers  = []pki.Role{pki.RoleAdmin, pki.RoleWriter, pki.RoleReader}
+	clients  = []pki.Role{pki.RoleAdmin, pki.RoleWriter, pki.RoleReader, pki.RoleMonitor}
+	servers  = []pki.Role{pki.RoleNode, pki.RoleWitness}
+	allRoles = slices.Concat(clients, servers)
+)
+
+// access lists the roles that each kind of process admits. Nil means that it
+// has no such endpoint.
+type access struct{ node, witness []pki.Role }
+
+var routeAccess = map[string]access{
+	"POST /v1/producers":       {node: writers},
+	"POST /v1/records":         {node: writers},
+	"GET /v1/records":          {node: readers},
+	"GET /v1/records/{offset}": {node: readers},
+	"GET /v1/bounds":           {node: readers},
+	"GET /v1/segments":         {node: admins},
+	"GET /v1/digests":          {node: admins},
+	"GET /primary":             {node: clients},
+	"GET /standby":             {node: clients},
+	"POST /v1/trust-disks":     {witness: admins},
+	"POST /v1/changes":         {admins, admins},
+	"POST /v1/trim":            {writers, writers},
+	"GET /v1/history":          {clients, clients},
+	"GET /v1/status":           {clients, clients},
+	"GET /v1/check":            {clients, clients},
+	"GET /v1/configuration":    {clients, clients},
+	"GET /livez":               {clients, clients},
+	"GET /readyz":              {clients, clients},
+	"GET /metrics":             {clients, clients},
+	"GET /openapi.yaml":        {clients, clients},
+	"GET /v1/process":          {allRoles, allRoles},
+}
+
+var serviceAccess = map[wire.Service]access{
+	wire.ServiceControl:     {servers, servers},
+	wire.ServiceReplication: {node: []pki.Role{pki.RoleNode}},
+	wire.ServiceClient:      {node: readers},
+	wire.ServiceRead:        {node: readers},
+}
+
+func (a access) listTargets() map[string][]pki.Role {
+	return map[string][]pki.Role{"main-1": a.node, "main-2": a.node, "witness-1": a.witness}
+}
+
+// Package httpapi tests that openapi.yaml has every route.
+func TestAccessTableHasEveryRoute(t *testing.T) {
+	var document struct{ Paths map[string]map[string]any }
+	requireNoError(t, yaml.Unmarshal([]byte(readRepositoryFile(t, "internal/httpapi/openapi.yaml")), &document))
+	var expected []string
+	for path, operations := range document.Paths {
+		for method := range operations {
+			expected = append(expected, strings.ToUpper(method)+" "+path)
+		}
+	}
+	slices.Sort(expected)
+	if actual := slices.Sorted(maps.Keys(routeAccess)); !slices.Equal(actual, expected) {
+		t.Errorf("routeAccess has %q, expected %q", actual, expected)
+	}
+}
+
+func newDialer(t *testing.T, cluster *clustertest.Cluster, role pki.Role) *transport.Dialer {
+	var files pki.Files
+	if name, isServer := map[pki.Role]string{pki.RoleNode: "east-1", pki.RoleWitness: "witness-3"}[role]; isServer {
+		process, err := config.LoadProcess(cluster.GetConfigPath(name))
+		requireNoError(t, err)
+		files = process.TLS
+	} else {
+		_, issued := issueContext(t, cluster, role)
+		files = issued.TLS
+	}
+	credentials, err := pki.Load(files)
+	requireNoError(t, err)
+	return &transport.Dialer{Credentials: credentials, Cluster: credentials.GetIdentity().Cluster}
+}
+
+func TestEveryRoleAgainstEveryEndpoint(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, nil)
+	for _, role := range allRoles {
+		t.Run(string(role), func(t *testing.T) {
+			dialer := newDialer(t, cluster, role)
+			checkRoutes(t, cluster, dialer.NewHTTPClient(), role)
+			for service, expected := range serviceAccess {
+				for name, roles := range expected.listTargets() {
+					if actual := isServiceAdmitted(t, dialer, cluster.FindProcess(name).Address, service); actual != slices.Contains(roles, role) {
+						t.Errorf("service %s on %s admitted the client: %t", service, name, actual)
+					}
+				}
+			}
+			if slices.Contains(readers, role) {
+				checkNativeAppend(t, cluster, dialer, slices.Contains(writers, role))
+			}
+		})
+	}
+	t.Run("no valid certificate", func(t *testing.T) { checkInvalidCertificates(t, cluster) })
+	t.Run("revoked", func(t *testing.T) { checkRevokedCertificate(t, cluster) })
+
+	expected := strings.Repeat("native\n", len(writers))
+	if actual := cluster.MustRun("", "read"); actual != expected {
+		t.Errorf("log is %q, expected only the permitted appends %q", actual, expected)
+	}
+}
+
+// checkRoutes sends a body that every POST with side effects finds invalid.
+func checkRoutes(t *testing.T, cluster *clustertest.Cluster, client *http.Client, role pki.Role) {
+	for endpoint, expected := range routeAccess {
+		method, path, _ := strings.Cut(strings.ReplaceAll(endpoint, "{offset}", "0"), " ")
+		for name, roles := range expected.listTargets() {
+			actual, err := sendRequest(cluster.NewContext(), client, method, "https://"+cluster.FindProcess(name).Address+path, "application/json", nil)
+			requireNoError(t, err)
+			isMissing, isForbidden := actual.status == http.StatusNotFound, actual.status == http.StatusForbidden
+			if isMissing != (roles == nil) || isForbidden != (roles != nil && !slices.Contains(roles, role)) || actual.status == http.StatusInternalServerError {
+				t.Errorf("%s on %s: response is %d %.200s, expected access for %v only", endpoint, name, actual.status, actual.body, roles)
+			}
+		}
+	}
+}
+
+// isServiceAdmitted does not use Dialer.Dial, which refuses some combinations
+// before the server can.
+func isServiceAdmitted(t *testing.T, dialer *transport.Dialer, address string, service wire.Service) bool {
+	configuration := dialer.Credentials.NewClientTLS("")
+	configuration.NextProtos = []string{"epochlog"}
+	connection, err := tls.Dial("tcp", address, configuration)
+	requireNoError(t, err)
+	defer connection.Close()
+	requireNoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	requireNoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: dialer.Cluster, Service: service}))
+	requireNoError(t, connection.CloseWrite())
+	_, _, err = wire.NewReader(connection).ReadFrame(wire.MaxFrameBytes)
+	refusal, found := errors.AsType[*wire.Error](err)
+	return !found || refusal.Code != wire.CodeForbidden
+}
+
+func checkNativeAppend(t *testing.T, cluster *clustertest.Cluster, dialer *transport.Dialer, isPermitted bool) {
+	conn, err := dialer.Dial(cluster.NewContext(), wire.Endpoint{Address: cluster.FindProcess(cluster.AwaitHealthy().Primary).Address}, wire.ServiceClient)
+	requireNoError(t, err)
+	defer conn.Close()
+	requireNoError(t, conn.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	payload := record.Payload(nil).AppendRecord([]byte("native"))
+	requireNoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}))
+	for {
+		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+		if refusal, found := errors.AsType[*wire.Error](err); found && refusal.Code == wire.CodeForbidden && !isPermitted {
+			return
+		}
+		requireNoError(t, err)
+		if frameType != wire.TypeAppendResult {
+			continue
+		}
+		result, err := wire.ParseAppendResult(body)
+		requireNoError(t, err)
+		if result.Code != wire.CodeOK || !isPermitted {
+			t.Errorf("result of a native append is %s, expected it to be permitted: %t", result.Code, isPermitted)
+		}
+		return
+	}
+}
+
+func checkInvalidCertificates(t *testing.T, cluster *clustertest.Cluster) {
+	bundle := pkitest.NewAuthority(t).IssueBundle(pki.RoleAdmin, "admin")
+	foreign, err := tls.X509KeyPair(bundle.Certificate, bundle.Key)
+	requireNoError(t, err)
+	for _, certificate := range []*tls.Certificate{{}, &foreign} {
+		configuration := newDialer(t, cluster, pki.RoleMonitor).Credentials.NewClientTLS("")
+		configuration.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
+		for _, name := range []string{"main-1", "witness-1"} {
+			for _, protocol := range []string{"epochlog", "http/1.1"} {
+				configuration.NextProtos = []string{protocol}
+				// In TLS 1.3, the server's verdict arrives after the client's handshake.
+				connection, err := tls.Dial("tcp", cluster.FindProcess(name).Address, configuration)
+				requireNoError(t, err)
+				if _, err := connection.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "remote error: tls") {
+					t.Errorf("%s on %s: first read returned %v, expected a TLS alert", protocol, name, err)
+				}
+				_ = connection.Close()
+			}
+		}
+	}
+}
+
+// checkRevokedCertificate revokes a client whose connections are already open.
+func checkRevokedCertificate(t *testing.T, cluster *clustertest.Cluster) {
+	dialer := newDialer(t, cluster, pki.RoleReader)
+	client := dialer.NewHTTPClient()
+	findProblem := func(expected int) (problem error) {
+		for _, process := range cluster.ListProcesses() {
+			actual, err := sendRequest(cluster.NewContext(), client, http.MethodGet, "https://"+process.Address+"/livez", "", nil)
+			problem = errors.Join(problem, err, expectStatus(process.Name, actual, expected))
+		}
+		return problem
+	}
+	requireNoError(t, findProblem(http.StatusOK))
+	revocation := topology.Revocation{Serial: dialer.Credentials.GetIdentity().Serial}
+	requireNoError(t, cluster.ApplyChange(cluster.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: revocation}))
+	clustertest.WaitUntil(t, func() error { return findProblem(http.StatusForbidden) })
+	if isServiceAdmitted(t, dialer, cluster.FindProcess("main-1").Address, wire.ServiceRead) {
+		t.Error("a revoked certificate may still read")
+	}
+}
