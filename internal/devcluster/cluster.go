@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/linkemulator"
+	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/provision"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
@@ -56,7 +57,7 @@ type Cluster struct {
 	mutex     sync.Mutex
 	manifest  manifest
 	processes []*managedProcess
-	ports     *portSet
+	ports     *portset.Set
 	closed    bool
 
 	crashMutex sync.Mutex
@@ -72,10 +73,6 @@ func Exists(directory string) bool {
 // Open creates or reopens a cluster and starts every process. It does not wait
 // for them; see WaitUntilHealthy.
 func Open(options Options) (cluster *Cluster, err error) {
-	if options.Executable == "" {
-		// Unlike a path, this survives the binary's removal or replacement.
-		options.Executable = fmt.Sprintf("/proc/%d/exe", os.Getpid())
-	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
@@ -83,7 +80,7 @@ func Open(options Options) (cluster *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster = &Cluster{options: options, lockedDirectory: lockedDirectory, emulator: linkemulator.New(options.DirectLocal), ports: newPortSet()}
+	cluster = &Cluster{options: options, lockedDirectory: lockedDirectory, emulator: linkemulator.New(options.DirectLocal), ports: portset.New()}
 	if err := cluster.startAll(); err != nil {
 		cluster.Close()
 		return nil, err
@@ -114,6 +111,11 @@ func (c *Cluster) startAll() error {
 	if err != nil {
 		return err
 	}
+	if c.options.Executable == "" {
+		if c.options.Executable, err = linkOwnExecutable(c.options.Directory); err != nil {
+			return err
+		}
+	}
 	clientContext, err := config.LoadContext(c.GetContextPath())
 	if err != nil {
 		return err
@@ -132,12 +134,20 @@ func (c *Cluster) startAll() error {
 	return c.Start(names...)
 }
 
+// linkOwnExecutable returns a path to the running program that still works after
+// `go run` has deleted the file, and that names its processes "epochlog".
+func linkOwnExecutable(directory string) (string, error) {
+	link := filepath.Join(directory, ".bin", "epochlog")
+	err := errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link))
+	return link, errors.Join(err, os.Symlink(fmt.Sprintf("/proc/%d/exe", os.Getpid()), link))
+}
+
 func (c *Cluster) loadManifest() error {
 	if err := vfs.ReadDocument(vfs.OS, filepath.Join(c.options.Directory, manifestName), manifestVersion, &c.manifest); err != nil {
 		return err
 	}
 	for _, definition := range c.manifest.Processes {
-		if err := errors.Join(c.ports.reserveAgain(definition.Address), c.ports.reserveAgain(definition.EmulatorAddress)); err != nil {
+		if err := errors.Join(c.ports.ReserveAgain(definition.Address), c.ports.ReserveAgain(definition.EmulatorAddress)); err != nil {
 			return fmt.Errorf("another program has a port of %s: %w", definition.Name, err)
 		}
 	}
@@ -172,8 +182,8 @@ func (c *Cluster) provisionCluster() error {
 // assignPorts moves node to loopback, whatever addresses its topology gave it.
 func (c *Cluster) assignPorts(node *config.Node, isWitness bool) (definition Definition, err error) {
 	node.ListenAddress, node.HealthAddress = "", ""
-	if node.Address, err = c.ports.reserveFree(); err == nil {
-		node.LinkEmulator, err = c.ports.reserveFree()
+	if node.Address, err = c.ports.ReserveFree(); err == nil {
+		node.LinkEmulator, err = c.ports.ReserveFree()
 	}
 	host := linkemulator.Host{Name: node.Name, Site: node.Site, Address: node.Address}
 	return Definition{Host: host, IsWitness: isWitness, EmulatorAddress: node.LinkEmulator}, err
@@ -247,7 +257,7 @@ func (c *Cluster) Close() {
 	defer c.mutex.Unlock()
 	c.closed = true
 	c.emulator.Close()
-	c.ports.releaseAll()
+	c.ports.ReleaseAll()
 	if c.admin != nil {
 		c.admin.Close()
 	}

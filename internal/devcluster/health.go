@@ -12,11 +12,19 @@ import (
 
 const crashPollInterval = 100 * time.Millisecond
 
+// FindWriteProblem returns nil if the cluster takes writes.
+func FindWriteProblem(status *admin.Status) error {
+	if !status.Writable {
+		return fmt.Errorf("not writable: %s", status.Reason)
+	}
+	return nil
+}
+
 // FindHealthProblem returns nil if the cluster takes writes, every member has
 // joined and serves reads, and every witness votes.
 func FindHealthProblem(status *admin.Status) error {
-	if !status.Writable {
-		return fmt.Errorf("not writable: %s", status.Reason)
+	if err := FindWriteProblem(status); err != nil {
+		return err
 	}
 	for _, member := range status.Members {
 		joined := member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync

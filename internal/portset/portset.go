@@ -1,4 +1,5 @@
-package devcluster
+// Package portset reserves loopback ports for servers that stop and start again.
+package portset
 
 import (
 	"errors"
@@ -18,19 +19,20 @@ const (
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// portSet reserves ports by binding sockets that never listen. Connections to
+// Set reserves ports by binding sockets that never listen. Connections to
 // such a port are refused, the kernel gives it to no outgoing connection, and
-// another portSet skips it. A listener with SO_REUSEADDR, Go's default, can
+// another Set skips it. A listener with SO_REUSEADDR, Go's default, can
 // still bind it.
-type portSet struct {
+type Set struct {
 	descriptors []int
 	nextIndex   int
 }
 
-func newPortSet() *portSet { return &portSet{nextIndex: rand.IntN(portCount)} }
+// New returns an empty Set. It is not safe for concurrent use.
+func New() *Set { return &Set{nextIndex: rand.IntN(portCount)} }
 
-// reserveFree reserves a port that no socket uses, and returns its address.
-func (s *portSet) reserveFree() (string, error) {
+// ReserveFree reserves a port that no socket uses, and returns its address.
+func (s *Set) ReserveFree() (string, error) {
 	for range portCount {
 		address := netip.AddrPortFrom(loopback, uint16(firstPort+s.nextIndex))
 		s.nextIndex = (s.nextIndex + 1) % portCount
@@ -41,8 +43,8 @@ func (s *portSet) reserveFree() (string, error) {
 	return "", fmt.Errorf("no free port from %d to %d", firstPort, firstPort+portCount-1)
 }
 
-// reserveAgain reserves a port of an earlier run, whose connections may linger.
-func (s *portSet) reserveAgain(address string) error {
+// ReserveAgain reserves a port of an earlier run, whose connections may linger.
+func (s *Set) ReserveAgain(address string) error {
 	parsed, err := netip.ParseAddrPort(address)
 	if err == nil {
 		err = s.bindSocket(parsed, true)
@@ -53,7 +55,7 @@ func (s *portSet) reserveAgain(address string) error {
 	return nil
 }
 
-func (s *portSet) bindSocket(address netip.AddrPort, shared bool) error {
+func (s *Set) bindSocket(address netip.AddrPort, shared bool) error {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -75,7 +77,8 @@ func (s *portSet) bindSocket(address netip.AddrPort, shared bool) error {
 	return nil
 }
 
-func (s *portSet) releaseAll() {
+// ReleaseAll ends every reservation.
+func (s *Set) ReleaseAll() {
 	for _, descriptor := range s.descriptors {
 		_ = unix.Close(descriptor)
 	}
