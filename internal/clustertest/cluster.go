@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -36,11 +37,17 @@ type Cluster struct {
 // devcluster.NewSmallTopology.
 func Start(t testing.TB, topology *config.Topology) *Cluster {
 	t.Helper()
+	return StartWithExecutable(t, topology, GetBinary(t))
+}
+
+// StartWithExecutable is Start with a wrapper around the binary.
+func StartWithExecutable(t testing.TB, topology *config.Topology, executable string) *Cluster {
+	t.Helper()
 	if topology == nil {
 		topology = devcluster.NewSmallTopology()
 	}
 	topology.Policy.SegmentBytes = min(topology.Policy.SegmentBytes, SegmentBytes)
-	opened, err := devcluster.Open(devcluster.Options{Directory: t.TempDir(), Executable: GetBinary(t), Topology: topology})
+	opened, err := devcluster.Open(devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,6 +139,19 @@ func (c *Cluster) AwaitStatus(description string, isDone func(*admin.Status) boo
 	if err != nil {
 		c.t.Fatalf("wait until %s: %v", description, err)
 	}
+	return status
+}
+
+// AwaitFullStatus is AwaitStatus without partial statuses. A frozen process
+// makes each poll take a second.
+func (c *Cluster) AwaitFullStatus(description string, isDone func(*admin.Status) bool) (status *admin.Status) {
+	c.t.Helper()
+	WaitUntil(c.t, func() (err error) {
+		if status, err = c.GetAdmin().GetStatus(c.t.Context()); err == nil && isDone(status) {
+			return nil
+		}
+		return errors.Join(errors.New("not true yet: "+description), err)
+	})
 	return status
 }
 

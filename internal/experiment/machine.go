@@ -6,21 +6,24 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
+// Birchmoor's load, in records per second.
 const (
-	// FullRate and FullConnections are Birchmoor's load, in records of RecordBytes.
 	FullRate        = 40_000
 	FullConnections = 3000
 	RecordBytes     = 1024
+)
 
+const (
 	// recordsPerCore is the demo's rate for each core, with room to spare for the
 	// copy to a new standby.
 	recordsPerCore = 3400
@@ -29,6 +32,10 @@ const (
 	// demoSecondsOnDisk bounds each replica's log: the history window, and what is
 	// held during the failover and the copy.
 	demoSecondsOnDisk = 15
+
+	probeDuration    = 700 * time.Millisecond
+	probeWriterCount = 9
+	probeBlockBytes  = 4 << 20
 )
 
 // Machine is what limits a cluster on this machine.
@@ -45,46 +52,58 @@ func (m Machine) String() string {
 	if m.MemoryBacked {
 		return fmt.Sprintf("%d cores and a memory-backed disk, so the timings say nothing about a real one", m.Cores)
 	}
-	return fmt.Sprintf("%d cores; the disk flushes 64 KiB in %.2f ms and writes %s/s", m.Cores, m.FlushMs, units.FormatBytes(m.DiskBytesPerSecond))
+	return fmt.Sprintf("%d cores; the disk flushes 64 KiB in %.2f ms and takes bursts of %s/s", m.Cores, m.FlushMs, units.FormatBytes(m.DiskBytesPerSecond))
 }
 
-// MeasureMachine measures the disk of directory, in about a second.
+// MeasureMachine measures the disk of directory, in about two seconds.
 func MeasureMachine(directory string) (machine Machine, err error) {
 	var stat unix.Statfs_t
 	var limit unix.Rlimit
-	file, err := os.CreateTemp(directory, "epochlog-probe-")
-	if err != nil {
+	if err := unix.Statfs(directory, &stat); err != nil {
+		return machine, fmt.Errorf("directory %s: %w", directory, err)
+	}
+	machine = Machine{Cores: runtime.GOMAXPROCS(0), MemoryBacked: devcluster.IsMemoryBacked(directory), FreeBytes: int64(stat.Bavail) * stat.Bsize}
+	flush, err := measureFlush(directory, 64<<10)
+	if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
 		return machine, err
 	}
-	defer func() { _ = file.Close() }()
-	if err := errors.Join(os.Remove(file.Name()), unix.Statfs(directory, &stat), unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
-		return machine, err
+	machine.FlushMs, machine.MaxDescriptors = flush.Seconds()*1000, limit.Cur
+	var writers errgroup.Group
+	var bytesPerSecond atomic.Int64
+	for range probeWriterCount {
+		writers.Go(func() error {
+			duration, err := measureFlush(directory, probeBlockBytes)
+			bytesPerSecond.Add(int64(probeBlockBytes / duration.Seconds()))
+			return err
+		})
 	}
-	const bulkBytes = 16 << 20
-	bulk, bulkErr := measureFlushes(file, bulkBytes, 16)
-	small, smallErr := measureFlushes(file, 64<<10, 200)
-	return Machine{
-		Cores: runtime.GOMAXPROCS(0), MemoryBacked: devcluster.IsMemoryBacked(directory),
-		FlushMs: small.Seconds() * 1000, DiskBytesPerSecond: int64(bulkBytes / bulk.Seconds()),
-		FreeBytes: int64(stat.Bavail) * stat.Bsize, MaxDescriptors: limit.Cur,
-	}, errors.Join(bulkErr, smallErr)
+	err = writers.Wait()
+	machine.DiskBytesPerSecond = bytesPerSecond.Load()
+	return machine, err
 }
 
-// measureFlushes returns the median time to write and flush a block.
-func measureFlushes(file *os.File, blockBytes, maxCount int) (time.Duration, error) {
+// measureFlush returns the mean time to overwrite and flush a block, as a log
+// that recycles its segments does.
+func measureFlush(directory string, blockBytes int) (time.Duration, error) {
+	file, err := os.CreateTemp(directory, "epochlog-probe-")
+	if err != nil {
+		return probeDuration, err
+	}
+	defer file.Close()
 	block := make([]byte, blockBytes)
 	rand.Read(block)
-	var durations []time.Duration
-	for deadline := time.Now().Add(time.Second / 2); len(durations) == 0 || len(durations) < maxCount && time.Now().Before(deadline); {
-		start := time.Now()
-		_, err := file.WriteAt(block, int64(len(durations)*blockBytes))
-		if err = errors.Join(err, unix.Fdatasync(int(file.Fd()))); err != nil {
-			return time.Second, fmt.Errorf("measure the disk: %w", err)
-		}
-		durations = append(durations, time.Since(start))
+	writeBlock := func() error {
+		_, err := file.WriteAt(block, 0)
+		return errors.Join(err, unix.Fdatasync(int(file.Fd())))
 	}
-	slices.Sort(durations)
-	return durations[len(durations)/2], nil
+	err = errors.Join(os.Remove(file.Name()), writeBlock())
+	start, count := time.Now(), 1
+	for ; err == nil; count++ {
+		if err = writeBlock(); time.Since(start) > probeDuration {
+			break
+		}
+	}
+	return time.Since(start) / time.Duration(count), err
 }
 
 // ScaleDemoLoad returns the load that the machine can carry, at most

@@ -112,12 +112,17 @@ func (o *observer) sampleRepeatedly(ctx context.Context) {
 		sleepFor(ctx, sampleInterval-time.Since(start))
 		o.checker.CloseSample(sample)
 		sample.HaltedNodes = o.listHaltedSince(start)
-		reading, cancel := context.WithTimeout(ctx, 2*statusTimeout)
-		newest, err := o.admin.GetConfiguration(reading)
-		cancel()
-		sample.Stable = err == nil && newest.Epoch == sample.Configuration.Epoch
+		sample.Stable = o.isNewestEpoch(ctx, sample.Configuration.Epoch)
 		o.checker.RecordSample(sample)
 	}
+}
+
+// isNewestEpoch makes a linearizable read: the dry run of a change without effect.
+func (o *observer) isNewestEpoch(ctx context.Context, epoch ids.Epoch) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
+	defer cancel()
+	outcome, err := o.admin.PlanChange(ctx, topology.Change{Kind: topology.KindTrim, Offset: 0})
+	return err == nil && outcome.Epoch == epoch
 }
 
 func (o *observer) fetchStatuses(ctx context.Context) []*admin.ProcessStatus {

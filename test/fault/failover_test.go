@@ -1,0 +1,132 @@
+package fault
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/linkemulator"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+func TestPrimaryThatRestartsFromOldImageDoesNotResumeItsTerm(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTwoSiteTopology())
+	c.Must(c.inject.SaveImage("main-1"))
+	c.awaitRecords(windowRecords / 2)
+	before := c.AwaitHealthy()
+	c.Must(errors.Join(c.inject.RollBack("main-1"), c.inject.Restore("main-1")))
+	c.awaitRecords(windowRecords / 2)
+
+	if after := c.AwaitHealthy(); after.Term == before.Term || after.Primary == "main-1" {
+		t.Fatalf("%s leads term %d, expected another node and a term after %d", after.Primary, after.Term, before.Term)
+	}
+}
+
+func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTwoSiteTopology())
+	before := c.GetStatus()
+	c.Must(c.inject.Pause("main-1"))
+	time.Sleep(1500 * time.Millisecond)
+	c.Must(c.inject.Restore("main-1"))
+	c.awaitRecords(recordRate)
+	expectEqual(t, "the term after a short freeze", c.AwaitHealthy().Term, before.Term)
+
+	c.Must(c.inject.Pause("main-1"))
+	time.Sleep(5 * time.Second)
+	c.awaitReplacement("main-1")
+	// The woken primary hears of its successor neither from it nor from a witness.
+	c.isolate("main-1")
+	c.Must(c.inject.Restore("main-1"))
+	c.awaitRecords(recordRate)
+	expectEqual(t, "the number of failovers", countChanges(c.Cluster, topology.KindFailover), 1)
+}
+
+func TestFrozenWitnessMajorityCausesNoFailover(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 1, 3)))
+	before := c.GetStatus()
+	c.Must(c.inject.Pause("witness-1", "witness-2", "witness-3"))
+	time.Sleep(5 * time.Second)
+	c.awaitRecords(10)
+	c.Must(c.inject.RestoreAll())
+	c.AwaitHealthy()
+	c.awaitRecords(recordRate)
+	expectEqual(t, "the term", c.GetStatus().Term, before.Term)
+}
+
+func TestWithoutWitnessMajorityWritesContinueAndFailoverWaits(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 2, 3)))
+	before := c.GetStatus()
+	c.Must(c.inject.Kill("witness-1", "witness-2", "witness-3"))
+	c.awaitRecords(windowRecords)
+	awaitFinding(c.Cluster, "no_witness_majority", "witness-1")
+	if result := c.Run("", "standby", "remove", "east-2", "--yes"); result.Status != 3 {
+		t.Fatalf("the removal gave %v, expected a refusal", result)
+	}
+
+	c.Must(c.inject.Kill("main-1"))
+	awaitFinding(c.Cluster, "no_primary", "witness majority")
+	time.Sleep(before.Configuration.Policy.FailureTimeout)
+	expectEqual(t, "the term without a majority", c.GetStatus().Term, before.Term)
+	c.Must(c.inject.Restore("witness-1", "witness-2", "witness-3"))
+	if c.awaitReplacement("main-1").FindMember("east-2") == nil {
+		t.Fatal("the refused removal of east-2 took effect")
+	}
+}
+
+func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
+	t.Parallel()
+	// The primary prefers main-4, because it is in the same site.
+	for _, scenario := range []struct {
+		name                 string
+		isProposed, isKilled bool
+	}{
+		{"killed before the proposal", false, true}, {"removed before the proposal", false, false},
+		{"killed after the proposal", true, true}, {"removed after the proposal", true, false},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			c := startLoadedCluster(t, newTopology(newSite("main", 4, 0), newSite("east", 2, 0), newSite("quorum", 0, 3)))
+			if scenario.isProposed { // The proposal stays in the network.
+				c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-1"}, To: []string{"quorum"}, OneWay: true}))
+			} else { // The candidate cannot complete its catch-up.
+				c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-4"}, To: []string{"main-1"}, OneWay: true}))
+			}
+			c.Must(c.inject.Kill("main-2"))
+			time.Sleep(50 * time.Millisecond)
+			if scenario.isKilled {
+				c.Must(c.inject.Kill("main-4"))
+			} else {
+				_, err := c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRemoveStandby, Name: "main-4"})
+				c.Must(err)
+			}
+			c.inject.Heal()
+			c.awaitReplacement("main-2")
+			c.awaitReplacement("main-4")
+			c.awaitRecords(windowRecords)
+		})
+	}
+}
+
+func TestEmptyStandbyDoesNotLeadAfterPowerCut(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTopology(newSite("main", 3, 0), newSite("quorum", 0, 3)))
+	before := c.GetStatus()
+	c.Must(c.inject.Kill("main-1", "main-2", "main-3"))
+	c.Must(c.inject.Wipe("main-2"))
+	// The appointee can pass nothing on before it dies.
+	c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-2"}, To: []string{"main-1", "main-3"}}))
+	c.Must(c.inject.Restore("main-1", "main-2", "main-3"))
+	appointed := c.AwaitStatus("a primary is appointed", func(status *admin.Status) bool { return status.Term > before.Term })
+	c.Must(c.inject.Kill(appointed.Primary))
+	time.Sleep(before.Configuration.Policy.FailureTimeout + time.Second)
+	if primary := c.GetStatus().Primary; appointed.Primary == "main-2" || primary == "main-2" {
+		t.Fatalf("the primaries were %s and %s, expected neither to be the empty main-2", appointed.Primary, primary)
+	}
+	c.Must(c.inject.RestoreAll())
+	c.awaitRecords(windowRecords)
+}

@@ -1,0 +1,145 @@
+// Package fault tests the promises on real processes. Most tests run under the
+// load of package faults, whose checker judges every call and every epoch; the
+// test itself asserts only what is particular to its scenario.
+package fault
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/faults"
+	"github.com/epochlog/epochlog/internal/history"
+	"github.com/epochlog/epochlog/internal/linkemulator"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+const (
+	recordBytes   = 4096
+	recordRate    = 300
+	historyBytes  = 512 << 10
+	segmentBytes  = 128 << 10
+	windowRecords = historyBytes / recordBytes
+	// maxPause allows for a machine that runs several clusters on two cores. The
+	// demo and `faults recovery` measure the promised 200 ms.
+	maxPause = 5 * time.Second
+)
+
+// newTopology returns sites with a history window that a test fills in a second.
+func newTopology(sites ...devcluster.Site) *config.Topology {
+	var links []config.Link
+	for _, site := range sites[1:] {
+		links = append(links, config.Link{Sites: [2]string{sites[0].Name, site.Name}, RoundTrip: 10 * time.Millisecond})
+	}
+	return shrinkPolicy(devcluster.NewTopology(sites, links...))
+}
+
+func shrinkPolicy(description *config.Topology) *config.Topology {
+	description.Policy.History.Bytes, description.Policy.SegmentBytes, description.Policy.MaxRecordBytes = historyBytes, segmentBytes, 1<<20
+	return description
+}
+
+func newSite(name string, nodeCount, witnessCount int) devcluster.Site {
+	return devcluster.Site{Name: name, NodeCount: nodeCount, WitnessCount: witnessCount}
+}
+
+// newTwoSiteTopology has main-1 to main-3, east-1, east-2 and three witnesses.
+func newTwoSiteTopology() *config.Topology {
+	return newTopology(newSite("main", 3, 2), newSite("east", 2, 1))
+}
+
+// loadedCluster is a cluster under checked load. Faults go through inject.
+type loadedCluster struct {
+	*clustertest.Cluster
+	t       *testing.T
+	session *faults.Session
+	inject  *faults.Injector
+}
+
+func startLoadedCluster(t *testing.T, description *config.Topology) *loadedCluster {
+	t.Helper()
+	c := &loadedCluster{Cluster: clustertest.Start(t, description), t: t}
+	var err error
+	c.session, err = faults.StartSession(c.NewContext(), faults.Options{
+		ContextPath: c.GetContextPath(), Rate: recordRate, Connections: 16, RecordBytes: recordBytes, MaxPause: maxPause,
+	})
+	c.Must(err)
+	c.inject = faults.NewInjector(c.session, c.Cluster.Cluster)
+	t.Cleanup(func() { c.checkPromises() })
+	c.awaitRecords(windowRecords / 2)
+	return c
+}
+
+// checkPromises ends the faults and the load. It runs by itself after the test.
+func (c *loadedCluster) checkPromises() *history.Report {
+	if c.session == nil {
+		return nil
+	}
+	if err := c.inject.RestoreAll(); err != nil {
+		c.t.Error(err)
+	}
+	report, err := c.session.Finish(context.Background())
+	if c.session = nil; err != nil {
+		c.t.Error(err)
+	}
+	for _, verdict := range report.Verdicts {
+		if verdict.ViolationCount > 0 {
+			c.t.Errorf("promise %d (%s) was violated %d times:\n%s", verdict.Promise, verdict.Description, verdict.ViolationCount, strings.Join(verdict.Examples, "\n"))
+		}
+	}
+	return report
+}
+
+func (c *loadedCluster) awaitRecords(count int) {
+	c.t.Helper()
+	c.Must(c.session.WaitForProgress(c.NewContext(), count))
+}
+
+func (c *loadedCluster) isolate(names ...string) {
+	c.t.Helper()
+	c.Must(c.inject.AddPartition(linkemulator.Partition{From: names}))
+}
+
+// awaitReplacement waits for a writable cluster without name in its commit set.
+func (c *loadedCluster) awaitReplacement(name string) *admin.Status {
+	c.t.Helper()
+	return c.AwaitStatus(name+" is replaced", func(status *admin.Status) bool {
+		return status.Writable && !slices.Contains(status.Configuration.ListCommitSetNames(), name)
+	})
+}
+
+// awaitFinding waits until the status has a finding with the given code.
+func awaitFinding(c *clustertest.Cluster, code, text string) {
+	c.AwaitFullStatus("a finding "+code+" mentions "+text, func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Findings, func(finding admin.Finding) bool {
+			return finding.Code == code && strings.Contains(finding.Message+" "+finding.Command, text)
+		})
+	})
+}
+
+// countChanges returns how many epochs of the history are of the given kind.
+func countChanges(c *clustertest.Cluster, kind topology.Kind) (count int) {
+	entries, err := c.GetAdmin().GetHistory(c.NewContext())
+	c.Must(err)
+	for _, entry := range entries {
+		if entry.Change.Kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func expectEqual[T comparable](t *testing.T, description string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", description, actual, expected)
+	}
+}
