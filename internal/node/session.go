@@ -115,10 +115,6 @@ func (s *Server) awaitTerm(ctx context.Context, minTerm ids.Term) *wire.Location
 }
 
 func (c *session) serveAppend(ctx context.Context, bodyLength int) error {
-	if !c.conn.Peer.Role.Permits(pki.RoleWriter) {
-		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and appending needs role %s",
-			c.conn.Peer.Name, c.conn.Peer.Role, pki.RoleWriter)
-	}
 	if bodyLength > wire.MaxFrameBytes {
 		return wire.NewError(wire.CodeTooLarge, "frame of %d bytes exceeds the limit of %d", bodyLength, wire.MaxFrameBytes)
 	}
@@ -135,7 +131,7 @@ func (c *session) serveAppend(ctx context.Context, bodyLength int) error {
 	if err := c.reserve(ctx, message.Sequence, payloadBytes); err != nil {
 		return err
 	}
-	if refusal := c.server.admit(ctx, payloadBytes); refusal != nil {
+	if refusal := c.admit(ctx, payloadBytes); refusal != nil {
 		c.answerAppend(makeRefusal(message, refusal), payloadBytes)
 		_, err := io.CopyN(io.Discard, c.conn, int64(bodyLength-len(*head)))
 		return err
@@ -151,6 +147,16 @@ func (c *session) serveAppend(ctx context.Context, bodyLength int) error {
 	}
 	c.server.submit(message, c)
 	return nil
+}
+
+// admit refuses a wrong role with a result, since a closed connection would
+// leave the client with an unknown outcome.
+func (c *session) admit(ctx context.Context, payloadBytes int) *wire.Error {
+	if !c.conn.Peer.Role.Permits(pki.RoleWriter) {
+		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and appending needs role %s",
+			c.conn.Peer.Name, c.conn.Peer.Role, pki.RoleWriter)
+	}
+	return c.server.admit(ctx, payloadBytes)
 }
 
 func (c *session) readWithTimeout(buffer []byte) error {
