@@ -124,8 +124,7 @@ func (c *Client) cancelStream(ctx context.Context, stream *producer.Stream) {
 	cause := c.explain(ctx)
 	if c.producer.GetLastRefusal() == nil || c.producer.GetInFlightCount() == 0 {
 		c.producer.Cancel(stream, cause)
-	} else {
-		c.producer.Stop(stream, cause)
+	} else if c.producer.Stop(stream, cause); c.producer.IsStopping() {
 		time.AfterFunc(refusalGrace, func() {
 			c.mutex.Lock()
 			defer c.unlock()

@@ -179,8 +179,7 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 // expireLinks replaces the links that have owed an answer for too long, since a
 // connection can be lost without either end being told.
 func (c *Client) expireLinks(now time.Time) {
-	for index := len(c.search.links) - 1; index >= 0; index-- {
-		l := c.search.links[index]
+	for _, l := range slices.Backward(c.search.links) { // Removing a link moves only those after it.
 		since := l.locateTime
 		if l == c.active && c.hasDemand() {
 			since = l.receiveTime

@@ -78,7 +78,7 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 		}
 		switch {
 		case ctx.Err() != nil:
-			return nil
+			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
 		case isPermanent(err):
 			return err
 		case err != nil && err.Error() != lastMessage:

@@ -78,6 +78,9 @@ func (p *Producer) GetLastRefusal() error { return p.lastRefusal }
 // IsAwaitingResume reports whether only Resume is needed to resend.
 func (p *Producer) IsAwaitingResume() bool { return p.isPaused && p.inFlightCount == 0 }
 
+// IsStopping reports whether a stopped stream awaits outstanding results.
+func (p *Producer) IsStopping() bool { return len(p.stopping) > 0 }
+
 // Resume lets Next resend from the oldest unresolved request.
 func (p *Producer) Resume() { p.isPaused = false }
 

@@ -1,0 +1,67 @@
+// Package datacommands tests append, read and bench as a user runs them. Each
+// script in testdata gets a cluster of its own.
+package datacommands
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/epochlog/epochlog/internal/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func TestScripts(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txtar")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no scripts in testdata (error: %v)", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, nil)
+			testscript.Run(t, testscript.Params{
+				Files: []string{path},
+				Setup: func(environment *testscript.Env) error {
+					environment.Setenv("EPOCHLOG_CONTEXT", cluster.GetContextPath())
+					environment.Setenv("PRIMARY_PID", strconv.Itoa(cluster.FindProcess("main-1").PID))
+					environment.Setenv("PATH", filepath.Dir(clustertest.GetBinary(t))+":"+os.Getenv("PATH"))
+					return nil
+				},
+				Cmds: map[string]func(*testscript.TestScript, bool, []string){
+					"expect-status": expectStatus,
+					"kill-node":     func(script *testscript.TestScript, _ bool, names []string) { script.Check(cluster.Kill(names...)) },
+					"await-refusal": func(*testscript.TestScript, bool, []string) { awaitRefusal(t, cluster) },
+				},
+			})
+		})
+	}
+}
+
+// expectStatus runs "expect-status STATUS PROGRAM ARGUMENT...".
+func expectStatus(script *testscript.TestScript, _ bool, arguments []string) {
+	actual, err := 0, script.Exec(arguments[1], arguments[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		actual = exit.ExitCode()
+	} else {
+		script.Check(err)
+	}
+	if strconv.Itoa(actual) != arguments[0] {
+		script.Fatalf("exit status is %d, expected %s", actual, arguments[0])
+	}
+}
+
+func awaitRefusal(t *testing.T, cluster *clustertest.Cluster) {
+	clustertest.WaitUntil(t, func() error {
+		if cluster.GetStatus().Writable {
+			return errors.New("the cluster still accepts writes")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,194 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/devcluster"
+)
+
+// TestPostgresRestore is the bridge's promise: whatever happens to the log and
+// the receiver, every transaction whose COMMIT returned can be restored.
+func TestPostgresRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, devcluster.NewTopology(
+		[]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 2}, {Name: "east", NodeCount: 2, WitnessCount: 1}},
+		config.Link{Sites: [2]string{"main", "east"}, RoundTrip: 10 * time.Millisecond},
+	))
+	cluster := f.cluster
+	primary, receiver := f.startPrimary()
+	f.run("pgbench", "--initialize", "--quiet", primary.dsn)
+	transactions := startLoad(primary, 4)
+	primary.takeBackup("backup")
+
+	for _, disturb := range []func(){
+		func() { cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-2")) },
+		func() { cluster.Must(cluster.AddStandby(cluster.NewContext(), "east-3", "east")) },
+		func() { cluster.Must(cluster.Kill(cluster.GetStatus().Primary)) },
+		func() {
+			receiver.stop(syscall.SIGKILL)
+			receiver = f.startReceiver(primary)
+		},
+		// A second receiver, with a slot of its own, competes for the log's end.
+		func() {
+			second := f.startReceiver(primary, "--slot", "second")
+			primary.awaitCondition("count(*) = 2 FROM pg_replication_slots")
+			transactions.awaitProgress()
+			second.stop(syscall.SIGKILL)
+		},
+	} {
+		transactions.awaitProgress()
+		disturb()
+	}
+	transactions.awaitProgress()
+
+	// With the log frozen, WAL piles up unsaved. If the receiver reported any
+	// of it, commits would return that the restore cannot find.
+	logPrimary := cluster.GetStatus().Primary
+	cluster.Must(cluster.Pause(logPrimary))
+	primary.awaitCondition("count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND state_change < now() - interval '300 ms'")
+	receiver.stop(syscall.SIGKILL)
+	primary.stop(syscall.SIGQUIT)
+	transactions.workers.Wait()
+	cluster.Must(cluster.Kill(logPrimary))
+	cluster.Must(cluster.Start(logPrimary))
+	require(t, os.RemoveAll(f.getPath("primary")))
+
+	restored := f.startRecovery("backup", "restored", "--node east-3").awaitWritable()
+	expectCommits(restored, transactions.committed...)
+	restored.awaitCondition(`(SELECT sum(abalance) FROM pgbench_accounts) = (SELECT sum(id % 997) FROM commits)
+		AND (SELECT sum(bbalance) FROM pgbench_branches) = (SELECT sum(delta) FROM pgbench_history)`)
+	t.Logf("restored all %d committed transactions", len(transactions.committed))
+	checkWithWaldump(f, len(transactions.committed))
+}
+
+// checkWithWaldump rebuilds every segment from the first to where recovery ended.
+func checkWithWaldump(f *fixture, minCommitCount int) {
+	require(f.t, os.Mkdir(f.getPath("wal"), 0o700))
+	history, err := os.ReadFile(f.getPath("restored", "pg_wal", "00000002.history"))
+	require(f.t, err)
+	endLSN := strings.Fields(string(history))[1]
+	segment := 1
+	for ; ; segment++ {
+		name := fmt.Sprintf("%08X%08X%08X", 1, 0, segment)
+		result := f.cluster.Run("", "postgres", "restore-wal", "--site", "east", name, f.getPath("wal", name))
+		if result.Status == 1 {
+			break
+		}
+		if entries, _ := os.ReadDir(f.getPath("wal")); result.Status != 0 && (len(entries) > 0 || !strings.Contains(result.Stderr, "never received")) {
+			f.t.Fatalf("restore-wal %s: %v", name, result)
+		}
+	}
+	f.grantAccess(f.getPath("wal"))
+	entries, err := os.ReadDir(f.getPath("wal"))
+	require(f.t, err)
+	startLSN := fmt.Sprintf("0/%X", (segment-len(entries))<<20)
+	dump := f.run("pg_waldump", "--path", "wal", "--start", startLSN, "--end", endLSN, "--rmgr", "Transaction")
+	if commitCount := strings.Count(dump, "desc: COMMIT"); commitCount < minCommitCount {
+		f.t.Fatalf("pg_waldump found %d commits in %d segments, expected at least %d", commitCount, len(entries), minCommitCount)
+	}
+}
+
+func TestPostgresTimelines(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)", "INSERT INTO commits VALUES (2)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+
+	// A restored database continues the log on timeline 2.
+	second := f.startRecovery("backup", "second", "", synchronousSetting).awaitWritable()
+	receiver = f.startReceiver(second)
+	second.takeBackup("third", "--wal-method=stream", "--write-recovery-conf")
+	second.execute("INSERT INTO commits VALUES (3)")
+	receiver.stop(syscall.SIGTERM)
+
+	// The receiver follows a standby through its promotion. The standby has
+	// seen an unrelated timeline 3, so it skips that number.
+	require(t, os.WriteFile(f.getPath("third", "pg_wal", "00000003.history"), []byte("1\t0/100000\tunrelated\n"), 0o600))
+	f.grantAccess(f.getPath("third"))
+	third := f.startServer("third", synchronousSetting, "recovery_target_timeline=current", "wal_keep_size=64MB")
+	receiver = f.startReceiver(third)
+	third.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'")
+	second.stop(syscall.SIGINT)
+	third.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (4)")
+	third.awaitCondition("pg_walfile_name(pg_current_wal_lsn()) LIKE '00000004%'")
+	third.takeBackup("late-backup")
+	third.execute("SELECT pg_create_restore_point('late')", "INSERT INTO commits VALUES (5)")
+	third.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	expectCommits(f.startRecovery("backup", "latest", "").awaitWritable(), 1, 2, 3, 4, 5)
+
+	// Point-in-time recovery abandons transaction 5, which needs consent.
+	fork := f.startRecovery("late-backup", "fork", "", synchronousSetting, "recovery_target_name=late", "recovery_target_action=promote").awaitWritable()
+	f.startReceiver(fork).expectFailure("--allow-fork")
+	f.startReceiver(fork, "--allow-fork")
+	fork.execute("INSERT INTO commits VALUES (6)")
+
+	// A trim keeps what the later backup needs, timeline history included.
+	f.cluster.MustRun("", "postgres", "trim", f.getPath("late-backup"))
+	trimmed := f.startRecovery("late-backup", "trimmed", "").awaitWritable()
+	trimmed.awaitCondition("array_agg(id ORDER BY id) = '{1,2,3,4,6}' FROM commits")
+	f.startRecovery("backup", "released", "").expectFailure("was released")
+	if result := f.cluster.Run("", "postgres", "trim", f.getPath("backup")); !strings.Contains(result.Stderr, "cannot be restored") {
+		t.Fatalf("trim for a backup whose WAL is released: %v", result)
+	}
+}
+
+func TestPostgresRecoveryAbortsInsteadOfEndingEarly(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	// This backup has enough WAL of its own to open without the later commit.
+	primary.takeBackup("backup", "--wal-method=stream")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	saved := fmt.Sprint(*f.cluster.GetStatus().SavedOffset - 1)
+	f.cluster.MustRun("", "read", "--node", "east-1", "--min-offset", saved, "--count", "1", "--json")
+
+	const abortMessage = "exited with exit code 200"
+	f.startRecovery("backup", "mistyped", "--nod east-1").expectFailure(abortMessage)
+	f.cluster.Must(f.cluster.Kill("main"))
+	f.startRecovery("backup", "unconfirmed", "--node east-1 --timeout 1s").expectFailure(abortMessage)
+	f.startRecovery("backup", "unreachable", "--node main-1 --allow-stale --timeout 1s").expectFailure(abortMessage)
+	expectCommits(f.startRecovery("backup", "stale", "--node east-1 --allow-stale").awaitWritable(), 1)
+}
+
+func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("copy", "--wal-method=stream")
+	primary.execute("INSERT INTO commits SELECT generate_series(1, 100)")
+	receiver.stop(syscall.SIGTERM)
+
+	f.initDatabase("other", smallSegments)
+	other := f.startServer("other").awaitWritable()
+	f.startReceiver(other).expectFailure("another database")
+	other.awaitCondition("count(*) = 0 FROM pg_replication_slots")
+	other.takeBackup("other-backup", "--wal-method=stream")
+	f.startRecovery("other-backup", "other-restored", "").expectFailure("another database")
+
+	// A copy that starts without recovery stays on the same timeline.
+	diverged := f.startServer("copy", "wal_keep_size=64MB").awaitWritable()
+	f.startReceiver(diverged).expectFailure("the log is ahead of the server")
+	diverged.execute("INSERT INTO commits SELECT generate_series(1000, 5000)")
+	f.startReceiver(diverged).expectFailure("a copy that diverged")
+
+	primary.awaitCondition("NOT active FROM pg_replication_slots")
+	primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+	for range 3 {
+		primary.execute("SELECT pg_switch_wal()", "CHECKPOINT")
+	}
+	f.startReceiver(primary).expectFailure("there is a gap")
+
+	f.cluster.MustRun("hello\n", "append")
+	f.startReceiver(primary).expectFailure("is not PostgreSQL WAL")
+}
