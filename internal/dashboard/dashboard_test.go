@@ -94,7 +94,7 @@ func TestSamples(t *testing.T) {
 	cluster := newFakeCluster(t)
 	poller := &sampler{cluster: cluster}
 	takeSample := func() sample {
-		requireNoError(t, poller.takeSample(t.Context()))
+		requireNoError(t, poller.takeSample(t.Context(), time.Unix(cluster.tickCount+1, 0)))
 		return getSuffix(poller.getSnapshot(0).Samples, 1)[0]
 	}
 	if first := takeSample(); first.LatencySeconds != nil || first.RecordsPerSecond != nil || len(first.LagSeconds) != 0 {
@@ -111,7 +111,7 @@ func TestSamples(t *testing.T) {
 		t.Errorf("latency is %v, expected none from the histograms of two primaries", actual.LatencySeconds)
 	}
 	cluster.err = errors.New("no process answers")
-	_ = poller.takeSample(t.Context())
+	_ = poller.takeSample(t.Context(), time.Unix(cluster.tickCount+1, 0))
 	if actual := poller.getSnapshot(3000); actual.Error != "no process answers" || len(actual.Samples) != 2 {
 		t.Errorf("snapshot has error %q and %d samples, expected the error and the 2 samples after 3 s", actual.Error, len(actual.Samples))
 	}

@@ -53,6 +53,8 @@ type snapshot struct {
 type sampler struct {
 	cluster Cluster
 	latency latencyTracker
+	// sampledAt is the time of the newest sample.
+	sampledAt time.Time
 
 	mutex sync.Mutex
 	// current is replaced, never modified, and only by takeSample.
@@ -65,20 +67,24 @@ func (s *sampler) runUntilDone(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			_ = s.takeSample(ctx) // The snapshot carries the error to the page.
+			_ = s.takeSample(ctx, time.Now()) // The snapshot carries the error to the page.
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *sampler) takeSample(ctx context.Context) error {
+// takeSample dates a sample by its start, which is about when the primary
+// answers. A status is complete only after a frozen process has timed out.
+func (s *sampler) takeSample(ctx context.Context, now time.Time) error {
 	next := s.current
 	status, err := s.cluster.GetStatus(ctx)
 	if err != nil {
 		next.Error = err.Error()
 	} else {
-		point := newSample(next.Status, status)
+		point := newSample(now, status)
+		point.RecordsPerSecond = computeRate(next.Status, status, now.Sub(s.sampledAt))
+		s.sampledAt = now
 		point.LatencySeconds = s.latency.measureQuantiles(ctx, s.cluster.GetHTTPClient(), status)
 		next = snapshot{
 			Status:  status,
@@ -117,17 +123,13 @@ func (s *sampler) getSnapshot(afterUnixMilli int64) snapshot {
 	return result
 }
 
-func newSample(previous, status *admin.Status) sample {
+func newSample(now time.Time, status *admin.Status) sample {
 	point := sample{
-		UnixMilli:  status.Time.UnixMilli(),
+		UnixMilli:  now.UnixMilli(),
 		Epoch:      status.Epoch,
 		Term:       status.Term,
 		LagSeconds: map[string]float64{},
 		HeldBytes:  map[string]int64{},
-	}
-	if previous != nil && previous.SavedOffset != nil && status.SavedOffset != nil &&
-		*status.SavedOffset >= *previous.SavedOffset && status.Time.After(previous.Time) {
-		point.RecordsPerSecond = new(float64(*status.SavedOffset-*previous.SavedOffset) / status.Time.Sub(previous.Time).Seconds())
 	}
 	for _, member := range status.Members {
 		if member.Role == topology.RolePrimary {
@@ -141,6 +143,14 @@ func newSample(previous, status *admin.Status) sample {
 		}
 	}
 	return point
+}
+
+// computeRate returns nil unless both saved offsets are known and in order.
+func computeRate(previous, current *admin.Status, elapsed time.Duration) *float64 {
+	if previous == nil || previous.SavedOffset == nil || current.SavedOffset == nil || *current.SavedOffset < *previous.SavedOffset {
+		return nil
+	}
+	return new(float64(*current.SavedOffset-*previous.SavedOffset) / elapsed.Seconds())
 }
 
 func getSuffix[T any](elements []T, count int) []T { return elements[max(0, len(elements)-count):] }

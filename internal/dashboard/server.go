@@ -54,7 +54,7 @@ type server struct {
 // new link whenever one is used.
 func Serve(ctx context.Context, cluster Cluster, port uint16, announce func(link string)) error {
 	dashboard := &server{sampler: &sampler{cluster: cluster}, announce: announce, sessions: map[[sha256.Size]byte]bool{}}
-	if err := dashboard.sampler.takeSample(ctx); err != nil {
+	if err := dashboard.sampler.takeSample(ctx, time.Now()); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))

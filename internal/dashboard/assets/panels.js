@@ -100,12 +100,18 @@ function renderWitness(witness) {
   return element;
 }
 
+/**
+ * Prevents a line break at the hyphen of a name such as main-2.
+ * @type {(text: string) => (HTMLElement|string)[]}
+ */
+const keepNamesWhole = (text) => text.split(/(\w+-\w+)/).map((part, index) => (index % 2 ? createElement("span", "unbroken", part) : part));
+
 /** @type {(entry: HistoryEntry) => HTMLElement} */
 export function renderEpoch({ epoch, term, summary, change }) {
   const origin = [change.time ? formatTimestamp(change.time) : "", change.actor ?? ""].filter(Boolean).join(" · ");
   return createElement("li", epoch === term ? "new-term" : "",
     createElement("span", "number", String(epoch)),
     createElement("span", "muted", origin),
-    createElement("span", "", summary),
+    createElement("span", "", ...keepNamesWhole(summary)),
     ...(change.reason ? [createElement("q", "muted", change.reason)] : []));
 }

@@ -105,10 +105,11 @@ function drawEpochMarkers(frame, samples) {
     const [previous, sample] = [samples[index - 1], samples[index]];
     if (sample.epoch === previous.epoch) continue;
     const x = Math.round(scaleTime(frame, sample.time)) + 0.5;
-    const className = sample.term === previous.term ? "marker" : "marker new-term";
+    const isNewTerm = sample.term !== previous.term;
+    const className = isNewTerm ? "marker new-term" : "marker";
     shapes.push(createShape("line", { class: className, x1: x, x2: x, y1: frame.top - 4, y2: frame.bottom }));
     if (x - lastLabelX < 22) continue;
-    shapes.push(createShape("text", { class: className, x, y: frame.top - 9, "text-anchor": "middle" }, String(sample.epoch)));
+    shapes.push(createShape("text", { class: className, x, y: frame.top - 9, "text-anchor": "middle" }, String(isNewTerm ? sample.term : sample.epoch)));
     lastLabelX = x;
   }
   return shapes;
