@@ -83,9 +83,9 @@ func (c *Client) submit(ctx context.Context, stream *producer.Stream, expectedOf
 		return producer.Refuse(err)
 	}
 	wasIdle := c.producer.IsIdle()
-	c.beginDemand()
 	err := c.producer.Submit(stream, expectedOffset, records, done)
-	if wasIdle {
+	if wasIdle && err == nil {
+		c.search.beginDemand()
 		c.reconcile()
 	}
 	return err

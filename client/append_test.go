@@ -216,3 +216,16 @@ func TestAnotherClustersCertificateFailsWithoutADeadline(t *testing.T) {
 		t.Fatalf("Connect returned %v, expected a rejection", err)
 	}
 }
+
+func TestAppendsWithShortTimeoutsStillFindTheSuccessor(t *testing.T) {
+	f := newFakeCluster(t)
+	f.change(func(location *wire.Location) { location.FailureTimeout = time.Second })
+	c := f.newClient()
+	f.appointSecond()
+	waitUntil(t, "an append reaches the successor", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, _ = c.Append(ctx, []byte("a")) // No node answers.
+		return len(f.nodes[1].appends) > 0
+	})
+}

@@ -52,6 +52,7 @@ func (c *Client) requestBounds(ctx context.Context) (boundsCall, error) {
 	err := c.waitUntil(ctx, func() bool {
 		if asked == nil && ctx.Err() == nil && c.active != nil && c.active.bounds == nil {
 			asked, c.active.bounds = c.active, &call
+			asked.expectAnswers(1)
 			c.sendMessage(asked, wire.Signal(wire.TypeGetBounds))
 		}
 		return asked != nil && (call.isDone || asked != c.active)
@@ -68,6 +69,7 @@ func (c *Client) handleBounds(l *link, body []byte, nodeErr error) error {
 	if _, isAnswer := errors.AsType[*wire.Error](nodeErr); call == nil || nodeErr != nil && !isAnswer {
 		return nodeErr
 	}
+	l.unansweredCount--
 	l.bounds, call.isDone, call.err = nil, true, nodeErr
 	c.notifyWaiters()
 	if nodeErr == nil {

@@ -110,7 +110,6 @@ func (c *Client) Connect(ctx context.Context) error {
 // waitUntil searches for the primary until isDone returns true. The caller
 // holds the mutex, which is released during the wait.
 func (c *Client) waitUntil(ctx context.Context, isDone func() bool) error {
-	c.beginDemand()
 	c.waiterCount++
 	defer func() { c.waiterCount-- }()
 	for rejectionCount := c.search.rejectionCount; ; {
@@ -124,6 +123,7 @@ func (c *Client) waitUntil(ctx context.Context, isDone func() bool) error {
 		case c.search.rejectionCount != rejectionCount:
 			return c.search.lastErr
 		}
+		c.search.beginDemand()
 		c.reconcile()
 		if c.changed == nil {
 			c.changed = make(chan struct{})

@@ -73,7 +73,11 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 		}
 		served := make(chan error)
 		go func() { served <- server.Serve(t.Context(), listener) }()
-		t.Cleanup(func() { <-served })
+		t.Cleanup(func() {
+			if err := <-served; err != nil {
+				t.Error(err)
+			}
+		})
 	}
 	return f
 }

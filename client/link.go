@@ -30,8 +30,11 @@ type link struct {
 	term        ids.Term
 	hasAnswered bool
 	// locateTime is when the unanswered dial or Locate began, or zero.
-	locateTime  time.Time
-	receiveTime time.Time
+	locateTime time.Time
+	// unansweredCount includes the requests of canceled calls. While it is
+	// positive, the node has owed an answer since silenceTime.
+	unansweredCount int
+	silenceTime     time.Time
 	// wasActive is true once the link has carried appends. It never does so
 	// again after an interruption, when results could be from either period.
 	wasActive bool
@@ -39,6 +42,13 @@ type link struct {
 	isClosed  bool
 	// bounds is the unanswered GetBounds, or nil.
 	bounds *boundsCall
+}
+
+func (l *link) expectAnswers(count int) {
+	if l.unansweredCount == 0 {
+		l.silenceTime = time.Now()
+	}
+	l.unansweredCount += count
 }
 
 func (c *Client) dial(endpoint Endpoint, now time.Time) {
@@ -68,7 +78,7 @@ func (c *Client) runLink(ctx context.Context, l *link) error {
 	for err == nil {
 		frameType, body, readErr := frames.ReadFrame(maxReplyBytes)
 		c.mutex.Lock()
-		l.receiveTime = time.Now()
+		l.silenceTime = time.Now()
 		err = c.handleFrame(l, frameType, body, readErr)
 		// Sending only after the last buffered result makes larger requests.
 		for err == nil && hasWholeFrame(buffered) {
@@ -99,7 +109,7 @@ func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, readErr 
 	switch frameType { //nolint:exhaustive // A client link carries no other type.
 	case wire.TypeAppendResult:
 		result, err := wire.ParseAppendResult(body)
-		if err == nil && l == c.active {
+		if l.unansweredCount--; err == nil && l == c.active {
 			c.handleResult(l, result)
 		}
 		return err
@@ -139,7 +149,8 @@ func (c *Client) handleLocation(l *link, location *wire.Location) {
 func (c *Client) activate(l *link, location *wire.Location) {
 	c.closeLinks(func(other *link) bool { return other != l })
 	c.active, l.wasActive = l, true
-	c.search.progressTime, c.search.failures, c.search.lastErr = l.receiveTime, nil, nil
+	c.search.failures, c.search.lastErr = nil, nil
+	c.search.recordProgress(l.silenceTime)
 	c.producer.Connect(location.SavedOffset, location.MaxRecordBytes)
 	if onConnect := c.cluster.options.Hooks.OnConnect; onConnect != nil {
 		c.hookCalls = append(c.hookCalls, func() { onConnect(l.endpoint.Name) })

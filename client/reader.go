@@ -72,14 +72,24 @@ type Reader struct {
 	hasStarted bool
 	// previousTerm is the term of the record before next, or 0 if unknown.
 	previousTerm ids.Term
-	records      []Record
-	recordIndex  int
-	node         string
-	lag          Lag
-	savedOffset  Offset
+	// The spans from spanIndex on hold the bufferedCount records before next.
+	spans         []span
+	spanIndex     int
+	bufferedCount int
+	node          string
+	lag           Lag
+	savedOffset   Offset
 	// failedNode is the node that last broke a stream, and is tried last.
 	failedNode string
 	isClosed   bool
+}
+
+// span is consecutive records of one append, still encoded, so that a message
+// of tiny records takes no more memory than its bytes.
+type span struct {
+	payload     record.Payload
+	recordCount int
+	time        time.Time
 }
 
 // NewReader returns a Reader, which connects at the first call of Next. The
@@ -89,20 +99,26 @@ func (c *Client) NewReader(options ReadOptions) *Reader {
 }
 
 // Next returns the next record, or io.EOF at the end of the read. It blocks
-// until a record arrives or ctx ends. After an error, a later call resumes at
-// the same record.
+// until a record arrives or ctx ends. After an error, a later call reconnects
+// and resumes at the same record.
 func (r *Reader) Next(ctx context.Context) (Record, error) {
 	if r.Buffered() == 0 {
 		if err := r.fetch(ctx); err != nil {
 			return Record{}, err
 		}
 	}
-	r.recordIndex++
-	return r.records[r.recordIndex-1], nil
+	current := &r.spans[r.spanIndex]
+	result := Record{Offset: r.next - Offset(r.bufferedCount), Time: current.time}
+	result.Data, current.payload = current.payload.Cut()
+	r.bufferedCount--
+	if current.recordCount--; current.recordCount == 0 {
+		r.spanIndex++
+	}
+	return result, nil
 }
 
 // Buffered returns the number of records that Next can return without I/O.
-func (r *Reader) Buffered() int { return len(r.records) - r.recordIndex }
+func (r *Reader) Buffered() int { return r.bufferedCount }
 
 // GetNode returns the name of the node that answered last.
 func (r *Reader) GetNode() string { return r.node }
@@ -116,7 +132,7 @@ func (r *Reader) GetSavedOffset() Offset { return r.savedOffset }
 // Close releases the Reader's connection.
 func (r *Reader) Close() {
 	r.closeStream()
-	r.isClosed, r.records, r.recordIndex = true, nil, 0
+	r.isClosed, r.spans, r.bufferedCount = true, nil, 0
 }
 
 func (r *Reader) closeStream() {
@@ -128,8 +144,7 @@ func (r *Reader) closeStream() {
 
 // fetch blocks until at least one record is buffered.
 func (r *Reader) fetch(ctx context.Context) error {
-	r.records, r.recordIndex = r.records[:0], 0
-	for attempt := (readAttempt{}); len(r.records) == 0; {
+	for attempt := (readAttempt{}); r.bufferedCount == 0; {
 		switch {
 		case r.isClosed || r.client.isClosed():
 			return ErrClosed
@@ -165,7 +180,6 @@ func (r *Reader) receive(ctx context.Context, timeout time.Duration) error {
 		err = r.decode(data)
 	}
 	if err != nil {
-		r.records = r.records[:0]
 		r.closeStream()
 	}
 	return err
@@ -192,6 +206,7 @@ func (r *Reader) decode(data wire.ReadData) error {
 		return fmt.Errorf("%w: the stream continues at offset %d, expected %d", record.ErrCorrupt, data.From, r.next)
 	}
 	next, end, term := r.next, min(data.To, r.end), r.previousTerm
+	r.spans, r.spanIndex = r.spans[:0], 0
 	for batch, err := range record.Batches(data.Batches) {
 		if err == nil {
 			err = batch.Verify()
@@ -199,17 +214,32 @@ func (r *Reader) decode(data wire.ReadData) error {
 		if err != nil {
 			return err
 		}
-		sequenced := time.Unix(0, batch.UnixNano)
-		for offset, recordData := range batch.Records() {
-			if offset == next && offset < end {
-				r.records = append(r.records, Record{Offset: offset, Time: sequenced, Data: recordData})
-				next, term = next+1, batch.Term
-			}
+		if reached := r.addSpans(batch, next, end); reached > next {
+			next, term = reached, batch.Term
 		}
 	}
 	if next < end {
 		return fmt.Errorf("%w: the message lacks offset %d", record.ErrCorrupt, next)
 	}
-	r.next, r.previousTerm = next, term
+	r.bufferedCount, r.next, r.previousTerm = int(next-r.next), next, term
 	return nil
+}
+
+// addSpans buffers the batch's records from next up to end, and returns the
+// offset that it reached.
+func (r *Reader) addSpans(batch record.Batch, next, end Offset) Offset {
+	offset, sequenced := batch.Start.Offset, time.Unix(0, batch.UnixNano)
+	for entry := range batch.Entries() {
+		recordCount, _, _ := entry.Payload.Measure() // A malformed entry counts as missing.
+		entryEnd := offset + Offset(recordCount)
+		if last := min(entryEnd, end); offset <= next && next < last {
+			for ; offset < next; offset++ {
+				_, entry.Payload = entry.Payload.Cut()
+			}
+			r.spans = append(r.spans, span{payload: entry.Payload, recordCount: int(last - next), time: sequenced})
+			next = last
+		}
+		offset = entryEnd
+	}
+	return next
 }

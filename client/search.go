@@ -41,6 +41,8 @@ type search struct {
 	jitter float64
 	// progressTime is when demand began, or the primary last resolved a request.
 	progressTime time.Time
+	// awaitsProgress is true if no request was resolved since demand began.
+	awaitsProgress bool
 	// switchoverTime is when to connect to the switchover target, or zero.
 	switchoverTime time.Time
 	// lastSearchTime is when the Client last needed a watcher.
@@ -87,12 +89,15 @@ func (s *search) recordFailure(name string, err error) {
 	s.lastErr = err
 }
 
-// beginDemand starts the stall clock, unless it is running.
-func (c *Client) beginDemand() {
-	if !c.hasDemand() {
-		c.search.progressTime = time.Now()
+// beginDemand starts the stall clock. A canceled call leaves it running, or
+// calls with short timeouts would never notice a frozen primary.
+func (s *search) beginDemand() {
+	if !s.awaitsProgress {
+		s.progressTime, s.awaitsProgress = time.Now(), true
 	}
 }
+
+func (s *search) recordProgress(now time.Time) { s.progressTime, s.awaitsProgress = now, false }
 
 // reconcile opens, uses and closes links as the Client's state requires, and
 // sets the timer for the next deadline. It may run at any time.
@@ -150,6 +155,11 @@ func (c *Client) getWatcherCount(now time.Time, current *view) int {
 // the primary, are answering. It dials one at a time, and passes over a silent
 // one without abandoning it, so that an overloaded node's work is not wasted.
 func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
+	for _, l := range c.search.links {
+		if l != c.active {
+			c.locate(l, now)
+		}
+	}
 	for _, candidate := range current.candidates {
 		existing := c.search.findLink(candidate.Name)
 		switch {
@@ -160,16 +170,12 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 				return
 			}
 		case existing == c.active:
-		case existing.conn == nil || !existing.hasAnswered:
+		case !existing.hasAnswered:
 			if !c.hasPassed(now, existing.locateTime.Add(c.search.getStallTimeout(current))) {
 				return
 			}
-		default:
-			c.locate(existing, now)
-			if !current.isPrimary(candidate.Name) {
-				watcherCount--
-			}
-			if watcherCount == 0 {
+		case !current.isPrimary(candidate.Name):
+			if watcherCount--; watcherCount == 0 {
 				return
 			}
 		}
@@ -181,11 +187,8 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 func (c *Client) expireLinks(now time.Time) {
 	for _, l := range slices.Backward(c.search.links) { // Removing a link moves only those after it.
 		since := l.locateTime
-		if l == c.active && c.hasDemand() {
-			since = l.receiveTime
-			if c.search.progressTime.After(since) {
-				since = c.search.progressTime
-			}
+		if l == c.active && l.unansweredCount > 0 {
+			since = l.silenceTime
 		}
 		if !since.IsZero() && c.hasPassed(now, since.Add(c.search.silenceTimeout)) {
 			if l == c.active {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"sync"
 	"time"
 
@@ -32,7 +31,9 @@ func (c *Client) transmit() {
 		return
 	}
 	l.isWriting = true
-	if c.producer.GetBufferedBytes() <= maxInlineBytes && c.producer.GetInFlightCount() < maxInlineRequests {
+	// The producer no longer counts the bytes of a canceled request.
+	hasCanceledRequest := l.unansweredCount > c.producer.GetInFlightCount()
+	if l.unansweredCount < maxInlineRequests && c.producer.GetBufferedBytes() <= maxInlineBytes && !hasCanceledRequest {
 		c.writeRequests(l)
 	}
 	if l.isWriting = l == c.active && c.producer.HasNext(); l.isWriting {
@@ -61,6 +62,7 @@ func (c *Client) writeRequests(l *link) {
 		}
 		buffer = request.AppendFrame(buffer)
 	}
+	l.expectAnswers(requestCount)
 	c.mutex.Unlock()
 	if _, err := l.conn.Write(buffer); err != nil {
 		// The link's reader fails too, after the results that did arrive.
@@ -77,7 +79,7 @@ func (c *Client) writeRequests(l *link) {
 
 func (c *Client) handleResult(l *link, result wire.AppendResult) {
 	c.producer.HandleResult(result)
-	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict {
+	if result.Code == wire.CodeOK || result.Code == wire.CodeConflict || result.Code == wire.CodeTooLarge {
 		c.recordProgress(l)
 	}
 	if !c.producer.IsAwaitingResume() {
@@ -87,15 +89,15 @@ func (c *Client) handleResult(l *link, result wire.AppendResult) {
 	if hasCode(cause, wire.CodeNotPrimary, wire.CodeDeposed, wire.CodeRemoved) {
 		c.deactivate()
 		c.search.lastErr = cause
-	} else if cause != nil && !errors.Is(cause, &wire.Error{Code: wire.CodeExpired}) {
-		c.scheduleResend(l.receiveTime, cause)
+	} else if cause != nil && !hasCode(cause, wire.CodeExpired) {
+		c.scheduleResend(l.silenceTime, cause)
 	}
 	c.reconcile()
 }
 
 func (c *Client) recordProgress(l *link) {
-	c.search.progressTime, c.search.silenceTimeout = l.receiveTime, minSilenceTimeout
-	c.resendTime, c.resendDelay = time.Time{}, 0
+	c.search.recordProgress(l.silenceTime)
+	c.search.silenceTimeout, c.resendTime, c.resendDelay = minSilenceTimeout, time.Time{}, 0
 }
 
 // scheduleResend backs off from the previous resend, not from now: the time

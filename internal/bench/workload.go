@@ -102,15 +102,17 @@ func fillWithRows(corpus []byte, random *rand.Rand) {
 
 // getBody returns the bytes of a record after its header.
 func (w *workload) getBody(id recordID) []byte {
-	hash := hashRecord(id, w.runID)
 	size := uint64(w.size)
 	if w.size == SizeWAL {
+		hash := hashRecord(id, w.runID)
 		size = 40 + (hash>>48)%57
 		if (hash>>32&0xffff)%100 < 11 {
 			size = pageBytes - (hash>>48)%321 // A page image omits the page's free space.
 		}
 	}
-	return w.corpus[hash%corpusBytes:][:size-headerBytes]
+	// A connection walks through the corpus, which spares a cache miss for each record.
+	start := mixBits(uint64(id.connection)) + id.serial*uint64(w.size.getMaxBytes()+1)
+	return w.corpus[start%corpusBytes:][:size-headerBytes]
 }
 
 func (w *workload) appendRecord(buffer []byte, id recordID) []byte {

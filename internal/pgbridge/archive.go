@@ -11,7 +11,10 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-var errEmptyLog = errors.New("the log holds no WAL")
+var (
+	errEmptyLog       = errors.New("the log holds no WAL")
+	errNoWholeSection = errors.New("the start of even the last WAL segment was released")
+)
 
 // Source selects the nodes from which WAL is read.
 type Source struct {
@@ -38,7 +41,8 @@ type archive struct {
 }
 
 // openArchive reads both ends of the log. With errEmptyLog, it also returns an
-// archive whose endOffset is set.
+// archive whose endOffset is set, and with errNoWholeSection one that lacks only
+// its history.
 func openArchive(ctx context.Context, logClient *client.Client, source Source) (*archive, error) {
 	a := &archive{client: logClient, source: source}
 	err := a.findBounds(ctx)
@@ -49,9 +53,12 @@ func openArchive(ctx context.Context, logClient *client.Client, source Source) (
 		return nil, err
 	}
 	a.database = a.last.database
+	if a.last.sectionOffset < a.firstOffset {
+		return a, errNoWholeSection
+	}
 	section, err := a.readChunk(ctx, a.last.sectionOffset)
 	if err != nil {
-		return nil, fmt.Errorf("read the start of the last WAL segment: %w", err)
+		return nil, err
 	}
 	a.history, err = parseHistory(section.Timeline, section.data)
 	return a, err

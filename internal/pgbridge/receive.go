@@ -97,7 +97,7 @@ func isPermanent(err error) bool {
 		(strings.HasPrefix(failure.Code, classInvalidAuthorization) || failure.Code == stateInsufficientPrivilege || failure.Code == stateSyntaxError) {
 		return true
 	}
-	return errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrReleased)
+	return errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
 }
 
 // runSession streams on one connection. It returns nil at a timeline's end.
@@ -133,7 +133,7 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error) {
 	a, err := openArchive(ctx, r.client, Source{})
 	isEmpty := errors.Is(err, errEmptyLog)
-	if err != nil && !isEmpty {
+	if err != nil && !isEmpty && !errors.Is(err, errNoWholeSection) {
 		return cursor{}, err
 	}
 	if err := source.describe(ctx); err != nil {

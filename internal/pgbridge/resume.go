@@ -46,14 +46,15 @@ func planResume(ctx context.Context, a *archive, source *server, allowFork bool)
 	if a.segmentBytes != source.segmentBytes {
 		return cursor{}, fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
 	}
-	if !source.history.descendsFrom(a.history) {
+	// A log that has released its history is taken to share the server's.
+	index := source.history.find(end.Timeline)
+	if index < 0 || !source.history.descendsFrom(a.history) {
 		return cursor{}, fmt.Errorf("%w: it ends at %s, from which the server's timeline %d does not descend", ErrMismatch, end, source.flushed.Timeline)
 	}
 	if end.compare(source.flushed) > 0 {
 		return cursor{}, fmt.Errorf("%w: it ends at %s, and the server's WAL already at %s", errServerBehind, end, source.flushed.LSN)
 	}
 	resumed := cursor{database: a.database, next: end, offset: a.endOffset, hasPrefix: true}
-	index := len(a.history) - 1
 	if branchLSN := source.history[index].end; end.LSN >= branchLSN {
 		if !allowFork {
 			if err := a.checkAbandonedWAL(ctx, branchLSN, source.pageBytes); err != nil {

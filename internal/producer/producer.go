@@ -71,8 +71,8 @@ func (p *Producer) GetBufferedBytes() int { return p.bufferedBytes }
 // GetInFlightCount returns the number of results that the connection owes.
 func (p *Producer) GetInFlightCount() int { return p.inFlightCount }
 
-// GetLastRefusal returns the latest retryable failure, or nil if a request was
-// resolved after it.
+// GetLastRefusal returns the latest retryable failure, or nil if a resolved
+// request or a new connection followed it.
 func (p *Producer) GetLastRefusal() error { return p.lastRefusal }
 
 // IsAwaitingResume reports whether only Resume is needed to resend.
@@ -88,7 +88,7 @@ func (p *Producer) Resume() { p.isPaused = false }
 // request. The arguments come from the primary's wire.Location.
 func (p *Producer) Connect(savedOffset ids.Offset, maxRecordBytes int64) {
 	p.Disconnect()
-	p.isConnected, p.savedOffset, p.maxRecordBytes = true, savedOffset, int(maxRecordBytes)
+	p.isConnected, p.savedOffset, p.maxRecordBytes, p.lastRefusal = true, savedOffset, int(maxRecordBytes), nil
 }
 
 // Disconnect abandons the connection. The driver must pass no more of its

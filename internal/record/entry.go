@@ -29,6 +29,13 @@ func (p Payload) Measure() (recordCount, largestBytes int, err error) {
 	return recordCount, largestBytes, nil
 }
 
+// Cut returns the first record of a valid payload, aliasing it, and the rest.
+func (p Payload) Cut() (data []byte, rest Payload) {
+	input := decoder{data: p}
+	data = input.readBytes(input.readUvarint())
+	return data, input.data
+}
+
 // Records iterates over the records, aliasing the payload. It stops at the
 // first malformed one; Measure detects that case.
 func (p Payload) Records() iter.Seq[[]byte] {

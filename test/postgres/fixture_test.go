@@ -108,7 +108,7 @@ func startLoad(target *server, connectionCount int) *load {
 		conn, err := pgx.Connect(ctx, target.dsn)
 		require(l.t, err)
 		l.workers.Go(func() {
-			defer conn.Close(ctx)
+			defer conn.PgConn().Conn().Close()
 			for {
 				id := l.lastID.Add(1)
 				statement := strings.NewReplacer("$id", fmt.Sprint(id), "$delta", fmt.Sprint(id%997)).Replace(transfer)

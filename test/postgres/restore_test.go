@@ -155,6 +155,8 @@ func TestPostgresRecoveryAbortsInsteadOfEndingEarly(t *testing.T) {
 
 	const abortMessage = "exited with exit code 200"
 	f.startRecovery("backup", "mistyped", "--nod east-1").expectFailure(abortMessage)
+	f.initDatabase("other", smallSegments)
+	f.startRecovery("other", "other-restored", "").expectFailure("another database")
 	f.cluster.Must(f.cluster.Kill("main"))
 	f.startRecovery("backup", "unconfirmed", "--node east-1 --timeout 1s").expectFailure(abortMessage)
 	f.startRecovery("backup", "unreachable", "--node main-1 --allow-stale --timeout 1s").expectFailure(abortMessage)
@@ -169,12 +171,16 @@ func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 	primary.execute("INSERT INTO commits SELECT generate_series(1, 100)")
 	receiver.stop(syscall.SIGTERM)
 
+	// A log that keeps only its last record can still be continued.
+	f.cluster.MustRun("", "trim", "--yes", "--wait", fmt.Sprint(*f.cluster.GetStatus().SavedOffset-1))
+	receiver = f.startReceiver(primary)
+	primary.execute("INSERT INTO commits SELECT generate_series(101, 200)")
+	receiver.stop(syscall.SIGTERM)
+
 	f.initDatabase("other", smallSegments)
 	other := f.startServer("other").awaitWritable()
 	f.startReceiver(other).expectFailure("another database")
 	other.awaitCondition("count(*) = 0 FROM pg_replication_slots")
-	other.takeBackup("other-backup", "--wal-method=stream")
-	f.startRecovery("other-backup", "other-restored", "").expectFailure("another database")
 
 	// A copy that starts without recovery stays on the same timeline.
 	diverged := f.startServer("copy", "wal_keep_size=64MB").awaitWritable()

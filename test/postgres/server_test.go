@@ -191,7 +191,7 @@ func query[T any](s *server, statement string) ([]T, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close(ctx)
+	defer func() { _ = conn.Close(ctx) }()
 	rows, _ := conn.Query(ctx, statement) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowTo[T])
 }
