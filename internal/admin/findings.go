@@ -198,11 +198,15 @@ func (l *findingList) diagnoseReplication(status *Status, member *MemberStatus) 
 	case status.primary == nil:
 	case !member.Connected:
 		l.add(severity, "member_disconnected", removeCommand,
-			"%s receives no log (%s)%s; reconnect it, or retire it", member.Name, member.Detail, describeHold(member))
+			"%s runs, but the primary is not connected to it%s; repair the link, or retire it", member.Name, describeHold(member))
 	case member.CatchUpSeconds != nil:
 		l.add(SeverityOK, "catching_up", "", "%s has %s to copy at %s, and catches up in about %s", member.Name,
 			units.FormatBytes(int64(*member.LagBytes)), FormatRate(*member.ReceiveBytesPerSecond), FormatSeconds(*member.CatchUpSeconds))
-	case status.isBehind(member) && *status.WriteBytesPerSecond > 0:
+	case status.isBehind(member) && *member.ReceiveBytesPerSecond == 0:
+		// The rate of a new connection is not measured yet, so it forecasts nothing.
+		l.add(SeverityWarning, "no_progress", "", "%s has %s to copy, and no progress has been measured yet",
+			member.Name, units.FormatBytes(int64(*member.LagBytes)))
+	case status.isBehind(member):
 		l.add(severity, "not_gaining", removeCommand,
 			"%s cannot gain on the primary: it receives %s while the log grows by %s%s; give it a faster link or disk, or retire it",
 			member.Name, FormatRate(*member.ReceiveBytesPerSecond), FormatRate(*status.WriteBytesPerSecond), describeHold(member))
@@ -214,9 +218,9 @@ func describeHold(member *MemberStatus) string {
 	if member.HeldBytes == nil || *member.HeldBytes == 0 {
 		return ""
 	}
-	clause := "; " + units.FormatBytes(*member.HeldBytes) + " of log is held for it"
+	clause := "; " + units.FormatBytes(*member.HeldBytes) + " is held for it"
 	if member.HoldSecondsLeft != nil {
-		clause += fmt.Sprintf(", and it needs a resync when that reaches %s, in about %s", member.HoldLimit, FormatSeconds(*member.HoldSecondsLeft))
+		clause += ", with " + FormatSeconds(*member.HoldSecondsLeft) + " left before it needs a resync"
 	}
 	return clause
 }

@@ -52,7 +52,7 @@ type VerifyOptions struct {
 	// MaxBytesPerSecond, if positive, bounds the rate at which each node reads.
 	MaxBytesPerSecond int64
 	// ReportProgress is called, concurrently, with sums over all replicas.
-	ReportProgress func(doneBytes, totalBytes int64)
+	ReportProgress func(doneBytes, totalBytes int64, elapsed time.Duration)
 }
 
 // VerifyReport is the result of Verify.
@@ -116,10 +116,11 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 
 	boundaries, totalBytes := listBoundaries(replicas)
 	var doneBytes atomic.Int64
+	started := time.Now()
 	runOnReplicas(replicas, func(target *replica) error {
 		return c.fetchDigests(ctx, target, boundaries, options.MaxBytesPerSecond, func(byteCount int64) {
 			if done := doneBytes.Add(byteCount); options.ReportProgress != nil {
-				options.ReportProgress(done, totalBytes)
+				options.ReportProgress(done, totalBytes, time.Since(started))
 			}
 		})
 	})

@@ -135,7 +135,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			return outcome, false, classifyChangeError(err)
 		}
 		if isShown = len(outcome.Risks) > 0; isShown {
-			_, _ = fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
+			fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))
 			writePlanDetails(command.ErrOrStderr(), outcome)
 			if err := confirmPlan(command); err != nil {
 				return nil, true, err
@@ -195,7 +195,7 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 		if !progress.Done {
 			label = "Pending"
 		}
-		_, _ = fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(progress.Message))
+		fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(progress.Message))
 	})
 }
 
@@ -208,6 +208,8 @@ func showChangeProgress(line *progressLine, progress admin.Progress) {
 	timeLeft := "not gaining on the primary"
 	if member.CatchUpSeconds != nil {
 		timeLeft = admin.FormatSeconds(*member.CatchUpSeconds) + " left"
+	} else if *member.ReceiveBytesPerSecond == 0 || *member.LagBytes == 0 {
+		timeLeft = "time left unknown"
 	}
 	remainingBytes := int64(*member.LagBytes)
 	line.showBar("copying to "+member.Name, *member.RetainedBytes, *member.RetainedBytes+remainingBytes,

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"time"
@@ -44,16 +43,24 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		if err != nil {
 			report = admin.CheckReport{Severity: admin.SeverityUnknown, Summary: err.Error(), Findings: []admin.Finding{}}
 		}
-		err = printReport(command, report, func(output io.Writer) {
-			_, _ = fmt.Fprintf(output, "EPOCHLOG %s: %s\n", strings.ToUpper(string(report.Severity)), report.Summary)
-			writeFindings(output, report.Findings)
-		})
+		err = printReport(command, report, func(output io.Writer) { writeCheckReport(output, report) })
 		if err != nil || report.Severity == admin.SeverityOK {
 			return err
 		}
 		return withExitStatus(checkExitStatuses[report.Severity], errors.New(""))
 	}
 	return command
+}
+
+// writeCheckReport puts the worst finding on the first line, which is all that
+// some monitoring systems show.
+func writeCheckReport(output io.Writer, report admin.CheckReport) {
+	first, others := admin.Finding{Message: report.Summary}, report.Findings
+	if len(others) > 0 && report.Severity != admin.SeverityOK {
+		first, others = others[0], others[1:]
+	}
+	writeFinding(output, "EPOCHLOG "+strings.ToUpper(string(report.Severity)), first)
+	writeFindings(output, others)
 }
 
 func checkCluster(command *cobra.Command, timeout time.Duration, options admin.CheckOptions) (admin.CheckReport, error) {

@@ -61,7 +61,7 @@ func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFl
 		printProgress(command, "Plan: %s", outcome.Summary)
 		writePlanDetails(command.ErrOrStderr(), outcome)
 		if flags.dryRun {
-			return printReport(command, outcome, func(output io.Writer) { _, _ = fmt.Fprintln(output, "Dry run, nothing changed.") })
+			return printReport(command, outcome, func(output io.Writer) { fmt.Fprintln(output, "Dry run, nothing changed.") })
 		}
 		if err := confirmPlan(command); err != nil {
 			return err
@@ -73,7 +73,7 @@ func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFl
 		}
 		if !admin.NeedsTrustDisks(status) {
 			return printReport(command, outcome, func(output io.Writer) {
-				_, _ = fmt.Fprintln(output, "Done: the witnesses have a majority again")
+				fmt.Fprintln(output, "Done: the witnesses have a majority again")
 				writeFindings(output, status.Findings)
 			})
 		}

@@ -17,9 +17,9 @@ func newHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "history",
 		Short: "List every epoch: what changed, who changed it, when and why",
-		Long: `List the committed configuration changes, oldest first. CERTIFICATE is the serial
-number of the certificate that made the request. --json adds each change's
-parameters and, for a failover, the votes and log positions behind it.`,
+		Long: `List the committed configuration changes, oldest first. CERTIFICATE is the start of
+the serial number of the certificate that made the request. --json has all of it,
+each change's parameters and, for a failover, the votes and log positions.`,
 		Args: cobra.NoArgs,
 		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			entries, err := client.GetHistory(command.Context())
@@ -49,7 +49,7 @@ func writeHistory(output io.Writer, entries []topology.HistoryEntry) {
 			when = change.Time.UTC().Format(time.DateTime)
 		}
 		rows = append(rows, []string{
-			fmt.Sprint(entry.Epoch), fmt.Sprint(entry.Term), when, cmp.Or(change.Actor, "-"), cmp.Or(change.Certificate, "-"), description,
+			fmt.Sprint(entry.Epoch), fmt.Sprint(entry.Term), when, cmp.Or(change.Actor, "-"), fmt.Sprintf("%.8s", cmp.Or(change.Certificate, "-")), description,
 		})
 	}
 	writeTable(output, rows)

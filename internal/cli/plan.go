@@ -16,11 +16,11 @@ func writeOutcome(output io.Writer, outcome *admin.Outcome, withDetails bool) {
 	summary := sanitizeText(outcome.Summary)
 	switch {
 	case outcome.AlreadyDone:
-		_, _ = fmt.Fprintf(output, "Already in effect; the epoch stays %d\n", outcome.Epoch)
+		fmt.Fprintf(output, "Already in effect; the epoch stays %d\n", outcome.Epoch)
 	case outcome.DryRun:
-		_, _ = fmt.Fprintf(output, "Dry run, nothing changed. Epoch %d -> %d would record: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
+		fmt.Fprintf(output, "Dry run, nothing changed. Epoch %d -> %d would record: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
 	default:
-		_, _ = fmt.Fprintf(output, "Epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
+		fmt.Fprintf(output, "Epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, summary)
 	}
 	if withDetails {
 		writePlanDetails(output, outcome)
@@ -69,7 +69,7 @@ func describeSiteMembers(members []admin.SiteMember) string {
 }
 
 func writeEvidence(output io.Writer, evidence *witness.Evidence) {
-	_, _ = fmt.Fprintf(output, "  The primary is unreachable from %s.\n  Offset %d is known to have been saved.\n\n",
+	fmt.Fprintf(output, "  The primary is unreachable from %s.\n  Offset %d is known to have been saved.\n\n",
 		strings.Join(slices.Sorted(maps.Keys(evidence.Votes)), ", "), evidence.KnownSavedOffset)
 	rows := [][]string{{"  NODE", "COMMIT SET", "LAST TERM", "END OFFSET", "SAVED OFFSET", ""}}
 	for _, member := range evidence.Members {
@@ -88,5 +88,5 @@ func writeEvidence(output io.Writer, evidence *witness.Evidence) {
 		rows = append(rows, row)
 	}
 	writeTable(output, rows)
-	_, _ = fmt.Fprintln(output)
+	fmt.Fprintln(output)
 }

@@ -59,9 +59,9 @@ func (p *progressLine) showText(stage, text string) {
 		if width, _, err := term.GetSize(int(p.output.(*os.File).Fd())); err == nil && width > 0 && len(text) >= width {
 			text = text[:width-1]
 		}
-		_, _ = fmt.Fprint(p.output, eraseLine, text)
+		fmt.Fprint(p.output, eraseLine, text)
 	case stage != p.stage || now.Sub(p.printedAt) >= progressLogInterval:
-		_, _ = fmt.Fprintln(p.output, text)
+		fmt.Fprintln(p.output, text)
 	default:
 		return
 	}
@@ -73,6 +73,6 @@ func (p *progressLine) finish() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.stage != "" && isTerminal(p.output) {
-		_, _ = fmt.Fprint(p.output, eraseLine)
+		fmt.Fprint(p.output, eraseLine)
 	}
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -112,7 +111,7 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	for _, member := range status.Members {
 		rows = append(rows, formatMemberRow(status, member))
 	}
-	_, _ = fmt.Fprintln(output)
+	fmt.Fprintln(output)
 	writeTable(output, rows)
 
 	rows = [][]string{{"WITNESS", "SITE", "STATE", "EPOCH"}}
@@ -123,11 +122,11 @@ func writeStatus(output io.Writer, status *admin.Status) {
 		}
 		rows = append(rows, []string{witness.Name, witness.Site, describeWitnessState(witness), epoch})
 	}
-	_, _ = fmt.Fprintln(output)
+	fmt.Fprintln(output)
 	writeTable(output, rows)
 
 	if len(status.Findings) > 0 {
-		_, _ = fmt.Fprintln(output)
+		fmt.Fprintln(output)
 		writeFindings(output, status.Findings)
 	}
 }
@@ -165,6 +164,8 @@ func describeMemberState(status *admin.Status, member admin.MemberStatus) string
 		return "no primary"
 	case !member.Connected:
 		return "DISCONNECTED"
+	case member.HoldSecondsLeft != nil:
+		return "NOT GAINING"
 	case member.Role == topology.RoleJoining:
 		return "copying"
 	case !member.Readable || member.CatchUpSeconds != nil:
@@ -191,10 +192,17 @@ func describeWitnessState(witness admin.WitnessStatus) string {
 
 func writeFindings(output io.Writer, findings []admin.Finding) {
 	for _, finding := range findings {
-		label := cmp.Or(map[admin.Severity]string{admin.SeverityOK: "Note"}[finding.Severity], strings.ToUpper(string(finding.Severity)))
-		_, _ = fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(finding.Message))
-		if finding.Command != "" {
-			_, _ = fmt.Fprintf(output, "    $ %s\n", sanitizeText(finding.Command))
+		label := strings.ToUpper(string(finding.Severity))
+		if finding.Severity == admin.SeverityOK {
+			label = "Note"
 		}
+		writeFinding(output, label, finding)
+	}
+}
+
+func writeFinding(output io.Writer, label string, finding admin.Finding) {
+	fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(finding.Message))
+	if finding.Command != "" {
+		fmt.Fprintf(output, "    $ %s\n", sanitizeText(finding.Command))
 	}
 }

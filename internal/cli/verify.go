@@ -30,7 +30,7 @@ or differs, 4 if too few could be read to tell.`,
 			line := newProgressLine(command.ErrOrStderr())
 			report, err := client.Verify(command.Context(), admin.VerifyOptions{
 				MaxBytesPerSecond: int64(maxRate),
-				ReportProgress:    func(doneBytes, totalBytes int64) { showVerifyProgress(line, doneBytes, totalBytes) },
+				ReportProgress:    line.showVerifyProgress,
 			})
 			line.finish()
 			if err != nil {
@@ -48,9 +48,9 @@ or differs, 4 if too few could be read to tell.`,
 	return command
 }
 
-func showVerifyProgress(line *progressLine, doneBytes, totalBytes int64) {
-	rate := float64(doneBytes) / time.Since(line.started).Seconds()
-	line.showBar("verifying", doneBytes, totalBytes, fmt.Sprintf("%s of %s, %s, %s left", units.FormatBytes(doneBytes),
+func (p *progressLine) showVerifyProgress(doneBytes, totalBytes int64, elapsed time.Duration) {
+	rate := float64(doneBytes) / elapsed.Seconds()
+	p.showBar("verifying", doneBytes, totalBytes, fmt.Sprintf("%s of %s, %s, %s left", units.FormatBytes(doneBytes),
 		units.FormatBytes(totalBytes), admin.FormatRate(int64(rate)), admin.FormatSeconds(float64(totalBytes-doneBytes)/rate)))
 }
 
@@ -93,18 +93,22 @@ func writeVerifyReport(output io.Writer, report *admin.VerifyReport) {
 		default:
 			result = "ok"
 		}
+		if replica.Error != "" && replica.End == replica.First {
+			rows = append(rows, []string{replica.Name, "?", "?", "-", "-", result})
+			continue
+		}
 		rows = append(rows, []string{
 			replica.Name, fmt.Sprint(replica.First.Offset), fmt.Sprint(replica.End.Offset),
 			units.FormatBytes(replica.ReadBytes), units.FormatBytes(replica.ComparedBytes), result,
 		})
 	}
 	writeTable(output, rows)
-	_, _ = fmt.Fprintln(output)
+	fmt.Fprintln(output)
 	for _, difference := range report.Differences {
-		_, _ = fmt.Fprintf(output, "%s differs between offsets %d and %d (positions %d and %d): %s\n", difference.Name,
+		fmt.Fprintf(output, "%s differs between offsets %d and %d (positions %d and %d): %s\n", difference.Name,
 			difference.From.Offset, difference.To.Offset, difference.From.Position, difference.To.Position, sanitizeText(difference.Reason))
 	}
 	if readCount := len(report.Replicas) - len(listUnreadReplicas(report)); report.Identical {
-		_, _ = fmt.Fprintf(output, "No difference; %d of %d replicas were read.\n", readCount, len(report.Replicas))
+		fmt.Fprintf(output, "No difference; %d of %d replicas were read.\n", readCount, len(report.Replicas))
 	}
 }

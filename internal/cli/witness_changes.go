@@ -124,7 +124,7 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 	}
 	if flags.dryRun {
 		return printText(command, func(output io.Writer) {
-			_, _ = fmt.Fprintf(output, "Once %s votes, %s would be removed, which leaves %d witnesses.\n", added.Name, oldName, len(report.Add.Configuration.Witnesses)-1)
+			fmt.Fprintf(output, "Once %s votes, %s would be removed, which leaves %d witnesses.\n", added.Name, oldName, len(report.Add.Configuration.Witnesses)-1)
 		})
 	}
 	flags.wait, flags.ifEpoch = false, 0
