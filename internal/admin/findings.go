@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // Severity grades a Finding.
@@ -56,16 +56,14 @@ func diagnoseStatus(status *Status) []Finding {
 	findings.diagnoseWrites(status)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
-	for index := range status.Members {
-		findings.diagnoseReplication(status, &status.Members[index])
-		findings.diagnoseDisk(status, &status.Members[index])
-	}
+	findings.diagnoseMembers(status)
 	return findings
 }
 
 func (l *findingList) diagnoseWrites(status *Status) {
 	switch {
 	case status.Writable:
+		l.diagnoseSuspicion(status)
 	case status.primary == nil:
 		l.diagnoseFailover(status)
 	case status.primary.FreeBytes <= 0:
@@ -81,6 +79,20 @@ func (l *findingList) diagnoseWrites(status *Status) {
 			"writes wait for a synchronous standby, and replacing it needs a witness majority")
 	default:
 		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
+	}
+}
+
+// diagnoseSuspicion reports a working primary that is cut off from witnesses.
+func (l *findingList) diagnoseSuspicion(status *Status) {
+	var suspicious []string
+	for _, witness := range status.Witnesses {
+		if witness.Reachable && witness.report.PrimaryUnreachable != "" && witness.report.Term == status.Term {
+			suspicious = append(suspicious, witness.Name)
+		}
+	}
+	if len(suspicious) > 0 {
+		l.add(SeverityWarning, "primary_suspected", "", "the primary %s accepts writes, but is unreachable from %s; repair the network",
+			status.Primary, formatNames(suspicious))
 	}
 }
 
@@ -104,19 +116,30 @@ func (l *findingList) diagnoseFailover(status *Status) {
 }
 
 func (l *findingList) diagnoseWitnesses(status *Status) {
-	if status.WitnessMajority {
+	if !status.WitnessMajority {
+		var command string
 		for _, witness := range status.Witnesses {
-			l.diagnoseWitness(witness)
+			if witness.NeedsTrustDisks {
+				command = witness.report.Command
+			}
 		}
+		l.add(SeverityCritical, "no_witness_majority", command, "%s", describeMissingMajority(status))
 		return
 	}
-	var command string
+	var unreachable []string
 	for _, witness := range status.Witnesses {
-		if witness.NeedsTrustDisks {
-			command = witness.report.Command
+		if witness.Reachable || witness.Learner {
+			l.diagnoseWitness(witness)
+		} else {
+			unreachable = append(unreachable, witness.Name)
 		}
 	}
-	l.add(SeverityCritical, "no_witness_majority", command, "%s", describeMissingMajority(status))
+	if len(unreachable) > 0 {
+		configuration := status.Configuration
+		l.add(SeverityWarning, "witness_unreachable", "epochlog witness replace "+unreachable[0]+" NEW_NAME --address HOST:PORT",
+			"%d of %d witnesses vote, and %d are needed; start or replace %s",
+			status.countVoting(configuration), configuration.CountVoters(), configuration.GetMajority(), formatNames(unreachable))
+	}
 }
 
 func describeMissingMajority(status *Status) string {
@@ -135,21 +158,20 @@ func describeMissingMajority(status *Status) string {
 		status.countVoting(configuration), configuration.CountVoters(), configuration.GetMajority(), advice)
 }
 
-func (l *findingList) diagnoseWitness(witness WitnessStatus) {
+func (l *findingList) diagnoseWitness(entry WitnessStatus) {
 	switch {
-	case witness.Learner && !witness.Reachable:
-		l.add(SeverityWarning, "witness_learner", "epochlog witness --config "+witness.Name+"/config.toml",
-			"witness %s has no vote until it runs at %s and catches up", witness.Name, witness.Address)
-	case witness.Learner:
-		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up", witness.Name)
-	case !witness.Reachable:
-		l.add(SeverityWarning, "witness_unreachable", "epochlog witness replace "+witness.Name+" NEW_NAME --address HOST:PORT",
-			"witness %s is unreachable (%s); start it, or replace it", witness.Name, witness.Detail)
-	case !witness.Voting:
-		l.add(SeverityWarning, "witness_not_voting", witness.report.Command,
-			"witness %s does not vote: %s", witness.Name, cmp.Or(witness.Detail, "it has no leader"))
-	case witness.Leader && witness.report.Halted:
-		l.add(SeverityCritical, "witnesses_halted", witness.report.Command, "%s", witness.Detail)
+	case entry.Learner && !entry.Reachable:
+		l.add(SeverityWarning, "witness_learner", "epochlog witness --config "+entry.Name+"/config.toml",
+			"witness %s has no vote until it runs at %s and catches up", entry.Name, entry.Address)
+	case entry.Learner:
+		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up", entry.Name)
+	case !entry.report.Quorum && entry.report.State == witness.StateFollower:
+		l.add(SeverityWarning, "witness_not_voting", "", "witness %s runs, but cannot reach the leader of the witnesses", entry.Name)
+	case !entry.Voting:
+		l.add(SeverityWarning, "witness_not_voting", entry.report.Command,
+			"witness %s does not vote: %s", entry.Name, cmp.Or(entry.Detail, "it has no leader"))
+	case entry.Leader && entry.report.Halted:
+		l.add(SeverityCritical, "witnesses_halted", entry.report.Command, "%s", entry.Detail)
 	}
 }
 
@@ -175,89 +197,5 @@ func (l *findingList) diagnoseIntents(status *Status) {
 			l.add(SeverityOK, "remote_sync_standby", "", "%s is synchronous, so every write waits for the link from %s to %s",
 				member.Name, primarySite, member.Site)
 		}
-	}
-}
-
-func (l *findingList) diagnoseReplication(status *Status, member *MemberStatus) {
-	removeCommand := "epochlog standby remove " + member.Name
-	severity := SeverityWarning
-	if member.HoldSecondsLeft != nil && *member.HoldSecondsLeft < criticalTimeLeft.Seconds() {
-		severity = SeverityCritical
-	}
-	switch {
-	case member.Role == topology.RolePrimary:
-	case member.Role == topology.RoleNeedsResync:
-		l.add(SeverityWarning, "needs_resync", removeCommand,
-			"no log is held for %s; it copies the log again once it is connected, or you can retire it", member.Name)
-	case member.Role == topology.RoleJoining && !member.Reachable && !member.Connected:
-		l.add(severity, "joining_unreachable", "epochlog node --config "+member.Name+"/config.toml",
-			"%s joins once it runs at %s%s", member.Name, member.Address, describeHold(member))
-	case !member.Reachable:
-		l.add(severity, "member_unreachable", removeCommand,
-			"%s is unreachable (%s)%s; start it, or retire it", member.Name, member.Detail, describeHold(member))
-	case status.primary == nil:
-	case !member.Connected:
-		l.add(severity, "member_disconnected", removeCommand,
-			"%s runs, but the primary is not connected to it%s; repair the link, or retire it", member.Name, describeHold(member))
-	case member.CatchUpSeconds != nil:
-		l.add(SeverityOK, "catching_up", "", "%s has %s to copy at %s, and catches up in about %s", member.Name,
-			units.FormatBytes(int64(*member.LagBytes)), FormatRate(*member.ReceiveBytesPerSecond), FormatSeconds(*member.CatchUpSeconds))
-	case status.isBehind(member) && *member.ReceiveBytesPerSecond == 0:
-		// The rate of a new connection is not measured yet, so it forecasts nothing.
-		l.add(SeverityWarning, "no_progress", "", "%s has %s to copy, and no progress has been measured yet",
-			member.Name, units.FormatBytes(int64(*member.LagBytes)))
-	case status.isBehind(member):
-		l.add(severity, "not_gaining", removeCommand,
-			"%s cannot gain on the primary: it receives %s while the log grows by %s%s; give it a faster link or disk, or retire it",
-			member.Name, FormatRate(*member.ReceiveBytesPerSecond), FormatRate(*status.WriteBytesPerSecond), describeHold(member))
-	}
-}
-
-// describeHold returns a clause about the log held for member, or "".
-func describeHold(member *MemberStatus) string {
-	if member.HeldBytes == nil || *member.HeldBytes == 0 {
-		return ""
-	}
-	clause := "; " + units.FormatBytes(*member.HeldBytes) + " is held for it"
-	if member.HoldSecondsLeft != nil {
-		clause += ", with " + FormatSeconds(*member.HoldSecondsLeft) + " left before it needs a resync"
-	}
-	return clause
-}
-
-func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
-	if !member.Reachable {
-		return
-	}
-	if member.node.Report.Damaged {
-		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged log, which it repairs from a peer", member.Name)
-	}
-	if member.node.HasDamagedHistory {
-		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damage in history that a peer has released, so it may be beyond repair", member.Name)
-	}
-	if *member.FreeBytes <= 0 && member.Role != topology.RolePrimary {
-		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status), "%s has no free space above its reserve", member.Name)
-	}
-}
-
-// suggestSpaceCommand names the command that frees the most log: the removal of
-// the standby with the largest hold if that hold covers most of the retained
-// log, and otherwise a shorter history.
-func suggestSpaceCommand(status *Status) string {
-	var largest *MemberStatus
-	for index := range status.Members {
-		member := &status.Members[index]
-		if member.HeldBytes != nil && (largest == nil || *member.HeldBytes > *largest.HeldBytes) {
-			largest = member
-		}
-	}
-	window := status.Configuration.Policy.History
-	switch {
-	case window.UntilTrim:
-		return "epochlog trim OFFSET"
-	case largest != nil && *largest.HeldBytes > max(window.Bytes, getRetainedBytes(status.primary)/2):
-		return "epochlog standby remove " + largest.Name
-	default:
-		return "epochlog policy set history_bytes SIZE"
 	}
 }

@@ -70,6 +70,21 @@ func (c *Client) PlanChange(ctx context.Context, change topology.Change) (*Outco
 }
 
 func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	if !request.Kind.IsOverride() {
+		return c.retryRequest(ctx, request)
+	}
+	// The operator may reach a primary that a partition hides from the witnesses.
+	status, statusErr := c.GetStatus(ctx)
+	outcome, err := c.retryRequest(ctx, request)
+	if err == nil && statusErr == nil && status.Writable && outcome.Evidence != nil {
+		outcome.Risks = append(outcome.Risks, fmt.Sprintf(
+			"%s STILL ACCEPTS WRITES, at offset %d; whatever it saves until it learns of the new term is lost too, so stop it",
+			status.Primary, *status.SavedOffset))
+	}
+	return outcome, err
+}
+
+func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
 	var deadline time.Time
 	mayBeCommitted := false
 	for attempt := 0; ; attempt++ {
