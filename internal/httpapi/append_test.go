@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -208,17 +209,29 @@ func TestStalledUploadsAreBoundedAndSpareSmallAppends(t *testing.T) {
 	}
 }
 
-func TestStalledBodyTimesOut(t *testing.T) {
+func TestRefusalReachesClientThatSendsFirst(t *testing.T) {
+	const size = maxAppendBodyBytes + 1
+	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+fmt.Sprintf("Content-Length: %d\r\n\r\n", size))
+	_, err := connection.Write(make([]byte, size))
+	requireNoError(t, err)
+	if actual := readStatus(t, connection); actual != http.StatusRequestEntityTooLarge {
+		t.Fatalf("status is %d, expected 413", actual)
+	}
+}
+
+func TestStalledBodyTimesOutAndClosesConnection(t *testing.T) {
 	t.Parallel()
 	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+"Content-Length: 10\r\n\r\n12345")
-	if actual := readStatus(t, connection); actual != http.StatusBadRequest {
-		t.Fatalf("status is %d, expected 400", actual)
+	requireNoError(t, connection.SetReadDeadline(time.Now().Add(6*baseTransferTimeout)))
+	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 400") {
+		t.Fatalf("response is %q (%v), expected status 400 and the end of the connection", response, err)
 	}
 }
 
 func TestUnknownPathAndMethod(t *testing.T) {
 	server := startFixture(t, &fakeNode{})
 	server.get(t, "/v2/records").requireError(t, 404, "not_found", "")
+	server.post(t, "//v1/records", mediaTypeRecord, "a").requireError(t, 404, "not_found", OutcomeRefused)
 	response := server.post(t, "/v1/bounds", "", "")
 	response.requireError(t, 405, "method_not_allowed", OutcomeRefused)
 	if allowed := response.header.Get("Allow"); allowed != "GET" {

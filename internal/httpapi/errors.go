@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -82,5 +83,15 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 			failure.Outcome = OutcomeUnknown
 		}
 	}
+	controller := http.NewResponseController(writer)
+	_ = controller.EnableFullDuplex()                     // HTTP/1.1 supports it.
 	_ = writeJSONStatus(writer, failure.Status, &failure) // An Error always marshals.
+
+	// Many clients read the response only after they have sent the whole body.
+	// Closing early would turn their refusal into an unknown outcome, so the
+	// rest is discarded, until the request's read deadline.
+	_ = controller.Flush()
+	if _, err := io.Copy(io.Discard, request.Body); err != nil {
+		panic(http.ErrAbortHandler) // The rest of the body must not be parsed as a request.
+	}
 }

@@ -8,6 +8,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 
@@ -37,20 +38,14 @@ func newRouter(routes []route) http.Handler {
 		routesByPath[entry.path] = append(routesByPath[entry.path], entry)
 	}
 	mux := http.NewServeMux()
-	for path, candidates := range routesByPath {
-		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+	for pattern, candidates := range routesByPath {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := dispatchRequest(candidates, writer, request); err != nil {
 				writeError(writer, request, err)
 			}
 		})
 	}
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeError(writer, request, &Error{
-			Status:  http.StatusNotFound,
-			Code:    "not_found",
-			Message: fmt.Sprintf("this process has no endpoint %q", request.URL.Path),
-		})
-	})
+	mux.HandleFunc("/", refusePath)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
@@ -59,7 +54,21 @@ func newRouter(routes []route) http.Handler {
 			// drains. It clears the deadline at the end of the body.
 			setReadDeadline(writer, 0)
 		}
+		// ServeMux would redirect a path such as //v1/records, and curl --fail
+		// takes a redirect for a success.
+		if escaped := request.URL.EscapedPath(); path.Clean(escaped) != escaped {
+			refusePath(writer, request)
+			return
+		}
 		mux.ServeHTTP(writer, request)
+	})
+}
+
+func refusePath(writer http.ResponseWriter, request *http.Request) {
+	writeError(writer, request, &Error{
+		Status:  http.StatusNotFound,
+		Code:    "not_found",
+		Message: fmt.Sprintf("this process has no endpoint %q", request.URL.Path),
 	})
 }
 
