@@ -120,9 +120,10 @@ func newCommitSet(b *testing.B, retainedBytes ids.Position) []*benchmarkLog {
 	return []*benchmarkLog{newBenchmarkLog(b, retainedBytes), newBenchmarkLog(b, retainedBytes), newBenchmarkLog(b, retainedBytes)}
 }
 
-func reportLatencies(b *testing.B, operation func()) {
+func reportLatencies(b *testing.B, prepare, operation func()) {
 	var latencies []time.Duration
 	for b.Loop() {
+		prepare()
 		start := time.Now()
 		operation()
 		latencies = append(latencies, time.Since(start))
@@ -137,7 +138,7 @@ func reportLatencies(b *testing.B, operation func()) {
 func BenchmarkCommit(b *testing.B) {
 	const flushBytes = 16 << 10
 	measure := func(b *testing.B, logs []*benchmarkLog, flushBytes int) {
-		reportLatencies(b, func() { writeSimultaneously(logs, flushBytes) })
+		reportLatencies(b, func() {}, func() { writeSimultaneously(logs, flushBytes) })
 	}
 	for _, flushBytes := range []int{1 << 10, flushBytes} {
 		b.Run(fmt.Sprintf("new/%dKiB", flushBytes>>10), func(b *testing.B) { measure(b, newCommitSet(b, noLimit), flushBytes) })
@@ -228,6 +229,8 @@ func BenchmarkCold(b *testing.B) {
 			}
 		})
 	}
+	_, err := log.Digest(0, view.End.Position) // The first pass also pays for unused memory.
+	requireNoError(b, err)
 	measure("file", func(b *testing.B) {
 		for _, source := range view.segments {
 			file, err := os.Open(log.getPath(source))
@@ -252,9 +255,11 @@ func BenchmarkCold(b *testing.B) {
 		requireNoError(b, err)
 	})
 	b.Run("seek", func(b *testing.B) {
+		var offset ids.Offset
 		reportLatencies(b, func() {
-			offset := rand.N(view.End.Offset)
+			offset = rand.N(view.End.Offset)
 			log.dropCache(view.segments[findSegmentByOffset(view.segments, offset)])
+		}, func() {
 			_, err := log.Seek(offset)
 			requireNoError(b, err)
 		})

@@ -96,6 +96,7 @@ func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
 
 // diagnoseFailedRead tells damage from a span that the caller chose wrongly.
 func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range, cause error) error {
+	l.dropCache(source.segment) // The page cache may hold an intact copy.
 	if _, err := l.checkSegment(view, source); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -251,4 +252,20 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "format version 1") {
 		t.Fatalf("error is %v, expected one that names the format version", err)
 	}
+}
+
+func TestScrubOnTheRealFileSystem(t *testing.T) {
+	t.Parallel()
+	log, err := Open(Options{Directory: t.TempDir()})
+	requireNoError(t, err)
+	defer log.Close()
+	source := &history{}
+	appendAndFlush(t, log, source.addSegments(2, 3, 5000))
+	// A size that is not a multiple of the block size ends a direct read early.
+	requireNoError(t, os.Truncate(log.getPath(log.segments[0]), int64(source.getPoint(3).Position+100)))
+	scrubWholeLog(t, log)
+	requireEqual(t, "damage", log.damage, []Range{{source.getPoint(3).Position, source.getPoint(4).Position}})
+	requireNoError(t, log.Repair(source.getBytes(3, 4)))
+	scrubWholeLog(t, log)
+	requireContent(t, log, source)
 }

@@ -39,6 +39,21 @@ func (l *Log) readSegment(source segment, destination []byte, position ids.Posit
 	return errors.Join(readPadded(file, destination, source.getFileOffset(position)), file.Close())
 }
 
+// readSegmentDirectly is readSegment without the page cache. It reads nothing
+// ahead, so a slow sequential reader causes no bursts on the device.
+func (l *Log) readSegmentDirectly(source segment, destination []byte, position ids.Position) error {
+	file, err := l.fs.Open(l.getPath(source), vfs.Direct)
+	if err != nil {
+		return err
+	}
+	offset := source.getFileOffset(position)
+	skippedBytes := offset % blockSize
+	blocks := allocateAligned(roundUpToBlock(skippedBytes + int64(len(destination))))
+	err = readPadded(file, blocks, offset-skippedBytes)
+	copy(destination, blocks[skippedBytes:])
+	return errors.Join(err, file.Close())
+}
+
 // dropCache makes the next read of a segment come from the device. A failure
 // is left for that read to report.
 func (l *Log) dropCache(source segment) {

@@ -59,7 +59,7 @@ func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, maxBytes in
 	case span.From >= span.To:
 		return buffer, nil
 	case span.From < diskEnd:
-		return l.readFromDisk(view, buffer, span, maxBytes)
+		return l.readFromDisk(view, buffer, span, maxBytes, l.readSegment)
 	}
 	result, err := fetchBatches(buffer, span, maxBytes, false, l.copyFromCache)
 	if errors.Is(err, errInvalid) {
@@ -72,14 +72,16 @@ func newBoundaryError(span Range) error {
 	return fmt.Errorf("%w: no batch starts at position %d and ends by %d", ErrOutOfRange, span.From, span.To)
 }
 
-func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, maxBytes int) ([]byte, error) {
+func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, maxBytes int,
+	read func(segment, []byte, ids.Position) error,
+) ([]byte, error) {
 	source := view.findExtent(span.From)
 	span.To = min(span.To, source.end.Position, view.Durable.Position)
 	if err := l.checkKnownDamage(span.From); err != nil {
 		return nil, err
 	}
 	result, err := fetchBatches(buffer, span, maxBytes, true, func(destination []byte, position ids.Position) error {
-		return l.readSegment(source.segment, destination, position)
+		return read(source.segment, destination, position)
 	})
 	if errors.Is(err, errInvalid) || isMediaError(err) {
 		err = l.diagnoseFailedRead(view, source, span, err)

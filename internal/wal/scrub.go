@@ -40,10 +40,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 
 func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, error) {
 	source := view.findExtent(l.scrubPosition)
-	if l.scrubPosition == source.start.Position {
-		l.dropCache(source.segment)
-	}
-	buffer, err := l.readFromDisk(view, buffer, Range{l.scrubPosition, noLimit}, maxBytes)
+	buffer, err := l.readFromDisk(view, buffer, Range{l.scrubPosition, noLimit}, maxBytes, l.readSegmentDirectly)
 	if errors.Is(err, ErrDamaged) {
 		if damaged, found := l.findDamage(l.scrubPosition); found {
 			l.scrubPosition = damaged.To
