@@ -20,16 +20,16 @@ type HistoryEntry struct {
 // NewHistoryEntry describes the change that turned previous into current.
 // previous is nil for KindGenesis.
 func NewHistoryEntry(previous, current *Configuration, change Change) HistoryEntry {
-	summary := summarizeChange(previous, current, change)
+	parts := []string{summarizeChange(previous, current, change)}
 	for _, tombstone := range current.Tombstones {
 		if tombstone.Removed == current.Epoch && change.Kind != KindRemoveStandby {
-			summary += "; removed " + tombstone.Member.Name
+			parts = append(parts, "removed "+tombstone.Member.Name)
 		}
 	}
 	if change.Kind == KindAdopt {
 		change.Evidence = nil // It is a whole configuration.
 	}
-	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: summary}
+	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: strings.Join(parts, "; ")}
 }
 
 func summarizeChange(previous, current *Configuration, change Change) string {

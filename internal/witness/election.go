@@ -49,7 +49,7 @@ func (c *Core) tickGroup() {
 		c.group.node.Tick()
 		return
 	}
-	c.group.node.TickQuiesced() //nolint:staticcheck // The only way to expire the leader's lease without Raft's random timer.
+	c.group.node.TickQuiesced() // Expires the leader's lease, but starts no election.
 	if c.group.election.remainingTicks--; c.group.election.remainingTicks <= 0 {
 		c.resetElectionTimer(preVoteTicks)
 		// Campaign never fails. It does nothing on a learner or a removed witness.

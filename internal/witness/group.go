@@ -161,10 +161,12 @@ func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
 			continue
 		}
 		envelope := &raftEnvelope{Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip()}
-		if kind == raftpb.MsgVote {
+		switch kind {
+		case raftpb.MsgVote:
 			envelope.Session = c.group.session
-		} else if kind == raftpb.MsgVoteResp {
+		case raftpb.MsgVoteResp:
 			envelope.Session = recipient.session
+		default:
 		}
 		c.sendMessage(recipient.endpoint, message{Raft: envelope})
 	}

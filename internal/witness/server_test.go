@@ -1,0 +1,114 @@
+package witness_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// provisionWitnesses returns the configuration files of three witnesses. The
+// cluster's data node is a listener that never answers.
+func provisionWitnesses(t *testing.T) []string {
+	t.Helper()
+	description := &config.Topology{Policy: topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})}
+	description.Policy.SyncStandbys = 0
+	for index := range 4 {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		node := config.Node{Name: fmt.Sprintf("process-%d", index), Site: "main", Address: listener.Addr().String()}
+		if index == 0 {
+			description.Nodes = append(description.Nodes, node)
+			t.Cleanup(func() { _ = listener.Close() })
+		} else {
+			description.Witnesses = append(description.Witnesses, node)
+			defer func() { _ = listener.Close() }()
+		}
+	}
+	cluster, err := provision.Init(description, filepath.Join(t.TempDir(), "cluster"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var paths []string
+	for _, bundle := range cluster.Bundles {
+		if bundle.Role == pki.RoleWitness {
+			paths = append(paths, bundle.Path)
+		}
+	}
+	return paths
+}
+
+// startServers returns once the witnesses have a leader.
+func startServers(t *testing.T, paths []string) (servers []*witness.Server, stop func()) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	for _, path := range paths {
+		process, err := config.LoadProcess(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server, err := witness.New(process, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		servers = append(servers, server)
+		running.Go(func() {
+			if err := server.Serve(ctx, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for _, server := range servers {
+		for _, err := server.ReadConfiguration(ctx); err != nil; _, err = server.ReadConfiguration(ctx) {
+			if ctx.Err() != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return servers, stop
+}
+
+func TestServersCommitAndRestart(t *testing.T) {
+	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
+	paths := provisionWitnesses(t)
+	servers, stop := startServers(t, paths)
+	request := witness.Request{Change: topology.Change{Kind: topology.KindSetPolicy, Key: "sync_timeout", Value: "1s", Request: "once", Actor: "admin"}}
+	result, err := servers[0].Submit(t.Context(), request)
+	if err != nil || result.Current.Epoch != 2 || servers[0].GetConfiguration().Epoch != 2 {
+		t.Fatalf("Submit returned %+v, %v", result, err)
+	}
+	if current, err := servers[2].ReadConfiguration(t.Context()); err != nil || current.Policy.SyncTimeout != time.Second {
+		t.Fatalf("ReadConfiguration returned %+v, %v", current, err)
+	}
+	stop()
+	if _, err := servers[0].Submit(t.Context(), request); !errors.Is(err, witness.ErrUnavailable) {
+		t.Errorf("Submit on a stopped server returned %v", err)
+	}
+
+	servers, stop = startServers(t, paths)
+	defer stop()
+	if result, err := servers[1].Submit(t.Context(), request); err != nil || !result.AlreadyDone {
+		t.Errorf("the repeated request returned %+v, %v", result, err)
+	}
+	if history := servers[1].GetHistory(); len(history) != 2 || history[1].Change.Actor != "admin" {
+		t.Errorf("unexpected history %+v", history)
+	}
+}
