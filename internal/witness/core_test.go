@@ -193,6 +193,36 @@ func TestUnconfirmedProposalHasUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestChangesDoNotDelayFailover(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	term, requestCount := c.newest.Term, 0
+	var submitNext func()
+	submitNext = func() {
+		requestCount++
+		c.startRequest("w1", newPolicyRequest(requestCount), func(Result, error) { c.schedule(0, submitNext) })
+	}
+	for range 3 {
+		submitNext()
+	}
+	c.hosts["main-1"].frozen = true
+	c.waitUntil("a new term starts", c.newest.Policy.FailureTimeout+200*time.Millisecond, func() bool { return c.newest.Term > term })
+	if requestCount < 100 {
+		t.Errorf("only %d changes ran meanwhile", requestCount)
+	}
+}
+
+func TestDelayedReplyOfAnEarlierProcessIsIgnored(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	witness, successor := c.hosts["w3"], c.hosts["main-2"]
+	delayed := &wire.ProbeReply{Nonce: witness.core.newNonce(), Report: topology.Report{Process: topology.Process{Boot: "earlier"}}}
+	c.killHost("main-1")
+	c.runFor(time.Second)
+	c.checkWitness(witness, witness.core.Step(c.now, wire.Peer{Endpoint: successor.Endpoint}, &wire.Control{ProbeReply: delayed}))
+	if verdict := witness.core.GetStatus().PrimaryUnreachable; verdict != "" || c.newest.Primary() != successor.node.report.Process {
+		t.Errorf("the verdict on primary %v is %q", c.newest.Primary(), verdict)
+	}
+}
+
 func TestFailedFlushIsPermanent(t *testing.T) {
 	c := newCluster(t, 1, "main")
 	c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
@@ -229,7 +259,7 @@ func FuzzWitnessMessage(f *testing.F) {
 	for _, seed := range []string{
 		`{"raft":{"message":"CAgQBhgHIGNA/wE="}}`, `{"restart_query":{"empty":true,"include_image":true}}`,
 		`{"disk_report":{"nonce":{"boot":"boot-9","count":1},"last_term":99,"image":"AA==","witnesses":[{"name":"w3","address":"w3:7400"}]}}`,
-		`{"admission":{"nonce":{"boot":"boot-9","count":1},"image":""}}`, `{"suspicion":3}`, `{"vote_request":{"epoch":3}}`,
+		`{"admission":{"nonce":{"boot":"boot-9","count":1},"image":""}}`, `{"suspicion":2}`, `{"vote_request":{"epoch":3}}`,
 		`{"vote_reply":{"vote":{"witness":7,"epoch":3,"reason":"x"}}}`, `{"halt":{"epoch":9}}`,
 		`{"forward":{"kind":"failover","if_epoch":3,"evidence":{"reports":[{}]}}}`, `{"forward":{"kind":"set_commit_set","if_epoch":3}}`,
 	} {

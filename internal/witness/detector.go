@@ -145,6 +145,6 @@ func (c *Core) publishVerdict(repeat bool) {
 		c.answerVoteRequest()
 	}
 	if isSuspected && (changed || repeat) {
-		c.sendToLeader(message{Suspicion: &c.getConfiguration().Epoch})
+		c.sendToLeader(message{Suspicion: &c.detector.term})
 	}
 }

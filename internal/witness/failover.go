@@ -22,17 +22,29 @@ type obstacle struct {
 	command     string
 }
 
-func (c *Core) handleSuspicion(epoch ids.Epoch) {
-	if c.isLeader() && epoch == c.getConfiguration().Epoch {
-		c.leadership.suspectedAt = c.now
+func (c *Core) handleSuspicion(term ids.Term) {
+	if c.isLeader() && term == c.getConfiguration().Term {
+		c.leadership.suspectedAt, c.leadership.suspectedTerm = c.now, term
 	}
+}
+
+func (c *Core) isPrimarySuspected() bool {
+	return c.leadership.suspectedTerm == c.getConfiguration().Term && !c.hasElapsed(c.leadership.suspectedAt, suspicionTimeout)
+}
+
+// mustYieldToRound gives each epoch's round a head start on operators. Their
+// changes end the round, so a stream of them could put off a failover forever.
+func (c *Core) mustYieldToRound(change topology.Change) bool {
+	active := c.leadership.round
+	return change.Kind.GetOrigin() == topology.OriginOperator && !change.Kind.IsOverride() && c.isPrimarySuspected() &&
+		(active == nil || !c.hasElapsed(active.since, 2*stragglerTimeout))
 }
 
 // advanceFailover keeps a round going while any witness suspects the primary,
 // and proposes an appointment as soon as its evidence supports one.
 func (c *Core) advanceFailover() {
 	leading := c.leadership
-	if c.hasElapsed(leading.suspectedAt, suspicionTimeout) || c.replica.Halt != nil {
+	if !c.isPrimarySuspected() || c.replica.Halt != nil {
 		leading.round, leading.obstacle = nil, obstacle{}
 		return
 	}

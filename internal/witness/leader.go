@@ -33,15 +33,17 @@ type leadership struct {
 	barriers     map[string]*barrier
 	recordedAt   time.Time
 
-	round       *round
-	suspectedAt time.Time
+	round *round
+	// suspectedAt is when a witness last suspected the primary of suspectedTerm.
+	suspectedAt   time.Time
+	suspectedTerm ids.Term
 	// obstacle is why the last mature round appointed nobody.
 	obstacle obstacle
 }
 
 func (l *leadership) beginEpoch() {
 	l.changeInFlight, l.haltInFlight = false, false
-	l.round, l.suspectedAt, l.obstacle = nil, time.Time{}, obstacle{}
+	l.round, l.obstacle = nil, obstacle{}
 }
 
 // canProposeChange reports whether the applied configuration is the last one in the log.
@@ -53,7 +55,7 @@ func (c *Core) canProposeChange() bool {
 // again until the epoch ends.
 func (c *Core) proposeChange(change topology.Change) {
 	current := c.getConfiguration()
-	if !c.canProposeChange() || change.IfEpoch != current.Epoch {
+	if !c.canProposeChange() || change.IfEpoch != current.Epoch || c.mustYieldToRound(change) {
 		return
 	}
 	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {

@@ -18,8 +18,8 @@ type message struct {
 	Admission    *admission    `json:"admission,omitempty"`
 
 	// Suspicion tells the leader that the sender finds the primary of this
-	// epoch unreachable. It starts a round, and never counts as a vote.
-	Suspicion   *ids.Epoch   `json:"suspicion,omitempty"`
+	// term unreachable. It starts a round, and never counts as a vote.
+	Suspicion   *ids.Term    `json:"suspicion,omitempty"`
 	VoteRequest *voteRequest `json:"vote_request,omitempty"`
 	VoteReply   *voteReply   `json:"vote_reply,omitempty"`
 

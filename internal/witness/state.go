@@ -13,9 +13,9 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// MaxHistoryEntries is the number of epochs that the history keeps. It bounds
-// the size of a snapshot, and the time for which a request ID is remembered.
-const MaxHistoryEntries = 10_000
+// maxHistoryBytes bounds the history, to about 25,000 typical epochs, so that a
+// snapshot fits in one frame. A request ID is forgotten with its epoch.
+const maxHistoryBytes = 8 << 20
 
 // command is the content of a Raft entry. At most one field is set.
 type command struct {
@@ -50,6 +50,7 @@ type halt struct {
 type state struct {
 	Configuration *topology.Configuration `json:"configuration"`
 	History       []topology.HistoryEntry `json:"history"`
+	HistoryBytes  int                     `json:"history_bytes"`
 	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
 	Halt          *halt                   `json:"halt,omitempty"`
 
@@ -146,12 +147,18 @@ func (s *state) applyTransition(next *transition) {
 		s.Halt = nil
 	}
 	s.Configuration = next.Configuration
-	if len(s.History) >= MaxHistoryEntries {
+	s.appendHistory(next.Entry)
+}
+
+func (s *state) appendHistory(entry topology.HistoryEntry) {
+	s.History = append(s.History, entry)
+	s.HistoryBytes += len(encodeJSON(entry))
+	s.indexRequest(entry)
+	for s.HistoryBytes > maxHistoryBytes && len(s.History) > 1 {
 		delete(s.requests, s.History[0].Change.Request)
+		s.HistoryBytes -= len(encodeJSON(s.History[0]))
 		s.History = s.History[1:]
 	}
-	s.History = append(s.History, next.Entry)
-	s.indexRequest(next.Entry)
 }
 
 func (s *state) indexRequest(entry topology.HistoryEntry) {

@@ -54,8 +54,8 @@ func Bootstrap(fileSystem vfs.FS, directory string, genesis *topology.Configurat
 	if _, err := vfs.ReadFile(fileSystem, store.path); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already exists", store.path), err, store.close())
 	}
-	entry := topology.NewHistoryEntry(nil, genesis, topology.Change{Kind: topology.KindGenesis, Actor: "init"})
-	first := &state{Configuration: genesis, History: []topology.HistoryEntry{entry}, index: 1, term: 1}
+	first := &state{Configuration: genesis, index: 1, term: 1}
+	first.appendHistory(topology.NewHistoryEntry(nil, genesis, topology.Change{Kind: topology.KindGenesis, Actor: "init"}))
 	err = store.replaceImage(&image{Term: new(first.term), Commit: new(first.index), Snapshot: first.encodeSnapshot()})
 	return errors.Join(err, store.close())
 }
