@@ -28,7 +28,11 @@ func (c *Credentials) NewClientTLS(serverName string) *tls.Config {
 	// The default verification checks a host name against fixed roots. VerifyConnection
 	// replaces it, to check the identity against the current roots.
 	config.InsecureSkipVerify = true
-	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	// Clients reconnect by the thousand, so they use the cheapest key exchange. Links between
+	// servers are few and cross sites, so they keep Go's post-quantum default.
+	if !c.GetIdentity().Role.IsServer() {
+		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.getSnapshot().certificate, nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		server, err := c.verifyPeer(&state, x509.ExtKeyUsageServerAuth)

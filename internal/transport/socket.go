@@ -46,13 +46,13 @@ func (s *socket) Close() error {
 //
 // A handshake computes twice: to answer the ClientHello, and to verify the client. Each step
 // has its own slots, so that started handshakes finish, and free their memory, ahead of the
-// backlog.
+// backlog. journal/tls.md compares the alternatives.
 type handshakeLimiter struct {
 	starting, finishing chan struct{}
 }
 
 func newHandshakeLimiter() *handshakeLimiter {
-	slotCount := max(1, (runtime.GOMAXPROCS(0)-1)/2) // Leaves a processor to poll the network.
+	slotCount := max(1, runtime.GOMAXPROCS(0)/2)
 	return &handshakeLimiter{starting: make(chan struct{}, slotCount), finishing: make(chan struct{}, slotCount)}
 }
 
