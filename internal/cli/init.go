@@ -91,7 +91,7 @@ func (r *initReport) writeText(output io.Writer) {
 		fmt.Fprintln(output, "First have your authority sign each tls/request.csr, and save the result beside it as certificate.pem.")
 	}
 	fmt.Fprintf(output, `Copy the bundle of each node and witness to its host, and there run one of:
-  sudo epochlog-install NAME                (as a systemd service)
+  sudo epochlog install NAME                (as a systemd service)
   epochlog ROLE --config NAME/config.toml
 Then, here:
   epochlog status --context %s
@@ -117,7 +117,7 @@ func writeBundleInstructions(output io.Writer, bundle provision.Bundle) {
 		fmt.Fprintf(output, "Have your authority sign %s, and save the result beside it as certificate.pem.\n", bundle.SigningRequest)
 	}
 	if bundle.Role.IsServer() {
-		fmt.Fprintf(output, "Copy it to the new host, and there run `sudo epochlog-install %[1]s` or `epochlog %[2]s --config %[1]s/config.toml`.\n", bundle.Name, bundle.Role)
+		fmt.Fprintf(output, "Copy it to the new host, and there run `sudo epochlog install %[1]s` or `epochlog %[2]s --config %[1]s/config.toml`.\n", bundle.Name, bundle.Role)
 	}
 }
 

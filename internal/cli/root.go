@@ -79,6 +79,7 @@ func NewRootCommand() *cobra.Command {
 	})
 	addCommandGroup(root, "Deployment:", []*cobra.Command{
 		newInitCommand(),
+		newInstallCommand(),
 		newNodeCommand(),
 		newWitnessCommand(),
 		newCertCommand(),
