@@ -172,7 +172,7 @@ func TestFindContextPath(t *testing.T) {
 func FuzzLoad(f *testing.F) {
 	f.Add(processText)
 	f.Add(topologyText + "[[links]]\nsites = [\"main\", \"east\"]\nround_trip = \"1ms\"\n")
-	f.Add("cluster = 'C'\n" + processText[strings.Index(processText, "[tls]"):])
+	f.Add("cluster = 'C'\ntls = { authority = 'a', certificate = 'c', key = 'k' }\nnodes = [{ name = 'n', address = 'a:1' }]")
 	f.Fuzz(func(t *testing.T, content string) {
 		path := writeTestFile(t, content)
 		process, processError := LoadProcess(path)
