@@ -105,13 +105,12 @@ func (r *statusRound) finish(configuration *topology.Configuration) (*Status, er
 		}
 		namesByProblem[problem] = append(namesByProblem[problem], endpoint.Name)
 	}
-	var message strings.Builder
-	message.WriteString("no process of the cluster reported a configuration")
+	var descriptions []string
 	for _, problem := range slices.Sorted(maps.Keys(namesByProblem)) {
 		slices.Sort(namesByProblem[problem])
-		fmt.Fprintf(&message, "\n  %s: %s", formatNames(namesByProblem[problem]), problem)
+		descriptions = append(descriptions, formatNames(namesByProblem[problem])+": "+problem)
 	}
-	return nil, errors.New(message.String())
+	return nil, fmt.Errorf("no process of the cluster reported its status (%s)", strings.Join(descriptions, "; "))
 }
 
 func (c *Client) fetchProcessStatus(ctx context.Context, endpoint wire.Endpoint) (*ProcessStatus, error) {

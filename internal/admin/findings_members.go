@@ -28,6 +28,8 @@ func (l *findingList) diagnoseMembers(status *Status) {
 			disconnected = append(disconnected, member)
 		case status.isBehind(member):
 			l.diagnoseCopy(status, member)
+		case !member.Readable && member.Role != topology.RoleJoining:
+			l.add(SeverityWarning, "not_readable", "", "%s serves no reads: %s", member.Name, member.Detail)
 		}
 		l.diagnoseDisk(status, &status.Members[index])
 	}

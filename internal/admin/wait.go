@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -188,7 +189,7 @@ func assessNewWitness(status *Status, name string) Progress {
 	case !witness.Reachable:
 		return newPending("witness %s to start at %s (%s)", name, witness.Address, witness.Detail)
 	default:
-		return newPending("witness %s to catch up", name)
+		return newPending("witness %s to catch up: %s", name, cmp.Or(witness.Detail, "it is a learner"))
 	}
 }
 

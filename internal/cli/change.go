@@ -27,8 +27,8 @@ type changeFlags struct {
 	ifEpoch uint64
 	reason  string
 	timeout units.Duration
-	// isConfirmed is set by a command that has already asked.
-	isConfirmed bool
+	// isStep marks one step of a command that has shown and confirmed its whole plan.
+	isStep bool
 }
 
 func addChangeFlags(command *cobra.Command) *changeFlags {
@@ -95,7 +95,7 @@ func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client
 		return nil, err
 	}
 	report := &changeReport{Outcome: outcome}
-	if err := printText(command, func(output io.Writer) { writeOutcome(output, outcome, !isShown) }); err != nil || f.dryRun {
+	if err := printText(command, func(output io.Writer) { writeOutcome(output, outcome, !isShown && !f.isStep) }); err != nil || f.dryRun {
 		return report, err
 	}
 	if onCommit != nil {
@@ -129,7 +129,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	ctx := command.Context()
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
 	// Trimming is an application's routine, and its argument names what it destroys.
-	isConfirmed = isConfirmed || f.isConfirmed || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
+	isConfirmed = isConfirmed || f.isStep || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
 	if f.dryRun || !isConfirmed {
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)

@@ -12,8 +12,8 @@ import (
 )
 
 // progressLine shows the progress of a long operation on stderr. On a terminal
-// it is one line that is redrawn. Elsewhere it is a line for each new stage and
-// one every few seconds, so that a log stays short.
+// it is one line that is redrawn. Elsewhere it is a line for each new stage, and
+// for a bar one every few seconds, so that a log stays short.
 type progressLine struct {
 	output  io.Writer
 	started time.Time
@@ -60,7 +60,7 @@ func (p *progressLine) showText(stage, text string) {
 			text = text[:width-1]
 		}
 		fmt.Fprint(p.output, eraseLine, text)
-	case stage != p.stage || now.Sub(p.printedAt) >= progressLogInterval:
+	case stage != p.stage || text != stage && now.Sub(p.printedAt) >= progressLogInterval:
 		fmt.Fprintln(p.output, text)
 	default:
 		return

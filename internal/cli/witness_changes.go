@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -107,14 +106,16 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 	}
 	added.Site = cmp.Or(added.Site, model.Site)
 
+	if old != nil {
+		printReplacementPlan(command, configuration, oldName, *added)
+	}
 	// Ask now, not after a wait of unknown length.
 	if old != nil && !flags.dryRun {
-		printProgress(command, "Plan: add %s in site %s, wait until it votes, then remove %s", added.Name, added.Site, oldName)
 		if err := confirmPlan(command); err != nil {
 			return err
 		}
 	}
-	flags.wait, flags.isConfirmed = true, true
+	flags.wait, flags.isStep = true, true
 	addition := topology.Change{Kind: topology.KindAddWitness, Witness: *added}
 	if report.Add, err = flags.executeChange(command, client, addition, newWitnessBundleWriter(command, added)); err != nil {
 		if report.Add != nil {
@@ -123,11 +124,20 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 		return err
 	}
 	if flags.dryRun {
-		return printText(command, func(output io.Writer) {
-			fmt.Fprintf(output, "Once %s votes, %s would be removed, which leaves %d witnesses.\n", added.Name, oldName, len(report.Add.Configuration.Witnesses)-1)
-		})
+		return nil
 	}
 	flags.wait, flags.ifEpoch = false, 0
 	report.Remove, err = flags.executeChange(command, client, topology.Change{Kind: topology.KindRemoveWitness, Name: oldName}, nil)
 	return err
+}
+
+func printReplacementPlan(command *cobra.Command, current *topology.Configuration, oldName string, added topology.Witness) {
+	printProgress(command, "Plan: add %s in site %s, wait until it votes, then remove %s", added.Name, added.Site, oldName)
+	final := *current
+	final.Witnesses = append(slices.DeleteFunc(slices.Clone(current.Witnesses), func(witness topology.Witness) bool {
+		return witness.Name == oldName || witness.Name == added.Name
+	}), added)
+	for _, finding := range admin.CheckWitnessPlacement(&final) {
+		printProgress(command, "  Note: afterwards, %s", finding.Message)
+	}
 }
