@@ -36,6 +36,7 @@ func addChangeFlags(command *cobra.Command) *changeFlags {
 	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "show the plan and change nothing")
 	command.Flags().BoolVar(&flags.wait, "wait", false, "wait until the change has taken full effect; interrupting abandons nothing")
 	command.Flags().Var(&flags.timeout, "timeout", "stop waiting after this time (default: never with --wait)")
+	command.Flags().Lookup("timeout").DefValue = "" // Otherwise the help adds "(default 0s)".
 	command.Flags().Uint64Var(&flags.ifEpoch, "if-epoch", 0, "refuse unless the current epoch is `N`")
 	command.Flags().StringVar(&flags.reason, "reason", "", "`text` to record in the history")
 	addYesFlag(command)

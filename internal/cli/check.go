@@ -31,7 +31,7 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		Args: cobra.NoArgs,
 	}
 	timeout := addReplyTimeoutFlag(command)
-	command.Flags().Var(&maxLag, "max-lag", "warn of an async standby that lags by more than this")
+	command.Flags().Var(&maxLag, "max-lag", "warn of an async standby that lags by more than this; 0 never warns")
 	command.Flags().Var(&certificateWarning, "certificate-warning", "warn of a certificate that expires within this time")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -5,7 +5,6 @@ package datacommands
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -35,25 +34,12 @@ func TestScripts(t *testing.T) {
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"expect-status": expectStatus,
+					"expect-status": clustertest.ExpectStatus,
 					"kill-node":     func(script *testscript.TestScript, _ bool, names []string) { script.Check(cluster.Kill(names...)) },
 					"await-refusal": func(*testscript.TestScript, bool, []string) { awaitRefusal(t, cluster) },
 				},
 			})
 		})
-	}
-}
-
-// expectStatus runs "expect-status STATUS PROGRAM ARGUMENT...".
-func expectStatus(script *testscript.TestScript, _ bool, arguments []string) {
-	actual, err := 0, script.Exec(arguments[1], arguments[2:]...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		actual = exit.ExitCode()
-	} else {
-		script.Check(err)
-	}
-	if strconv.Itoa(actual) != arguments[0] {
-		script.Fatalf("exit status is %d, expected %s", actual, arguments[0])
 	}
 }
 

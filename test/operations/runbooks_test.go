@@ -25,6 +25,7 @@ const runbookRecordCount = 500
 
 // TestRunbooks runs docs/runbooks.md from top to bottom on one cluster.
 func TestRunbooks(t *testing.T) {
+	t.Parallel()
 	page, prelude := readFile(t, "../../docs/runbooks.md"), readFile(t, "testdata/runbook_prelude.sh")
 	cluster := startCluster(t, devcluster.NewBirchmoorTopology())
 	provisionHost(cluster, "east-4", "east", false)

@@ -21,13 +21,15 @@ ssh() {
   local name=${1%.example}
   shift
   case "$*" in
-  "sudo epochlog install $name") epochlog install --help >/dev/null && epochlog dev start "$name" ;;
+  "sudo epochlog install $name") epochlog dev start "$name" ;;
   "sudo systemctl disable --now epochlog-node@$name") epochlog dev kill "$name" ;;
   "sudo systemctl restart epochlog-"*"@$name") epochlog dev kill "$name" && epochlog dev start "$name" ;;
   "sudo dpkg --install epochlog.deb") ;;
   *) return 127 ;;
   esac
 }
+
+sleep() { command sleep 0.1; }
 
 # refute fails if its command succeeds. Under set -e, "!" would not.
 refute() { if "$@"; then return 1; fi; }
