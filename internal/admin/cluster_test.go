@@ -163,7 +163,8 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil {
 		trace.GotConn(httptrace.GotConnInfo{})
 	}
-	status, body, err := http.StatusOK, any(process.ProcessStatus), error(nil)
+	var err error
+	status, body := http.StatusOK, any(process.ProcessStatus)
 	if request.URL.Path != PathProcess {
 		if status, body, err = process.serve(request); err != nil {
 			return nil, err

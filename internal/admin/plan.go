@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
@@ -243,8 +242,9 @@ func (p planner) describeSwitchover() {
 }
 
 func (p planner) describeOverride() {
-	if slices.ContainsFunc(p.status.Witnesses, func(witness WitnessStatus) bool { return witness.Reachable && witness.report.Halted }) {
-		p.Evidence = nil // Nobody is appointed.
+	// Halted witnesses turn the override into an adoption, which appoints nobody.
+	if p.next.ForcedTerm != ids.Term(p.next.Epoch) {
+		p.Evidence = nil
 		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost")
 		return
 	}

@@ -153,7 +153,9 @@ func assessJoin(status *Status, name string) Progress {
 		return newPending("the primary %s to connect to %s", status.Primary, name)
 	}
 	progress := newPending("%s to copy the log", name)
-	progress.Copying = member
+	if member.Role != topology.RolePrimary {
+		progress.Copying = member
+	}
 	return progress
 }
 

@@ -29,12 +29,15 @@ the others. It is safe unless a remaining disk was restored from an older image.
 --allow-data-loss appoints the best log on any reachable node, async standbys
 included. Saved records that only unreachable nodes have are lost; when such a node
 returns, it quarantines them.`,
-		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&trustDisks, "trust-disks", false, "appoint the best log among the commit set members that are reachable")
 	command.Flags().BoolVar(&allowDataLoss, "allow-data-loss", false, "appoint the best log among all reachable data nodes")
-	command.MarkFlagsMutuallyExclusive("trust-disks", "allow-data-loss")
-	command.MarkFlagsOneRequired("trust-disks", "allow-data-loss")
+	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
+		if trustDisks == allowDataLoss {
+			return errors.New("pass exactly one of --trust-disks and --allow-data-loss, as 'epochlog status' suggests; to move a healthy primary, use 'epochlog switchover'")
+		}
+		return nil
+	})
 	flags := addChangeFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 		if allowDataLoss {

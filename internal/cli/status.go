@@ -66,7 +66,6 @@ func watchStatus(command *cobra.Command, client *admin.Client, interval time.Dur
 		var frame bytes.Buffer
 		switch {
 		case ctx.Err() != nil:
-			return nil
 		case err != nil:
 			printProgress(command, "epochlog: %v", err)
 		case isJSONRequested(command):

@@ -21,7 +21,7 @@ func startCluster(t *testing.T, topology *config.Topology) *clustertest.Cluster 
 	go func() { stopped <- cluster.Serve(t.Context(), func() { close(listening) }) }()
 	select {
 	case <-listening:
-		t.Cleanup(func() { <-stopped })
+		t.Cleanup(func() { cluster.Must(<-stopped) })
 	case err := <-stopped:
 		t.Fatal(err)
 	}

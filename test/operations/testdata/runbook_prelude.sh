@@ -21,7 +21,7 @@ ssh() {
   local name=${1%.example}
   shift
   case "$*" in
-  "sudo epochlog install $name") epochlog dev start "$name" ;;
+  "sudo epochlog install $name") epochlog install --help >/dev/null && epochlog dev start "$name" ;;
   "sudo systemctl disable --now epochlog-node@$name") epochlog dev kill "$name" ;;
   "sudo systemctl restart epochlog-"*"@$name") epochlog dev kill "$name" && epochlog dev start "$name" ;;
   "sudo dpkg --install epochlog.deb") ;;
