@@ -37,7 +37,7 @@ func (c *Core) isPrimarySuspected() bool {
 func (c *Core) mustYieldToRound(change topology.Change) bool {
 	active := c.leadership.round
 	return change.Kind.GetOrigin() == topology.OriginOperator && !change.Kind.IsOverride() && c.isPrimarySuspected() &&
-		(active == nil || !c.hasElapsed(active.since, 2*stragglerTimeout))
+		(active == nil || !c.isRoundMature(active))
 }
 
 // advanceFailover keeps a round going while any witness suspects the primary,
@@ -55,7 +55,7 @@ func (c *Core) advanceFailover() {
 		leading.round = c.startRound()
 	}
 	found := c.attemptAppointment(leading.round)
-	if c.hasElapsed(leading.round.since, 2*stragglerTimeout) && found != leading.obstacle {
+	if c.hasElapsed(leading.round.since, maturityTimeout) && found != leading.obstacle {
 		if leading.obstacle = found; found.description != "" {
 			c.logger.Warn("cannot appoint a primary", "reason", found.description, "command", found.command)
 		}

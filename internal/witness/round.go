@@ -13,6 +13,8 @@ const (
 	roundLifetime = 2 * time.Second
 	// stragglerTimeout is how long a decision waits for replies that it can do without.
 	stragglerTimeout = 250 * time.Millisecond
+	// maturityTimeout is the age at which a round takes silence for absence.
+	maturityTimeout = 2 * stragglerTimeout
 )
 
 // round collects votes from the witnesses and reports from the data nodes. Its
@@ -139,6 +141,11 @@ func (c *Core) collectEvidence(active *round) *topology.Evidence {
 		}
 	}
 	return evidence
+}
+
+// isRoundMature reports whether no further reply is to be expected.
+func (c *Core) isRoundMature(active *round) bool {
+	return c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.since, maturityTimeout)
 }
 
 // hasAllReports reports whether every probed member replied or is known to be down.

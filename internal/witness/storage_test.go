@@ -102,6 +102,23 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	}
 }
 
+// commitUntilFailure sets max_hold_bytes to 1, 2 and so on, and returns the last
+// value that was acknowledged. It drives the Core alone, since the Core may fail.
+func commitUntilFailure(c *cluster, core *Core, lastValue int) (acknowledged int, err error) {
+	now := c.now
+	for value := 1; value <= lastValue && err == nil; value++ {
+		_, err = core.Submit(now, newPolicyRequest(value), func(_ Result, err error) {
+			requireNoError(c.t, err)
+			acknowledged = value
+		})
+		for acknowledged < value && err == nil {
+			now = now.Add(TickInterval)
+			err = core.Tick(now)
+		}
+	}
+	return acknowledged, err
+}
+
 // A group of one has no peer to hide a lost write.
 func TestPowerLossAtEveryDiskCall(t *testing.T) {
 	for failingCall, hasFailed := 0, true; hasFailed; failingCall++ {
@@ -113,17 +130,7 @@ func TestPowerLossAtEveryDiskCall(t *testing.T) {
 			}
 			return nil
 		})
-		var err error
-		for ticks := 0; ticks < 10 && err == nil; ticks++ {
-			err = only.core.Tick(c.now)
-		}
-		acknowledged := 0
-		for value := 1; value <= 3 && err == nil; value++ {
-			_, err = only.core.Submit(c.now, newPolicyRequest(value), func(_ Result, err error) {
-				requireNoError(t, err)
-				acknowledged = value
-			})
-		}
+		acknowledged, err := commitUntilFailure(c, only.core, 3)
 		hasFailed = err != nil
 		only.disk.SetFault(nil)
 		c.killHost("w1")

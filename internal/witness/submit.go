@@ -14,8 +14,6 @@ import (
 const (
 	submitTimeout  = 10 * time.Second
 	maxChangeBytes = 8 << 10
-	// surveyTimeout is how long an operator's request waits for silent processes.
-	surveyTimeout = 2 * stragglerTimeout
 )
 
 var (

@@ -43,7 +43,7 @@ func (c *Core) surveyCluster(pending *submission) bool {
 	if change.Kind.IsOverride() {
 		c.widenRound(active)
 	}
-	return c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.since, surveyTimeout)
+	return c.isRoundMature(active)
 }
 
 func (c *Core) getKnownSavedOffset() ids.Offset {
