@@ -104,7 +104,7 @@ function renderWitness(witness) {
  * Prevents a line break at the hyphen of a name such as main-2.
  * @type {(text: string) => (HTMLElement|string)[]}
  */
-const keepNamesWhole = (text) => text.split(/(\w+-\w+)/).map((part, index) => (index % 2 ? createElement("span", "unbroken", part) : part));
+const keepNamesWhole = (text) => text.split(/(\w+-\w+,?)/).map((part, index) => (index % 2 ? createElement("span", "unbroken", part) : part));
 
 /** @type {(entry: HistoryEntry) => HTMLElement} */
 export function renderEpoch({ epoch, term, summary, change }) {

@@ -33,7 +33,7 @@ const getValueMap = (plot, sample) => new Map(Object.entries(plot.getValues(samp
 /** @type {(minimum: number) => number} */
 export function roundSecondsStep(minimum) {
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(minimum, 1e-4)));
-  return magnitude * ([1, 2, 2.5, 5].find((factor) => factor * magnitude >= minimum) ?? 10);
+  return magnitude * ([1, 1.5, 2, 2.5, 5].find((factor) => factor * magnitude >= minimum) ?? 10);
 }
 
 /** @type {(minimum: number) => number} */
