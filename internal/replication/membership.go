@@ -166,7 +166,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		Process:   n.getProcess(),
 		Epoch:     n.getEpoch(),
 		Confirmed: n.member != nil,
-		Healthy:   n.member == nil || n.getFlushDuration(now) <= n.getPolicy().FailureTimeout,
+		Healthy:   n.isHealthy(now),
 		Damaged:   n.isDamaged(),
 		LastTerm:  state.Terms.LastTerm(),
 		First:     state.First,
@@ -176,6 +176,13 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		report.Saved = n.saved
 	}
 	return report
+}
+
+func (n *Node) isHealthy(now time.Time) bool {
+	if n.primary != nil && n.primary.isStuckAtDamage() {
+		return false
+	}
+	return n.member == nil || n.getFlushDuration(now) <= n.getPolicy().FailureTimeout
 }
 
 // predatesOverride reports whether an operator forced a new term after this

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -50,6 +52,19 @@ func (n *Node) isDamaged() bool {
 func (n *Node) hasDamagedHistory() bool {
 	_, to, found := n.log.GetDamage()
 	return found && to <= n.findSharedStart()
+}
+
+// isStuckAtDamage reports whether the only copy of some unsaved log is damaged.
+// A primary never takes back a batch, so only a new term can save anything more.
+func (p *primary) isStuckAtDamage() bool {
+	from, _, found := p.node.log.GetDamageAfter(p.node.saved.Position)
+	if !found || len(p.node.listRepairSources(from)) > 0 {
+		return false
+	}
+	standbys := p.node.GetConfiguration().CommitSet[1:]
+	return len(standbys) > 0 && !slices.ContainsFunc(standbys, func(process topology.Process) bool {
+		return !p.findStandby(process.Member).attached
+	})
 }
 
 // findCopyStart returns the point from which the primary can supply the log.

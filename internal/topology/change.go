@@ -152,7 +152,8 @@ type Report struct {
 	// Confirmed is true once the witnesses have confirmed its membership
 	// since it started. Until then Process.Member is not to be trusted.
 	Confirmed bool `json:"confirmed"`
-	// Healthy is false while a flush has lasted longer than failure_timeout.
+	// Healthy is false while a flush has lasted longer than failure_timeout, and
+	// on a primary that holds the only copy of some unsaved log, damaged.
 	Healthy bool `json:"healthy"`
 	// Damaged is true while the node knows of unrepaired damage in its log.
 	Damaged bool `json:"damaged,omitempty"`

@@ -49,7 +49,7 @@ func (d *detector) getVerdict() string {
 	case d.refusalCount >= refusalsAsProof:
 		return "its address refuses connections"
 	case d.unhealthy:
-		return "its flushes do not complete"
+		return "its flushes do not complete, or its unsaved log is damaged"
 	case d.silence >= d.timeout:
 		return fmt.Sprintf("no reply for %v", d.timeout)
 	default:
