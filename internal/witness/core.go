@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -212,6 +213,8 @@ func (c *Core) reactToConfiguration() {
 	c.answerVoteRequest()
 	if c.leadership != nil {
 		c.leadership.beginEpoch()
+		// A barrier that commits while its witness is removed is never confirmed.
+		maps.DeleteFunc(c.leadership.barriers, func(name string, _ *barrier) bool { return current.FindWitnessByName(name) == nil })
 	}
 }
 
