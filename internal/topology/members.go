@@ -90,7 +90,7 @@ func (c *Configuration) setSyncEligible(member *Member, value string) error {
 	if eligible == member.SyncEligible {
 		return ErrAlreadyDone
 	}
-	if !eligible && member.ID != c.Primary().Member {
+	if !eligible {
 		if err := c.checkSyncSetWithout(member); err != nil {
 			return err
 		}
@@ -191,15 +191,12 @@ func (c *Configuration) completeRemovals() {
 	c.clearUnusableSwitchoverTarget()
 }
 
-// canServeInCommitSet reports whether a member counts towards a full commit set.
-func (c *Configuration) canServeInCommitSet(member *Member) bool {
-	return member.CanEnterCommitSet() || member.ID == c.Primary().Member && !member.Retiring
-}
-
+// countCommitSetCandidates leaves out a primary that is not sync_eligible, since
+// any failover would take it out of the count.
 func (c *Configuration) countCommitSetCandidates() int {
 	count := 0
 	for index := range c.Members {
-		if c.canServeInCommitSet(&c.Members[index]) {
+		if c.Members[index].CanEnterCommitSet() {
 			count++
 		}
 	}
@@ -208,8 +205,11 @@ func (c *Configuration) countCommitSetCandidates() int {
 
 // checkSyncSetWithout refuses the loss of a member that the commit set needs.
 func (c *Configuration) checkSyncSetWithout(member *Member) error {
-	remaining := c.countCommitSetCandidates() - 1
-	if c.canServeInCommitSet(member) && remaining <= c.Policy.SyncStandbys {
+	remaining := c.countCommitSetCandidates()
+	if member.CanEnterCommitSet() {
+		remaining--
+	}
+	if (member.CanEnterCommitSet() || c.IsInCommitSet(member.ID)) && remaining <= c.Policy.SyncStandbys {
 		return Refuse("without %s, %d active sync_eligible data nodes would remain, but the primary and sync_standbys = %d need %d; add a standby or lower sync_standbys first",
 			member.Name, remaining, c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
 	}
