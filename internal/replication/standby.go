@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -58,6 +59,10 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
 	if member.State != topology.StateJoining {
 		s.hold = node.floor // It had at least this much when the floor was published.
+	}
+	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
+	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
+		s.hold = node.saved.Position // By the invariant. The floor may be that of a removed member.
 	}
 	s.maintainLink(now)
 	return s
