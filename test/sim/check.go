@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// check names a property. docs/simulator.md defines each.
+type check string
+
+const (
+	checkInvariant    check = "invariant"
+	checkDurable      check = "durable when saved"
+	checkSavedLog     check = "saved log"
+	checkRecovery     check = "recovery"
+	checkAppends      check = "appends"
+	checkLinearizable check = "linearizable"
+	checkReads        check = "reads"
+	checkStaleness    check = "staleness"
+	checkEpochs       check = "epochs"
+	checkOperators    check = "operator results"
+	checkFailover     check = "failover"
+	checkHolds        check = "holds"
+	checkZombies      check = "zombies"
+	checkNoHalt       check = "no halt"
+	checkNoPanic      check = "no panic"
+	checkProgress     check = "progress"
+	checkScenario     check = "scenario"
+)
+
+// violation is a failed check. It ends the run, as a panic.
+type violation struct {
+	check   check
+	at      time.Duration
+	message string
+}
+
+func (v *violation) Error() string {
+	return fmt.Sprintf("check %q failed at %.6fs: %s", v.check, v.at.Seconds(), v.message)
+}
+
+func (s *simulation) fail(failed check, format string, arguments ...any) {
+	panic(&violation{failed, s.now, fmt.Sprintf(format, arguments...)})
+}

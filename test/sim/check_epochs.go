@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// epoch is a committed configuration, as first seen on any witness.
+type epoch struct {
+	configuration *topology.Configuration
+	encoded       []byte
+	change        topology.Change
+	committedAt   time.Duration
+}
+
+func (s *simulation) getNewest() *topology.Configuration {
+	return s.epochs[len(s.epochs)-1].configuration
+}
+
+func (s *simulation) getConfiguration(number ids.Epoch) *topology.Configuration {
+	return s.epochs[number-1].configuration
+}
+
+// findMember returns the newest configuration's member at a host, or nil.
+func (s *simulation) findMember(h *host) *topology.Member {
+	if member := s.getNewest().FindMemberByName(h.Name); member != nil && member.Address == h.Address {
+		return member
+	}
+	return nil
+}
+
+func (s *simulation) getMemberHost(id ids.MemberID) *host {
+	return s.hostsByAddress[s.getNewest().FindMember(id).Address]
+}
+
+func encodeConfiguration(configuration *topology.Configuration) []byte {
+	encoded, err := json.Marshal(configuration)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func (w *witnessShell) checkState() {
+	s, current := w.sim, w.core.GetConfiguration()
+	if current != w.configuration {
+		for _, entry := range w.core.GetHistory() {
+			if entry.Epoch > s.getNewest().Epoch {
+				s.recordEpoch(entry)
+			}
+		}
+		s.checkConfiguration(w.process, current)
+		w.configuration, w.host.appliedEpoch = current, current.Epoch
+	}
+	w.observeSilence()
+}
+
+// checkConfiguration requires that there is one configuration for each epoch.
+func (s *simulation) checkConfiguration(holder *process, actual *topology.Configuration) {
+	if actual.Epoch > s.getNewest().Epoch {
+		s.fail(checkEpochs, "%s holds epoch %d, which no witness has committed", holder.boot, actual.Epoch)
+	}
+	if s.checkedConfigurations[actual] {
+		return
+	}
+	if expected, encoded := s.epochs[actual.Epoch-1].encoded, encodeConfiguration(actual); !bytes.Equal(encoded, expected) {
+		s.fail(checkEpochs, "%s holds a second configuration for epoch %d:\n%s\nexpected\n%s", holder.boot, actual.Epoch, encoded, expected)
+	}
+	s.checkedConfigurations[actual] = true
+}
+
+// recordEpoch replays a history entry, since a witness may apply several in one step.
+func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
+	previous, change := s.epochs[len(s.epochs)-1], entry.Change
+	next, err := topology.Apply(previous.configuration, change)
+	if err != nil || next.Epoch != entry.Epoch {
+		s.fail(checkEpochs, "epoch %d (%s) does not follow from epoch %d: %v", entry.Epoch, entry.Summary, previous.configuration.Epoch, err)
+	}
+	s.trace(nil, "epoch %d: %s; commit set %v", entry.Epoch, entry.Summary, next.CommitSet)
+	s.count("epoch: " + string(change.Kind))
+	s.checkOperation(change)
+	s.checkAppointment(previous, next, change)
+	s.checkMembers(previous.configuration, next, change)
+	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})
+	s.proposals = nil
+	if next.ForcedTerm != previous.configuration.ForcedTerm {
+		s.recordOverride(change.Kind)
+	}
+	s.checkCommitSet()
+	s.onMilestone()
+}
+
+// recordOverride starts a timeline, unless the override has no excuse to lose
+// anything: trust_disks is safe while the disks are in fact trustworthy.
+func (s *simulation) recordOverride(kind topology.Kind) {
+	if kind == topology.KindTrustDisks && !s.hasLostDisk {
+		return
+	}
+	s.hasLostDisk = true
+	s.startTimeline(s.getNewest().Term)
+	for _, h := range s.listHosts(kindNode) {
+		h.disk.hasRegressed = true
+	}
+}
+
+func (s *simulation) checkMembers(previous, next *topology.Configuration, change topology.Change) {
+	isAdmission := change.Kind == topology.KindAddStandby || change.Kind == topology.KindResyncStandby
+	for _, member := range next.Members {
+		if previous.FindMember(member.ID) == nil && (!isAdmission || uint64(member.ID) < previous.NextID || member.State != topology.StateJoining) {
+			s.fail(checkZombies, "%s admits %s as member %d in state %s", change.Kind, member.Name, member.ID, member.State)
+		}
+	}
+	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 {
+		s.fail(checkInvariant, "%s resizes the commit set to %d, and sync_standbys is %d", change.Kind, count, next.Policy.SyncStandbys)
+	}
+	if change.Kind == topology.KindDropHold {
+		s.checkDroppedHold(previous, change)
+	}
+	if change.Kind == topology.KindDropHold || isAdmission {
+		// Its log may be discarded from now on.
+		name := change.Name + change.Member.Name
+		s.hostsByAddress[next.FindMemberByName(name).Address].disk.hasRegressed = true
+	}
+}
+
+// checkDroppedHold accepts the two stated reasons to give up on a member whose
+// disk is intact: max_hold_bytes, and a disk that fills.
+func (s *simulation) checkDroppedHold(previous *topology.Configuration, change topology.Change) {
+	member := previous.FindMemberByName(change.Name)
+	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
+	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
+	if s.isProtected(member) && !isLimited && !isFilling {
+		s.fail(checkHolds, "%s was stranded with an intact disk: %s", member.Name, change.Reason)
+	}
+	if isLimited || isFilling {
+		s.count("hold was dropped for lack of space")
+	}
+}
+
+// checkAppointment recounts the votes, and compares each with what its witness
+// could have known.
+func (s *simulation) checkAppointment(previous *epoch, next *topology.Configuration, change topology.Change) {
+	before := previous.configuration
+	if next.Term == before.Term && next.Primary() == before.Primary() {
+		return
+	}
+	if change.Kind == topology.KindSwitchover {
+		if before.SwitchoverTarget == 0 && !before.FindMember(before.Primary().Member).Retiring {
+			s.fail(checkFailover, "the primary handed over in epoch %d, and no operator had asked", before.Epoch)
+		}
+		return
+	}
+	if change.Evidence == nil {
+		s.fail(checkFailover, "%s started term %d without votes", change.Kind, next.Term)
+	}
+	primary := s.nodesByBoot[before.Primary().Boot]
+	voterCount, voteCount := 0, 0
+	for _, witness := range before.Witnesses {
+		if witness.Learner {
+			continue
+		}
+		voterCount++
+		voter := s.hostsByAddress[witness.Address]
+		isJustified := primary == nil || primary.hasEnded || voter.doubtedEpoch >= before.Epoch
+		for _, vote := range change.Evidence.Votes {
+			if vote.Witness == witness.ID && vote.Epoch == before.Epoch && isJustified {
+				voteCount++
+				break
+			}
+		}
+	}
+	if 2*voteCount <= voterCount {
+		s.fail(checkFailover, "%s deposed %s with %d justified votes of epoch %d among %d voters: %+v",
+			change.Kind, before.Primary().Boot, voteCount, before.Epoch, voterCount, change.Evidence.Votes)
+	}
+	if primary != nil && !primary.hasEnded {
+		s.count("running primary was deposed")
+	}
+}
+
+// probeObservation is the simulator's own record of a witness's probes in one term.
+type probeObservation struct {
+	term        ids.Term
+	firstCount  uint64
+	answeredAt  time.Time
+	isUnhealthy bool
+}
+
+func (w *witnessShell) observeProbe(probe *wire.Probe) {
+	if w.probes.term != w.configuration.Term {
+		w.probes = probeObservation{term: w.configuration.Term, firstCount: probe.Nonce.Count, answeredAt: w.readClock()}
+	}
+}
+
+func (w *witnessShell) observeProbeReply(reply *wire.ProbeReply) {
+	isCurrent := reply.Nonce.Boot == w.boot && w.probes.term != 0 && reply.Nonce.Count >= w.probes.firstCount
+	if isCurrent && reply.Report.Process.Boot == w.configuration.Primary().Boot {
+		w.probes.answeredAt, w.probes.isUnhealthy = w.readClock(), !reply.Report.Healthy
+	}
+}
+
+// observeSilence records the epochs in which the witness may vote against a
+// primary that is still running.
+func (w *witnessShell) observeSilence() {
+	if current := w.configuration; current != nil && w.probes.term == current.Term && current.Term != 0 &&
+		(w.probes.isUnhealthy || w.readClock().Sub(w.probes.answeredAt) >= current.Policy.FailureTimeout) {
+		w.host.doubtedEpoch = max(w.host.doubtedEpoch, current.Epoch)
+	}
+}

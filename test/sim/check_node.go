@@ -1,0 +1,282 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wal"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// nodeObservation is a node's state after its previous step.
+type nodeObservation struct {
+	first                 ids.Position
+	tip, durable, saved   *batch
+	configuration         *topology.Configuration
+	epochAtStart          ids.Epoch
+	isReadable, isPrimary bool
+}
+
+// checkRecovery runs once the log is open. A disk that has not regressed keeps
+// every saved batch that it had reported durable.
+func (n *nodeShell) checkRecovery() {
+	s, disk, state := n.sim, n.host.disk, n.log.GetState()
+	n.epochAtStart, n.first = s.getNewest().Epoch, state.First.Position
+	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
+		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
+	}
+	expected := disk.durable
+	for expected != nil && !s.getNewestTimeline().contains(expected) {
+		expected = expected.parent
+	}
+	// A log may be emptied, to be copied anew, by a step that did not finish.
+	if member := s.findMember(n.host); !disk.hasRegressed && !n.tip.hasPrefix(expected) && (n.tip != nil || s.isProtected(member)) {
+		s.fail(checkRecovery, "%s recovered its log up to %+v, but %+v was durable and saved", n.boot, state.End, expected.End())
+	}
+	if !n.tip.hasPrefix(disk.durable) {
+		s.count("restart lost log that had been durable")
+	}
+	disk.durable = n.tip
+}
+
+func (n *nodeShell) checkState() {
+	s, state, view := n.sim, n.log.GetState(), n.core.GetReadView(n.readClock())
+	n.observeConfiguration(view.IsPrimary)
+	n.observeLog(state)
+	if view.Saved != n.saved.getEnd() || !n.tip.hasPrefix(n.saved) {
+		if n.saved = n.tip.findPrefix(view.Saved.Position); n.saved.getEnd() != view.Saved {
+			s.fail(checkSavedLog, "%s calls %+v saved, which is not in its log; that ends at %+v", n.boot, view.Saved, state.End)
+		}
+		if n.saved != nil {
+			s.recordSaved(n, n.saved)
+		}
+	}
+	n.checkInvariant()
+	n.checkStaleness(&view)
+	n.checkReadable(&view)
+	for _, run := range n.deferred {
+		run()
+	}
+	n.deferred = n.deferred[:0]
+}
+
+func (n *nodeShell) observeConfiguration(isPrimary bool) {
+	s, current := n.sim, n.core.GetConfiguration()
+	if current == n.configuration && isPrimary == n.isPrimary {
+		return
+	}
+	if n.configuration != nil && current.Epoch < n.configuration.Epoch {
+		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
+	}
+	s.checkConfiguration(n.process, current)
+	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
+		return
+	}
+	for _, standby := range n.getStatus().Primary.Standbys {
+		if current.FindMember(standby.Member) == nil {
+			s.fail(checkHolds, "%s keeps a hold for %s, which is not a member in epoch %d", n.boot, standby.Name, current.Epoch)
+		}
+	}
+}
+
+func (n *nodeShell) observeLog(state wal.State) {
+	s, previous := n.sim, n.tip
+	if state.End.Position != n.tip.getEnd().Position || n.tip != nil && state.LastChecksum != n.tip.Checksum {
+		if known := s.batches[batchKey{state.End.Position, state.LastChecksum}]; known != nil || state.End.Position == 0 {
+			n.tip = known
+		} else {
+			n.recordSealedBatches(state.End.Position)
+		}
+		n.checkLogChange(previous)
+	}
+	if state.Durable == state.First {
+		n.durable = nil
+	} else if state.Durable != n.durable.getEnd() {
+		n.durable = n.tip.findPrefix(state.Durable.Position)
+	}
+	disk := n.host.disk
+	disk.durable = n.durable
+	if tip := s.getNewestTimeline().getTip(); disk.hasRegressed && tip != nil && n.isReadable && n.durable.hasPrefix(tip) &&
+		isActive(s.findMember(n.host)) && !disk.hasFlippedBit() {
+		s.count("node with a lost, old or damaged disk caught up")
+		disk.hasRegressed = false
+	}
+	if state.First.Position > n.first && previous != nil {
+		n.checkRelease(state.First.Position)
+	}
+	n.first = state.First.Position
+}
+
+// recordSealedBatches adds to the tree what the node has appended in this step.
+// Those batches are not flushed yet, so they are read from memory.
+func (n *nodeShell) recordSealedBatches(end ids.Position) {
+	s := n.sim
+	data, err := n.log.Read(nil, n.tip.getEnd().Position, end, int(end))
+	if err != nil {
+		s.fail(checkSavedLog, "%s has new batches that no primary sealed, and they cannot be read: %v", n.boot, err)
+	}
+	for sealed, err := range record.Batches(data) {
+		if err != nil {
+			s.fail(checkSavedLog, "%s sealed an invalid batch: %v", n.boot, err)
+		}
+		if author := s.getConfiguration(ids.Epoch(sealed.Term)).Primary().Boot; author != n.boot {
+			s.fail(checkSavedLog, "%s sealed a batch of term %d, whose primary is %q", n.boot, sealed.Term, author)
+		}
+		added := &batch{Batch: sealed, parent: n.tip}
+		if n.tip != nil {
+			added.depth = n.tip.depth + 1
+		}
+		n.tip, s.batches[batchKey{sealed.End().Position, sealed.Checksum}] = added, added
+	}
+}
+
+func (n *nodeShell) checkLogChange(previous *batch) {
+	s := n.sim
+	switch {
+	case n.tip == nil:
+		s.count("log was emptied")
+	case !n.tip.hasPrefix(previous):
+		s.count("log was truncated")
+		if kept := previous.findPrefix(n.tip.End().Position); s.getNewestTimeline().getTip().hasPrefix(kept.findChild(previous)) {
+			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
+		}
+		if s.isSaved(previous) {
+			s.count("saved log was quarantined after an override")
+		}
+	default:
+		n.checkMembership("stored log")
+	}
+}
+
+// findChild returns the batch that follows b in the log of descendant.
+func (b *batch) findChild(descendant *batch) *batch {
+	for descendant.parent != b && descendant.parent != nil {
+		descendant = descendant.parent
+	}
+	return descendant
+}
+
+// checkMembership requires that the node is a member in a configuration that
+// is no older than its process.
+func (n *nodeShell) checkMembership(action string) {
+	if n.configuration == nil || n.configuration.Epoch < n.epochAtStart {
+		n.sim.fail(checkZombies, "%s %s before it knew epoch %d, in which it started", n.boot, action, n.epochAtStart)
+	}
+	if member := n.configuration.FindMember(n.core.GetIdentity().Member); member == nil || member.Address != n.host.Address {
+		n.sim.fail(checkZombies, "%s %s, and is not a member in epoch %d", n.boot, action, n.configuration.Epoch)
+	}
+}
+
+func (n *nodeShell) checkReadable(view *replication.ReadView) {
+	wasReadable := n.isReadable
+	if n.isReadable = view.CheckRequest(&wire.ReadRequest{}) == nil; !n.isReadable {
+		return
+	}
+	n.checkMembership("serves reads")
+	t := n.sim.findTimeline(n.configuration.Term)
+	if savedAt, found := t.findSavingTime(view.Saved.Offset); !wasReadable && found && savedAt < n.startedAt {
+		n.sim.fail(checkReads, "%s serves reads without offset %d, which was saved before it started", n.boot, view.Saved.Offset)
+	}
+	if n.saved != nil && !t.contains(n.saved) {
+		n.sim.fail(checkReads, "%s knows of the override in term %d, and serves log from before it up to %+v", n.boot, t.forcedTerm, view.Saved)
+	}
+}
+
+// checkShipTarget runs when the node takes a frame to send.
+func (n *nodeShell) checkShipTarget(end *linkEnd) {
+	if address := end.link.Peer.Address; address != "" {
+		if member := n.core.GetConfiguration().FindMemberByName(end.link.Peer.Name); member == nil || member.Address != address {
+			n.sim.fail(checkZombies, "%s sends to %s, which is not a member in its epoch", n.boot, address)
+		}
+	}
+}
+
+func (p *process) isInCommitSet(configuration *topology.Configuration) bool {
+	return slices.ContainsFunc(configuration.CommitSet, func(entry topology.Process) bool { return entry.Boot == p.boot })
+}
+
+// checkInvariant is the invariant of package replication, for this node.
+func (n *nodeShell) checkInvariant() {
+	s := n.sim
+	newest, saved := s.getNewest(), s.getNewestTimeline().getTip()
+	if n.isInCommitSet(newest) && !n.tip.hasPrefix(saved) {
+		s.fail(checkInvariant, "%s is in the commit set of epoch %d, and its log ends at %+v without the saved batch that ends at %+v",
+			n.boot, newest.Epoch, n.tip.getEnd(), saved.End())
+	}
+}
+
+// checkDurability runs when tip is first called saved. The processes of the
+// commit set, running or not, must by then have flushed it.
+func (s *simulation) checkDurability(claimant *nodeShell, tip *batch) {
+	for _, entry := range claimant.configuration.CommitSet {
+		if n := s.nodesByBoot[entry.Boot]; n == nil || !n.durable.hasPrefix(tip) {
+			s.fail(checkDurable, "%s calls %+v saved, but member %d (boot ID %q) of its commit set has not flushed that",
+				claimant.boot, tip.End(), entry.Member, entry.Boot)
+		}
+	}
+	s.checkCommitSet()
+}
+
+// checkCommitSet runs whenever the saved log or the configuration changes.
+func (s *simulation) checkCommitSet() {
+	for _, entry := range s.getNewest().CommitSet {
+		if n := s.nodesByBoot[entry.Boot]; n != nil && !n.hasEnded {
+			n.checkInvariant()
+		}
+	}
+}
+
+// isProtected reports whether the log must be held for member, whatever it
+// takes, until a configuration says otherwise.
+func (s *simulation) isProtected(member *topology.Member) bool {
+	return isActive(member) && !s.hostsByAddress[member.Address].disk.hasRegressed
+}
+
+func isActive(member *topology.Member) bool {
+	return member != nil && member.State == topology.StateActive
+}
+
+// checkRelease runs when the node has released the log before first.
+func (n *nodeShell) checkRelease(first ids.Position) {
+	s := n.sim
+	s.count("log was released")
+	if n.saved.getEnd().Position < first && n.core.GetReadView(n.readClock()).Saved.Position < first {
+		s.fail(checkHolds, "%s released log up to position %d, which it does not know to be saved", n.boot, first)
+	}
+	if n.configuration.ForcedTerm != s.getNewest().ForcedTerm {
+		return
+	}
+	for _, member := range s.getNewest().Members {
+		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
+		if s.isProtected(&member) && durable.Position < first {
+			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
+		}
+	}
+}
+
+func (n *nodeShell) checkStaleness(view *replication.ReadView) {
+	s := n.sim
+	if view.Lag.Staleness == wire.UnknownStaleness || n.saved == nil {
+		return
+	}
+	// The bound is measured on two clocks, and is as wrong as their rates are.
+	tolerance := 2 * s.now * time.Duration(s.maxDriftPPM) / 1e6
+	savedAt, found := s.findTimeline(n.saved.Term).findSavingTime(view.Saved.Offset)
+	if found && s.now-savedAt > view.Lag.Staleness+tolerance {
+		s.fail(checkStaleness, "%s reports a staleness of %v, but lacks offset %d, which was saved %v ago",
+			n.boot, view.Lag.Staleness, view.Saved.Offset, s.now-savedAt)
+	}
+}
+
+// checkBackgroundError fails on an error that no injected fault explains. The
+// real shell logs it and goes on.
+func (n *nodeShell) checkBackgroundError(err error) {
+	if err != nil && !n.hasEnded && !n.hasSeenIOError && !isNoSpace(err) && !errors.Is(err, wal.ErrDamaged) {
+		n.sim.fail(checkNoHalt, "background work of %s failed: %v", n.boot, err)
+	}
+}

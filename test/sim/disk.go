@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wal"
+)
+
+const dataDirectory = "/data"
+
+// disk is a host's volume, and what the simulator knows about its content.
+type disk struct {
+	memory *vfs.Memory
+	// durable is the last batch that the log reported durable, or nil.
+	durable *batch
+	flips   []bitFlip
+	// hasRegressed is set when the disk may have lost data that its process had
+	// acknowledged, and cleared once the process has caught up again.
+	hasRegressed bool
+	// isOvercommitted is set while another program has taken the reserve too.
+	isOvercommitted bool
+	// A sync takes syncFactor times its usual time, and none ends before hungUntil.
+	syncFactor int
+	hungUntil  time.Duration
+	// isInspected exempts the simulator's own calls from faults.
+	isInspected bool
+}
+
+// bitFlip is a byte of a file, and the wrong value that it was given.
+type bitFlip struct {
+	path   string
+	offset int64
+	value  byte
+}
+
+func (s *simulation) newDisk(kind hostKind) *disk {
+	d := &disk{memory: vfs.NewMemory(s.random.Uint64()), syncFactor: 1}
+	if kind == kindNode {
+		d.memory.SetCapacity(s.diskBytes)
+	}
+	return d
+}
+
+// saveImage takes a block-level snapshot, which may catch writes in progress.
+func (h *host) saveImage() {
+	image := &disk{
+		memory:     h.disk.memory.Clone(h.sim.random.Uint64()),
+		durable:    h.disk.durable,
+		flips:      slices.Clone(h.disk.flips),
+		syncFactor: 1,
+	}
+	image.memory.Crash()
+	if h.kind == kindNode {
+		image.memory.SetCapacity(h.sim.diskBytes)
+	}
+	h.images = append(h.images, image)
+	h.sim.trace(h, "disk image %d is taken", len(h.images)-1)
+}
+
+// restoreImage ends the process, and replaces its disk with an image.
+func (h *host) restoreImage(index int) {
+	image := h.images[index]
+	h.images = slices.Delete(h.images, index, index+1)
+	h.replaceDisk(image)
+	h.sim.trace(h, "disk is rolled back to image %d", index)
+}
+
+// wipeDisk ends the process, and replaces its disk with an empty one.
+func (h *host) wipeDisk() {
+	h.replaceDisk(h.sim.newDisk(h.kind))
+	h.sim.trace(h, "disk is wiped")
+}
+
+func (h *host) replaceDisk(replacement *disk) {
+	h.killProcess()
+	h.disk = replacement
+	h.sim.recordDataLoss(h)
+}
+
+// inspect runs the simulator's own calls on the disk.
+func (d *disk) inspect(run func()) {
+	d.isInspected = true
+	defer func() { d.isInspected = false }()
+	run()
+}
+
+// readFile returns nil if the file does not exist.
+func (d *disk) readFile(path string) (data []byte) {
+	d.inspect(func() { data, _ = vfs.ReadFile(d.memory, path) })
+	return data
+}
+
+// measureUsedBytes returns the size of a file without its trailing zeros.
+func (d *disk) measureUsedBytes(path string) int64 {
+	return int64(len(bytes.TrimRight(d.readFile(path), "\x00")))
+}
+
+// readByte returns -1 if the file or the offset does not exist.
+func (d *disk) readByte(path string, offset int64) int {
+	if data := d.readFile(path); offset < int64(len(data)) {
+		return int(data[offset])
+	}
+	return -1
+}
+
+func (h *host) flipBit(path string, bitIndex int64) {
+	d := h.disk
+	if d.memory.FlipBit(path, bitIndex) == nil {
+		h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
+		d.flips = append(d.flips, bitFlip{path, bitIndex / 8, byte(d.readByte(path, bitIndex/8))})
+		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
+	}
+}
+
+// hasFlippedBit forgets the flips that were repaired, overwritten or deleted,
+// and reports whether any remains.
+func (d *disk) hasFlippedBit() bool {
+	d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
+	return len(d.flips) > 0
+}
+
+// diskFaults is what the file system has in store for one process.
+type diskFaults struct {
+	// crash, if set, runs in place of the call that takes crashCountdown to zero.
+	crash          func()
+	crashCountdown int
+	// failingOperation, if set, makes the next such call return EIO.
+	failingOperation vfs.Operation
+	hasSeenIOError   bool
+	// awaitSync, if set, suspends the caller of a sync until the device is done.
+	awaitSync func()
+}
+
+func (p *process) interceptDiskCall(operation vfs.Operation, path string) error {
+	if p.host.disk.isInspected {
+		return nil
+	}
+	if p.awaitSync != nil && (operation == vfs.OperationSync || operation == vfs.OperationSyncDirectory) {
+		p.awaitSync()
+	}
+	if p.crash != nil && !p.hasEnded && operation != vfs.OperationGetFreeBytes {
+		if p.crashCountdown--; p.crashCountdown <= 0 {
+			p.sim.trace(p.host, "crashes at: %s %s", operation, path)
+			p.sim.count("crash at a file system call: " + string(operation))
+			p.crash()
+		}
+	}
+	switch {
+	case p.hasEnded:
+		return fs.ErrClosed // The rest of the step must leave no trace.
+	case operation == p.failingOperation:
+		p.sim.trace(p.host, "EIO at: %s %s", operation, path)
+		p.failingOperation, p.hasSeenIOError = "", true
+		return syscall.EIO
+	default:
+		return nil
+	}
+}
+
+// isExplainedByDisk reports whether the process may exit with err.
+func (p *process) isExplainedByDisk(err error) bool {
+	isStarting := p.shell == nil
+	if errors.Is(err, wal.ErrDamaged) && !isStarting && !p.hasSeenIOError {
+		return p.host.disk.hasRegressed && p.isInCommitSet(p.host.getNode().core.GetConfiguration()) // It must give up its boot ID before its log.
+	}
+	return p.hasSeenIOError || isNoSpace(err) && isStarting && p.host.disk.isOvercommitted
+}
+
+func isNoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) }

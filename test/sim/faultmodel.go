@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// The fault model limits only the faults that destroy acknowledged data: an
+// empty disk, an old disk and a flipped bit. Every other fault may strike any
+// number of hosts at any time.
+
+// recordProposal notes a commit set that may yet be committed.
+func (s *simulation) recordProposal(change *topology.Change) {
+	isKnown := slices.ContainsFunc(s.proposals, func(known []topology.Process) bool { return slices.Equal(known, change.CommitSet) })
+	if change.IfEpoch == s.getNewest().Epoch && !isKnown {
+		s.proposals = append(s.proposals, change.CommitSet)
+		s.onMilestone()
+	}
+}
+
+func (s *simulation) recordDataLoss(victim *host) {
+	victim.disk.hasRegressed = true
+	if victim.kind == kindNode {
+		s.hasLostDisk = true
+		return
+	}
+	newest := s.getNewest()
+	for _, witness := range newest.Witnesses {
+		applied := s.getConfiguration(max(1, s.hostsByAddress[witness.Address].appliedEpoch))
+		if applied.CountVoters()-applied.GetMajority() < newest.CountVoters()-newest.GetMajority() {
+			s.hasLostVoterInTransition = true
+		}
+	}
+}
+
+// mayDestroyData reports whether the fault model lets victim lose data now.
+func (s *simulation) mayDestroyData(victim *host) bool {
+	if victim.kind == kindWitness {
+		return s.mayDestroyWitnessData(victim)
+	}
+	if s.mayHaveSingleCopy {
+		return false // Any node may yet be the whole commit set.
+	}
+	if len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil {
+		return false // No disk is known to hold the appointee's log.
+	}
+	for _, commitSet := range append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...) {
+		if !slices.ContainsFunc(commitSet, func(entry topology.Process) bool {
+			other := s.getMemberHost(entry.Member)
+			return other != victim && s.isDiskIntact(other)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *simulation) isDiskIntact(h *host) bool {
+	return !h.disk.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
+}
+
+// mayDestroyWitnessData leaves a majority of the voters with intact disks.
+func (s *simulation) mayDestroyWitnessData(victim *host) bool {
+	newest := s.getNewest()
+	regressedCount := 0
+	for _, witness := range newest.Witnesses {
+		if h := s.hostsByAddress[witness.Address]; h == victim || h.disk.hasRegressed {
+			regressedCount++
+		}
+	}
+	return s.witnessRemovalEpoch != newest.Epoch && regressedCount <= newest.CountVoters()-newest.GetMajority()
+}

@@ -1,0 +1,337 @@
+package sim
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+)
+
+// action is a fault, or something that an operator does.
+type action struct {
+	name string
+	run  func(*simulation)
+}
+
+// faultActions are all the faults. Each seed enables some.
+var faultActions = []action{
+	{"kill", func(s *simulation) { s.crashHost(s.drawServer(), (*host).killProcess) }},
+	{"power cut", func(s *simulation) { s.crashHost(s.drawServer(), (*host).cutPower) }},
+	{"site power cut", func(s *simulation) { s.cutPower(s.listSite(s.drawServer().site)) }},
+	{"total power cut", func(s *simulation) { s.cutPower(s.listServers()) }},
+	{"crash at a file system call", func(s *simulation) { s.armCrash(s.drawServer().process, 30) }},
+	{"I/O error", (*simulation).injectIOError},
+	{"pause", (*simulation).injectPause},
+	{"partition", (*simulation).injectPartition},
+	{"unreliable control messages", (*simulation).injectControlFaults},
+	{"broken connection", (*simulation).breakConnection},
+	{"stalled connection", (*simulation).stallConnection},
+	{"slow link", (*simulation).injectSlowLink},
+	{"slow disk", (*simulation).injectSlowDisk},
+	{"hung disk", func(s *simulation) { s.drawNode().disk.hungUntil = s.now + s.drawFaultDuration() }},
+	{"full disk", (*simulation).fillDisk},
+	{"empty node disk", func(s *simulation) { s.loseDisk(s.drawNode(), false) }},
+	{"old node disk", func(s *simulation) { s.loseDisk(s.drawNode(), true) }},
+	{"empty witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), false) }},
+	{"old witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), true) }},
+	{"destroyed node", (*simulation).destroyNode},
+	{"bit flip", (*simulation).injectBitFlip},
+	{"site loss and override", (*simulation).loseSite},
+}
+
+// runActions runs one of actions after each random gap, until the cluster is healed.
+func (s *simulation) runActions(actions []action, meanGap time.Duration) {
+	s.schedule(s.drawDuration(0, 2*meanGap), func() {
+		s.runAction(actions)
+		if !s.isHealed {
+			s.runActions(actions, meanGap)
+		}
+	})
+}
+
+func (s *simulation) runAction(actions []action) {
+	if chosen := drawElement(s.random, actions...); chosen.run != nil && !s.isHealed {
+		s.trace(nil, "action: %s", chosen.name)
+		s.count("action: " + chosen.name)
+		chosen.run(s)
+	}
+}
+
+// onMilestone aims faults at the moments around a proposal or a commit, which
+// faults at random times would seldom hit.
+func (s *simulation) onMilestone() {
+	if s.drawChance(s.milestoneFaultRate) {
+		s.schedule(s.drawScale(10*time.Microsecond, 50*time.Millisecond), func() { s.runAction(s.faults) })
+	}
+}
+
+// scheduleUndo ends a fault after a random time, or when the cluster is healed.
+func (s *simulation) scheduleUndo(undo func()) { s.scheduleUndoAfter(s.drawFaultDuration(), undo) }
+
+func (s *simulation) scheduleUndoAfter(delay time.Duration, undo func()) {
+	s.schedule(min(delay, s.faultsEndAt-s.now), undo)
+}
+
+func (s *simulation) drawFaultDuration() time.Duration {
+	return s.drawScale(s.maxFaultDuration/200, s.maxFaultDuration)
+}
+
+func (s *simulation) getPrimaryHost() *host { return s.getMemberHost(s.getNewest().Primary().Member) }
+
+// drawNode prefers the nodes that matter most: the primary, the commit set and
+// a proposed one.
+func (s *simulation) drawNode() *host {
+	commitSet := drawElement(s.random, append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...)...)
+	switch s.random.IntN(4) {
+	case 0:
+		return s.getPrimaryHost()
+	case 1:
+		return s.getMemberHost(drawElement(s.random, commitSet...).Member)
+	default:
+		return drawElement(s.random, s.listHosts(kindNode)...)
+	}
+}
+
+func (s *simulation) drawWitness() *host { return drawElement(s.random, s.listHosts(kindWitness)...) }
+
+func (s *simulation) drawServer() *host {
+	if s.drawChance(s.witnessFaultShare) {
+		return s.drawWitness()
+	}
+	return s.drawNode()
+}
+
+func (s *simulation) listSite(site int) []*host {
+	return selectElements(s.listServers(), func(h *host) bool { return h.site == site })
+}
+
+func (s *simulation) listOthers(group ...*host) []*host {
+	return selectElements(s.hosts, func(h *host) bool { return !slices.Contains(group, h) })
+}
+
+func (s *simulation) scheduleRestart(h *host) {
+	if s.restartsProcesses {
+		s.scheduleUndo(h.startProcess)
+	}
+}
+
+func (s *simulation) crashHost(victim *host, crash func(*host)) {
+	crash(victim)
+	s.scheduleRestart(victim)
+}
+
+// cutPower may bring a host back with an old or empty disk, if the seed has
+// that fault too.
+func (s *simulation) cutPower(victims []*host) {
+	for _, victim := range victims {
+		s.crashHost(victim, (*host).cutPower)
+	}
+	if s.isEnabled("old node disk") || s.isEnabled("old witness disk") {
+		for range s.random.IntN(3) {
+			s.loseDisk(drawElement(s.random, victims...), s.drawChance(0.7))
+		}
+	}
+}
+
+func (s *simulation) armCrash(p *process, maxCallCount int) {
+	if p != nil {
+		crash := drawElement(s.random, (*host).killProcess, (*host).cutPower)
+		p.crashCountdown, p.crash = 1+s.random.IntN(maxCallCount), func() { s.crashHost(p.host, crash) }
+	}
+}
+
+// armStartupCrash reaches recovery, and the truncation that follows it.
+func (s *simulation) armStartupCrash(p *process) {
+	if !s.isHealed && s.isEnabled("crash at a file system call") && s.drawChance(0.3) {
+		s.armCrash(p, 100)
+	}
+}
+
+func (s *simulation) injectIOError() {
+	if p := s.drawServer().process; p != nil {
+		p.failingOperation = drawElement(s.random, vfs.OperationSync, vfs.OperationSync, vfs.OperationWrite, vfs.OperationSyncDirectory, vfs.OperationRename)
+	}
+}
+
+func (s *simulation) injectPause() {
+	victim := s.drawServer()
+	victim.pauseProcess()
+	s.scheduleUndo(victim.resumeProcess)
+}
+
+func (s *simulation) injectPartition() {
+	left := []*host{s.drawServer()}
+	switch s.random.IntN(4) {
+	case 0:
+		left = s.listSite(left[0].site)
+	case 1:
+		left = selectElements(s.hosts, func(*host) bool { return s.drawChance(0.5) })
+	}
+	right := s.listOthers(left...)
+	switch s.random.IntN(4) {
+	case 0:
+		right = selectElements(right, func(h *host) bool { return h.kind == kindWitness })
+	case 1:
+		right = selectElements(right, func(*host) bool { return s.drawChance(0.5) })
+	}
+	switch s.random.IntN(4) {
+	case 0:
+		s.scheduleUndo(s.cutRoutes(left, right))
+	case 1:
+		s.scheduleUndo(s.cutRoutes(right, left))
+	default:
+		s.scheduleUndo(s.partitionHosts(left, right))
+	}
+}
+
+func (s *simulation) injectControlFaults() {
+	s.control = controlFaults{
+		lossRate:        drawElement(s.random, 0, 0.05, 0.3, 0.7),
+		duplicationRate: drawElement(s.random, 0, 0.05, 0.3),
+		delayRate:       drawElement(s.random, 0, 0.05, 0.3, 1),
+		maxDelay:        drawElement(s.random, 20*time.Millisecond, 500*time.Millisecond, 5*time.Second),
+	}
+	if s.drawChance(0.7) {
+		s.scheduleUndo(func() { s.control = controlFaults{} })
+	}
+}
+
+// drawSocket returns either end of an established connection of a node, or nil.
+func (s *simulation) drawSocket() *socket {
+	n := s.drawNode().getNode()
+	if n == nil {
+		return nil
+	}
+	chosen := drawElement(s.random, selectElements(n.sockets, func(open *socket) bool { return open.peer != nil })...)
+	if chosen != nil && s.drawChance(0.5) {
+		return chosen.peer
+	}
+	return chosen
+}
+
+func (s *simulation) breakConnection() {
+	if victim := s.drawSocket(); victim != nil {
+		victim.breakConnection(s.drawChance(0.5))
+	}
+}
+
+func (s *simulation) stallConnection() {
+	if victim := s.drawSocket(); victim != nil {
+		victim.stalledUntil = min(s.now+s.drawFaultDuration(), s.faultsEndAt)
+	}
+}
+
+func (s *simulation) injectSlowLink() {
+	victim := s.drawNode()
+	victim.bytesPerSecond = s.maxRecordBytes * drawElement(s.random, 10, 100)
+	s.scheduleUndo(func() { victim.bytesPerSecond = 0 })
+}
+
+func (s *simulation) injectSlowDisk() {
+	victim := s.drawNode().disk
+	victim.syncFactor = drawElement(s.random, 10, 100, 500)
+	s.scheduleUndo(func() { victim.syncFactor = 1 })
+}
+
+// fillDisk is another program that takes the space above the reserve, or all of it.
+func (s *simulation) fillDisk() {
+	victim := s.drawNode()
+	filled := victim.disk
+	freeBytes := drawElement(s.random, s.reserveBytes, s.reserveBytes+8<<10, 4<<10, 0)
+	s.hasSmallDisk, filled.isOvercommitted = true, filled.isOvercommitted || freeBytes < s.reserveBytes
+	s.trace(victim, "disk has %d bytes free", freeBytes)
+	filled.memory.SetCapacity(filled.memory.GetUsedBytes() + freeBytes)
+	s.scheduleUndo(func() {
+		filled.memory.SetCapacity(s.diskBytes)
+		filled.isOvercommitted = false
+	})
+}
+
+func (s *simulation) loseDisk(victim *host, restoresImage bool) {
+	switch {
+	case !s.mayDestroyData(victim):
+		s.count("fault was outside the fault model")
+		return
+	case restoresImage && len(victim.images) > 0:
+		s.count("disk was rolled back")
+		victim.restoreImage(s.random.IntN(len(victim.images)))
+	case restoresImage:
+		victim.saveImage()
+		s.schedule(s.drawFaultDuration(), func() {
+			if !s.isHealed && len(victim.images) > 0 {
+				s.loseDisk(victim, true)
+			}
+		})
+		return
+	default:
+		s.count("disk was wiped")
+		victim.wipeDisk()
+	}
+	s.scheduleRestart(victim)
+}
+
+// destroyNode loses a machine for good. An operator replaces it once the faults end.
+func (s *simulation) destroyNode() {
+	isAnyDestroyed := slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDestroyed })
+	if victim := s.drawNode(); !isAnyDestroyed && s.mayDestroyData(victim) {
+		s.count("node was destroyed")
+		victim.cutPower()
+		victim.wipeDisk()
+		victim.isDestroyed = true
+	}
+}
+
+// listSegmentFiles returns the paths of a node's segments, oldest first.
+func (d *disk) listSegmentFiles() (paths []string) {
+	d.inspect(func() {
+		directory := filepath.Join(dataDirectory, "log")
+		names, _ := d.memory.List(directory) // An empty disk has no such directory.
+		for _, name := range names {
+			if strings.HasSuffix(name, ".log") {
+				paths = append(paths, filepath.Join(directory, name))
+			}
+		}
+	})
+	return paths
+}
+
+// injectBitFlip aims at the bytes in use, and at the last segment above all.
+func (s *simulation) injectBitFlip() {
+	victim := s.drawServer()
+	paths := victim.disk.listSegmentFiles()
+	if len(paths) > 0 && s.drawChance(0.5) {
+		paths = paths[len(paths)-1:]
+	}
+	if victim.kind == kindWitness {
+		// A witness reads its file only when it starts.
+		paths = []string{filepath.Join(dataDirectory, "raft.log")}
+	}
+	path := drawElement(s.random, paths...)
+	usedBytes := victim.disk.measureUsedBytes(path)
+	if usedBytes == 0 || !s.mayDestroyData(victim) {
+		return
+	}
+	if victim.kind == kindWitness {
+		s.crashHost(victim, (*host).killProcess)
+	}
+	s.count("bit was flipped")
+	victim.flipBit(path, s.random.Int64N(8*usedBytes))
+}
+
+// loseSite takes the primary's site away, and has an operator force a failover.
+func (s *simulation) loseSite() {
+	victims := selectElements(s.listSite(s.getPrimaryHost().site), func(h *host) bool { return h.kind == kindNode || s.drawChance(0.3) })
+	duration := s.getNewest().Policy.FailureTimeout + s.drawDuration(0, 4*time.Second)
+	if s.drawChance(0.5) {
+		s.scheduleUndoAfter(duration, s.partitionHosts(victims, selectElements(s.listOthers(victims...), func(h *host) bool { return h.kind != kindClient })))
+	} else {
+		for _, victim := range victims {
+			victim.cutPower()
+			s.scheduleUndoAfter(drawElement(s.random, duration, duration, 0), victim.startProcess)
+		}
+	}
+	s.overrideFailover(drawElement(s.random, topology.KindTrustDisks, topology.KindAllowDataLoss))
+}

@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// startTime is the true wall clock at simulated time zero.
+var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+type hostKind int
+
+const (
+	kindNode hostKind = iota
+	kindWitness
+	kindClient
+)
+
+// host is a machine. It outlives its processes. Two hosts have the same name
+// when an operator has reused the name of a removed node.
+type host struct {
+	wire.Endpoint
+	sim   *simulation
+	kind  hostKind
+	site  int
+	index int
+	// label is the name, made unique.
+	label string
+	disk  *disk
+	// images are earlier states of the disk, which a fault can restore.
+	images []*disk
+	// process is the latest one, and may have ended.
+	process    *process
+	startCount int
+	// isPoweredOff makes the host silent. Otherwise a connection to a host
+	// without a running process is refused.
+	isPoweredOff bool
+	// isDestroyed keeps the host off for good.
+	isDestroyed bool
+	// bytesPerSecond, if positive, limits each stream toward the host.
+	bytesPerSecond int
+	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the
+	// last in which it had reason to vote.
+	appliedEpoch, doubtedEpoch ids.Epoch
+}
+
+func (s *simulation) addHost(kind hostKind, name string, site int) *host {
+	h := &host{sim: s, kind: kind, site: site, index: len(s.hosts), label: name}
+	if s.findHost(name) != nil {
+		h.label = fmt.Sprintf("%s.%d", name, h.index)
+	}
+	h.Endpoint = wire.Endpoint{Name: name, Address: h.label + ":7000"}
+	h.disk = s.newDisk(kind)
+	s.hosts = append(s.hosts, h)
+	s.hostsByAddress[h.Address] = h
+	return h
+}
+
+// findHost returns the newest host with a name, or nil.
+func (s *simulation) findHost(name string) *host {
+	for _, h := range slices.Backward(s.hosts) {
+		if h.Name == name {
+			return h
+		}
+	}
+	return nil
+}
+
+func (s *simulation) listHosts(kind hostKind) []*host {
+	return selectElements(s.hosts, func(h *host) bool { return h.kind == kind })
+}
+
+func (s *simulation) listServers() []*host {
+	return selectElements(s.hosts, func(h *host) bool { return h.kind != kindClient })
+}
+
+func formatSite(site int) string { return fmt.Sprintf("site%d", site) }
+
+func (h *host) isRunning() bool { return h.process != nil && !h.process.hasEnded }
+
+// getNode returns the running data node, or nil.
+func (h *host) getNode() *nodeShell {
+	if !h.isRunning() {
+		return nil
+	}
+	node, _ := h.process.shell.(*nodeShell)
+	return node
+}
+
+// getWitness returns the running witness, or nil.
+func (h *host) getWitness() *witnessShell {
+	if !h.isRunning() {
+		return nil
+	}
+	witness, _ := h.process.shell.(*witnessShell)
+	return witness
+}
+
+// shell is the simulator's counterpart of the code that gives a state machine
+// its sockets, disk and clock.
+type shell interface {
+	handleControl(from *host, message *wire.Control)
+	// checkState runs after every step of the process.
+	checkState()
+	// releaseResources runs after the process has ended.
+	releaseResources()
+}
+
+// process is one start of a host's program.
+type process struct {
+	sim       *simulation
+	host      *host
+	boot      ids.BootID
+	startedAt time.Duration
+	// shell is nil on a client, and until a server has recovered its disk.
+	shell shell
+	// The clock is off by clockOffset, and gains driftPPM microseconds a second.
+	clockOffset time.Duration
+	driftPPM    int64
+
+	hasEnded bool
+	isPaused bool
+	// backlog holds the events that came due during a pause.
+	backlog []func()
+	sockets []*socket
+	diskFaults
+}
+
+// startProcess powers the host on and starts its program, unless that runs.
+func (h *host) startProcess() {
+	if h.isRunning() || h.isDestroyed {
+		return
+	}
+	s := h.sim
+	h.releaseProcess()
+	h.isPoweredOff = false
+	h.startCount++
+	p := &process{sim: s, host: h, startedAt: s.now, boot: ids.BootID(fmt.Sprintf("%s#%d", h.label, h.startCount))}
+	p.clockOffset = s.drawDuration(-s.maxClockOffset, s.maxClockOffset)
+	p.driftPPM = s.random.Int64N(2*s.maxDriftPPM+1) - s.maxDriftPPM
+	h.process = p
+	if h.kind == kindClient {
+		return
+	}
+	s.trace(h, "starts as %s", p.boot)
+	s.armStartupCrash(p)
+	h.disk.memory.SetFault(p.interceptDiskCall)
+	if h.kind == kindNode {
+		p.exitOnError(startNode(p))
+	} else {
+		p.exitOnError(startWitness(p))
+	}
+	p.finishStep()
+}
+
+func (h *host) releaseProcess() {
+	if h.process != nil && h.process.shell != nil {
+		h.process.shell.releaseResources()
+	}
+}
+
+// killProcess ends the process. The kernel closes its sockets, and keeps its
+// unsynced writes.
+func (h *host) killProcess() {
+	if h.isRunning() {
+		h.sim.trace(h, "process ends")
+		h.process.hasEnded = true
+		h.disk.memory.Kill()
+		for _, open := range slices.Clone(h.process.sockets) {
+			open.close()
+		}
+	}
+}
+
+// cutPower ends the process without notice to its peers, and loses any part of
+// its unsynced writes.
+func (h *host) cutPower() {
+	h.sim.trace(h, "loses power")
+	h.isPoweredOff = true
+	h.killProcess()
+	h.disk.memory.Crash()
+}
+
+func (h *host) pauseProcess() {
+	if h.isRunning() {
+		h.sim.trace(h, "is paused")
+		h.process.isPaused = true
+	}
+}
+
+// resumeProcess runs the postponed events in a random order, as goroutines
+// that all become runnable at once would.
+func (h *host) resumeProcess() {
+	if p := h.process; h.isRunning() && p.isPaused {
+		h.sim.trace(h, "is resumed")
+		p.isPaused = false
+		for _, run := range p.backlog {
+			p.scheduleSoon(run)
+		}
+		p.backlog = nil
+	}
+}
+
+// exitOnError ends a process that reports a fatal error, and restarts it as a
+// supervisor would. Only an injected I/O error justifies that.
+func (p *process) exitOnError(err error) {
+	if err == nil || p.hasEnded {
+		return
+	}
+	if !p.isExplainedByDisk(err) {
+		p.sim.fail(checkNoHalt, "%s halted: %v", p.boot, err)
+	}
+	p.sim.count("process exited on a disk error")
+	p.sim.trace(p.host, "exits: %v", err)
+	p.host.killProcess()
+	p.sim.scheduleRestart(p.host)
+}
+
+func (p *process) readClock() time.Time {
+	elapsed := p.sim.now
+	return startTime.Add(p.clockOffset + elapsed + elapsed*time.Duration(p.driftPPM)/1e6)
+}
+
+func (p *process) schedule(delay time.Duration, run func()) { p.sim.pushEvent(delay, p, run) }
+
+// scheduleSoon models waking another goroutine.
+func (p *process) scheduleSoon(run func()) {
+	p.schedule(p.sim.drawDuration(time.Microsecond, p.sim.maxWakeupDelay), run)
+}
+
+// repeat calls run after every interval, until the process ends.
+func (p *process) repeat(interval time.Duration, run func()) {
+	var step func()
+	step = func() {
+		p.schedule(interval, step)
+		run()
+	}
+	p.schedule(p.sim.drawDuration(0, interval), step)
+}
+
+func (p *process) runStep(run func()) {
+	switch {
+	case p.hasEnded:
+	case p.isPaused:
+		p.backlog = append(p.backlog, run)
+	default:
+		run()
+		p.finishStep()
+	}
+}
+
+func (p *process) finishStep() {
+	if !p.hasEnded && p.shell != nil {
+		p.shell.checkState()
+	}
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// progressTimeout covers the longest timeout in the system, that of a
+// switchover whose target never becomes fit.
+const progressTimeout = 45 * time.Second
+
+// healCluster ends every fault, and starts every member and witness. Removed
+// processes keep running, or stay dead for good.
+func (s *simulation) healCluster() {
+	s.trace(nil, "faults end")
+	s.isHealed, s.control, s.diskBytes = true, controlFaults{}, vfs.DefaultMemoryCapacity
+	s.truncationCrashRate, s.delayControl = 0, nil
+	for _, h := range s.listServers() {
+		h.disk.hungUntil = 0
+		h.disk.memory.SetCapacity(s.diskBytes)
+		if p := h.process; p != nil {
+			p.crash, p.failingOperation = nil, ""
+		}
+		if h.kind == kindNode && s.findMember(h) == nil && s.drawChance(0.5) {
+			h.cutPower()
+		}
+	}
+}
+
+// waitUntil runs until findObstacle returns "", and fails with its last result
+// if that takes longer than timeout.
+func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, findObstacle func() string) {
+	for deadline := s.now + timeout; ; s.runFor(interval) {
+		obstacle := findObstacle()
+		if obstacle == "" {
+			return
+		}
+		if s.now >= deadline {
+			s.traceStatus()
+			s.fail(failed, "after %v, %s", timeout, obstacle)
+		}
+	}
+}
+
+// checkProgress requires that writes resume and, once they stop, that the
+// cluster settles with nothing left to do.
+func (s *simulation) checkProgress() {
+	healedAt := s.now
+	s.isLoadEnabled = false
+	s.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
+		s.superviseCluster()
+		if s.lastSavedCall == nil || s.lastSavedCall.submittedAt < healedAt {
+			s.submitProbeCall()
+			return "no append has been saved"
+		}
+		return s.findUnfinishedWork()
+	})
+}
+
+// submitProbeCall appends a record that no policy refuses.
+func (s *simulation) submitProbeCall() {
+	if w := s.writers[0]; w.pendingCount == 0 {
+		s.maxRecordBytes = 16
+		w.submitCall(false)
+	}
+}
+
+// superviseCluster does the only things that the cluster may wait for: it
+// starts processes, resumes failover and replaces members.
+func (s *simulation) superviseCluster() {
+	newest := s.getNewest()
+	for _, h := range s.listServers() {
+		if s.findMember(h) != nil || h.kind == kindWitness {
+			h.startProcess()
+		}
+	}
+	if target := s.drawRunningWitness(); !newest.FailoverPausedUntil.IsZero() && target != nil {
+		s.submitChange(target, topology.Change{Kind: topology.KindPauseFailover})
+	}
+	s.replaceMembers(s.drawRunningWitness())
+	for _, h := range s.listHosts(kindWitness) {
+		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
+			s.count("witness needed trust_disks")
+			w.runStep(w.trustDisks)
+		}
+	}
+}
+
+// replaceMembers follows the runbooks for a destroyed or retiring member: add
+// the standbys that the commit set lacks, remove the lost one, and confirm the
+// disks if the witnesses ask for that.
+func (s *simulation) replaceMembers(target *host) {
+	newest := s.getNewest()
+	candidateCount, isReplacing := 0, len(newest.CommitSet) <= newest.Policy.SyncStandbys
+	for _, member := range newest.Members {
+		isDestroyed := s.getMemberHost(member.ID).isDestroyed
+		if isReplacing = isReplacing || isDestroyed || member.Retiring; !isDestroyed && !member.Retiring && member.SyncEligible {
+			candidateCount++
+		}
+		if isDestroyed {
+			s.submitChange(target, topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name})
+		}
+		if isDestroyed && newest.IsInCommitSet(member.ID) && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--trust-disks") {
+			s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch})
+		}
+	}
+	if isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
+		name := fmt.Sprintf("x%d", candidateCount)
+		if s.findHost(name) == nil {
+			s.addHost(kindNode, name, 0)
+		}
+		s.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.findHost(name).describeMember(true)})
+	}
+	if newest.FindMember(newest.Primary().Member).Retiring && newest.Policy.SyncStandbys == 0 {
+		s.submitChange(target, topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})
+	}
+}
+
+func (s *simulation) findUnfinishedWork() string {
+	newest := s.getNewest()
+	for _, w := range s.writers {
+		if w.pendingCount > 0 {
+			return fmt.Sprintf("%s has %d unfinished calls", w.host, w.pendingCount)
+		}
+	}
+	if len(newest.CommitSet) != newest.Policy.SyncStandbys+1 || newest.SwitchoverTarget != 0 {
+		return "the commit set has the wrong size, or a switchover is pending"
+	}
+	for _, entry := range newest.CommitSet {
+		if n := s.nodesByBoot[entry.Boot]; n == nil || n.hasEnded {
+			return fmt.Sprintf("%s is in the commit set without a running process", s.getMemberHost(entry.Member))
+		}
+	}
+	for _, listed := range newest.Witnesses {
+		status := s.hostsByAddress[listed.Address].getWitness().core.GetStatus()
+		if isVoting := status.State == witness.StateFollower || status.State == witness.StateLeader; !isVoting || status.Epoch != newest.Epoch || !status.Quorum {
+			return fmt.Sprintf("witness %s is not a current voter: %+v", listed.Name, status)
+		}
+	}
+	for _, member := range newest.Members {
+		if obstacle := s.findUnfinishedMemberWork(&member); obstacle != "" {
+			return member.Name + " " + obstacle
+		}
+	}
+	var sharedStart ids.Position
+	for _, member := range newest.Members {
+		sharedStart = max(sharedStart, s.getMemberHost(member.ID).getNode().first)
+	}
+	for _, member := range newest.Members {
+		if obstacle := s.getMemberHost(member.ID).getNode().verifyDisk(sharedStart); obstacle != "" {
+			return member.Name + " " + obstacle
+		}
+	}
+	return ""
+}
+
+func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
+	n, tip := s.getMemberHost(member.ID).getNode(), s.getNewestTimeline().getTip()
+	switch {
+	case member.State != topology.StateActive:
+		return "is still " + string(member.State)
+	case member.Retiring:
+		return "is still retiring"
+	case n == nil || n.configuration == nil || n.configuration.Epoch != s.getNewest().Epoch || !n.isReadable:
+		return "does not serve reads in the newest epoch"
+	case n.tip != tip || n.durable != tip || n.saved != tip:
+		return fmt.Sprintf("has not converged: its log ends at %+v, the saved log at %+v", n.tip.getEnd(), tip.getEnd())
+	case n.core.GetReadView(n.readClock()).Lag.Staleness > time.Second:
+		return "reports a staleness of more than a second"
+	default:
+		return n.findUnreleasedLog(member)
+	}
+}
+
+// findUnreleasedLog requires that, with every member caught up, only the
+// history window is left: in the log, and in files.
+func (n *nodeShell) findUnreleasedLog(member *topology.Member) string {
+	segments, window := n.log.ListSegments(), n.configuration.Policy.History
+	if len(segments) > 1 && member.History == nil {
+		isOutsideWindow := window.Bytes > 0 && segments[1].Position+ids.Position(window.Bytes) <= n.saved.End().Position
+		if isOutsideWindow || segments[1].Offset <= n.configuration.TrimOffset && n.configuration.TrimOffset > 0 {
+			return fmt.Sprintf("has not released the segment that ends at %+v", segments[1])
+		}
+	}
+	if fileCount := len(n.host.disk.listSegmentFiles()); fileCount != len(segments) {
+		return fmt.Sprintf("has %d segment files for %d segments", fileCount, len(segments))
+	}
+	return ""
+}
+
+// verifyDisk rereads the log that every member retains. Damage that it finds
+// becomes known to the node, as after a scrub, and must then be repaired.
+func (n *nodeShell) verifyDisk(sharedStart ids.Position) string {
+	if checksum, err := n.log.Digest(sharedStart, n.tip.End().Position); err != nil || checksum != n.tip.Checksum {
+		return fmt.Sprintf("has a log that does not verify: %v", err)
+	}
+	if from, to, found := n.log.GetDamageAfter(sharedStart); found {
+		return fmt.Sprintf("reports damage from position %d to %d", from, to)
+	}
+	return ""
+}
+
+func (s *simulation) traceStatus() {
+	s.trace(nil, "configuration: %s", s.epochs[len(s.epochs)-1].encoded)
+	for _, h := range s.hosts {
+		if n := h.getNode(); n != nil {
+			status := n.getStatus()
+			s.trace(h, "status: %+v, primary %+v", status, status.Primary)
+		} else if w := h.getWitness(); w != nil {
+			s.trace(h, "status: %+v", w.core.GetStatus())
+		}
+	}
+}

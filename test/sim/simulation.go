@@ -1,0 +1,162 @@
+// Package sim is a deterministic simulator of a whole cluster. It runs the
+// production state machines (replication.Node, witness.Core, wal.Log and
+// producer.Producer) on one goroutine, over a seeded network, clocks and disks,
+// and checks every promise after every step. docs/simulator.md is its manual.
+//
+//	the world     scheduler, host, network, socket, disk
+//	the shells    node, flusher, link, witness
+//	the users     writer, reader, operator
+//	the faults    parameters, faults, faultmodel
+//	the checks    savedlog, check_node, check_epochs, check_calls, progress
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+const clusterID ids.ClusterID = "simulated"
+
+// simulation is one run.
+type simulation struct {
+	scheduler
+	parameters
+	network
+	tracer
+
+	hosts          []*host
+	hostsByAddress map[string]*host
+	nodesByBoot    map[ids.BootID]*nodeShell
+	writers        []*writer
+	frameBuffer    []byte
+	isLoadEnabled  bool
+	isHealed       bool
+
+	// What has happened, for the checks.
+	batches               map[batchKey]*batch
+	timelines             []*timeline
+	epochs                []*epoch
+	checkedConfigurations map[*topology.Configuration]bool
+	calls                 []*call
+	lastSavedCall         *call
+	operations            map[ids.RequestID]*operation
+
+	// What the fault model depends on.
+	proposals           [][]topology.Process
+	witnessRemovalEpoch ids.Epoch
+	hasLostDisk         bool
+	hasSmallDisk        bool
+	mayHaveSingleCopy   bool
+	// hasLostVoterInTransition is set when a witness loses data while others
+	// still count the voters of an earlier epoch.
+	hasLostVoterInTransition bool
+}
+
+func newSimulation(seed uint64, output tracer) *simulation {
+	output.counts = map[string]int{}
+	return &simulation{
+		scheduler:             scheduler{random: rand.New(rand.NewPCG(seed, 0))},
+		network:               network{cutCounts: map[route]int{}},
+		tracer:                output,
+		hostsByAddress:        map[string]*host{},
+		nodesByBoot:           map[ids.BootID]*nodeShell{},
+		batches:               map[batchKey]*batch{},
+		checkedConfigurations: map[*topology.Configuration]bool{},
+		operations:            map[ids.RequestID]*operation{},
+	}
+}
+
+// runSeed injects random faults, heals the cluster, and requires it to recover.
+func (s *simulation) runSeed() {
+	s.startCluster(drawParameters(&s.scheduler))
+	s.runActions(s.faults, s.faultGap)
+	s.runActions(s.operatorActions, s.operatorGap)
+	s.runFor(s.faultsEndAt)
+	s.healCluster()
+	s.checkProgress()
+}
+
+// catchViolation calls run, and returns the check that it failed, if any.
+func (s *simulation) catchViolation(run func()) (failure *violation) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *violation:
+			failure = cause
+		default:
+			failure = &violation{checkNoPanic, s.now, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+		if failure != nil {
+			s.trace(nil, "%v", failure)
+			return // A mutex may still be held.
+		}
+		for _, h := range s.hosts {
+			if h.isRunning() {
+				h.process.hasEnded = true
+			}
+			h.releaseProcess()
+		}
+	}()
+	run()
+	return nil
+}
+
+func (s *simulation) startCluster(chosen parameters) {
+	s.parameters = chosen
+	s.traceParameters()
+	s.hasSmallDisk, s.mayHaveSingleCopy = s.diskBytes != vfs.DefaultMemoryCapacity, s.policy.SyncStandbys == 0
+	var members []topology.Member
+	var witnesses []topology.Witness
+	for index, site := range s.nodeSites {
+		added := s.addHost(kindNode, fmt.Sprintf("n%d", index+1), site)
+		members = append(members, added.describeMember(index < len(s.nodeSites)-s.ineligibleCount))
+	}
+	for index, site := range s.witnessSites {
+		witnesses = append(witnesses, s.addHost(kindWitness, fmt.Sprintf("w%d", index+1), site).describeWitness())
+	}
+	genesis, err := topology.NewGenesis(clusterID, members, witnesses, s.policy)
+	if err != nil {
+		panic(err)
+	}
+	s.epochs = []*epoch{{configuration: genesis, encoded: encodeConfiguration(genesis)}}
+	s.startTimeline(0)
+	for _, h := range s.listHosts(kindWitness) {
+		if err := witness.Bootstrap(h.disk.memory, dataDirectory, genesis, h.Name); err != nil {
+			panic(err)
+		}
+	}
+	for _, h := range s.hosts {
+		s.schedule(s.drawDuration(0, 20*time.Millisecond), h.startProcess)
+	}
+	s.startLoad()
+}
+
+func (s *simulation) startLoad() {
+	s.isLoadEnabled = true
+	for range s.writerCount {
+		s.addWriter().generateLoad()
+	}
+	for range s.readerCount {
+		(&reader{sim: s}).run()
+	}
+	s.queryBounds()
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	end := s.now + duration
+	for s.events[0].at <= end {
+		if next := s.popEvent(); next.process != nil {
+			next.process.runStep(next.run)
+		} else {
+			next.run()
+		}
+	}
+	s.now = end
+}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// maxTransferTime keeps a slow link from outlasting its fault by much.
+const maxTransferTime = 5 * time.Second
+
+// socketHandler is the owner of a socket.
+type socketHandler interface {
+	// handleWritable is called once connected, and when a full window has room.
+	handleWritable()
+	// handleMessage returns false to be given the same message again later.
+	handleMessage(message any) bool
+	handleClosed()
+}
+
+// socket is one end of an ordered connection.
+type socket struct {
+	process *process
+	handler socketHandler
+	// peer is nil until the connection is established.
+	peer     *socket
+	isClosed bool
+	// isBroken discards everything that is sent to this end.
+	isBroken     bool
+	stalledUntil time.Duration
+	// inbox holds what is on its way to this end.
+	inbox      []packet
+	inboxBytes int
+	// isReceiving is true while an event is scheduled for the inbox.
+	isReceiving bool
+}
+
+// packet holds a message, or nil for the end of the stream.
+type packet struct {
+	message   any
+	byteCount int
+	arrivesAt time.Duration
+}
+
+func (p *process) openSocket(handler socketHandler) *socket {
+	opened := &socket{process: p, handler: handler}
+	p.sockets = append(p.sockets, opened)
+	return opened
+}
+
+// dial connects to a data node. accept returns the handler of the node's end.
+func (p *process) dial(to wire.Endpoint, handler socketHandler, accept func(*nodeShell, *socket) socketHandler) *socket {
+	s, local, target := p.sim, p.openSocket(handler), p.sim.resolveEndpoint(to)
+	if target == nil {
+		return local
+	}
+	var connect func()
+	connect = func() {
+		switch node := target.getNode(); {
+		case local.isClosed:
+		case !s.isReachable(p.host, target) || !s.isReachable(target, p.host) || node != nil && node.isPaused:
+			p.schedule(s.drawRetransmissionDelay(), connect)
+		case node == nil:
+			local.close()
+			handler.handleClosed()
+		default:
+			remote := node.openSocket(nil)
+			local.peer, remote.peer = remote, local
+			remote.handler = accept(node, remote)
+			handler.handleWritable()
+		}
+	}
+	p.schedule(4*s.drawLatency(p.host, target), connect)
+	return local
+}
+
+func (s *simulation) drawRetransmissionDelay() time.Duration {
+	return s.drawDuration(10*time.Millisecond, 200*time.Millisecond)
+}
+
+func (c *socket) isWritable() bool {
+	return c.peer != nil && !c.isClosed && c.peer.inboxBytes < c.process.sim.windowBytes
+}
+
+func (c *socket) send(message any, byteCount int) {
+	switch peer := c.peer; {
+	case c.isClosed || peer.isBroken:
+	case !peer.isClosed:
+		peer.enqueue(message, byteCount)
+	case !peer.process.host.isPoweredOff:
+		c.enqueue(nil, 0) // The peer's kernel resets the connection.
+	}
+}
+
+// close ends the connection. What was sent may still arrive, however late.
+func (c *socket) close() {
+	if c.isClosed {
+		return
+	}
+	p, peer := c.process, c.peer
+	if peer != nil && p.sim.drawChance(0.3) {
+		peer.dropPackets()
+	}
+	if peer != nil && !p.host.isPoweredOff && !peer.isBroken {
+		peer.enqueue(nil, 0)
+	}
+	c.isClosed = true
+	p.sockets = slices.DeleteFunc(p.sockets, func(open *socket) bool { return open == c })
+}
+
+// breakConnection loses the connection in the network. This end is told; the
+// other may be left to find out by a timeout.
+func (c *socket) breakConnection(notifiesPeer bool) {
+	for _, end := range []*socket{c, c.peer} {
+		end.dropPackets()
+		end.isBroken = true
+	}
+	c.enqueue(nil, 0)
+	if notifiesPeer {
+		c.peer.enqueue(nil, 0)
+	}
+}
+
+// dropPackets loses a random suffix of the inbox.
+func (c *socket) dropPackets() {
+	for count := c.process.sim.random.IntN(len(c.inbox) + 1); count > 0; count-- {
+		c.inboxBytes -= c.inbox[len(c.inbox)-1].byteCount
+		c.inbox = c.inbox[:len(c.inbox)-1]
+	}
+}
+
+func (c *socket) enqueue(message any, byteCount int) {
+	s, receiver := c.process.sim, c.process.host
+	arrivesAt := s.now + s.drawLatency(c.peer.process.host, receiver)
+	if len(c.inbox) > 0 {
+		arrivesAt = max(arrivesAt, c.inbox[len(c.inbox)-1].arrivesAt)
+	}
+	c.inbox = append(c.inbox, packet{message, byteCount, arrivesAt})
+	c.inboxBytes += byteCount
+	c.scheduleReceive(0)
+}
+
+func (c *socket) scheduleReceive(minDelay time.Duration) {
+	if c.isReceiving || len(c.inbox) == 0 {
+		return
+	}
+	if rate := c.process.host.bytesPerSecond; rate > 0 {
+		minDelay += min(time.Duration(c.inbox[0].byteCount)*time.Second/time.Duration(rate), maxTransferTime)
+	}
+	c.isReceiving = true
+	c.process.schedule(max(minDelay, c.inbox[0].arrivesAt-c.process.sim.now), c.receivePacket)
+}
+
+func (c *socket) receivePacket() {
+	s := c.process.sim
+	c.isReceiving = false
+	if c.isClosed || len(c.inbox) == 0 {
+		return
+	}
+	head, wasFull := c.inbox[0], !c.peer.isWritable()
+	if s.now < c.stalledUntil || !s.isReachable(c.peer.process.host, c.process.host) {
+		c.scheduleReceive(s.drawRetransmissionDelay())
+		return
+	}
+	if head.message == nil {
+		c.close()
+		c.handler.handleClosed()
+		return
+	}
+	if !c.handler.handleMessage(head.message) {
+		c.scheduleReceive(s.drawRetransmissionDelay())
+		return
+	}
+	c.inbox, c.inboxBytes = c.inbox[1:], c.inboxBytes-head.byteCount
+	if wasFull && c.peer.isWritable() {
+		c.peer.process.scheduleSoon(c.peer.handler.handleWritable)
+	}
+	c.scheduleReceive(0)
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeedFlag         = flag.Uint64("seed", 1, "the first seed to run")
+	seedCountFlag         = flag.Uint64("seeds", 0, "how many seeds to run, instead of the quick set")
+	scenarioSeedCountFlag = flag.Uint64("scenario-seeds", 1, "how many seeds to run each scenario with")
+	traceFlag             = flag.Bool("trace", false, "print the trace of the one seed in -seed, or of each scenario")
+	traceMessagesFlag     = flag.Bool("trace-messages", false, "add every message between servers to the trace")
+	maxFailuresFlag       = flag.Int("max-failures", 10, "stop after this many failed seeds")
+)
+
+// getQuickSeedCount is smaller in short mode, which CI runs with the race detector.
+func getQuickSeedCount() uint64 {
+	if testing.Short() {
+		return 10
+	}
+	return 150
+}
+
+// requiredStates must each be reached by the quick set. A change that makes the
+// faults miss would otherwise pass in silence.
+var requiredStates = []string{
+	"epoch: failover", "epoch: recover", "epoch: switchover", "epoch: trust_disks", "epoch: allow_data_loss",
+	"epoch: drop_hold", "epoch: finish_join", "epoch: remove_standby", "epoch: readmit_witness", "epoch: remove_witness",
+	"running primary was deposed", "retry was deduplicated", "append with an unknown outcome was saved later", "append refused",
+	"linearizable answer: bounds", "linearizable answer: conflict", "read delivered records", "read refused: removed",
+	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
+	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
+}
+
+func newFlagTracer() tracer {
+	if *traceFlag || *traceMessagesFlag {
+		return tracer{output: os.Stdout, tracesMessages: *traceMessagesFlag}
+	}
+	return tracer{}
+}
+
+// sweep is the outcome of a range of seeds.
+type sweep struct {
+	mutex                   sync.Mutex
+	seedCount, failureCount int
+	simulatedTime           time.Duration
+	stepCount               uint64
+	// seedCounts holds, for each notable state, how many seeds reached it.
+	seedCounts, totalCounts map[string]int
+}
+
+// recordRun reports whether the sweep should go on.
+func (w *sweep) recordRun(s *simulation, failure *violation) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.seedCount++
+	w.simulatedTime += s.now
+	w.stepCount += s.eventCount
+	for state, count := range s.counts {
+		w.seedCounts[state]++
+		w.totalCounts[state] += count
+	}
+	if failure != nil {
+		w.failureCount++
+	}
+	return w.failureCount < *maxFailuresFlag
+}
+
+func (w *sweep) formatReport() string {
+	var report strings.Builder
+	fmt.Fprintf(&report, "%d seeds, %d failed, %d steps, %v of simulated time\n%10s %12s\n",
+		w.seedCount, w.failureCount, w.stepCount, w.simulatedTime.Round(time.Second), "seeds", "times")
+	for _, state := range slices.Sorted(maps.Keys(w.seedCounts)) {
+		fmt.Fprintf(&report, "%10d %12d  %s\n", w.seedCounts[state], w.totalCounts[state], state)
+	}
+	return report.String()
+}
+
+func runSweep(t *testing.T, firstSeed, seedCount uint64) *sweep {
+	t.Helper()
+	outcome := &sweep{seedCounts: map[string]int{}, totalCounts: map[string]int{}}
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := startedCount.Add(1); index <= seedCount; index = startedCount.Add(1) {
+				seed := firstSeed + index - 1
+				s := newSimulation(seed, newFlagTracer())
+				failure := s.catchViolation(s.runSeed)
+				if failure != nil {
+					t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace -seed %[1]d", seed, failure)
+				}
+				if !outcome.recordRun(s, failure) {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return outcome
+}
+
+func TestSeeds(t *testing.T) {
+	switch {
+	case newFlagTracer().output != nil:
+		runSweep(t, *firstSeedFlag, 1)
+	case *seedCountFlag > 0:
+		t.Log(runSweep(t, *firstSeedFlag, *seedCountFlag).formatReport())
+	default:
+		outcome := runSweep(t, *firstSeedFlag, getQuickSeedCount())
+		for _, state := range requiredStates {
+			if outcome.seedCounts[state] == 0 && !testing.Short() {
+				t.Errorf("no seed reached the state %q, so the checks that depend on it did not run", state)
+			}
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	runTraced := func(seed uint64, output io.Writer) *simulation {
+		s := newSimulation(seed, tracer{output: output, tracesMessages: output != nil})
+		if failure := s.catchViolation(s.runSeed); failure != nil {
+			t.Fatalf("seed %d: %v", seed, failure)
+		}
+		return s
+	}
+	for seed := range 1 + getQuickSeedCount()/40 {
+		first, second := sha256.New(), sha256.New()
+		traced, untraced := runTraced(seed, first), runTraced(seed, nil)
+		if runTraced(seed, second); !bytes.Equal(first.Sum(nil), second.Sum(nil)) {
+			t.Errorf("two runs of seed %d have different traces", seed)
+		}
+		if traced.eventCount != untraced.eventCount || traced.random.Uint64() != untraced.random.Uint64() {
+			t.Errorf("seed %d takes %d steps with a trace and %d without, or draws other numbers", seed, traced.eventCount, untraced.eventCount)
+		}
+	}
+}

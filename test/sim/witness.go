@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// witnessShell drives a witness.Core.
+type witnessShell struct {
+	*process
+	core *witness.Core
+	// configuration is the last one that was checked.
+	configuration *topology.Configuration
+	probes        probeObservation
+}
+
+func startWitness(p *process) error {
+	s, w := p.sim, &witnessShell{process: p}
+	var err error
+	w.core, err = witness.NewCore(witness.CoreOptions{
+		FS:        p.host.disk.memory,
+		Directory: dataDirectory,
+		Cluster:   clusterID,
+		Self:      p.host.Endpoint,
+		Seeds:     s.listSeeds(),
+		Boot:      p.boot,
+		Random:    rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Logger:    s.newLogger(p.host),
+		Send:      w.send,
+	}, p.readClock())
+	if err != nil {
+		return err
+	}
+	p.shell = w
+	p.repeat(witness.TickInterval, w.tick)
+	return nil
+}
+
+func (s *simulation) listSeeds() (seeds []wire.Endpoint) {
+	for _, h := range s.listHosts(kindWitness) {
+		seeds = append(seeds, h.Endpoint)
+	}
+	return seeds
+}
+
+func (w *witnessShell) tick() {
+	w.exitOnError(w.core.Tick(w.readClock()))
+	if disk := w.host.disk; disk.hasRegressed && !w.hasEnded && w.isAdmitted() {
+		w.sim.count("witness with a lost or old disk was admitted")
+		disk.hasRegressed = false
+	}
+}
+
+func (w *witnessShell) isAdmitted() bool {
+	state := w.core.GetStatus().State
+	return state != witness.StateRestarting && state != witness.StateNotMember
+}
+
+// send checks first, because the process may crash before its step ends.
+func (w *witnessShell) send(to wire.Endpoint, message *wire.Control) {
+	if !w.hasEnded {
+		w.checkState()
+		if message.Probe != nil {
+			w.observeProbe(message.Probe)
+		}
+		w.sendControl(to, message)
+	}
+}
+
+func (w *witnessShell) handleControl(from *host, message *wire.Control) {
+	if message.ProbeReply != nil {
+		w.observeProbeReply(message.ProbeReply)
+	}
+	w.exitOnError(w.core.Step(w.readClock(), from.getPeer(), message))
+}
+
+func (w *witnessShell) handleRefused(target *host) {
+	w.exitOnError(w.core.HandleRefused(w.readClock(), target.Endpoint))
+}
+
+func (w *witnessShell) trustDisks() {
+	_, err := w.core.TrustDisks(w.readClock())
+	w.exitOnError(err)
+}
+
+func (w *witnessShell) releaseResources() {}
