@@ -35,6 +35,14 @@ func (h TermHistory) FindTerm(offset ids.Offset) ids.Term {
 	return 0
 }
 
+// FindTermBefore returns the term of the batch that ends at position.
+func (h TermHistory) FindTermBefore(position ids.Position) ids.Term {
+	for len(h) > 0 && h[len(h)-1].Start.Position >= position {
+		h = h[:len(h)-1]
+	}
+	return h.LastTerm()
+}
+
 // FindCommonEnd returns the end of the longest prefix that two logs share,
 // given the history and the end of each.
 func FindCommonEnd(left TermHistory, leftEnd ids.Point, right TermHistory, rightEnd ids.Point) ids.Point {

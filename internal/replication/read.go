@@ -97,7 +97,7 @@ func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor,
 		return nil, newReleasedError(view, c.next)
 	case isAhead && request.From == nil:
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached the first retained offset, %d", view.name, c.next)
-	case isAhead && request.PreviousTerm != 0 && log.GetState().Terms.FindTerm(c.next-1) <= request.PreviousTerm:
+	case isAhead && request.PreviousTerm != 0 && log.GetState().Terms.FindTermBefore(view.Saved.Position) <= request.PreviousTerm:
 		// Even a primary may be behind a reader: it is new, or has been deposed.
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached offset %d", view.name, c.next)
 	case isAhead && request.PreviousTerm == 0:
