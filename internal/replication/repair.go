@@ -1,12 +1,10 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -61,10 +59,17 @@ func (p *primary) isStuckAtDamage() bool {
 	if !found || len(p.node.listRepairSources(from)) > 0 {
 		return false
 	}
-	standbys := p.node.GetConfiguration().CommitSet[1:]
-	return len(standbys) > 0 && !slices.ContainsFunc(standbys, func(process topology.Process) bool {
-		return !p.findStandby(process.Member).attached
-	})
+	// It is unsaved if a process of the commit set lacks it, or every member does.
+	// Their last acknowledgements count, because the damage closes their links.
+	standbys, lackingCount := p.node.GetConfiguration().CommitSet[1:], 0
+	for _, process := range standbys {
+		if s := p.findStandby(process.Member); s.process.Boot != "" && s.ack.Received.Position <= from {
+			if lackingCount++; s.process == process || lackingCount == len(standbys) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findCopyStart returns the point from which the primary can supply the log.
