@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -95,7 +96,13 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	f.detach()
 	f.primaryFirst = attach.First.Position
-	if err := f.reconcileLog(attach); err != nil {
+	err := f.reconcileLog(attach)
+	if errors.Is(err, wal.ErrDamaged) && !slices.Contains(configuration.CommitSet, node.getProcess()) {
+		// Damage hides the point to truncate at. A process of the commit set may
+		// not give up saved log, so it halts, and its successor does this.
+		err = f.discardLog(ids.Point{}, "damaged")
+	}
+	if err != nil {
 		link.close()
 		node.halt(now, err)
 		return
