@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -115,7 +116,8 @@ func (e *episode) partitionProcesses(context.Context) error {
 			partition.From, partition.To = partition.To, partition.From
 		}
 	}
-	e.Log("  partition %v from %v (one way: %t)", partition.From, partition.To, partition.OneWay)
+	e.Log("  partition %s from %s (one way: %t)",
+		strings.Join(partition.From, " "), cmp.Or(strings.Join(partition.To, " "), "the rest"), partition.OneWay)
 	return e.AddPartition(partition)
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/linkemulator"
@@ -19,10 +21,9 @@ import (
 type Injector struct {
 	session *Session
 	cluster *devcluster.Cluster
-	// The functions that end the recorded faults of each process, and those of
-	// the partitions.
-	processFaults   map[string][]func()
-	partitionFaults []func()
+	// The functions that end the recorded faults.
+	processFaults               map[string][]func()
+	partitionFaults, diskFaults []func()
 }
 
 // NewInjector returns an Injector for the cluster that session runs against.
@@ -46,7 +47,10 @@ func (i *Injector) Pause(names ...string) error {
 }
 
 func (i *Injector) haltProcesses(names []string, effect history.Effect, halt func(...string) error) error {
-	i.recordFaults(names, effect)
+	i.session.isDisturbed.Store(true)
+	for _, name := range names {
+		i.processFaults[name] = append(i.processFaults[name], i.session.checker.RecordFault(name, effect))
+	}
 	if err := halt(names...); err != nil {
 		return err
 	}
@@ -56,10 +60,9 @@ func (i *Injector) haltProcesses(names []string, effect history.Effect, halt fun
 	return nil
 }
 
-func (i *Injector) recordFaults(names []string, effect history.Effect) {
-	i.session.isDisturbed.Store(true)
+func (i *Injector) recordDiskFaults(names []string) {
 	for _, name := range names {
-		i.processFaults[name] = append(i.processFaults[name], i.session.checker.RecordFault(name, effect))
+		i.diskFaults = append(i.diskFaults, i.session.checker.RecordFault(name, history.EffectDiskReplaced))
 	}
 }
 
@@ -78,7 +81,7 @@ func (i *Injector) Restore(names ...string) error {
 
 // Wipe kills processes and empties their disks.
 func (i *Injector) Wipe(names ...string) error {
-	i.recordFaults(names, history.EffectDiskReplaced)
+	i.recordDiskFaults(names)
 	return errors.Join(i.Kill(names...), i.cluster.Wipe(names...))
 }
 
@@ -89,7 +92,7 @@ func (i *Injector) SaveImage(names ...string) error {
 
 // RollBack kills processes and puts their saved images in place of their disks.
 func (i *Injector) RollBack(names ...string) error {
-	i.recordFaults(names, history.EffectDiskReplaced)
+	i.recordDiskFaults(names)
 	return errors.Join(i.Kill(names...), i.cluster.RestoreImage(names...))
 }
 
@@ -123,15 +126,22 @@ func endFaults(ends []func()) {
 // RestoreAll ends every fault.
 func (i *Injector) RestoreAll() error {
 	i.Heal()
-	var names []string
-	for name := range i.processFaults {
-		names = append(names, name)
-	}
-	return i.Restore(names...)
+	return i.Restore(slices.Collect(maps.Keys(i.processFaults))...)
 }
 
-// WaitUntilCalm waits until the cluster is healthy and the writers have seen it.
-func (i *Injector) WaitUntilCalm(ctx context.Context) error {
+// waitForRecovery waits until the cluster is healthy. From then on a replaced
+// disk no longer excuses a resync.
+func (i *Injector) waitForRecovery(ctx context.Context) (*admin.Status, error) {
+	status, err := i.cluster.WaitUntilHealthy(ctx)
+	if err == nil {
+		endFaults(i.diskFaults)
+		i.diskFaults = nil
+	}
+	return status, err
+}
+
+// waitUntilCalm waits until the cluster is healthy and the writers have seen it.
+func (i *Injector) waitUntilCalm(ctx context.Context) error {
 	if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}

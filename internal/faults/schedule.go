@@ -52,7 +52,7 @@ func (i *Injector) RunSchedule(ctx context.Context, schedule Schedule) {
 func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	status, err := s.cluster.WaitUntilHealthy(ctx)
+	status, err := s.waitForRecovery(ctx)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *scheduler) restoreMembership(ctx context.Context) error {
 // replaceAsyncStandby removes a standby, restarts it as a zombie and adds it
 // again, with no other fault, so that any pause is due to the changes.
 func (e *episode) replaceAsyncStandby(ctx context.Context) error {
-	if err := e.WaitUntilCalm(ctx); err != nil {
+	if err := e.waitUntilCalm(ctx); err != nil {
 		return err
 	}
 	configuration, err := e.cluster.GetAdmin().GetConfiguration(ctx)

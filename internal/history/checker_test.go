@@ -131,7 +131,7 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	s.readAppend(unknown, 1)
 	s.RecordSaved(atomic.AppendCall, 2)
 	s.RecordSavedOffset(s.BeginCall(), 5)
-	s.RecordFault("d", EffectDiskReplaced)()
+	s.RecordFault("d", EffectDiskReplaced)
 	s.dropHold()
 	s.removeAsyncStandby()
 	s.sampleNode(2, leadTerm)
@@ -248,6 +248,7 @@ var violations = []struct {
 		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.Configuration) { c.Policy.SyncStandbys = 1 })
 	}},
 	{"paused standby stranded", 9, "disk is intact", func(s *script) {
+		s.RecordFault("d", EffectDiskReplaced)()
 		s.RecordFault("d", EffectPaused)
 		s.dropHold()
 	}},

@@ -16,7 +16,8 @@ const (
 	EffectPaused
 	// EffectPartitioned: some of its traffic with a witness is dropped.
 	EffectPartitioned
-	// EffectDiskReplaced: its disk is emptied or rolled back.
+	// EffectDiskReplaced: its disk is emptied or rolled back, and it has not
+	// caught up yet.
 	EffectDiskReplaced
 )
 
