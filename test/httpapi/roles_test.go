@@ -171,17 +171,14 @@ func checkNativeAppend(t *testing.T, cluster *clustertest.Cluster, dialer *trans
 	requireNoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}))
 	for {
 		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
-		if refusal, found := errors.AsType[*wire.Error](err); found && refusal.Code == wire.CodeForbidden && !isPermitted {
-			return
-		}
 		requireNoError(t, err)
 		if frameType != wire.TypeAppendResult {
 			continue
 		}
 		result, err := wire.ParseAppendResult(body)
 		requireNoError(t, err)
-		if result.Code != wire.CodeOK || !isPermitted {
-			t.Errorf("result of a native append is %s, expected it to be permitted: %t", result.Code, isPermitted)
+		if expected := map[bool]wire.Code{true: wire.CodeOK, false: wire.CodeForbidden}[isPermitted]; result.Code != expected {
+			t.Errorf("result of a native append is %s, expected %s", result.Code, expected)
 		}
 		return
 	}
