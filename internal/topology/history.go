@@ -54,7 +54,7 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 	case KindReadmitWitness:
 		return fmt.Sprintf("witness %s lost its disk and is a learner", previous.FindWitness(change.Witness.ID).Name)
 	case KindAdopt:
-		return fmt.Sprintf("adopted epoch %d from a data node; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
+		return fmt.Sprintf("continued from epoch %d; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
 	case KindSetPolicy:
 		return fmt.Sprintf("set %s to %s", change.Key, strings.TrimSpace(change.Value))
 	case KindSetMember:

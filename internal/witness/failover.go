@@ -72,7 +72,9 @@ func (c *Core) attemptAppointment(active *round) obstacle {
 		return obstacle{fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until), commandResumeFailover}
 	}
 	change := c.newOwnChange(topology.KindFailover)
-	change.Evidence, change.Reason = evidence, evidence.Votes[0].Reason
+	if change.Evidence = evidence; current.Term != 0 {
+		change.Reason = c.getPrimaryMember().Name + " is unreachable: " + evidence.Votes[0].Reason
+	}
 	successor, isDecided := c.chooseSuccessor(active)
 	if !isDecided {
 		return obstacle{}

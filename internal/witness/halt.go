@@ -1,18 +1,22 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
+// maxPlausibleEpoch keeps a corrupt number from exhausting the epochs.
+const maxPlausibleEpoch = 1 << 48
+
 // checkNodeEpoch halts the group if a member knows a higher epoch than a later
 // linearizable read returns. A majority of the disks has then been rolled back,
 // and the next change would give an epoch a second configuration.
 func (c *Core) checkNodeEpoch(name string, epoch ids.Epoch) {
 	cause := halt{Node: name, Epoch: epoch}
-	if c.checkingEpoch || !c.replica.isHaltNeeded(cause) || c.getConfiguration().FindMemberByName(name) == nil {
+	if c.checkingEpoch || epoch > maxPlausibleEpoch || !c.replica.isHaltNeeded(cause) || c.getConfiguration().FindMemberByName(name) == nil {
 		return
 	}
 	c.checkingEpoch = true
@@ -45,14 +49,21 @@ func (c *Core) recordNodeConfiguration(received *topology.Configuration) {
 
 // resolveHalt turns an operator's override into the adoption of the newest
 // configuration that a data node holds, and refuses every other change. Only
-// KindAllowDataLoss accepts an epoch below the one that caused the halt.
+// KindAllowDataLoss goes on without the epoch that caused the halt.
 func (c *Core) resolveHalt(change *topology.Change) error {
 	cause := *c.replica.Halt
 	if !change.Kind.IsOverride() {
 		return topology.Refuse("%s; run `%s` to continue from the newest configuration on a data node", c.describeHalt(cause), commandTrustDisks)
 	}
-	if newest := change.Evidence.Configuration; change.Kind == topology.KindTrustDisks && (newest == nil || newest.Epoch < cause.Epoch) {
-		return topology.Refuse("%s, and no reachable data node returned epoch %d; start %s", c.describeHalt(cause), cause.Epoch, cause.Node)
+	if newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration()); newest.Epoch < cause.Epoch {
+		if change.Kind != topology.KindAllowDataLoss {
+			return topology.Refuse("%s, and no reachable data node has that epoch; start %s, or run `%s` if it is lost",
+				c.describeHalt(cause), cause.Node, commandAllowDataLoss)
+		}
+		// Skip the lost epochs, and the one ID that each may have allocated.
+		newest.NextID += uint64(cause.Epoch - newest.Epoch)
+		newest.Epoch = cause.Epoch
+		change.Evidence.Configuration = &newest
 	}
 	change.Kind = topology.KindAdopt
 	return nil
