@@ -27,6 +27,7 @@ func writeNewBundle(command *cobra.Command, report *changeReport, role pki.Role,
 	}
 	var bundle provision.Bundle
 	if err == nil {
+		issuer.KeepsCertificates = report.Epoch == report.PreviousEpoch
 		bundle, err = issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
 	}
 	if err != nil {

@@ -51,12 +51,13 @@ func installBundle(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return classifyProvisionError(err)
 	}
-	if installed.Renewed {
+	unit := fmt.Sprintf("epochlog-%s@%s", installed.Role, installed.Name)
+	// A renewal must not start a service that was stopped for maintenance.
+	if installed.Renewed && exec.CommandContext(command.Context(), "systemctl", "is-enabled", "--quiet", unit).Run() == nil {
 		return printReport(command, installed, func(output io.Writer) {
 			fmt.Fprintf(output, "Replaced the certificate in %s. A running process uses it within a second.\n", installed.Directory)
 		})
 	}
-	unit := fmt.Sprintf("epochlog-%s@%s", installed.Role, installed.Name)
 	systemctl := exec.CommandContext(command.Context(), "systemctl", "enable", "--now", unit)
 	systemctl.Stderr = command.ErrOrStderr()
 	if err := systemctl.Run(); err != nil {

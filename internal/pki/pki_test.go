@@ -2,10 +2,16 @@ package pki_test
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"io"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -92,6 +98,22 @@ func TestAuthorityOfTheSameNameWithAnotherKeyIsRefused(t *testing.T) {
 	requireErrorText(t, err, "not valid for serverAuth: x509: certificate signed by unknown authority")
 }
 
+// An external authority may set no extended key usage, which leaves only the role to check.
+func TestClientCertificateWithoutUsagesCannotServe(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), nil)
+	requireNoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), URIs: []*url.URL{{Scheme: "epochlog", Host: "C", Path: "/admin/main-1"}}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	requireNoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	requireNoError(t, err)
+	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	admin, err := pki.NewCredentials(pki.Bundle{Authority: certificatePEM, Certificate: certificatePEM, Key: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})})
+	requireNoError(t, err)
+	_, err = runHandshake(admin.NewClientTLS("main-1"), admin.NewServerTLS())
+	requireErrorText(t, err, "has role admin, expected node or witness")
+}
+
 func TestCachedCertificateStillNeedsItsKeyAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority := pkitest.NewAuthority(t)
@@ -103,13 +125,13 @@ func TestCachedCertificateStillNeedsItsKeyAndExpires(t *testing.T) {
 			t.Fatalf("the peer is %+v, %v; expected %+v", peer, err, client.GetIdentity())
 		}
 
-		stolen, err := client.NewClientTLS("").GetClientCertificate(nil)
+		copied, err := client.NewClientTLS("").GetClientCertificate(nil)
 		requireNoError(t, err)
-		thief := authority.IssueCredentials(pki.RoleReader, "thief").NewClientTLS("")
-		own, err := thief.GetClientCertificate(nil)
+		impostor := authority.IssueCredentials(pki.RoleReader, "impostor").NewClientTLS("")
+		own, err := impostor.GetClientCertificate(nil)
 		requireNoError(t, err)
-		own.Certificate = stolen.Certificate
-		_, err = runHandshake(thief, server)
+		own.Certificate = copied.Certificate
+		_, err = runHandshake(impostor, server)
 		requireErrorText(t, err, "invalid signature by the client certificate")
 
 		time.Sleep(2 * time.Minute)

@@ -43,6 +43,9 @@ type Bundle struct {
 type Issuer struct {
 	// Validity is the lifetime of the certificates, or zero for pki.DefaultValidity.
 	Validity time.Duration
+	// KeepsCertificates makes AddProcess keep a certificate that already covers the hosts. Set it
+	// when repeating a change: the bundle may be deployed, and must match what is in use.
+	KeepsCertificates bool
 
 	context  *config.Context
 	rootsPEM []byte
@@ -94,7 +97,7 @@ func (i *Issuer) AddProcess(role pki.Role, node config.Node, witnesses []wire.En
 		return Bundle{}, err
 	}
 	host, _, _ := net.SplitHostPort(node.Address) // Validated above.
-	request := pki.Request{Role: role, Name: node.Name, Hosts: slices.Concat(previousHosts, node.Hosts, []string{host})}
+	addedHosts := slices.DeleteFunc(append([]string{host}, node.Hosts...), func(host string) bool { return slices.Contains(previousHosts, host) })
 
 	path := filepath.Join(directory, ConfigFileName)
 	process, err := i.buildProcess(path, node)
@@ -102,9 +105,11 @@ func (i *Issuer) AddProcess(role pki.Role, node config.Node, witnesses []wire.En
 		return Bundle{}, err
 	}
 	process.Witnesses = witnesses
-	bundle, err := i.writeCredentials(directory, request)
-	if err != nil {
-		return Bundle{}, err
+	bundle := previous
+	if !i.KeepsCertificates || len(addedHosts) > 0 {
+		if bundle, err = i.writeCredentials(directory, pki.Request{Role: role, Name: node.Name, Hosts: append(previousHosts, addedHosts...)}); err != nil {
+			return Bundle{}, err
+		}
 	}
 	bundle.Path = path
 	return bundle, errors.Join(vfs.OS.MkdirAll(filepath.Join(directory, DataDirectoryName)), WriteProcess(path, process))

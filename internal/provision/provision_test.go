@@ -136,9 +136,16 @@ func TestAddProcessKeepsSettingsAndData(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, writeFile(filepath.Join(bundle.Directory, "data/segment"), []byte("log")))
 
+	issuer.KeepsCertificates = true
+	if repeated, err := issuer.AddProcess(pki.RoleNode, node, issuer.context.Witnesses); err != nil || repeated != bundle {
+		t.Fatalf("repeating gave %+v, %v; expected %+v", repeated, err, bundle)
+	}
 	_, err = issuer.AddProcess(pki.RoleNode, config.Node{Name: "east-2", Site: "west", Address: "new.example.org:7400"}, issuer.context.Witnesses[:3])
 	requireNoError(t, err)
-	process, _ := loadBundle(t, bundle.Directory)
+	process, identity := loadBundle(t, bundle.Directory)
+	if identity.Serial == bundle.Serial {
+		t.Error("the certificate was kept, although the host changed")
+	}
 	if process.ListenAddress != "new.example.org:7400" || process.Site != "west" || process.CacheBytes != 1<<20 || len(process.Witnesses) != 3 {
 		t.Errorf("the configuration is %+v", process)
 	}

@@ -91,6 +91,7 @@ func TestEveryCertificateIsReplacedWithoutARestart(t *testing.T) {
 			}
 			return nil
 		})
+		requireResult(t, cluster.Run("", "cert", "revoke", "--serial", renewed[0].Serial, "--yes"), 3, endpoint.Name+" still uses that certificate")
 		cluster.MustRun("", "cert", "revoke", "--serial", strings.ToUpper(renewed[0].ReplacedSerial), "--yes", "--wait")
 	}
 	if status := cluster.AwaitHealthy(); status.Term != term {
