@@ -13,14 +13,16 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
 	// MaxDigestRanges bounds the ranges of one request to PathDigests.
 	MaxDigestRanges = 128
+	// DefaultBusyRate is the rate, in bytes a second, at which a node rereads a
+	// log that is being written.
+	DefaultBusyRate = 32 << 20
 	// digestRequestBytes is the log that one request covers, unless a single
-	// segment is larger. It sets the granularity of progress and of pacing.
+	// segment is larger. It sets the granularity of progress.
 	digestRequestBytes = 64 << 20
 	digestTimeout      = time.Minute
 )
@@ -49,8 +51,8 @@ type DigestList struct {
 
 // VerifyOptions configures Verify. The zero value is valid.
 type VerifyOptions struct {
-	// MaxBytesPerSecond, if positive, bounds the rate at which each node reads.
-	MaxBytesPerSecond int64
+	// BusyRate, if positive, replaces DefaultBusyRate.
+	BusyRate int64
 	// ReportProgress is called, concurrently, with sums over all replicas.
 	ReportProgress func(doneBytes, totalBytes int64, elapsed time.Duration)
 }
@@ -87,14 +89,14 @@ type Difference struct {
 	Reason string    `json:"reason"`
 }
 
-// replica is one member during a verification. digests[i] covers the range that
-// starts at boundary firstIndex+i.
+// replica is one member during a verification. digests is newest first: element i
+// covers the range that ends at boundary endIndex-i.
 type replica struct {
 	ReplicaReport
-	address    string
-	starts     []ids.Point
-	firstIndex int
-	digests    []Digest
+	address  string
+	starts   []ids.Point
+	endIndex int
+	digests  []Digest
 }
 
 // Verify makes every reachable member reread its saved log from disk, in
@@ -118,7 +120,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 	var doneBytes atomic.Int64
 	started := time.Now()
 	runOnReplicas(replicas, func(target *replica) error {
-		return c.fetchDigests(ctx, target, boundaries, options.MaxBytesPerSecond, func(byteCount int64) {
+		return c.fetchDigests(ctx, target, boundaries, cmp.Or(options.BusyRate, DefaultBusyRate), func(byteCount int64) {
 			if done := doneBytes.Add(byteCount); options.ReportProgress != nil {
 				options.ReportProgress(done, totalBytes, time.Since(started))
 			}
@@ -180,47 +182,51 @@ func listBoundaries(replicas []*replica) (boundaries []ids.Point, totalBytes int
 
 func comparePositions(left, right ids.Point) int { return cmp.Compare(left.Position, right.Position) }
 
-func (c *Client) fetchDigests(ctx context.Context, target *replica, boundaries []ids.Point, maxRate int64, advance func(int64)) error {
-	if target.First == target.End {
-		return nil
-	}
-	target.firstIndex, _ = slices.BinarySearchFunc(boundaries, target.First, comparePositions)
-	lastIndex, _ := slices.BinarySearchFunc(boundaries, target.End, comparePositions)
-	for remaining := boundaries[target.firstIndex : lastIndex+1]; len(remaining) > 1; {
-		positions := []string{strconv.FormatUint(uint64(remaining[0].Position), 10)}
-		var byteCount int64
-		for _, point := range remaining[1:min(len(remaining), MaxDigestRanges+1)] {
-			positions = append(positions, strconv.FormatUint(uint64(point.Position), 10))
-			if byteCount = int64(point.Position - remaining[0].Position); byteCount >= digestRequestBytes {
-				break
-			}
+// fetchDigests reads the newest log first. A paced reader that started at the
+// oldest would trail the release of a busy log, and verify almost nothing.
+func (c *Client) fetchDigests(ctx context.Context, target *replica, boundaries []ids.Point, busyRate int64, advance func(int64)) error {
+	firstIndex, _ := slices.BinarySearchFunc(boundaries, target.First, comparePositions)
+	target.endIndex, _ = slices.BinarySearchFunc(boundaries, target.End, comparePositions)
+	for to := target.endIndex; to > firstIndex; {
+		from := to - 1
+		for from > max(firstIndex, to-MaxDigestRanges) && boundaries[to].Position-boundaries[from].Position < digestRequestBytes {
+			from--
 		}
-		started, rangeCount := time.Now(), len(positions)-1
-		var list DigestList
-		if err := c.callEndpoint(ctx, digestTimeout, target.address, PathDigests+"?positions="+strings.Join(positions, ","), nil, &list); err != nil {
+		digests, err := c.requestDigests(ctx, target.address, boundaries[from:to+1], busyRate)
+		if err != nil {
 			return err
 		}
-		if len(list.Digests) != rangeCount {
-			return wire.NewError(wire.CodeMalformed, "received %d digests for %d ranges", len(list.Digests), rangeCount)
-		}
-		target.digests, remaining = append(target.digests, list.Digests...), remaining[rangeCount:]
-		advance(byteCount)
-		if maxRate > 0 && len(remaining) > 1 {
-			period := time.Duration(float64(byteCount) / float64(maxRate) * float64(time.Second))
-			if err := sleepFor(ctx, period-time.Since(started)); err != nil {
-				return err
-			}
-		}
+		slices.Reverse(digests)
+		target.digests = append(target.digests, digests...)
+		advance(int64(boundaries[to].Position - boundaries[from].Position))
+		to = from
 	}
 	return nil
 }
 
-// findDigest returns the digest of the range that starts at a boundary, or nil.
-func (r *replica) findDigest(index int) *Digest {
-	if index < r.firstIndex || index >= r.firstIndex+len(r.digests) {
-		return nil
+func (c *Client) requestDigests(ctx context.Context, address string, boundaries []ids.Point, busyRate int64) ([]Digest, error) {
+	positions := make([]string, len(boundaries))
+	for index, point := range boundaries {
+		positions[index] = strconv.FormatUint(uint64(point.Position), 10)
 	}
-	return &r.digests[index-r.firstIndex]
+	path := fmt.Sprintf("%s?positions=%s&busy_rate=%d", PathDigests, strings.Join(positions, ","), busyRate)
+	pacedSeconds := int64(boundaries[len(boundaries)-1].Position-boundaries[0].Position) / busyRate
+	var list DigestList
+	if err := c.callEndpoint(ctx, digestTimeout+2*time.Duration(pacedSeconds)*time.Second, address, path, nil, &list); err != nil {
+		return nil, err
+	}
+	if len(list.Digests) != len(boundaries)-1 {
+		return nil, fmt.Errorf("received %d digests for %d ranges", len(list.Digests), len(boundaries)-1)
+	}
+	return list.Digests, nil
+}
+
+// findDigest returns the digest of the range that starts at a boundary, or nil.
+func (r *replica) findDigest(boundaryIndex int) *Digest {
+	if index := r.endIndex - 1 - boundaryIndex; index >= 0 && index < len(r.digests) {
+		return &r.digests[index]
+	}
+	return nil
 }
 
 func compareReplicas(replicas []*replica, boundaries []ids.Point) *VerifyReport {

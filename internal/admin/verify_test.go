@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
@@ -59,14 +57,14 @@ func (l fakeLog) serve(request *http.Request) (int, any, error) {
 	return http.StatusOK, list, nil
 }
 
-func verifyLogs(t *testing.T, options VerifyOptions, logs ...fakeLog) *VerifyReport {
+func verifyLogs(t *testing.T, logs ...fakeLog) *VerifyReport {
 	t.Helper()
 	names := []string{"main-1", "main-2", "main-3"}
 	cluster := newFakeCluster(t, names...)
 	for index, name := range names {
 		cluster.processes[name].serve = logs[index].serve
 	}
-	report, err := cluster.newClient().Verify(t.Context(), options)
+	report, err := cluster.newClient().Verify(t.Context(), VerifyOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +72,7 @@ func verifyLogs(t *testing.T, options VerifyOptions, logs ...fakeLog) *VerifyRep
 }
 
 func TestVerifyComparesReplicasOfDifferentExtents(t *testing.T) {
-	report := verifyLogs(t, VerifyOptions{},
+	report := verifyLogs(t,
 		fakeLog{end: 10*segmentBytes + 300},
 		fakeLog{end: 10*segmentBytes + 200, releasedBefore: 2 * segmentBytes},
 		fakeLog{first: 5 * segmentBytes, end: 7*segmentBytes + 1})
@@ -98,7 +96,7 @@ func TestVerifyNamesTheNodeAndRange(t *testing.T) {
 		"last bytes of a shorter log": {[]fakeLog{intact, intact, {end: end - 50, divergedAt: end - 51}}, "main-3", 10 * segmentBytes, end - 50},
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := verifyLogs(t, VerifyOptions{}, test.logs...)
+			report := verifyLogs(t, test.logs...)
 			if report.Identical || len(report.Differences) != 1 {
 				t.Fatalf("expected one difference, actual %+v", report)
 			}
@@ -110,15 +108,14 @@ func TestVerifyNamesTheNodeAndRange(t *testing.T) {
 
 func TestVerifyReportsAReplicaThatFails(t *testing.T) {
 	intact := fakeLog{end: segmentBytes}
-	report := verifyLogs(t, VerifyOptions{}, intact, intact, fakeLog{end: segmentBytes, isFailing: true})
+	report := verifyLogs(t, intact, intact, fakeLog{end: segmentBytes, isFailing: true})
 	expectEqual(t, "complete", false, report.Complete)
 	expectEqual(t, "error", io.ErrUnexpectedEOF.Error(), report.Replicas[2].Error)
 }
 
-func TestVerifyPacesEachReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		log, started := fakeLog{end: 11 * digestRequestBytes}, time.Now()
-		verifyLogs(t, VerifyOptions{MaxBytesPerSecond: digestRequestBytes}, log, log, log)
-		expectEqual(t, "elapsed time", 10*time.Second, time.Since(started))
-	})
+func TestVerifyAcceptsAnEmptyReplica(t *testing.T) {
+	intact := fakeLog{first: segmentBytes, end: 2 * segmentBytes}
+	report := verifyLogs(t, intact, fakeLog{}, intact)
+	expectEqual(t, "identical and complete", true, report.Identical && report.Complete)
+	expectEqual(t, "bytes read on main-2", 0, report.Replicas[1].ReadBytes)
 }

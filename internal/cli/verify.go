@@ -14,14 +14,15 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	var maxRate units.Bytes
+	busyRate := units.Bytes(admin.DefaultBusyRate)
 	var requireAll bool
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Reread every replica from disk and compare checksums",
 		Long: `Make every reachable data node reread its saved log from disk, in parallel, and
-compare the checksums. Writes and release go on meanwhile. A node that finds
-damage repairs it from a peer.
+compare the checksums. Writes and release go on meanwhile: a node reads at full
+speed while its log is idle, and otherwise at --busy-rate, newest log first.
+A node that finds damage repairs it from a peer.
 
 Exit status: 0 if the replicas that were read are identical, 1 if one is damaged
 or differs, 4 if too few could be read to tell.`,
@@ -29,8 +30,8 @@ or differs, 4 if too few could be read to tell.`,
 		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			line := newProgressLine(command.ErrOrStderr())
 			report, err := client.Verify(command.Context(), admin.VerifyOptions{
-				MaxBytesPerSecond: int64(maxRate),
-				ReportProgress:    line.showVerifyProgress,
+				BusyRate:       int64(busyRate),
+				ReportProgress: line.showVerifyProgress,
 			})
 			line.finish()
 			if err != nil {
@@ -42,7 +43,7 @@ or differs, 4 if too few could be read to tell.`,
 			return judgeVerifyReport(report, requireAll)
 		}),
 	}
-	command.Flags().Var(&maxRate, "max-rate", "bytes that each node may read in a second, on average (default: no limit)")
+	command.Flags().Var(&busyRate, "busy-rate", "bytes that each node reads in a second while its log is being written")
 	command.Flags().BoolVar(&requireAll, "require-all", false, "exit with 4 unless every data node was read")
 	addJSONFlag(command)
 	return command

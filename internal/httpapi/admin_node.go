@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,12 @@ type NodeAdmin interface {
 type nodeAdminAPI struct {
 	node    Node
 	process *config.Process
+	pacer   *digestPacer
 }
 
 func listNodeAdminRoutes(node Node, process *config.Process) []route {
 	api := &nodeAdminAPI{node: node, process: process}
+	api.pacer = &digestPacer{getLogEnd: func() ids.Position { return node.GetLog().GetState().End.Position }}
 	return append(newClusterAPI(node, process, api.describeSelf).listRoutes(),
 		route{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.handleListSegments},
 		route{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.handleComputeDigests},
@@ -78,6 +81,7 @@ func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Req
 // handleListSegments describes only saved log: an unsaved tail may rightly differ
 // between replicas, and may be truncated.
 func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, _ *http.Request) error {
+	a.pacer.observeLog() // The first digest then knows whether the log has grown since.
 	status := a.node.GetStatus()
 	list := admin.SegmentList{End: status.Report.Saved}
 	if status.Durable.Position < list.End.Position {
@@ -88,21 +92,20 @@ func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, _ *http.Re
 }
 
 func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request *http.Request) error {
-	query := newQuery(request, "positions")
+	query := newQuery(request, "positions", "busy_rate")
 	expected := fmt.Sprintf("2 to %d increasing integers, separated by commas", admin.MaxDigestRanges+1)
 	positions := parseParameter(query, "positions", expected, parsePositions)
 	if !query.has("positions") {
 		query.recordError("query parameter positions is missing, expected %s", expected)
 	}
+	busyRate := cmp.Or(query.getUint("busy_rate"), admin.DefaultBusyRate)
 	if query.err != nil {
 		return query.err
 	}
 	var list admin.DigestList
+	pace := a.pacer.newPaceFunction(request.Context(), float64(busyRate))
 	for index, to := range positions[1:] {
-		if err := request.Context().Err(); err != nil {
-			return err
-		}
-		checksum, err := a.node.GetLog().Digest(positions[index], to)
+		checksum, err := a.node.GetLog().DigestPaced(positions[index], to, pace)
 		switch {
 		case err == nil:
 			list.Digests = append(list.Digests, admin.Digest{Checksum: checksum})

@@ -310,6 +310,7 @@ paths:
           explode: false
           schema: {type: array, minItems: 2, maxItems: 129, items: {type: integer, format: int64}}
           description: Increasing batch boundaries. Each adjacent pair is one range.
+        - {name: busy_rate, in: query, schema: {type: integer, format: int64, default: 33554432}, description: Bytes to read in a second while the log is being written.}
       responses:
         "200":
           description: One digest for each range.

@@ -83,12 +83,27 @@ func (l *Log) restoreIndex(view *snapshot, owner extent) error {
 // the checksum of its last batch. The chain makes that a digest of the whole
 // log up to to. The digest of an empty range is zero.
 func (l *Log) Digest(from, to ids.Position) (record.Checksum, error) {
+	return l.DigestPaced(from, to, func(int) (int, error) { return 0, nil })
+}
+
+// DigestPaced is Digest, but before each read it calls pace with the size of the
+// previous one. pace may block. If it returns a positive stepBytes, the read has
+// about that size and reads nothing ahead.
+func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepBytes int, err error)) (record.Checksum, error) {
 	var chain State
 	var buffer []byte
 	for position := from; position < to; position = chain.End.Position {
-		err := l.retryIfStale(func(view *snapshot) (err error) {
+		stepBytes, err := pace(len(buffer))
+		if err != nil {
+			return 0, err
+		}
+		err = l.retryIfStale(func(view *snapshot) (err error) {
 			if to > view.End.Position {
 				return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, to, view.End.Position)
+			}
+			if stepBytes > 0 && position >= view.First.Position && position < view.Durable.Position {
+				buffer, err = l.readFromDisk(view, buffer[:0], Range{position, to}, stepBytes, l.readSegmentDirectly)
+				return err
 			}
 			if position >= view.First.Position {
 				if source := view.findExtent(position); position == from || position == source.start.Position {
