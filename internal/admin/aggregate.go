@@ -166,7 +166,7 @@ func convertStaleness(lag wire.Lag) *float64 {
 // not used, because a member that is cut off does not know what it lacks.
 func (m *MemberStatus) setOwnReport(node *wire.NodeStatus) {
 	m.node, m.Reachable, m.Readable, m.Detail = node, true, node.Readable, node.Reason
-	m.FirstOffset, m.FreeBytes = new(node.FirstOffset), new(node.FreeBytes)
+	m.FirstOffset, m.FreeBytes = new(node.FirstOffset), new(max(node.FreeBytes, 0))
 	m.RetainedBytes = new(getRetainedBytes(node))
 	m.LagSeconds = convertStaleness(node.Lag)
 }

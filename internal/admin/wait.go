@@ -123,7 +123,7 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 func assessAdoption(status *Status, epoch ids.Epoch) Progress {
 	progress := newPending("the primary %s to learn of epoch %d", status.Primary, epoch)
 	if status.primary == nil {
-		progress = newPending("a primary: %s", status.Reason)
+		progress = newPending("a primary to learn of epoch %d: %s", epoch, status.Reason)
 	} else if status.primary.Report.Epoch >= epoch {
 		return newDone("the primary %s has adopted epoch %d", status.Primary, epoch)
 	}
