@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -139,6 +140,13 @@ func TestBusyWriterMeetsBackpressureAndStarvesNobody(t *testing.T) {
 	})
 	defer busyWriter.Wait()
 	defer isStopping.Store(true)
+	clustertest.WaitUntil(t, func() error {
+		if backlog := backlogCount.Load() * busyRecordBytes; backlog < client.DefaultBufferBytes/2 {
+			return fmt.Errorf("the busy writer has only %d bytes unsaved", backlog)
+		}
+		return nil
+	})
+	// The busy writer does not stop before these are saved.
 	quiet := c.NewClient()
 	for range 5 {
 		_, err := quiet.Append(c.NewContext(), []byte("quiet"))
@@ -147,7 +155,7 @@ func TestBusyWriterMeetsBackpressureAndStarvesNobody(t *testing.T) {
 	isStopping.Store(true)
 	busyWriter.Wait()
 	c.Must(pipeline.Close())
-	if peak := peakBacklogCount.Load() * busyRecordBytes; peak < client.DefaultBufferBytes/2 || peak > 4*client.DefaultBufferBytes {
+	if peak := peakBacklogCount.Load() * busyRecordBytes; peak > 2*client.DefaultBufferBytes {
 		t.Fatalf("the busy writer had up to %d bytes unsaved, expected about its buffer of %d", peak, client.DefaultBufferBytes)
 	}
 }

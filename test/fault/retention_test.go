@@ -119,6 +119,8 @@ func TestInterruptedCopyOverSlowLinkResumes(t *testing.T) {
 	c.AwaitHealthy()
 }
 
+const smallDiskBytes = 12 << 20
+
 // startWithSmallDisk gives main-1 a file system of its own, in a user namespace.
 func startWithSmallDisk(t *testing.T) *clustertest.Cluster {
 	t.Helper()
@@ -127,15 +129,23 @@ func startWithSmallDisk(t *testing.T) *clustertest.Cluster {
 	}
 	wrapper := filepath.Join(t.TempDir(), "epochlog")
 	script := `case "$3" in */main-1/*)
-	exec unshare -Urm sh -c 'mount -t tmpfs -o size=24m tmpfs "${3%/*}/data" && exec "$0" "$@"' "$binary" "$@"
+	exec unshare -Urm sh -c 'mount -t tmpfs -o size=$size tmpfs "${3%/*}/data" && exec "$0" "$@"' "$binary" "$@"
 esac
 exec "$binary" "$@"`
-	if err := os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nbinary='%s'\n%s\n", clustertest.GetBinary(t), script), 0o700); err != nil {
+	if err := os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nbinary='%s'\nexport size=%d\n%s\n", clustertest.GetBinary(t), smallDiskBytes, script), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	description := shrinkPolicy(devcluster.NewSmallTopology())
-	description.Nodes[0].ReserveBytes = 4 << 20
+	description.Nodes[0].ReserveBytes = smallDiskBytes / 6
 	return clustertest.StartWithExecutable(t, description, wrapper)
+}
+
+func appendBytes(c *clustertest.Cluster, writer *client.Client, byteCount int) {
+	data := make([]byte, 128<<10)
+	for range byteCount / len(data) {
+		_, err := writer.Append(c.NewContext(), data)
+		c.Must(err)
+	}
 }
 
 // appendUntilRefused appends up to maxBytes, and returns the first failure.
@@ -158,10 +168,7 @@ func TestStuckStandbyLosesItsHoldBeforeThePrimaryDiskFills(t *testing.T) {
 	c := startWithSmallDisk(t)
 	c.Must(c.Pause("east-1"))
 	writer := c.NewClient()
-	for range 768 { // twice the disk
-		_, err := writer.Append(c.NewContext(), make([]byte, 64<<10))
-		c.Must(err)
-	}
+	appendBytes(c, writer, 2*smallDiskBytes)
 	awaitFinding(c, "needs_resync", "east-1")
 	c.Must(c.Resume("east-1"))
 	expectEqual(t, "the primary", c.AwaitHealthy().Primary, "main-1")
@@ -174,17 +181,14 @@ func TestFullPrimaryRefusesWritesAndRecoversAfterRemoval(t *testing.T) {
 	// Without a witness majority, the hold cannot be dropped.
 	c.Must(c.Pause("east-1", "witness-2", "witness-3"))
 	writer := c.NewClient()
-	if err := appendUntilRefused(t, writer, 48<<20); !errors.Is(err, client.ErrRefused) {
+	if err := appendUntilRefused(t, writer, 2*smallDiskBytes); !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("the error on a full disk is %v, expected a refusal", err)
 	}
 	awaitFinding(c, "disk_full", "standby remove east-1")
 
 	c.Must(c.Resume("witness-2", "witness-3"))
 	c.MustRun("", "standby", "remove", "east-1", "--yes")
-	for range 768 {
-		_, err := writer.Append(c.NewContext(), make([]byte, 64<<10))
-		c.Must(err)
-	}
+	appendBytes(c, writer, 2*smallDiskBytes)
 	expectEqual(t, "the primary", c.AwaitHealthy().Primary, "main-1")
 }
 
@@ -197,12 +201,12 @@ func TestStandbyThatStopsReadingCostsThePrimaryNoMemory(t *testing.T) {
 	description.Policy.SyncStandbys, description.Policy.SegmentBytes, description.Nodes[0].CacheBytes = 1, clustertest.SegmentBytes, 4<<20
 	c := clustertest.Start(t, description)
 	writer := c.NewClient()
-	c.Must(appendUntilRefused(t, writer, 32<<20))
+	appendBytes(c, writer, 32<<20)
 	before, err := c.MeasureUsage("main-1")
 	c.Must(err)
 
 	c.Must(c.Pause("east-1"))
-	c.Must(appendUntilRefused(t, writer, 128<<20))
+	appendBytes(c, writer, 128<<20)
 	after, err := c.MeasureUsage("main-1")
 	c.Must(err)
 	if growth := after.PeakResidentBytes - before.PeakResidentBytes; growth > 32<<20 {
