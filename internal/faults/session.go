@@ -94,7 +94,7 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	s.stopWriters, s.stopReaders = stopWriters, stopReaders
 	s.readers.Go(func() { s.observer.sampleRepeatedly(reading) })
 	s.startReaders(reading)
-	s.startWriters(writing)
+	s.startWriters(writing, s.connectWriters(ctx))
 	return s, nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/history"
 )
@@ -25,6 +27,8 @@ const (
 	quietDuration          = 40 * time.Millisecond
 	conditionalWriterCount = 2
 	conditionalInterval    = 10 * time.Millisecond
+
+	connectConcurrency = 32
 )
 
 // writer is one connection. Its calls outlive the context that paces it, so
@@ -35,11 +39,26 @@ type writer struct {
 	records [][]byte
 }
 
-func (s *Session) startWriters(ctx context.Context) {
+// connectWriters opens every connection before the load starts, so that no
+// append's wait includes the first handshakes.
+func (s *Session) connectWriters(ctx context.Context) []*writer {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	writers := make([]*writer, s.options.Connections+conditionalWriterCount)
+	var connecting errgroup.Group
+	connecting.SetLimit(connectConcurrency)
+	for index := range writers {
+		writers[index] = s.newWriter()
+		connecting.Go(func() error { return writers[index].client.Connect(ctx) })
+	}
+	_ = connecting.Wait() // A writer that has not connected does so at its first append.
+	return writers
+}
+
+func (s *Session) startWriters(ctx context.Context, writers []*writer) {
 	activeShare := 1 - quietDuration.Seconds()
 	interval := time.Duration(activeShare * float64(time.Second) * float64(s.options.Connections) / float64(s.options.Rate))
-	for index := range s.options.Connections {
-		w := s.newWriter()
+	for index, w := range writers[conditionalWriterCount:] {
 		s.writers.Go(func() {
 			defer w.client.Close()
 			switch index % writerCycle {
@@ -54,8 +73,7 @@ func (s *Session) startWriters(ctx context.Context) {
 			}
 		})
 	}
-	for range conditionalWriterCount {
-		w := s.newWriter()
+	for _, w := range writers[:conditionalWriterCount] {
 		s.writers.Go(func() {
 			defer w.client.Close()
 			calling, cancel := extendContext(ctx)
