@@ -30,6 +30,8 @@ type view struct {
 	// candidates holds every known node, in the order in which each is likely
 	// to lead: the primary, its successors, the other members, the seeds.
 	candidates []Endpoint
+	// termTime is when the term was first reported.
+	termTime time.Time
 }
 
 func newCluster(options Options) (*cluster, error) {
@@ -54,10 +56,14 @@ func newCluster(options Options) (*cluster, error) {
 func (c *cluster) learn(location *wire.Location) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if location.Epoch <= c.view.Load().Epoch || len(location.Members) == 0 {
+	previous := c.view.Load()
+	if location.Epoch <= previous.Epoch || len(location.Members) == 0 {
 		return
 	}
-	next := &view{Location: *location}
+	next := &view{Location: *location, termTime: previous.termTime}
+	if next.Term != previous.Term {
+		next.termTime = time.Now()
+	}
 	add := func(endpoint Endpoint) {
 		if _, isKnown := next.findEndpoint(endpoint.Name); !isKnown {
 			next.candidates = append(next.candidates, endpoint)

@@ -35,9 +35,6 @@ type link struct {
 	// positive, the node has owed an answer since silenceTime.
 	unansweredCount int
 	silenceTime     time.Time
-	// wasActive is true once the link has carried appends. It never does so
-	// again after an interruption, when results could be from either period.
-	wasActive bool
 	isWriting bool
 	isClosed  bool
 	// bounds is the unanswered GetBounds, or nil.
@@ -136,7 +133,8 @@ func (c *Client) handleLocation(l *link, location *wire.Location) {
 	switch {
 	case l == c.active && !isLeading:
 		c.deactivate()
-	case l != c.active && isLeading && l.wasActive:
+	case l != c.active && isLeading && l.unansweredCount > 0:
+		// A result for an earlier transmission could be taken for a new one's.
 		c.closeLinks(func(other *link) bool { return other == l })
 	case l != c.active && isLeading:
 		c.activate(l, location)
@@ -145,10 +143,11 @@ func (c *Client) handleLocation(l *link, location *wire.Location) {
 	c.reconcile()
 }
 
-// activate moves appends to l, and closes the other links.
+// activate moves appends to l. Other open links are closed later, when that
+// no longer delays the appends that waited.
 func (c *Client) activate(l *link, location *wire.Location) {
-	c.closeLinks(func(other *link) bool { return other != l })
-	c.active, l.wasActive = l, true
+	c.closeLinks(func(other *link) bool { return !other.hasAnswered })
+	c.active = l
 	c.search.failures, c.search.lastErr = nil, nil
 	c.search.recordProgress(l.silenceTime)
 	c.producer.Connect(location.SavedOffset, location.MaxRecordBytes)

@@ -16,7 +16,7 @@ const (
 	switchoverSpread = 500 * time.Millisecond
 	// maxWatchers bounds the nodes at which a Client waits for the next term.
 	maxWatchers = 3
-	// spareLifetime is how long a watcher's connection outlives a stall, so
+	// spareLifetime is about how long a watcher's connection outlives a stall, so
 	// that repeated stalls cost no handshakes.
 	spareLifetime = time.Minute
 	// minSilenceTimeout is how long a connection may owe an answer before it
@@ -115,7 +115,7 @@ func (c *Client) reconcile() {
 		c.search.lastSearchTime = now
 		c.extendSearch(now, current, watcherCount)
 	} else if len(c.search.links) > 0 && (c.active == nil || len(c.search.links) > 1) &&
-		c.hasPassed(now, c.search.lastSearchTime.Add(spareLifetime)) {
+		c.hasPassed(now, c.search.lastSearchTime.Add(time.Duration((0.5+c.search.jitter)*float64(spareLifetime)))) {
 		c.closeLinks(func(l *link) bool { return l != c.active })
 	}
 }
@@ -155,6 +155,14 @@ func (c *Client) getWatcherCount(now time.Time, current *view) int {
 // the primary, are answering. It dials one at a time, and passes over a silent
 // one without abandoning it, so that an overloaded node's work is not wasted.
 func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
+	// When a new term is known, a watcher at its primary is about to report it.
+	// Any other work now, by thousands of Clients, would delay that report.
+	if appointee := c.search.findLink(current.candidates[0].Name); appointee != nil && appointee != c.active && appointee.term < current.Term {
+		c.locate(appointee, now)
+		if !c.hasPassed(now, current.termTime.Add(c.search.getStallTimeout(current))) {
+			return
+		}
+	}
 	for _, l := range c.search.links {
 		if l != c.active {
 			c.locate(l, now)
