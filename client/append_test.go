@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -228,4 +229,42 @@ func TestAppendsWithShortTimeoutsStillFindTheSuccessor(t *testing.T) {
 		_, _ = c.Append(ctx, []byte("a")) // No node answers.
 		return len(f.nodes[1].appends) > 0
 	})
+}
+
+func TestFailoverOfManyClientsNeedsNoHandshake(t *testing.T) {
+	const clientCount = 20
+	f := newFakeCluster(t)
+	f.change(func(location *wire.Location) {
+		location.FailureTimeout = time.Minute
+		location.Members[1].Role, location.Members[2].Role = topology.RoleSync, topology.RoleSync
+	})
+	root := f.openClient(f.newOptions(f.authority))
+	var outcomes []<-chan outcome
+	var requests []fakeAppend
+	for range clientCount {
+		c := root.Clone()
+		t.Cleanup(c.Close)
+		if err := c.Connect(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		outcomes, requests = append(outcomes, startAppend(t.Context(), c, "a")), append(requests, receive(t, f.nodes[0].appends))
+	}
+	waitUntil(t, "every client has a spare", func() bool { return f.nodes[1].connectionCount.Load() == clientCount })
+
+	location := f.change(func(location *wire.Location) {
+		members := location.Members
+		location.Term, location.Members = 3, []wire.MemberLocation{{Endpoint: members[1].Endpoint}, members[2], members[0]}
+	})
+	for _, request := range requests {
+		_ = wire.WriteMessage(request.conn, &location)
+	}
+	for range clientCount {
+		receive(t, f.nodes[1].appends).answer(wire.CodeOK, 0)
+	}
+	for _, done := range outcomes {
+		expectSaved(t, done, 0)
+	}
+	if successor, other := f.nodes[1].connectionCount.Load(), f.nodes[2].connectionCount.Load(); successor != clientCount || other != 0 {
+		t.Fatalf("the successor accepted %d connections and the third node %d, expected %d and 0", successor, other, clientCount)
+	}
 }

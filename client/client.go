@@ -29,9 +29,9 @@ import (
 // Offset is a record's number in the log. Offsets are dense and start at 0.
 type Offset = ids.Offset
 
-// Client is one producer with one connection to the primary. It is safe for
-// concurrent use, and concurrent appends share requests. An idle Client runs no
-// timer and sends nothing.
+// Client is one producer with one connection to the primary, and an idle one to
+// its successor. It is safe for concurrent use, and concurrent appends share
+// requests. An idle Client runs no timer and sends nothing.
 type Client struct {
 	cluster *cluster
 	// lifetime ends when the Client is closed.
@@ -44,6 +44,7 @@ type Client struct {
 	mutex    sync.Mutex
 	producer *producer.Producer
 	search   search
+	spare    spare
 	// active is the link that carries appends, or nil.
 	active *link
 	// waiterCount is the number of calls that need a primary but are not in
@@ -94,18 +95,26 @@ func (c *Client) Close() {
 	c.endLifetime()
 	c.producer.Cancel(nil, ErrClosed)
 	c.closeLinks(func(*link) bool { return true })
+	c.releaseSpare()
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 }
 
 // Connect blocks until the Client is connected to the primary or ctx ends. It
-// is optional: it moves the handshake ahead of the first append.
+// is optional: it moves the handshakes ahead of the first append.
 func (c *Client) Connect(ctx context.Context) error {
 	c.mutex.Lock()
 	defer c.unlock()
-	return c.waitUntil(ctx, func() bool { return c.active != nil })
+	if err := c.waitUntil(ctx, c.isConnected); err != nil {
+		return err
+	}
+	c.spare.dialTime = time.Now()
+	c.reconcile()
+	return nil
 }
+
+func (c *Client) isConnected() bool { return c.active != nil }
 
 // waitUntil searches for the primary until isDone returns true. The caller
 // holds the mutex, which is released during the wait.

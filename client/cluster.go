@@ -22,6 +22,8 @@ type cluster struct {
 	// view is read without a lock; mutex serializes its replacement.
 	view  atomic.Pointer[view]
 	mutex sync.Mutex
+	// spareCount is the number of Clients that may hold a spare link.
+	spareCount atomic.Int64
 }
 
 // view is the newest location that any node has reported. It is immutable.

@@ -35,8 +35,8 @@ type link struct {
 	// positive, the node has owed an answer since silenceTime.
 	unansweredCount int
 	silenceTime     time.Time
-	isWriting bool
-	isClosed  bool
+	isWriting       bool
+	isClosed        bool
 	// bounds is the unanswered GetBounds, or nil.
 	bounds *boundsCall
 }
@@ -148,6 +148,7 @@ func (c *Client) handleLocation(l *link, location *wire.Location) {
 func (c *Client) activate(l *link, location *wire.Location) {
 	c.closeLinks(func(other *link) bool { return !other.hasAnswered })
 	c.active = l
+	c.acquireSpare()
 	c.search.failures, c.search.lastErr = nil, nil
 	c.search.recordProgress(l.silenceTime)
 	c.producer.Connect(location.SavedOffset, location.MaxRecordBytes)

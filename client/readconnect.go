@@ -184,7 +184,9 @@ func (c *Client) refreshMembers(ctx context.Context) {
 	defer cancel()
 	probe := c.Clone()
 	defer probe.Close()
-	_ = probe.Connect(ctx) // Without a primary, the known members must do.
+	probe.mutex.Lock()
+	defer probe.unlock()
+	_ = probe.waitUntil(ctx, probe.isConnected) // Without a primary, the known members must do.
 }
 
 func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {

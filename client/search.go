@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
@@ -16,9 +18,6 @@ const (
 	switchoverSpread = 500 * time.Millisecond
 	// maxWatchers bounds the nodes at which a Client waits for the next term.
 	maxWatchers = 3
-	// spareLifetime is about how long a watcher's connection outlives a stall, so
-	// that repeated stalls cost no handshakes.
-	spareLifetime = time.Minute
 	// minSilenceTimeout is how long a connection may owe an answer before it
 	// is replaced. It doubles whenever that does not help.
 	minSilenceTimeout = 5 * time.Second
@@ -31,8 +30,8 @@ var errSilent = errors.New("the node did not answer")
 // search is a Client's state for finding the primary and its successor.
 //
 // A primary that makes no progress is never abandoned on suspicion, since a
-// slow disk looks the same as a frozen process. The Client instead opens a
-// second link, a watcher, and waits there for the next term.
+// slow disk looks the same as a frozen process. The Client instead waits for
+// the next term on a second link, a watcher.
 type search struct {
 	links []*link
 	// failures holds the nodes whose last link failed.
@@ -114,9 +113,8 @@ func (c *Client) reconcile() {
 	if watcherCount := c.getWatcherCount(now, current); watcherCount > 0 {
 		c.search.lastSearchTime = now
 		c.extendSearch(now, current, watcherCount)
-	} else if len(c.search.links) > 0 && (c.active == nil || len(c.search.links) > 1) &&
-		c.hasPassed(now, c.search.lastSearchTime.Add(time.Duration((0.5+c.search.jitter)*float64(spareLifetime)))) {
-		c.closeLinks(func(l *link) bool { return l != c.active })
+	} else {
+		c.maintainLinks(now, current)
 	}
 }
 
@@ -182,6 +180,8 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 			if !c.hasPassed(now, existing.locateTime.Add(c.search.getStallTimeout(current))) {
 				return
 			}
+		case c.hasPassed(now, existing.locateTime.Add(wire.MaxLocateWait+c.search.getStallTimeout(current))):
+			// The watcher has fallen silent too.
 		case !current.isPrimary(candidate.Name):
 			if watcherCount--; watcherCount == 0 {
 				return

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/topology"
 )
 
 var (
@@ -44,7 +45,9 @@ func TestPgbenchComparison(t *testing.T) {
 	template := i.startServer("template").awaitWritable()
 	i.run("pgbench", "--initialize", "--quiet", "--scale", pgbenchScale, template.dsn)
 	template.stop(syscall.SIGINT)
-	contenders := []contender{startWithStandbys(i), startWithReceiver(i)}
+	bridged, contextPath := startWithReceiver(i)
+	bridged.primary.takeBackup("backup")
+	contenders := []contender{startWithStandbys(i), bridged}
 	syscall.Sync()
 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
@@ -58,6 +61,36 @@ func TestPgbenchComparison(t *testing.T) {
 		}
 	}
 	require(t, table.Flush())
+	compareRestoreWithReplay(bridged.primary, contextPath)
+}
+
+// compareRestoreWithReplay times restore-wal for all WAL since the backup, and
+// then PostgreSQL's replay of the same segments from local files.
+func compareRestoreWithReplay(source *server, contextPath string) {
+	i := source.installation
+	label, err := os.ReadFile(i.getPath("backup", "backup_label"))
+	require(i.t, err)
+	startLSN := strings.Fields(string(label))[3]
+	names, err := query[string](source, fmt.Sprintf(`SELECT DISTINCT pg_walfile_name('%[1]s'::pg_lsn + distance)
+		FROM generate_series(0, pg_switch_wal() - '%[1]s' - 1, 8192) AS distance`, startLSN))
+	require(i.t, err)
+	source.execute("CREATE TABLE flushed ()")
+	source.stop(syscall.SIGQUIT)
+
+	require(i.t, os.Mkdir(i.getPath("wal"), 0o700))
+	start := time.Now()
+	for _, name := range names {
+		if result := clustertest.RunBinary(i.t, i.directory, "", "--context", contextPath, "postgres", "restore-wal", name, i.getPath("wal", name)); result.Status != 0 {
+			i.t.Fatalf("restore-wal %s: %v", name, result)
+		}
+	}
+	restoreDuration := time.Since(start)
+	i.grantAccess(i.getPath("wal"))
+	i.copyDirectory("backup", "replay", "recovery.signal")
+	replay := startTuned(i, "replay", "restore_command=ln ../wal/%f %p").awaitWritable()
+	_, summary, _ := strings.Cut(replay.readLog(), "redo done")
+	summary, _, _ = strings.Cut(summary, "\n")
+	fmt.Printf("restore-wal rebuilt %d segments of 16 MiB in %.2f s; PostgreSQL's redo was done%s\n", len(names), restoreDuration.Seconds(), summary)
 }
 
 func startTuned(i *installation, name string, settings ...string) *server {
@@ -75,18 +108,17 @@ func startWithStandbys(i *installation) contender {
 	return contender{name: "two native standbys", primary: primary}
 }
 
-func startWithReceiver(i *installation) contender {
-	cluster, err := devcluster.Open(devcluster.Options{
-		Directory: i.t.TempDir(), Executable: clustertest.GetBinary(i.t), DirectLocal: true,
-		Topology: devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}}),
-	})
+func startWithReceiver(i *installation) (bridged contender, contextPath string) {
+	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
+	layout.Policy.History = topology.HistoryWindow{UntilTrim: true}
+	cluster, err := devcluster.Open(devcluster.Options{Directory: i.t.TempDir(), Executable: clustertest.GetBinary(i.t), DirectLocal: true, Topology: layout})
 	require(i.t, err)
 	i.t.Cleanup(cluster.Close)
 	i.copyDirectory("template", "bridged")
 	primary := startTuned(i, "bridged", synchronousSetting).awaitWritable()
 	startReceiver(i.t, cluster.GetContextPath(), primary)
 	primary.awaitSynchronousStandbys(1)
-	return contender{name: "epochlog", primary: primary}
+	return contender{name: "epochlog", primary: primary}, cluster.GetContextPath()
 }
 
 // runPgbench returns the table cells of one measurement.
