@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -181,7 +182,7 @@ func BenchmarkCommit(b *testing.B) {
 	})
 }
 
-// BenchmarkBulk compares three logs with three plain files.
+// BenchmarkBulk compares three logs with direct writes to three plain files.
 func BenchmarkBulk(b *testing.B) {
 	const flushBytes = 4 << 20
 	b.Run("log", func(b *testing.B) {
@@ -192,18 +193,21 @@ func BenchmarkBulk(b *testing.B) {
 		}
 	})
 	b.Run("file", func(b *testing.B) {
-		data, directory := make([]byte, flushBytes), b.TempDir()
+		data, files := allocateAligned(flushBytes), make([]vfs.File, 3)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		for index := range files {
+			file, err := vfs.OS.Open(filepath.Join(b.TempDir(), "file"), vfs.ReadWrite|vfs.Create|vfs.Direct)
+			requireNoError(b, err)
+			b.Cleanup(func() { requireNoError(b, file.Close()) })
+			files[index] = file
+		}
 		b.SetBytes(3 * flushBytes)
 		for offset := int64(0); b.Loop(); offset += flushBytes {
 			var group sync.WaitGroup
-			for index := range 3 {
+			for _, file := range files {
 				group.Go(func() {
-					if err := updateFile(vfs.OS, filepath.Join(directory, fmt.Sprint(index)), func(file vfs.File) error {
-						_, err := file.WriteAt(data, offset)
-						return err
-					}); err != nil {
-						b.Error(err)
+					if _, err := file.WriteAt(data, offset); errors.Join(err, file.Sync()) != nil {
+						b.Errorf("write or sync at offset %d failed: %v", offset, err)
 					}
 				})
 			}
@@ -215,7 +219,7 @@ func BenchmarkBulk(b *testing.B) {
 // BenchmarkCold reads 1 GiB that is not in the page cache.
 func BenchmarkCold(b *testing.B) {
 	log := newBenchmarkLog(b, noLimit).fill(1 << 30)
-	view, buffer := log.getSnapshot(), make([]byte, 4<<20)
+	view, buffer := log.getSnapshot(), allocateAligned(4<<20)
 	measure := func(name string, read func(*testing.B)) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(view.End.Position))
@@ -229,14 +233,12 @@ func BenchmarkCold(b *testing.B) {
 			}
 		})
 	}
-	_, err := log.Digest(0, view.End.Position) // The first pass also pays for unused memory.
-	requireNoError(b, err)
 	measure("file", func(b *testing.B) {
 		for _, source := range view.segments {
-			file, err := os.Open(log.getPath(source))
+			file, err := vfs.OS.Open(log.getPath(source), vfs.Direct)
 			requireNoError(b, err)
-			for err == nil {
-				_, err = file.Read(buffer)
+			for offset := int64(0); err == nil; offset += int64(len(buffer)) {
+				_, err = file.ReadAt(buffer, offset)
 			}
 			requireNoError(b, file.Close())
 		}
