@@ -79,8 +79,8 @@ func (l *benchmarkLog) appendBatch(kind record.Kind, batchBytes int) {
 	}
 }
 
-// write appends byteCount in batches of up to 32 KiB, and flushes once.
-func (l *benchmarkLog) write(byteCount int) {
+// appendRecords appends byteCount in batches of up to 32 KiB.
+func (l *benchmarkLog) appendRecords(byteCount int) {
 	for ; byteCount > 0; byteCount -= 32 << 10 {
 		if state := l.GetState(); state.End.Position == 0 || state.End.Position-state.LastCheckpoint.Position >= benchmarkSegmentBytes {
 			l.appendBatch(record.KindCheckpoint, record.HeaderSize+1)
@@ -88,9 +88,17 @@ func (l *benchmarkLog) write(byteCount int) {
 		}
 		l.appendBatch(record.KindRecords, min(byteCount, 32<<10))
 	}
+}
+
+func (l *benchmarkLog) flush() {
 	if err := l.Flush(); err != nil {
 		l.b.Error(err)
 	}
+}
+
+func (l *benchmarkLog) write(byteCount int) {
+	l.appendRecords(byteCount)
+	l.flush()
 }
 
 func (l *benchmarkLog) fill(byteCount int) *benchmarkLog {
@@ -187,9 +195,15 @@ func BenchmarkBulk(b *testing.B) {
 	const flushBytes = 4 << 20
 	b.Run("log", func(b *testing.B) {
 		logs := newCommitSet(b, noLimit)
+		writeSimultaneously(logs, DefaultCacheBytes)
 		b.SetBytes(3 * flushBytes)
 		for b.Loop() {
-			writeSimultaneously(logs, flushBytes)
+			var group sync.WaitGroup
+			for _, log := range logs { // A node appends while it flushes.
+				group.Go(func() { log.appendRecords(flushBytes) })
+				group.Go(log.flush)
+			}
+			group.Wait()
 		}
 	})
 	b.Run("file", func(b *testing.B) {
