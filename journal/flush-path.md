@@ -39,7 +39,7 @@ Then both designs were built. The buffered one, with writes of up to 4 MiB, is c
 | 2 GiB being deleted | 0.34/2.0, 0.51/3.6, 0.37/2.0 | 0.54/8.3, 0.48/3.7, 0.44/2.7 |
 | Bulk, three logs, MB/s | 844, 734, 698 | 1,042, 1,220, 1,177 |
 
-This comparison changes two things at once; the experiments before and after it give each one alone. Direct writes won, except
+This comparison changes two things at once, and its bulk case appends and flushes in turn. Direct writes won, except
 during deletion. We expected buffered writes to win while old log is read, since the reader then needs no disk. They did not
 here. They might on a slow disk, which was not measured.
 
@@ -68,8 +68,20 @@ Six writers at 40 MB/s each, beside three 32 KiB flushers, all direct, load 3. T
 | 4 MiB | 3.7, 2.3, 2.6 | 2.1, 0.7, 0.9 (256 KiB) |
 | 8 MiB | 9.1, 3.4, 3.6 | 2.6, 0.7, 1.1 (256 KiB) |
 
-What hurts is the size of one write in the device's queue, not the size of the flush. So the log never issues a write over
-256 KiB, and an asynchronous standby can flush 1 MiB or more at a time.
+What hurts is the size of one write in the device's queue, not the size of the flush. So an asynchronous standby never issues
+a write over 256 KiB, and can flush 1 MiB or more at a time.
+
+At first that limit applied to every node, and it cost bandwidth. `BenchmarkBulk`, three logs, in MB/s, at a load above 200:
+
+| Largest write | Append, then flush | Append during the flush |
+|---|---|---|
+| 256 KiB | 663, 722, 683 | 1,132, 1,003, 1,146 |
+| 1 MiB | 708, 640, 704 | 1,594, 1,234, 1,626 |
+| 4 MiB | 749, 573, 748 | 1,841, 1,699, 1,404 |
+| Plain files, direct writes of 4 MiB | 1,111, 1,004, 1,122 | 2,103, 1,613, 1,466 |
+
+The first column made us conclude, wrongly, that the write size did not matter. That benchmark left the disk idle while it
+built and appended batches, which a node does not. Now a flush that commits wait for uses writes of up to 4 MiB (`SetUrgent`).
 
 ## Zero-filling
 
@@ -110,3 +122,17 @@ during seeding is open, and needs a quiet machine. The scrub reads directly, sin
 
 ## The result
 
+`go test ./internal/wal -run '^$' -bench 'Commit|Cold'`, at load 66 to 79, so the tails are pessimistic:
+
+| Case | Result |
+|---|---|
+| New log, 1 KiB | 0.51/1.6, 0.55/1.9, 0.37/1.3 |
+| New log, 16 KiB | 0.60/1.9, 0.67/2.0, 0.64/2.2 |
+| Recycled files, 16 KiB | 0.52/1.3, 0.51/1.6, 0.53/1.3 |
+| 2 GiB being deleted | 0.47/3.3, 0.48/3.0, 0.51/3.4 |
+| Direct reads of 4 MiB from plain files, MB/s | 2,844, 1,711, 1,534 |
+| Cold `Read` of 1 MiB, MB/s | 2,155, 2,323, 2,418 |
+| Cold `Digest`, MB/s | 1,970, 1,771, 1,814 |
+
+"Cold" means outside this machine's page cache; its host may have cached the data. An earlier baseline with buffered reads, which
+ran first, got only about 600 MB/s. We did not find out why, and a node's first read of old log may be that slow too.

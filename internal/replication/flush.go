@@ -15,6 +15,7 @@ func (n *Node) BeginFlush(now time.Time) bool {
 		return false
 	}
 	n.flushStartedAt = now
+	n.log.SetUrgent(n.primary != nil || n.follower.urgent)
 	return true
 }
 

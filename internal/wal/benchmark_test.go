@@ -126,7 +126,12 @@ func writeSimultaneously(logs []*benchmarkLog, byteCount int) {
 }
 
 func newCommitSet(b *testing.B, retainedBytes ids.Position) []*benchmarkLog {
-	return []*benchmarkLog{newBenchmarkLog(b, retainedBytes), newBenchmarkLog(b, retainedBytes), newBenchmarkLog(b, retainedBytes)}
+	logs := make([]*benchmarkLog, 3)
+	for index := range logs {
+		logs[index] = newBenchmarkLog(b, retainedBytes)
+		logs[index].SetUrgent(true)
+	}
+	return logs
 }
 
 func reportLatencies(b *testing.B, prepare, operation func()) {

@@ -16,6 +16,11 @@ func (l *Log) Flush() error {
 	return l.flushLocked()
 }
 
+// SetUrgent says whether commits wait for this log's flushes. If they do, a
+// flush takes the device's full bandwidth. Otherwise it uses small writes,
+// which delay other users of the device less.
+func (l *Log) SetUrgent(isUrgent bool) { l.isUrgent.Store(isUrgent) }
+
 func (l *Log) flushLocked() error {
 	view := l.getSnapshot()
 	if view.failure != nil {

@@ -23,6 +23,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -91,6 +92,7 @@ type Log struct {
 	directory     string
 	reserveBytes  int64
 	lock          io.Closer
+	isUrgent      atomic.Bool
 
 	// scrubMutex guards the progress of Scrub.
 	scrubMutex      sync.Mutex

@@ -160,3 +160,15 @@ func TestGetStateDoesNotAllocate(t *testing.T) {
 	log := newSavedLog(t, 2)
 	requireEqual(t, "allocation count", testing.AllocsPerRun(100, func() { log.GetState() }), 0)
 }
+
+func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
+	t.Parallel()
+	for isUrgent, expectedWriteCount := range map[bool]int{false: 21, true: 2} {
+		log := newTestLog(t, 1, 1, 10)
+		log.SetUrgent(isUrgent)
+		calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, log.addRecords(5<<20)) })
+		requireEqual(t, "write count", calls[vfs.OperationWrite], expectedWriteCount)
+		log.crashAndOpen(t)
+		requireContent(t, log.Log, log.history)
+	}
+}

@@ -15,6 +15,8 @@ const (
 	// maxWriteBytes bounds one write, because a small flush on the same device
 	// waits behind it. See journal/flush-path.md.
 	maxWriteBytes = 256 << 10
+	// maxUrgentWriteBytes replaces it for a flush that a commit waits for.
+	maxUrgentWriteBytes = 4 << 20
 )
 
 func roundUpToBlock(size int64) int64 { return (size + blockSize - 1) / blockSize * blockSize }
@@ -133,9 +135,12 @@ func (l *Log) replaceWriter(next *segmentWriter) error {
 // by trailer. The writer advances only on success.
 func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) error {
 	w.attemptedEnd = max(w.attemptedEnd, end)
-	prefix := w.partialBlock
+	prefix, maxBytes := w.partialBlock, maxWriteBytes
+	if l.isUrgent.Load() {
+		maxBytes = maxUrgentWriteBytes
+	}
 	for position, isLast := w.end, false; !isLast; {
-		count := min(int(end-position), maxWriteBytes-len(prefix))
+		count := min(int(end-position), maxBytes-len(prefix))
 		isLast = position+ids.Position(count) == end
 		length := len(prefix) + count
 		staging := l.getStaging(roundUpToBlock(int64(length + len(trailer))))
@@ -161,7 +166,7 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 
 func (l *Log) getStaging(size int64) []byte {
 	if size > int64(len(l.staging)) {
-		l.staging = allocateAligned(max(size, min(2*int64(len(l.staging)), maxWriteBytes)))
+		l.staging = allocateAligned(max(size, min(2*int64(len(l.staging)), maxUrgentWriteBytes)))
 	}
 	return l.staging[:size]
 }
