@@ -99,6 +99,7 @@ func TestDiskIsWrittenOnlyWhileTheSavedOffsetMoves(t *testing.T) {
 }
 
 func TestCommitCostsOneFlush(t *testing.T) {
+	t.Parallel()
 	const changeCount = 1200
 	c := newCluster(t, 1, "main", "main", "main")
 	c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
@@ -114,6 +115,7 @@ func TestCommitCostsOneFlush(t *testing.T) {
 }
 
 func TestLaggingWitnessInstallsSnapshot(t *testing.T) {
+	t.Parallel()
 	c := newHealthyCluster(t, 1)
 	c.blockLinks([]string{"w5"}, c.witnesses)
 	c.commitChanges(minSnapshotEntries + 10)
@@ -194,6 +196,7 @@ func TestUnconfirmedProposalHasUnknownOutcome(t *testing.T) {
 }
 
 func TestChangesDoNotDelayFailover(t *testing.T) {
+	t.Parallel()
 	c := newHealthyCluster(t, 1)
 	term, requestCount := c.newest.Term, 0
 	var submitNext func()

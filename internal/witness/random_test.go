@@ -30,6 +30,7 @@ type faultRun struct {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +40,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	first, second := runRandomFaults(t, 1), runRandomFaults(t, 1)
 	if first.messageCount != second.messageCount || string(encodeJSON(first.newest)) != string(encodeJSON(second.newest)) {
 		t.Errorf("two runs sent %d and %d messages, and ended in epochs %d and %d", first.messageCount, second.messageCount, first.newest.Epoch, second.newest.Epoch)

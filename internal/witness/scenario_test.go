@@ -28,6 +28,7 @@ type scenario struct {
 }
 
 func TestScenarios(t *testing.T) {
+	t.Parallel()
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		s := &scenario{cluster: newHealthyCluster(t, 1), backups: map[string]*vfs.Memory{}}
 		s.hosts[s.findLeader()].core.group.node.TransferLeader(uint64(s.genesis.Witnesses[0].ID))

@@ -24,6 +24,7 @@ func newStateWithHistory(t testing.TB, epochCount int) *state {
 }
 
 func TestHistoryIsBounded(t *testing.T) {
+	t.Parallel()
 	const epochCount = 30_000
 	full := newStateWithHistory(t, epochCount)
 	keptCount := len(full.History)

@@ -65,6 +65,7 @@ func TestFixtureOpens(t *testing.T) {
 }
 
 func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
+	t.Parallel()
 	fixture := readFixture(t)
 	intact, _, err := openFile(t, fixture, testCluster)
 	requireNoError(t, err)

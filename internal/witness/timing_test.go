@@ -8,6 +8,7 @@ import (
 // The clock is simulated, so these bounds count round trips and timeouts, and
 // do not depend on the machine.
 func TestProtocolLatency(t *testing.T) {
+	t.Parallel()
 	waitForNewTerm := func(c *cluster) time.Duration {
 		previous := c.newest.Term
 		return c.waitUntil("another primary has a full commit set", 10*time.Second, func() bool {
@@ -46,6 +47,7 @@ func TestProtocolLatency(t *testing.T) {
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
 			var worst time.Duration
 			for seed := range uint64(20) {
 				c := newHealthyCluster(t, seed)
