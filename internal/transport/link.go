@@ -81,7 +81,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		if _, isRefusal := errors.AsType[*wire.Error](err); (isRefusal || isAlert(err)) && err.Error() != lastFailure {
 			lastFailure = err.Error()
-			l.mesh.handlers.Logger.Warn("control connection refused", "peer", l.endpoint.Name, "error", err)
+			l.mesh.handlers.Logger.Warn("cannot open a control connection", "peer", l.endpoint.Name, "error", err)
 		}
 		if l.mesh.expireLink(l) {
 			return

@@ -253,7 +253,7 @@ func (a *acceptor) logRefusal(accepted *socket, err error) {
 		err = fmt.Errorf("the peer rejected this process's certificate; it may expect another cluster, name or authority: %w", err)
 	}
 	a.logLimiter.Do(func() {
-		a.logger.Warn("connection refused", "peer_address", accepted.RemoteAddr().String(), "error", err)
+		a.logger.Warn("rejected an incoming connection", "peer_address", accepted.RemoteAddr().String(), "error", err)
 	})
 }
 
