@@ -56,7 +56,7 @@ first, and the test that was added.
 | Skip the flush | `TestRandomFaults`, `TestCommitCostsOneFlush` |
 | Answer reads locally | `TestRandomFaults`, scenario `isolated_leader` |
 | Use the disk without reports | `TestRandomFaults`, scenario `rolled_back_witness` |
-| Accept a majority of reports | scenarios `wiped_witness` and `witness_majority_stopped` |
+| Accept a majority of reports | scenario `wiped_witness`, `TestForgottenAcknowledgementCannotForkAnEpoch` |
 | Keep the old log after the reports | `TestRandomFaults` |
 | Never halt | scenario `lost_epochs` |
 | Ignore the recorded saved offset, or keep it after an override | scenario `main_site_lost` |

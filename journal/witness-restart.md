@@ -10,7 +10,8 @@ for one epoch. etcd's Raft also panics on a heartbeat whose commit index is beyo
 
 1. **Trust the disk**, as etcd does. As a mutation, it failed 6 of the 30 default seeds of `TestRandomFaults`.
 2. **Ask a majority of the others.** An entry can be on the leader and the lost disk alone, and be counted as committed when a third
-   acknowledgement arrives later. Rejected by that argument. The random test did not find it in 30 seeds, so it is no evidence here.
+   acknowledgement arrives later. The random test did not find this in 30 seeds. `TestForgottenAcknowledgementCannotForkAnEpoch`
+   stages it, and with one report waived it ends with two configurations for epoch 4.
 3. **A new Raft ID on every start.** Safe, but each restart costs two epochs, and a restart of a majority could never finish.
 4. **A barrier from a leader, or reports from everyone.** Chosen. An empty disk still takes option 3, so the history shows it.
 

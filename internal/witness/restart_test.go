@@ -1,11 +1,14 @@
 package witness
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -56,4 +59,35 @@ func TestCandidateIgnoresVotesForItsFormerProcess(t *testing.T) {
 			t.Errorf("after a vote for session %v, isLeader = %v", session, !expected)
 		}
 	}
+}
+
+// The leader counts w3's acknowledgement after w3 has forgotten the entry, and
+// after three of w3's four peers have told it that they do not have it.
+func TestForgottenAcknowledgementCannotForkAnEpoch(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	c.hosts[c.findLeader()].core.group.node.TransferLeader(uint64(c.genesis.Witnesses[0].ID))
+	c.runFor(time.Second)
+	backup, epoch := c.hosts["w3"].disk.Clone(1), c.newest.Epoch
+	c.blockLinks([]string{"w1"}, []string{"w2", "w4", "w5"})
+	forward := &topology.Change{Kind: topology.KindRemoveStandby, Name: "west-1", IfEpoch: epoch}
+	c.deliverControl(c.hosts["w2"], c.hosts["w1"], encodeJSON(&wire.Control{Witness: encodeJSON(message{Forward: forward})}))
+	c.runFor(20 * time.Millisecond)
+
+	c.killHost("w3")
+	c.hosts["w3"].disk = backup
+	c.blockLinks([]string{"w1"}, slices.Concat([]string{"w3"}, c.nodes))
+	c.startHost("w3")
+	c.waitUntil("three peers have reported", time.Second, func() bool {
+		restarted := c.hosts["w3"].core
+		return restarted.restart == nil || len(restarted.restart.reports) == 4
+	})
+
+	clear(c.blocked)
+	c.blockLinks([]string{"w1", "w2"}, slices.Concat([]string{"w3", "w4", "w5"}, c.nodes))
+	c.waitUntil("w1 commits the entry", time.Second, func() bool { return c.newest.Epoch > epoch })
+	if _, err := c.submitRequest("w4", newPolicyRequest(1)); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("a request to w3, w4 and w5 returned %v", err)
+	}
+	clear(c.blocked)
+	c.waitUntil("the cluster recovers", 5*time.Second, func() bool { return c.isHealthy() && c.newest.FindTombstone("west-1") != nil })
 }
