@@ -196,6 +196,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 	if err != nil {
 		return err
 	}
+	conn.BufferInput()
 	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
 	request := r.buildRequest()
 	// If this write fails, the read below reports the node's reason.

@@ -64,7 +64,7 @@ func (c *Client) writeRequests(l *link) {
 	}
 	l.expectAnswers(requestCount)
 	c.mutex.Unlock()
-	if _, err := l.conn.Write(buffer); err != nil {
+	if err := l.conn.Send(buffer); err != nil {
 		// The link's reader fails too, after the results that did arrive.
 		_ = l.conn.SetReadDeadline(time.Now().Add(minRedialDelay))
 	} else if onSend := c.cluster.options.Hooks.OnSend; onSend != nil {

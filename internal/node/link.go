@@ -54,6 +54,7 @@ func (s *Server) dialLink(link *replication.Link) *linkConnection {
 }
 
 func (s *Server) serveLink(_ context.Context, conn *transport.Conn) {
+	conn.BufferInput()
 	c := s.newLinkConnection()
 	s.update(func(time.Time) { c.link = s.core.Accept(conn.Peer.Name, c) })
 	c.run(conn)
@@ -87,7 +88,7 @@ func (c *linkConnection) sendFrames(conn *transport.Conn) error {
 			if frame == nil {
 				break
 			}
-			if _, err := conn.Write(frame); err != nil {
+			if err := conn.Send(frame); err != nil {
 				return err
 			}
 			if cap(frame) <= maxRetainedBufferBytes {

@@ -91,11 +91,7 @@ func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 			return err
 		}
 		prefix = data.AppendPrefix(prefix[:0])
-		if _, err := conn.Write(prefix); err != nil {
-			return err
-		}
-		_, err := conn.Write(data.Batches)
-		return err
+		return conn.Send(prefix, data.Batches)
 	})
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {

@@ -6,6 +6,7 @@
 package transport
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"time"
@@ -25,6 +26,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	drainTimeout     = time.Second
 	maxHelloBytes    = 1 << 10
+	bulkInputBytes   = 256 << 10
 )
 
 // Conn is an authenticated connection of the native protocol.
@@ -38,6 +40,14 @@ type Conn struct {
 // Close closes the socket without a TLS alert, whose write could block for seconds on a
 // stalled peer. Frames carry their length, so the peer still detects a truncated one.
 func (c *Conn) Close() error { return c.NetConn().Close() }
+
+// BufferInput lets one system call read many TLS records, at the cost of bulkInputBytes of
+// memory. It is for connections that receive log, and no other goroutine may be reading.
+func (c *Conn) BufferInput() {
+	if s := c.getSocket(); s.input == nil {
+		s.input = bufio.NewReaderSize(s.Conn, bulkInputBytes)
+	}
+}
 
 // Refuse sends failure as the last frame and closes the connection. It blocks for up to a
 // second, and no other goroutine may be reading.

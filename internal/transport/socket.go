@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"runtime"
@@ -15,6 +16,9 @@ type socket struct {
 	// onClose, if set, is called once, by the first Close.
 	onClose func()
 	closed  atomic.Bool
+	output  output
+	// input, if set, buffers reads from Conn.
+	input *bufio.Reader
 
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
 	limiter  *handshakeLimiter
@@ -23,6 +27,9 @@ type socket struct {
 
 // Read gives up the handshake's slot while it waits, so that a slow peer delays nobody else.
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.input != nil {
+		return s.input.Read(buffer)
+	}
 	if s.limiter == nil {
 		return s.Conn.Read(buffer)
 	}

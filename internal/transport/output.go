@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// maxPooledOutputBytes is the largest ciphertext buffer that is reused.
+const maxPooledOutputBytes = 2 << 20
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// output collects the ciphertext of a socket. crypto/tls makes one blocking system call for each
+// 16 KiB record, and cannot resume a write. Collecting lets a frame go out in one call, and lets
+// a goroutine that must not block send what fits and leave the rest to another.
+type output struct {
+	mutex sync.Mutex
+	// pending is nil unless ciphertext is being collected or sent. While it is set, whatever TLS
+	// writes is added to it, so records stay in order.
+	pending *[]byte
+}
+
+// Write implements net.Conn.
+func (s *socket) Write(ciphertext []byte) (int, error) {
+	s.output.mutex.Lock()
+	if pending := s.output.pending; pending != nil {
+		*pending = append(*pending, ciphertext...)
+		s.output.mutex.Unlock()
+		return len(ciphertext), nil
+	}
+	s.output.mutex.Unlock()
+	return s.Conn.Write(ciphertext)
+}
+
+// Send writes parts with one system call, blocking until the kernel has taken them.
+//
+// Send, TrySend and FinishSend must be used by one goroutine at a time.
+func (c *Conn) Send(parts ...[]byte) error {
+	for _, part := range parts {
+		for len(part) > 0 {
+			// A very large part goes out in pieces, to bound the copy.
+			piece := part[:min(len(part), maxPooledOutputBytes/2)]
+			if err := c.encrypt(piece); err != nil {
+				return err
+			}
+			if part = part[len(piece):]; len(part) > 0 {
+				if err := c.FinishSend(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return c.FinishSend()
+}
+
+// TrySend is Send without blocking. Unless isComplete, the caller must arrange for FinishSend.
+func (c *Conn) TrySend(data []byte) (isComplete bool, err error) {
+	if err := c.encrypt(data); err != nil {
+		return false, err
+	}
+	s := c.getSocket()
+	s.output.mutex.Lock()
+	defer s.output.mutex.Unlock()
+	pending := s.output.pending
+	byteCount, err := s.writeWithoutBlocking(*pending)
+	if *pending = (*pending)[:copy(*pending, (*pending)[byteCount:])]; len(*pending) > 0 {
+		return false, err
+	}
+	s.output.release()
+	return true, nil
+}
+
+// FinishSend blocks until the kernel has taken what TrySend left.
+func (c *Conn) FinishSend() error {
+	s := c.getSocket()
+	s.output.mutex.Lock()
+	defer s.output.mutex.Unlock()
+	if s.output.pending == nil {
+		return nil
+	}
+	defer s.output.release()
+	for sentBytes := 0; sentBytes < len(*s.output.pending); {
+		unsent := (*s.output.pending)[sentBytes:]
+		s.output.mutex.Unlock()
+		byteCount, err := s.Conn.Write(unsent)
+		s.output.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		sentBytes += byteCount
+	}
+	return nil
+}
+
+func (c *Conn) getSocket() *socket {
+	underlying, _ := c.NetConn().(*socket)
+	return underlying
+}
+
+func (c *Conn) encrypt(data []byte) error {
+	collected := &c.getSocket().output
+	collected.mutex.Lock()
+	if collected.pending == nil {
+		collected.pending, _ = outputPool.Get().(*[]byte)
+	}
+	collected.mutex.Unlock()
+	_, err := c.Write(data)
+	return err
+}
+
+func (o *output) release() {
+	if cap(*o.pending) <= maxPooledOutputBytes {
+		*o.pending = (*o.pending)[:0]
+		outputPool.Put(o.pending)
+	}
+	o.pending = nil
+}
+
+func (s *socket) writeWithoutBlocking(data []byte) (byteCount int, err error) {
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var writeErr error
+	err = raw.Write(func(descriptor uintptr) bool {
+		byteCount, writeErr = syscall.Write(int(descriptor), data)
+		return true
+	})
+	if errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR) {
+		writeErr = nil
+	}
+	return max(byteCount, 0), errors.Join(err, os.NewSyscallError("write", writeErr))
+}
