@@ -55,6 +55,7 @@ type Server struct {
 	appendBudget *semaphore.Weighted
 	readers      readerLimits
 	sessions     sessionSet
+	replies      replyQueue
 
 	// lifetime ends, with the cause, when the server must stop.
 	lifetime context.Context

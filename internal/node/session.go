@@ -42,12 +42,6 @@ type session struct {
 	timedAt       time.Time
 }
 
-// outbox holds encoded replies, and the requests that they answer.
-type outbox struct {
-	frames                     []byte
-	requestCount, requestBytes int
-}
-
 func (s *Server) serveSession(ctx context.Context, conn *transport.Conn) {
 	c := &session{server: s, conn: conn, drained: newSignal()}
 	s.sessions.add(c)
@@ -88,16 +82,16 @@ func (c *session) serveRequest(ctx context.Context) error {
 	}
 	locate, err := wire.ParseJSON[wire.Locate](body)
 	if err == nil {
-		go func() { c.post(c.server.awaitTerm(ctx, locate.MinTerm), 1, 0) }()
+		go func() { c.post(c.server.awaitTerm(ctx, locate.MinTerm), 1) }()
 	}
 	return err
 }
 
 func (c *session) answerBounds(bounds wire.Bounds, refusal *wire.Error) {
 	if refusal != nil {
-		c.post(refusal, 1, 0)
+		c.post(refusal, 1)
 	} else {
-		c.post(&bounds, 1, 0)
+		c.post(&bounds, 1)
 	}
 }
 
@@ -182,7 +176,7 @@ func (c *session) reserve(ctx context.Context, sequence ids.Sequence, payloadByt
 func (c *session) tryReserve(sequence ids.Sequence, payloadBytes int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.requestCount >= maxSessionRequests || c.requestBytes >= maxSessionBytes {
+	if c.isFull() {
 		return false
 	}
 	c.requestCount++
@@ -193,79 +187,6 @@ func (c *session) tryReserve(sequence ids.Sequence, payloadBytes int) bool {
 	return true
 }
 
-// Resolve implements replication.Writer.
-func (c *session) Resolve(result wire.AppendResult, payloadBytes int) {
-	c.server.returnBudget(payloadBytes)
-	c.answerAppend(result, payloadBytes)
+func (c *session) isFull() bool {
+	return c.requestCount >= maxSessionRequests || c.requestBytes >= maxSessionBytes
 }
-
-func (c *session) answerAppend(result wire.AppendResult, payloadBytes int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var latency time.Duration
-	if result.Sequence == c.timedSequence {
-		c.timedSequence, latency = 0, time.Since(c.timedAt)
-	}
-	c.server.metrics.observeAppend(result.Code, payloadBytes, latency)
-	c.outbox.frames = result.AppendFrame(c.outbox.frames)
-	c.schedule(1, payloadBytes)
-}
-
-// post sends message without blocking. It answers requestCount requests.
-func (c *session) post(message wire.Message, requestCount, requestBytes int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.outbox.frames = message.AppendFrame(c.outbox.frames)
-	c.schedule(requestCount, requestBytes)
-}
-
-func (c *session) schedule(requestCount, requestBytes int) {
-	c.outbox.requestCount += requestCount
-	c.outbox.requestBytes += requestBytes
-	if !c.isWriting {
-		c.isWriting = true
-		go c.writeReplies()
-	}
-}
-
-func (c *session) writeReplies() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(c.outbox.frames) > 0 {
-		taken := c.outbox
-		c.outbox = outbox{}
-		c.mutex.Unlock()
-		if _, err := c.conn.Write(taken.frames); err != nil {
-			_ = c.conn.Close() // The reader reports it.
-		}
-		c.mutex.Lock()
-		c.requestCount -= taken.requestCount
-		c.requestBytes -= taken.requestBytes
-		if c.outbox.frames == nil {
-			c.outbox.frames = taken.frames[:0]
-		}
-		c.drained.raise()
-	}
-	c.isWriting = false
-}
-
-// sessionSet holds the open sessions.
-type sessionSet struct {
-	sessions sync.Map
-}
-
-func (s *sessionSet) add(c *session) { s.sessions.Store(c, nil) }
-
-func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }
-
-func (s *sessionSet) sendToAll(message wire.Message) {
-	frame := encodedFrame(message.AppendFrame(nil))
-	for key := range s.sessions.Range {
-		key.(*session).post(frame, 0, 0)
-	}
-}
-
-// encodedFrame is a message that is encoded once and sent many times.
-type encodedFrame []byte
-
-func (f encodedFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...) }
