@@ -13,7 +13,9 @@ const noSpaceDelay = 100 * time.Millisecond
 
 func (s *Server) runFlushes() {
 	for waitFor(s.lifetime, s.flushRequests) {
-		if !query(s, s.core.BeginFlush) {
+		var hasLog bool
+		s.updateAndSend(func(now time.Time) { hasLog = s.core.BeginFlush(now) })
+		if !hasLog {
 			continue
 		}
 		startedAt := time.Now()
@@ -24,11 +26,24 @@ func (s *Server) runFlushes() {
 			s.stop(fmt.Errorf("flush the log: %w", err))
 			return
 		}
-		s.update(s.core.EndFlush)
+		s.updateAndSend(s.core.EndFlush)
 		s.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 		s.flushed.wakeAll()
 		if err != nil {
 			sleep(s.lifetime, noSpaceDelay)
 		}
+	}
+}
+
+// updateAndSend runs an event of the flusher, and then sends what it produced:
+// the sealed batch on a primary, the acknowledgement on a standby.
+func (s *Server) updateAndSend(event func(now time.Time)) {
+	s.update(func(now time.Time) {
+		s.isFlusherEvent, s.flusherLinks = true, s.flusherLinks[:0]
+		event(now)
+		s.isFlusherEvent = false
+	})
+	for _, link := range s.flusherLinks {
+		link.sendInline()
 	}
 }

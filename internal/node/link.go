@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/replication"
@@ -14,6 +16,9 @@ const (
 	maxUnflushedBytes = 32 << 20
 	// maxRetainedBufferBytes is the largest frame buffer that a sender keeps.
 	maxRetainedBufferBytes = 2 << 20
+	// maxInlineBytes is the most log that the flusher ships itself. Encrypting
+	// and copying more would take longer than waking the sender's thread.
+	maxInlineBytes = 64 << 10
 )
 
 // linkConnection carries one replication link, at either end, with a goroutine
@@ -25,6 +30,14 @@ type linkConnection struct {
 	// lifetime ends when the link is closed.
 	lifetime context.Context
 	cancel   context.CancelFunc
+
+	// sending is held by whoever sends, and guards the remaining fields.
+	sending sync.Mutex
+	// conn is nil until the link is connected.
+	conn   *transport.Conn
+	buffer []byte
+	// handedOver is output that the flusher took and left to the sender.
+	handedOver *replication.Output
 }
 
 func (s *Server) newLinkConnection() *linkConnection {
@@ -34,7 +47,13 @@ func (s *Server) newLinkConnection() *linkConnection {
 }
 
 // Wake implements replication.Connection.
-func (c *linkConnection) Wake() { c.wakeup.raise() }
+func (c *linkConnection) Wake() {
+	if server := c.server; server.isFlusherEvent {
+		server.flusherLinks = append(server.flusherLinks, c)
+	} else {
+		c.wakeup.raise()
+	}
+}
 
 // Close implements replication.Connection.
 func (c *linkConnection) Close() { c.cancel() }
@@ -65,7 +84,7 @@ func (c *linkConnection) run(conn *transport.Conn) {
 	senderDone := make(chan struct{})
 	go func() {
 		defer close(senderDone)
-		c.fail(c.sendFrames(conn))
+		c.fail(c.runSender(conn))
 	}()
 	c.fail(c.receiveFrames(conn))
 	<-senderDone
@@ -77,40 +96,82 @@ func (c *linkConnection) fail(cause error) {
 	}
 }
 
-func (c *linkConnection) sendFrames(conn *transport.Conn) error {
-	var buffer []byte
-	for waitFor(c.lifetime, c.wakeup) {
-		for {
-			frame, err := c.encodeFrame(buffer)
-			if err != nil {
-				return err
-			}
-			if frame == nil {
-				break
-			}
-			if err := conn.Send(frame); err != nil {
-				return err
-			}
-			if cap(frame) <= maxRetainedBufferBytes {
-				buffer = frame
-			}
-		}
+func (c *linkConnection) runSender(conn *transport.Conn) (err error) {
+	for err == nil && waitFor(c.lifetime, c.wakeup) {
+		c.sending.Lock()
+		c.conn = conn
+		err = c.sendFrames()
+		c.sending.Unlock()
 	}
-	return c.lifetime.Err()
+	return cmp.Or(err, c.lifetime.Err())
 }
 
-// encodeFrame returns the link's next frame, or nil.
-func (c *linkConnection) encodeFrame(buffer []byte) ([]byte, error) {
-	server := c.server
-	var output replication.Output
-	var found bool
-	server.update(func(now time.Time) { output, found = server.core.TakeOutput(now, c.link) })
-	if !found {
-		return nil, nil
+func (c *linkConnection) sendFrames() error {
+	if err := c.conn.FinishSend(); err != nil {
+		return err
 	}
-	server.truncation.RLock()
-	defer server.truncation.RUnlock()
-	return output.Encode(buffer, server.log)
+	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
+		frame, err := c.encodeFrame(&output)
+		if err == nil {
+			err = c.conn.Send(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendInline sends on the calling goroutine whatever is small and fits in the
+// socket, which saves a thread wake-up. It leaves the rest to the sender.
+func (c *linkConnection) sendInline() {
+	if !c.sending.TryLock() {
+		c.wakeup.raise()
+		return
+	}
+	defer c.sending.Unlock()
+	if c.conn == nil {
+		c.wakeup.raise()
+		return
+	}
+	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
+		if output.GetLogBytes() > maxInlineBytes {
+			c.handedOver = new(output)
+			c.wakeup.raise()
+			return
+		}
+		frame, err := c.encodeFrame(&output)
+		isComplete := false
+		if err == nil {
+			isComplete, err = c.conn.TrySend(frame)
+		}
+		if err != nil {
+			c.fail(err)
+		}
+		if !isComplete {
+			c.wakeup.raise()
+			return
+		}
+	}
+}
+
+func (c *linkConnection) takeOutput() (output replication.Output, found bool) {
+	if handedOver := c.handedOver; handedOver != nil {
+		c.handedOver = nil
+		return *handedOver, true
+	}
+	c.server.update(func(now time.Time) { output, found = c.server.core.TakeOutput(now, c.link) })
+	return output, found
+}
+
+func (c *linkConnection) encodeFrame(output *replication.Output) ([]byte, error) {
+	c.server.truncation.RLock()
+	defer c.server.truncation.RUnlock()
+	frame, err := output.Encode(c.buffer, c.server.log)
+	if cap(frame) <= maxRetainedBufferBytes {
+		c.buffer = frame
+	}
+	return frame, err
 }
 
 func (c *linkConnection) receiveFrames(conn *transport.Conn) error {

@@ -46,6 +46,10 @@ type Server struct {
 	truncation sync.RWMutex
 	mutex      sync.Mutex
 	core       *replication.Node
+	// While isFlusherEvent, woken links are collected in flusherLinks, for the
+	// flusher to send on.
+	isFlusherEvent bool
+	flusherLinks   []*linkConnection
 
 	flushRequests signal
 	savedChanges  signal

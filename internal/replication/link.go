@@ -140,6 +140,9 @@ func (n *Node) TakeOutput(now time.Time, link *Link) (Output, bool) {
 	}
 }
 
+// GetLogBytes returns how much log is waiting to be shipped.
+func (o *Output) GetLogBytes() int64 { return measureDistance(o.link.cursor, o.limit) }
+
 // Encode returns the frame, reusing the memory of buffer. It may be called
 // while another goroutine uses the Node. After an error the caller must close
 // the connection and call HandleClosed.
