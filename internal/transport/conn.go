@@ -45,7 +45,7 @@ func (c *Conn) Close() error { return c.NetConn().Close() }
 // memory. It is for connections that receive log, and no other goroutine may be reading.
 func (c *Conn) BufferInput() {
 	if s := c.getSocket(); s.input == nil {
-		s.input = bufio.NewReaderSize(s.Conn, bulkInputBytes)
+		s.input = bufio.NewReaderSize(s.getStream(), bulkInputBytes)
 	}
 }
 

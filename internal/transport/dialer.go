@@ -79,7 +79,10 @@ func (d *Dialer) dialTLS(ctx context.Context, endpoint wire.Endpoint, protocol s
 	if err != nil {
 		return nil, pki.Identity{}, err
 	}
-	dialed := &socket{Conn: connection}
+	dialed, err := newSocket(connection)
+	if err != nil {
+		return nil, pki.Identity{}, err
+	}
 	config := d.Credentials.NewClientTLS(endpoint.Name)
 	config.NextProtos = []string{protocol}
 	isServer := d.Credentials.GetIdentity().Role.IsServer()

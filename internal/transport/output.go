@@ -2,9 +2,7 @@ package transport
 
 import (
 	"errors"
-	"os"
 	"sync"
-	"syscall"
 )
 
 // maxPooledOutputBytes is the largest ciphertext buffer that is reused.
@@ -31,7 +29,16 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 		return len(ciphertext), nil
 	}
 	s.output.mutex.Unlock()
-	return s.Conn.Write(ciphertext)
+	return s.writeAll(ciphertext)
+}
+
+func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
+	for sentBytes < len(data) && err == nil {
+		var byteCount int
+		byteCount, err = s.getStream().write(data[sentBytes:], true)
+		sentBytes += byteCount
+	}
+	return sentBytes, err
 }
 
 // Send writes parts with one system call, blocking until the kernel has taken them.
@@ -64,7 +71,10 @@ func (c *Conn) TrySend(data []byte) (isComplete bool, err error) {
 	s.output.mutex.Lock()
 	defer s.output.mutex.Unlock()
 	pending := s.output.pending
-	byteCount, err := s.writeWithoutBlocking(*pending)
+	byteCount, err := s.getStream().write(*pending, false)
+	if errors.Is(err, ErrWouldBlock) {
+		err = nil
+	}
 	if *pending = (*pending)[:copy(*pending, (*pending)[byteCount:])]; len(*pending) > 0 {
 		return false, err
 	}
@@ -84,7 +94,7 @@ func (c *Conn) FinishSend() error {
 	for sentBytes := 0; sentBytes < len(*s.output.pending); {
 		unsent := (*s.output.pending)[sentBytes:]
 		s.output.mutex.Unlock()
-		byteCount, err := s.Conn.Write(unsent)
+		byteCount, err := s.writeAll(unsent)
 		s.output.mutex.Lock()
 		if err != nil {
 			return err
@@ -116,20 +126,4 @@ func (o *output) release() {
 		outputPool.Put(o.pending)
 	}
 	o.pending = nil
-}
-
-func (s *socket) writeWithoutBlocking(data []byte) (byteCount int, err error) {
-	raw, err := s.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var writeErr error
-	err = raw.Write(func(descriptor uintptr) bool {
-		byteCount, writeErr = syscall.Write(int(descriptor), data)
-		return true
-	})
-	if errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR) {
-		writeErr = nil
-	}
-	return max(byteCount, 0), errors.Join(err, os.NewSyscallError("write", writeErr))
 }

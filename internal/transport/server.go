@@ -118,8 +118,13 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener)
 }
 
 func (a *acceptor) startConnection(ctx context.Context, connection net.Conn) {
+	accepted, err := newSocket(connection)
+	if err != nil {
+		a.logger.Error("cannot use an accepted connection", "error", err)
+		return
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	accepted := &socket{Conn: connection, ctx: ctx}
+	accepted.ctx = ctx
 	accepted.onClose = func() {
 		cancel()
 		a.table.removeSocket(accepted)

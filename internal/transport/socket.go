@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -16,8 +17,9 @@ type socket struct {
 	// onClose, if set, is called once, by the first Close.
 	onClose func()
 	closed  atomic.Bool
+	runtime *runtimeStream
 	output  output
-	// input, if set, buffers reads from Conn.
+	// input, if set, buffers reads.
 	input *bufio.Reader
 
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
@@ -25,16 +27,27 @@ type socket struct {
 	heldSlot chan struct{}
 }
 
+// newSocket closes connection if it fails.
+func newSocket(connection net.Conn) (*socket, error) {
+	stream, err := newRuntimeStream(connection)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &socket{Conn: connection, runtime: stream}, nil
+}
+
+func (s *socket) getStream() stream { return s.runtime }
+
 // Read gives up the handshake's slot while it waits, so that a slow peer delays nobody else.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.input != nil {
 		return s.input.Read(buffer)
 	}
 	if s.limiter == nil {
-		return s.Conn.Read(buffer)
+		return s.getStream().Read(buffer)
 	}
 	s.releaseSlot()
-	byteCount, err := s.Conn.Read(buffer)
+	byteCount, err := s.getStream().Read(buffer)
 	if err == nil {
 		s.acquireSlot(s.limiter.finishing)
 	}
