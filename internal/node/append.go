@@ -19,18 +19,20 @@ const (
 	admissionTimeout = 2 * time.Second
 )
 
-// admit takes budget for an append. returnBudget gives it back.
+// tryAdmit takes budget for an append, if that needs no wait. returnBudget gives
+// it back.
+func (s *Server) tryAdmit(payloadBytes int) bool {
+	return payloadBytes <= record.MaxPayloadBytes && s.appendBudget.TryAcquire(int64(payloadBytes+appendOverheadBytes))
+}
+
+// admit waits for budget for an append.
 func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
 	if payloadBytes > record.MaxPayloadBytes {
 		return replication.NewPayloadSizeError(payloadBytes)
 	}
-	weight := int64(payloadBytes + appendOverheadBytes)
-	if s.appendBudget.TryAcquire(weight) {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if s.appendBudget.Acquire(ctx, weight) != nil {
+	if s.appendBudget.Acquire(ctx, int64(payloadBytes+appendOverheadBytes)) != nil {
 		return wire.NewError(wire.CodeOverloaded, "%s is overloaded: no room among %d MiB of unsaved appends for %s",
 			s.process.Name, maxAppendBytes>>20, admissionTimeout)
 	}
@@ -44,7 +46,7 @@ func (s *Server) submit(message wire.Append, writer replication.Writer) {
 		writer.Resolve(makeRefusal(message, refusal), len(message.Payload))
 		return
 	}
-	s.update(func(now time.Time) { s.core.Submit(now, &request) })
+	s.updateAndSend(func(now time.Time) { s.core.Submit(now, &request) })
 }
 
 func (s *Server) returnBudget(payloadBytes int) {

@@ -34,16 +34,3 @@ func (s *Server) runFlushes() {
 		}
 	}
 }
-
-// updateAndSend runs an event of the flusher, and then sends what it produced:
-// the sealed batch on a primary, the acknowledgement on a standby.
-func (s *Server) updateAndSend(event func(now time.Time)) {
-	s.update(func(now time.Time) {
-		s.isFlusherEvent, s.flusherLinks = true, s.flusherLinks[:0]
-		event(now)
-		s.isFlusherEvent = false
-	})
-	for _, link := range s.flusherLinks {
-		link.sendInline()
-	}
-}

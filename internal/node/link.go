@@ -16,7 +16,7 @@ const (
 	maxUnflushedBytes = 32 << 20
 	// maxRetainedBufferBytes is the largest frame buffer that a sender keeps.
 	maxRetainedBufferBytes = 2 << 20
-	// maxInlineBytes is the most log that the flusher ships itself. Encrypting
+	// maxInlineBytes is the most log that sendInline ships. Encrypting
 	// and copying more would take longer than waking the sender's thread.
 	maxInlineBytes = 64 << 10
 )
@@ -36,7 +36,7 @@ type linkConnection struct {
 	// conn is nil until the link is connected.
 	conn   *transport.Conn
 	buffer []byte
-	// handedOver is output that the flusher took and left to the sender.
+	// handedOver is output that sendInline took and left to the sender.
 	handedOver *replication.Output
 }
 
@@ -48,9 +48,7 @@ func (s *Server) newLinkConnection() *linkConnection {
 
 // Wake implements replication.Connection.
 func (c *linkConnection) Wake() {
-	if server := c.server; server.isFlusherEvent {
-		server.flusherLinks = append(server.flusherLinks, c)
-	} else {
+	if !c.server.inline.addLink(c) {
 		c.wakeup.raise()
 	}
 }
@@ -193,11 +191,14 @@ func (c *linkConnection) receiveFrames(conn *transport.Conn) error {
 
 func (c *linkConnection) deliver(message wire.Message) {
 	server := c.server
+	handle := func(now time.Time) { server.core.HandleMessage(now, c.link, message) }
 	if _, mayTruncate := message.(*wire.Attach); mayTruncate {
 		server.truncation.Lock()
 		defer server.truncation.Unlock()
+		server.update(handle)
+	} else {
+		server.updateAndSend(handle)
 	}
-	server.update(func(now time.Time) { server.core.HandleMessage(now, c.link, message) })
 }
 
 // waitForDisk stops reading while too much log is unflushed, which makes TCP

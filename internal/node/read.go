@@ -105,7 +105,7 @@ func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 }
 
 func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {
-	frameType, body, err := conn.Frames.ReadFrame(smallFrameBytes)
+	frameType, body, err := conn.Frames.ReadFrame(maxHeadBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -70,12 +70,13 @@ func (c *session) writeReplies() {
 
 func (c *session) finishWrite(written outbox, err error) {
 	if err != nil {
-		_ = c.conn.Close() // The reader reports it.
+		c.close()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFull() {
-		c.drained.raise()
+	if c.isPaused {
+		c.isPaused = false
+		c.conn.RequestPoll()
 	}
 	c.requestCount -= written.requestCount
 	c.requestBytes -= written.requestBytes

@@ -37,6 +37,7 @@ type Server struct {
 	dialer      *transport.Dialer
 	listener    *transport.Server
 	mesh        *transport.Mesh
+	poller      *transport.Poller
 	log         *wal.Log
 	metrics     *metrics
 
@@ -46,10 +47,7 @@ type Server struct {
 	truncation sync.RWMutex
 	mutex      sync.Mutex
 	core       *replication.Node
-	// While isFlusherEvent, woken links are collected in flusherLinks, for the
-	// flusher to send on.
-	isFlusherEvent bool
-	flusherLinks   []*linkConnection
+	inline     inlineWork
 
 	flushRequests signal
 	savedChanges  signal
@@ -120,6 +118,9 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if err != nil {
 		return errors.Join(err, s.log.Close())
 	}
+	if s.poller, err = transport.NewPoller(countPollers()); err != nil {
+		return errors.Join(err, socket.Close(), s.log.Close())
+	}
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
 	s.mesh = transport.NewMesh(s.dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: func(wire.Endpoint) {}})
 	s.listener = &transport.Server{
@@ -148,6 +149,7 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if cause := context.Cause(s.lifetime); !errors.Is(cause, errStopped) {
 		return cause // The disk may hang, so the workers are not waited for.
 	}
+	s.poller.Close()
 	s.workers.Wait()
 	return s.log.Close()
 }
@@ -201,7 +203,13 @@ func (e *effects) Dial(link *replication.Link) replication.Connection {
 	return (*Server)(e).dialLink(link)
 }
 
-func (e *effects) RequestFlush() { e.flushRequests.raise() }
+func (e *effects) RequestFlush() {
+	if e.inline.isCollecting {
+		e.inline.hasFlushRequest = true
+	} else {
+		e.flushRequests.raise()
+	}
+}
 
 func (e *effects) NotifySaved() {
 	if e.readers.streamCount.Load() > 0 {

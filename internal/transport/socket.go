@@ -18,7 +18,9 @@ type socket struct {
 	onClose func()
 	closed  atomic.Bool
 	runtime *runtimeStream
-	output  output
+	// polled, if set, has replaced runtime and Conn.
+	polled atomic.Pointer[polledStream]
+	output output
 	// input, if set, buffers reads.
 	input *bufio.Reader
 
@@ -36,7 +38,12 @@ func newSocket(connection net.Conn) (*socket, error) {
 	return &socket{Conn: connection, runtime: stream}, nil
 }
 
-func (s *socket) getStream() stream { return s.runtime }
+func (s *socket) getStream() stream {
+	if polled := s.polled.Load(); polled != nil {
+		return polled
+	}
+	return s.runtime
+}
 
 // Read gives up the handshake's slot while it waits, so that a slow peer delays nobody else.
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -58,7 +65,12 @@ func (s *socket) Close() error {
 	if s.closed.CompareAndSwap(false, true) && s.onClose != nil {
 		s.onClose()
 	}
-	return s.Conn.Close()
+	err := s.Conn.Close()
+	if polled := s.polled.Load(); polled != nil {
+		polled.close()
+		return nil
+	}
+	return err
 }
 
 // handshakeLimiter bounds the client handshakes that compute at once. Without it, thousands of

@@ -110,7 +110,13 @@ func (r *Reader) ReadHeader() (frameType Type, bodyLength int, err error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return 0, 0, err
 	}
-	return Type(r.header[4]), int(binary.LittleEndian.Uint32(r.header[:])), nil
+	frameType, bodyLength = ParseFrameHeader(r.header)
+	return frameType, bodyLength, nil
+}
+
+// ParseFrameHeader decodes the type and body length of a frame.
+func ParseFrameHeader(header [FrameHeaderSize]byte) (frameType Type, bodyLength int) {
+	return Type(header[4]), int(binary.LittleEndian.Uint32(header[:]))
 }
 
 // ReadBody reads a body of bodyLength bytes, refusing more than maxBytes. The

@@ -1,0 +1,192 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+const (
+	// maxHeadBytes is the part of a frame that is read before it is admitted. It
+	// bounds any request but an append, and holds most appends whole.
+	maxHeadBytes = 16 << 10
+	// bodyTimeout bounds how long a slow sender can sit on admitted budget.
+	bodyTimeout = 30 * time.Second
+
+	discardEverything = math.MaxInt
+)
+
+// stage is how far a request has been read. The stages follow in this order.
+type stage uint8
+
+const (
+	stageHeader stage = iota
+	stageHead
+	// stageQueued: a goroutine waits for admission. stageAdmitted: it got it.
+	stageQueued
+	stageAdmitted
+	stageRest
+	// stageDiscard skips the rest of a refused request.
+	stageDiscard
+)
+
+// inbox is the request that a session is reading.
+type inbox struct {
+	stage stage
+	// missing is the part of header or body that the stage still has to read.
+	missing      []byte
+	header       [wire.FrameHeaderSize]byte
+	body         *[]byte
+	bodyLength   int
+	discardBytes int
+	bodyTimer    *time.Timer
+}
+
+func (in *inbox) awaitHeader() {
+	in.releaseBody()
+	in.stage, in.missing = stageHeader, in.header[:]
+}
+
+func (in *inbox) awaitDiscard(byteCount int) {
+	in.releaseBody()
+	in.stage, in.missing, in.discardBytes = stageDiscard, nil, byteCount
+}
+
+func (in *inbox) releaseBody() {
+	if in.body != nil {
+		putBuffer(in.body)
+	}
+	if in.bodyTimer != nil {
+		in.bodyTimer.Stop()
+	}
+	in.body, in.bodyTimer = nil, nil
+}
+
+func (in *inbox) getPayloadBytes() int { return in.bodyLength - wire.AppendFixedBytes }
+
+// advance finishes the current stage, or returns transport.ErrWouldBlock.
+func (c *session) advance() error {
+	in := &c.inbox
+	if in.stage == stageQueued || (in.stage == stageHeader && c.pauseIfFull()) {
+		return transport.ErrWouldBlock
+	}
+	for len(in.missing) > 0 {
+		byteCount, err := c.conn.Read(in.missing)
+		if in.missing = in.missing[byteCount:]; err != nil && len(in.missing) > 0 {
+			return err
+		}
+	}
+	switch in.stage {
+	case stageHeader:
+		return c.finishHeader()
+	case stageHead:
+		return c.finishHead()
+	case stageAdmitted:
+		c.awaitRest()
+	case stageRest:
+		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
+		c.server.submit(message, c)
+		in.awaitHeader()
+	case stageQueued, stageDiscard:
+		c.discardInput()
+	}
+	return nil
+}
+
+func (c *session) finishHeader() error {
+	in := &c.inbox
+	frameType, bodyLength := wire.ParseFrameHeader(in.header)
+	switch {
+	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds:
+		return wire.NewError(wire.CodeMalformed, "frame type %d is not valid on a client connection", frameType)
+	case frameType != wire.TypeAppend && bodyLength > maxHeadBytes:
+		return wire.NewError(wire.CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxHeadBytes)
+	case bodyLength > wire.MaxFrameBytes:
+		return wire.NewError(wire.CodeTooLarge, "frame of %d bytes exceeds the limit of %d", bodyLength, wire.MaxFrameBytes)
+	}
+	in.body = getBuffer(min(bodyLength, maxHeadBytes))
+	in.stage, in.missing, in.bodyLength = stageHead, *in.body, bodyLength
+	return nil
+}
+
+func (c *session) finishHead() error {
+	in := &c.inbox
+	if frameType, _ := wire.ParseFrameHeader(in.header); frameType != wire.TypeAppend {
+		defer in.awaitHeader()
+		return c.serveQuery(frameType, *in.body)
+	}
+	message, err := wire.ParseAppend(*in.body)
+	if err != nil {
+		return err
+	}
+	payloadBytes := in.getPayloadBytes()
+	c.countRequest(message.Sequence, payloadBytes)
+	switch peer := &c.conn.Peer; {
+	case !peer.Role.Permits(pki.RoleWriter):
+		// A result, because a closed connection would leave the outcome unknown.
+		c.refuseAppend(message, wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and appending needs role %s",
+			peer.Name, peer.Role, pki.RoleWriter))
+	case c.server.tryAdmit(payloadBytes):
+		in.stage = stageAdmitted
+	default:
+		in.stage = stageQueued
+		go c.awaitAdmission(message, payloadBytes)
+	}
+	return nil
+}
+
+func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
+	refusal := c.server.admit(c.lifetime, payloadBytes)
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	switch {
+	case c.inbox.stage != stageQueued && refusal == nil: // The session has ended.
+		c.server.returnBudget(payloadBytes)
+	case c.inbox.stage != stageQueued:
+	case refusal != nil:
+		c.refuseAppend(message, refusal)
+	default:
+		c.inbox.stage = stageAdmitted
+	}
+	c.conn.RequestPoll()
+}
+
+func (c *session) refuseAppend(message wire.Append, refusal *wire.Error) {
+	in := &c.inbox
+	c.answerAppend(makeRefusal(message, refusal), in.getPayloadBytes())
+	in.awaitDiscard(in.bodyLength - len(*in.body))
+}
+
+func (c *session) awaitRest() {
+	in := &c.inbox
+	in.stage = stageRest
+	if head := in.body; len(*head) < in.bodyLength {
+		in.body = getBuffer(in.bodyLength)
+		in.missing = (*in.body)[copy(*in.body, *head):]
+		putBuffer(head)
+		in.bodyTimer = time.AfterFunc(bodyTimeout, c.close)
+	}
+}
+
+func (c *session) discardInput() {
+	in := &c.inbox
+	if in.discardBytes == 0 {
+		in.awaitHeader()
+		return
+	}
+	in.releaseBody()
+	in.body = getBuffer(min(in.discardBytes, maxHeadBytes))
+	in.missing, in.discardBytes = *in.body, in.discardBytes-len(*in.body)
+}
+
+// abandonRequest gives up the request that is being read.
+func (c *session) abandonRequest() {
+	in := &c.inbox
+	if in.stage == stageAdmitted || in.stage == stageRest {
+		c.server.returnBudget(in.getPayloadBytes())
+	}
+	in.awaitDiscard(discardEverything)
+}
