@@ -183,7 +183,7 @@ func (p *primary) sequence(now time.Time, request *Request) {
 			Payload:         request.Payload,
 		})
 		p.awaitSaved(request, nextOffset)
-		if p.sequencer.isBatchFull() {
+		if isIdle := p.node.saved == p.sequencer.end; isIdle || p.sequencer.isBatchFull() {
 			p.sealBatch(now)
 		}
 	}
