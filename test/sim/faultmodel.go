@@ -60,8 +60,15 @@ func (s *simulation) isDiskIntact(h *host) bool {
 	return !h.disk.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
 }
 
-// mayDestroyWitnessData leaves a majority of the voters with intact disks.
+// mayDestroyWitnessData leaves a majority of the voters with intact disks. A
+// witness that was ever the only voter would, with a disk from that time, have
+// nobody to ask.
 func (s *simulation) mayDestroyWitnessData(victim *host) bool {
+	for _, past := range s.epochs {
+		if self := past.configuration.FindWitnessByName(victim.Name); self != nil && !self.Learner && past.configuration.CountVoters() == 1 {
+			return false
+		}
+	}
 	newest := s.getNewest()
 	regressedCount := 0
 	for _, witness := range newest.Witnesses {

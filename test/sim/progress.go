@@ -72,7 +72,8 @@ func (s *simulation) submitProbeCall() {
 }
 
 // superviseCluster does the only things that the cluster may wait for: it
-// starts processes, resumes failover and replaces members.
+// starts processes, resumes failover, replaces members, and gives an override
+// where the fault model says that one is needed.
 func (s *simulation) superviseCluster() {
 	newest := s.getNewest()
 	for _, h := range s.listServers() {
@@ -84,11 +85,20 @@ func (s *simulation) superviseCluster() {
 		s.submitChange(target, topology.Change{Kind: topology.KindPauseFailover})
 	}
 	s.replaceMembers(s.drawRunningWitness())
+	s.repeatOverride(s.drawRunningWitness())
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
 		}
+	}
+}
+
+// repeatOverride is for an appointee that died before it had flushed its log.
+func (s *simulation) repeatOverride(target *host) {
+	isUnfinished := len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil
+	if isUnfinished && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--allow-data-loss") {
+		s.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getNewest().Epoch})
 	}
 }
 
