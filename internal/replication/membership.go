@@ -97,6 +97,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.locations = listLocations(next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
+		n.floor, n.follower.freshness = 0, freshness{}
 	}
 	n.assumeRole(now)
 	return true
