@@ -75,8 +75,13 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	if laggard == nil {
 		return nil, ""
 	}
+	// Dropping a hold frees no log that the window or the commit set still needs.
+	releaseLimit := p.node.findWindowStart(now)
+	for _, process := range p.node.GetConfiguration().CommitSet[1:] {
+		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
+	}
 	heldBytes := laggard.getHeldBytes()
-	releasableBytes := measureDistance(laggard.getHold(), p.node.log.FindSegmentStart(p.node.findWindowStart(now)))
+	releasableBytes := measureDistance(laggard.getHold(), p.node.log.FindSegmentStart(releaseLimit))
 	if laggard.member.State == topology.StateJoining {
 		heldBytes = releasableBytes // It starts out lacking the whole window.
 	}
