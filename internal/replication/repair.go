@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/wal"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -120,11 +122,14 @@ func (n *Node) applyRepair(now time.Time, data *wire.RepairData) {
 	if from, _, found := n.log.GetDamageAfter(header.Start.Position); err != nil || !found || header.Start.Position != from {
 		return // An answer to an earlier request.
 	}
-	if err := n.log.Repair(data.Batches); err != nil {
+	switch err := n.log.Repair(data.Batches); {
+	case err == nil:
+		n.logger.Warn("repaired damaged log from a peer", "offset", header.Start.Offset, "bytes", len(data.Batches))
+		n.repairs = repairState{}
+		n.requestRepair(now)
+	case errors.Is(err, wal.ErrDiscontinuous), errors.Is(err, wal.ErrNoSpace):
 		n.logger.Error("repair failed", "position", header.Start.Position, "error", err)
-		return
+	default:
+		n.halt(now, err) // Like a failed flush, a failed write is final.
 	}
-	n.logger.Warn("repaired damaged log from a peer", "offset", header.Start.Offset, "bytes", len(data.Batches))
-	n.repairs = repairState{}
-	n.requestRepair(now)
 }
