@@ -137,6 +137,19 @@ func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
 	})
 }
 
+func TestDeposedPrimaryMisleadsNoReader(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		side := []*host{c.n1, c.n6}
+		heal := c.partitionHosts(side, selectElements(c.listOthers(side...), func(h *host) bool { return h.kind != kindClient }))
+		c.waitForNewTerm()
+		c.waitForWrites()
+		c.runFor(3 * time.Second)
+		staleness := c.n6.getNode().getStatus().Lag.Staleness
+		c.require(c.n1.getNode().isPrimary && staleness > 5*time.Second, "n1 knows that it is deposed, or n6 reports a staleness of %v", staleness)
+		heal()
+	})
+}
+
 func TestDamagedStandbyIsRepairedAfterFailover(t *testing.T) {
 	configure := func(p *parameters) {
 		keepHistory(p)

@@ -26,6 +26,7 @@ var faultActions = []action{
 	{"I/O error", (*simulation).injectIOError},
 	{"pause", (*simulation).injectPause},
 	{"partition", (*simulation).injectPartition},
+	{"isolated primary", (*simulation).isolatePrimary},
 	{"unreliable control messages", (*simulation).injectControlFaults},
 	{"broken connection", (*simulation).breakConnection},
 	{"stalled connection", (*simulation).stallConnection},
@@ -156,6 +157,16 @@ func (s *simulation) injectIOError() {
 	}
 }
 
+// scheduleLatePowerCut reveals whether a process that restarted after a failed
+// sync has trusted what the kernel had only cached.
+func (s *simulation) scheduleLatePowerCut(victim *host) {
+	s.schedule(s.drawFaultDuration()+s.drawDuration(0, time.Second), func() {
+		if !s.isHealed && s.restartsProcesses {
+			s.crashHost(victim, (*host).cutPower)
+		}
+	})
+}
+
 func (s *simulation) injectPause() {
 	victim := s.drawServer()
 	victim.pauseProcess()
@@ -185,6 +196,16 @@ func (s *simulation) injectPartition() {
 	default:
 		s.scheduleUndo(s.partitionHosts(left, right))
 	}
+}
+
+// isolatePrimary lasts until after a failover, and leaves the old primary some
+// standbys and clients to mislead.
+func (s *simulation) isolatePrimary() {
+	primary := s.getPrimaryHost()
+	side := selectElements(s.hosts, func(h *host) bool { return h == primary || h.kind != kindWitness && s.drawChance(0.3) })
+	others := selectElements(s.listOthers(side...), func(h *host) bool { return h.kind != kindClient })
+	duration := s.getNewest().Policy.FailureTimeout + s.drawDuration(0, 2*time.Second)
+	s.scheduleUndoAfter(duration, s.partitionHosts(side, others))
 }
 
 func (s *simulation) injectControlFaults() {

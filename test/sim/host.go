@@ -218,6 +218,7 @@ func (p *process) exitOnError(err error) {
 	p.sim.trace(p.host, "exits: %v", err)
 	p.host.killProcess()
 	p.sim.scheduleRestart(p.host)
+	p.sim.scheduleLatePowerCut(p.host)
 }
 
 func (p *process) readClock() time.Time {

@@ -59,6 +59,11 @@ func (n *nodeShell) releaseResources() {
 
 func (n *nodeShell) handleControl(from *host, message *wire.Control) {
 	n.core.HandleControl(n.readClock(), from.getPeer(), message)
+	if message.Announce != nil && !n.hasEnded {
+		if n.checkState(); n.getStatus().Report.Confirmed {
+			n.checkMembership("calls its membership confirmed")
+		}
+	}
 }
 
 // SendControl implements replication.Effects.

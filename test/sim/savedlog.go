@@ -101,10 +101,11 @@ func (s *simulation) isSaved(b *batch) bool {
 
 // recordSaved handles a node's claim that the log up to tip is saved.
 func (s *simulation) recordSaved(claimant *nodeShell, tip *batch) {
-	if s.isSaved(tip) {
+	t := s.findTimeline(tip.Term)
+	// An appointee may have saved, as inherited log, what its author saves later.
+	if isAuthor := claimant.isPrimary && claimant.configuration.Term == tip.Term; t.contains(tip) || !isAuthor && s.isSaved(tip) {
 		return
 	}
-	t := s.findTimeline(tip.Term)
 	if !tip.hasPrefix(t.getTip()) {
 		s.fail(checkSavedLog, "%s calls %+v of term %d saved, in a log without the saved batch that ends at %+v",
 			claimant.boot, tip.End(), tip.Term, t.getTip().End())
