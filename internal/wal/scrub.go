@@ -44,6 +44,7 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 	if errors.Is(err, ErrDamaged) {
 		if damaged, found := l.findDamage(l.scrubPosition); found {
 			l.scrubPosition = damaged.To
+			l.recheckDamage(view, source, damaged)
 		}
 		return nil, nil
 	}
@@ -54,6 +55,20 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 		err = l.restoreIndex(view, source)
 	}
 	return buffer, err
+}
+
+// recheckDamage forgets the beginning of a damaged range if that verifies now:
+// a flush has stored its block again, or the read error was transient.
+func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) {
+	span := Range{max(damaged.From, source.start.Position), min(damaged.To, source.end.Position)}
+	valid, err := fetchBatches(nil, span, digestReadBytes, true, func(destination []byte, position ids.Position) error {
+		return l.readSegmentDirectly(source.segment, destination, position)
+	})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil && l.generation == view.generation && !l.termsInferred {
+		l.damage = subtractRange(l.damage, Range{span.From, span.From + ids.Position(len(valid))})
+	}
 }
 
 // restoreIndex stores the index of a segment again if it is unreadable.
