@@ -36,7 +36,7 @@ func (e *episode) overlapFaults(ctx context.Context) error {
 	defer e.changes.Wait()
 	steps := []func(context.Context) error{
 		e.killProcesses, e.killProcesses, e.restartProcesses, e.pauseProcesses, e.pauseProcesses,
-		e.partitionProcesses, e.partitionProcesses, e.wipeDisk, e.rollBackDisk, e.submitChange, e.submitChange,
+		e.partitionProcesses, e.partitionProcesses, e.degradeLink, e.wipeDisk, e.rollBackDisk, e.submitChange, e.submitChange,
 	}
 	if err := e.saveImage(); err != nil {
 		return err
@@ -119,6 +119,14 @@ func (e *episode) partitionProcesses(context.Context) error {
 	e.Log("  partition %s from %s (one way: %t)",
 		strings.Join(partition.From, " "), cmp.Or(strings.Join(partition.To, " "), "the rest"), partition.OneWay)
 	return e.AddPartition(partition)
+}
+
+// degradeLink makes messages arrive late, even after the link is restored.
+func (e *episode) degradeLink(context.Context) error {
+	link := linkemulator.Link{A: e.pickProcess(), B: e.cluster.FindProcess(e.pickProcess()).Site}
+	link.RoundTrip, link.Jitter = e.pickDelay()/2, e.pickDelay()/4
+	e.Log("  delay the link from %s to %s by %v, plus up to %v", link.A, link.B, link.RoundTrip, link.Jitter)
+	return e.DegradeLink(link)
 }
 
 // saveImage keeps a few images, which age until an episode uses one.

@@ -22,8 +22,8 @@ type Injector struct {
 	session *Session
 	cluster *devcluster.Cluster
 	// The functions that end the recorded faults.
-	processFaults               map[string][]func()
-	partitionFaults, diskFaults []func()
+	processFaults             map[string][]func()
+	networkFaults, diskFaults []func()
 }
 
 // NewInjector returns an Injector for the cluster that session runs against.
@@ -98,23 +98,34 @@ func (i *Injector) RollBack(names ...string) error {
 
 // AddPartition drops traffic until Heal.
 func (i *Injector) AddPartition(partition linkemulator.Partition) error {
+	i.recordNetworkFault(partition.Blocks)
+	return i.cluster.AddPartition(partition)
+}
+
+// DegradeLink shapes a link until Heal.
+func (i *Injector) DegradeLink(link linkemulator.Link) error {
+	i.recordNetworkFault(link.Connects)
+	return i.cluster.SetLink(link)
+}
+
+func (i *Injector) recordNetworkFault(affects func(source, target linkemulator.Host) bool) {
 	i.session.isDisturbed.Store(true)
 	processes := i.cluster.ListProcesses()
 	for _, process := range processes {
 		if slices.ContainsFunc(processes, func(other devcluster.Process) bool {
-			return other.IsWitness && (partition.Blocks(process.Host, other.Host) || partition.Blocks(other.Host, process.Host))
+			return other.IsWitness && (affects(process.Host, other.Host) || affects(other.Host, process.Host))
 		}) {
-			i.partitionFaults = append(i.partitionFaults, i.session.checker.RecordFault(process.Name, history.EffectPartitioned))
+			i.networkFaults = append(i.networkFaults, i.session.checker.RecordFault(process.Name, history.EffectPartitioned))
 		}
 	}
-	return i.cluster.AddPartition(partition)
 }
 
-// Heal ends every partition.
+// Heal ends every partition and restores every link.
 func (i *Injector) Heal() {
 	i.cluster.Heal()
-	endFaults(i.partitionFaults)
-	i.partitionFaults = nil
+	i.cluster.ResetLinks()
+	endFaults(i.networkFaults)
+	i.networkFaults = nil
 }
 
 func endFaults(ends []func()) {

@@ -14,7 +14,7 @@ const (
 	EffectStopped Effect = iota + 1
 	// EffectPaused: the process is frozen.
 	EffectPaused
-	// EffectPartitioned: some of its traffic with a witness is dropped.
+	// EffectPartitioned: some of its traffic with a witness is dropped or delayed.
 	EffectPartitioned
 	// EffectDiskReplaced: its disk is emptied or rolled back, and it has not
 	// caught up yet.
