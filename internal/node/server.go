@@ -45,7 +45,7 @@ type Server struct {
 	// while a position taken from the state machine is used to read the log.
 	// It is locked before mutex.
 	truncation sync.RWMutex
-	mutex      sync.Mutex
+	mutex      spinMutex
 	core       *replication.Node
 	inline     inlineWork
 
