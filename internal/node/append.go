@@ -39,18 +39,20 @@ func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
 	return nil
 }
 
-// submit hands an admitted append to the state machine, which resolves it.
-func (s *Server) submit(message wire.Append, writer replication.Writer) {
+// submit hands an admitted append to the state machine, which resolves it,
+// unless it is malformed.
+func (s *Server) submit(message wire.Append, writer replication.Writer) *wire.Error {
 	request, refusal := replication.NewRequest(message, writer)
 	if refusal != nil {
-		writer.Resolve(makeRefusal(message, refusal), len(message.Payload))
-		return
+		s.returnBudget(1, len(message.Payload))
+		return refusal
 	}
 	s.updateAndSend(func(now time.Time) { s.core.Submit(now, &request) })
+	return nil
 }
 
-func (s *Server) returnBudget(payloadBytes int) {
-	s.appendBudget.Release(int64(payloadBytes + appendOverheadBytes))
+func (s *Server) returnBudget(appendCount, payloadBytes int) {
+	s.appendBudget.Release(int64(payloadBytes + appendCount*appendOverheadBytes))
 }
 
 func makeRefusal(message wire.Append, refusal *wire.Error) wire.AppendResult {
@@ -71,7 +73,9 @@ func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.Appe
 		return makeRefusal(message, refusal)
 	}
 	call := &appendCall{server: s, results: make(chan wire.AppendResult, 1)}
-	s.submit(message, call)
+	if refusal := s.submit(message, call); refusal != nil {
+		return makeRefusal(message, refusal)
+	}
 	select {
 	case result := <-call.results:
 		return result
@@ -87,6 +91,6 @@ type appendCall struct {
 }
 
 func (c *appendCall) Resolve(result wire.AppendResult, payloadBytes int) {
-	c.server.returnBudget(payloadBytes)
+	c.server.returnBudget(1, payloadBytes)
 	c.results <- result
 }

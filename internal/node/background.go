@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
@@ -40,7 +41,8 @@ func (s *Server) runConfigurationUpdates() {
 			s.listener.SetRevocations(configuration.Revocations)
 		}
 		location := s.GetLocation()
-		if location.Term != previous.Term || location.SwitchoverTarget != previous.SwitchoverTarget {
+		if location.Term != previous.Term || location.SwitchoverTarget != previous.SwitchoverTarget ||
+			findSuccessor(&location) != findSuccessor(&previous) {
 			s.sessions.sendToAll(&location)
 		}
 		previous = location
@@ -48,6 +50,13 @@ func (s *Server) runConfigurationUpdates() {
 			return
 		}
 	}
+}
+
+func findSuccessor(location *wire.Location) wire.Endpoint {
+	if len(location.Members) < 2 {
+		return wire.Endpoint{}
+	}
+	return location.Members[1].Endpoint
 }
 
 func (s *Server) runLogMaintenance() {

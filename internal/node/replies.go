@@ -9,9 +9,64 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// sessionsPerReplyWorker is the backlog that justifies one more worker: about
+// sessionsPerReplyWorker is the share that justifies one more goroutine: about
 // as many writes as fit in the time that it takes to wake a thread.
 const sessionsPerReplyWorker = 12
+
+var maxReplyWorkers = runtime.GOMAXPROCS(0)
+
+// resolution is the result of an append, on its way out of the state machine.
+type resolution struct {
+	session      *session
+	result       wire.AppendResult
+	payloadBytes int
+}
+
+var resolutionsPool = sync.Pool{New: func() any { return new([]resolution) }}
+
+// Resolve implements replication.Writer. It only notes the result: the event
+// that caused it calls deliverResolutions after it has released the mutex.
+func (c *session) Resolve(result wire.AppendResult, payloadBytes int) {
+	server := c.server
+	if server.resolutions == nil {
+		server.resolutions, _ = resolutionsPool.Get().(*[]resolution)
+	}
+	*server.resolutions = append(*server.resolutions, resolution{c, result, payloadBytes})
+}
+
+func (s *Server) deliverResolutions(resolutions *[]resolution) {
+	writers := make([]*session, 0, len(*resolutions))
+	payloadBytes, now := 0, time.Now()
+	for index := range *resolutions {
+		resolved := &(*resolutions)[index]
+		payloadBytes += resolved.payloadBytes
+		if resolved.session.queueResult(now, &resolved.result, resolved.payloadBytes) {
+			writers = append(writers, resolved.session)
+		}
+	}
+	s.returnBudget(len(*resolutions), payloadBytes)
+	clear(*resolutions)
+	*resolutions = (*resolutions)[:0]
+	resolutionsPool.Put(resolutions)
+	fanOutReplies(writers)
+}
+
+// fanOutReplies writes the outboxes of sessions. A saved batch answers many at
+// once, and a few goroutines that each write several cost less than one for each.
+func fanOutReplies(sessions []*session) {
+	if len(sessions) == 1 {
+		sessions[0].writeReplies()
+		return
+	}
+	workerCount := min(1+len(sessions)/sessionsPerReplyWorker, maxReplyWorkers)
+	for share := range slices.Chunk(sessions, 1+len(sessions)/workerCount) {
+		go func() {
+			for _, c := range share {
+				c.writeReplies()
+			}
+		}()
+	}
+}
 
 // outbox holds a session's encoded replies, and the requests that they answer.
 type outbox struct {
@@ -19,38 +74,39 @@ type outbox struct {
 	requestCount, requestBytes int
 }
 
-// Resolve implements replication.Writer.
-func (c *session) Resolve(result wire.AppendResult, payloadBytes int) {
-	c.server.returnBudget(payloadBytes)
-	c.answerAppend(result, payloadBytes)
-}
-
-func (c *session) answerAppend(result wire.AppendResult, payloadBytes int) {
+// queueResult reports whether the caller must arrange for writeReplies.
+func (c *session) queueResult(now time.Time, result *wire.AppendResult, payloadBytes int) (mustWrite bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var latency time.Duration
 	if result.Sequence == c.timedSequence {
-		c.timedSequence, latency = 0, time.Since(c.timedAt)
+		c.timedSequence, latency = 0, now.Sub(c.timedAt)
 	}
 	c.server.metrics.observeAppend(result.Code, payloadBytes, latency)
 	c.outbox.frames = result.AppendFrame(c.outbox.frames)
-	c.schedule(1, payloadBytes)
+	return c.claimWrite(1, payloadBytes)
 }
 
-// post sends message without blocking. It answers requestCount requests.
-func (c *session) post(message wire.Message, requestCount int) {
+// queueMessage is queueResult for any other message.
+func (c *session) queueMessage(message wire.Message, requestCount int) (mustWrite bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.outbox.frames = message.AppendFrame(c.outbox.frames)
-	c.schedule(requestCount, 0)
+	return c.claimWrite(requestCount, 0)
 }
 
-func (c *session) schedule(requestCount, requestBytes int) {
+func (c *session) claimWrite(requestCount, requestBytes int) bool {
 	c.outbox.requestCount += requestCount
 	c.outbox.requestBytes += requestBytes
-	if !c.isWriting {
-		c.isWriting = true
-		c.server.replies.add(c)
+	wasWriting := c.isWriting
+	c.isWriting = true
+	return !wasWriting
+}
+
+// post sends message from another goroutine. It answers requestCount requests.
+func (c *session) post(message wire.Message, requestCount int) {
+	if c.queueMessage(message, requestCount) {
+		go c.writeReplies()
 	}
 }
 
@@ -81,54 +137,10 @@ func (c *session) finishWrite(written outbox, err error) {
 	c.requestCount -= written.requestCount
 	c.requestBytes -= written.requestBytes
 	if c.isWriting = len(c.outbox.frames) > 0; c.isWriting {
-		c.server.replies.add(c)
+		go c.writeReplies()
 	} else {
 		c.outbox.frames = written.frames[:0]
 	}
-}
-
-// replyQueue fans replies out, off the state machine's mutex. A saved batch
-// answers many sessions at once, and a few workers that each write to several
-// cost less than waking a goroutine for each.
-type replyQueue struct {
-	mutex sync.Mutex
-	// sessions[next:] are waiting for a worker.
-	sessions    []*session
-	next        int
-	workerCount int
-}
-
-var maxReplyWorkers = max(1, runtime.GOMAXPROCS(0)/2)
-
-func (q *replyQueue) add(c *session) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.sessions = append(q.sessions, c)
-	if len(q.sessions)-q.next > q.workerCount*sessionsPerReplyWorker && q.workerCount < maxReplyWorkers {
-		q.workerCount++
-		go q.runWorker()
-	}
-}
-
-func (q *replyQueue) runWorker() {
-	for c := q.take(); c != nil; c = q.take() {
-		c.writeReplies()
-	}
-}
-
-// take returns the next session, or nil after retiring the worker.
-func (q *replyQueue) take() *session {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.next > len(q.sessions)/2 {
-		q.sessions, q.next = slices.Delete(q.sessions, 0, q.next), 0
-	}
-	if q.next == len(q.sessions) {
-		q.workerCount--
-		return nil
-	}
-	q.next++
-	return q.sessions[q.next-1]
 }
 
 // sessionSet holds the open sessions.
@@ -142,10 +154,13 @@ func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }
 
 func (s *sessionSet) sendToAll(message wire.Message) {
 	frame := encodedFrame(message.AppendFrame(nil))
+	var writers []*session
 	for _, value := range s.sessions.Range {
-		c, _ := value.(*session)
-		c.post(frame, 0)
+		if c, _ := value.(*session); c.queueMessage(frame, 0) {
+			writers = append(writers, c)
+		}
 	}
+	fanOutReplies(writers)
 }
 
 // encodedFrame is a message that is encoded once and sent many times.

@@ -88,8 +88,11 @@ func (c *session) advance() error {
 		c.awaitRest()
 	case stageRest:
 		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
-		c.server.submit(message, c)
-		in.awaitHeader()
+		if refusal := c.server.submit(message, c); refusal != nil {
+			c.refuseAppend(message, refusal)
+		} else {
+			in.awaitHeader()
+		}
 	case stageQueued, stageDiscard:
 		c.discardInput()
 	}
@@ -144,7 +147,7 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 	defer c.reading.Unlock()
 	switch {
 	case c.inbox.stage != stageQueued && refusal == nil: // The session has ended.
-		c.server.returnBudget(payloadBytes)
+		c.server.returnBudget(1, payloadBytes)
 	case c.inbox.stage != stageQueued:
 	case refusal != nil:
 		c.refuseAppend(message, refusal)
@@ -156,7 +159,9 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 
 func (c *session) refuseAppend(message wire.Append, refusal *wire.Error) {
 	in := &c.inbox
-	c.answerAppend(makeRefusal(message, refusal), in.getPayloadBytes())
+	if c.queueResult(time.Now(), new(makeRefusal(message, refusal)), in.getPayloadBytes()) {
+		c.writeReplies()
+	}
 	in.awaitDiscard(in.bodyLength - len(*in.body))
 }
 
@@ -186,7 +191,7 @@ func (c *session) discardInput() {
 func (c *session) abandonRequest() {
 	in := &c.inbox
 	if in.stage == stageAdmitted || in.stage == stageRest {
-		c.server.returnBudget(in.getPayloadBytes())
+		c.server.returnBudget(1, in.getPayloadBytes())
 	}
 	in.awaitDiscard(discardEverything)
 }

@@ -48,6 +48,8 @@ type Server struct {
 	mutex      spinMutex
 	core       *replication.Node
 	inline     inlineWork
+	// resolutions holds the results that the current event has produced, or is nil.
+	resolutions *[]resolution
 
 	flushRequests signal
 	savedChanges  signal
@@ -57,7 +59,6 @@ type Server struct {
 	appendBudget *semaphore.Weighted
 	readers      readerLimits
 	sessions     sessionSet
-	replies      replyQueue
 
 	// lifetime ends, with the cause, when the server must stop.
 	lifetime context.Context
@@ -157,8 +158,13 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 // update runs one event on the state machine.
 func (s *Server) update(event func(now time.Time)) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	event(time.Now())
+	resolutions := s.resolutions
+	s.resolutions = nil
+	s.mutex.Unlock()
+	if resolutions != nil {
+		s.deliverResolutions(resolutions)
+	}
 }
 
 // query returns the result of a function of the state machine.

@@ -22,7 +22,7 @@ type Locate struct {
 func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocate, l) }
 
 // Location answers Locate. A node also sends one unasked to its writers when
-// the term or the switchover target changes.
+// the term, the first successor or the switchover target changes.
 type Location struct {
 	Epoch ids.Epoch `json:"epoch"`
 	Term  ids.Term  `json:"term"`
