@@ -229,8 +229,11 @@ func (r *Reader) decode(data wire.ReadData) error {
 // offset that it reached.
 func (r *Reader) addSpans(batch record.Batch, next, end Offset) Offset {
 	offset, sequenced := batch.Start.Offset, time.Unix(0, batch.UnixNano)
-	for entry := range batch.Entries() {
-		recordCount, _, _ := entry.Payload.Measure() // A malformed entry counts as missing.
+	for entry, err := range batch.Entries() {
+		recordCount, _, payloadErr := entry.Payload.Measure()
+		if err != nil || payloadErr != nil {
+			break // The caller reports the missing records.
+		}
 		entryEnd := offset + Offset(recordCount)
 		if last := min(entryEnd, end); offset <= next && next < last {
 			for ; offset < next; offset++ {
