@@ -1,7 +1,7 @@
 # Control connections
 
-Witnesses and nodes exchange small messages that may be lost. The connections under them have three jobs. These choices come
-from reasoning about each failure, and tests check them; the alternatives were not measured.
+Witnesses and nodes exchange small messages that may be lost. The connections under them have three jobs. Most of these choices
+come from reasoning about each failure, not from measuring alternatives.
 
 **Report a killed process at once.** Repeated ECONNREFUSED is the witnesses' proof of a crash, so a link redials as soon as its
 connection closes, without waiting for a message, then after 1, 2, 4 ... 200 ms. The link emulator's own ECONNREFUSED is deliberately
@@ -9,8 +9,13 @@ not wrapped: a stopped emulator would otherwise look like a crash of every prima
 
 **Recover when a partition heals.** TCP retransmits with a growing backoff, so an old connection can stay silent long after the
 network is back. Keepalives every 500 ms detect that. A fixed timeout of 2 s would never keep a connection over a link with a 3 s
-round trip, so the timeout adds twice the duration of the dial. For the same reason a dial has no short timeout: a second one starts
-beside it after a second, and the first to finish wins.
+round trip, so the timeout adds three times the duration of the handshake. For the same reason a TCP dial has no short timeout: a second
+one starts beside it after a second, and the first to finish wins.
+
+At first the whole dial was repeated in that way, handshake included. In a run of the test suite under the race detector, at a load
+average of 350, three witnesses then needed 80 s to form their group, and logged handshake timeouts at one-second intervals. Each link
+was adding a handshake a second to peers that lacked the CPU for the first. Now a link has one handshake at a time. The price is that a
+partition which begins during a handshake can delay that link by up to its 10 s timeout.
 
 **Never block a state machine.** `Send` only queues. A full queue drops its oldest message, since senders repeat what matters and
 the newest message supersedes the others, and messages that waited over 5 s are dropped too.

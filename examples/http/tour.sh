@@ -12,8 +12,8 @@ call_api() {
 
 echo "# Any process knows where the primary and the witnesses are."
 status=$(call_api "https://$any_address/v1/status")
-primary=https://$(printf %s "$status" | jq -r '.members[] | select(.role == "primary") | .address')
-witness=https://$(printf %s "$status" | jq -r '[.witnesses[] | select(.voting)][0].address')
+primary=https://$(printf %s "$status" | jq -er '.members[] | select(.role == "primary") | .address')
+witness=https://$(printf %s "$status" | jq -er '[.witnesses[] | select(.voting)][0].address')
 
 echo "# Append one record. The body is stored as it is."
 first_offset=$(call_api "$primary/v1/records" -H 'Content-Type: application/octet-stream' --data-binary 'admit 17' | jq -e .offset)

@@ -22,6 +22,7 @@ const (
 	// moves the handshake ahead of those of clients, and grants nothing else.
 	clusterHint = "epochlog-cluster"
 
+	connectTimeout = 10 * time.Second
 	// handshakeTimeout bounds the time from the TCP connection to the Hello.
 	handshakeTimeout = 10 * time.Second
 	drainTimeout     = time.Second

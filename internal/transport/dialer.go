@@ -26,13 +26,22 @@ type Dialer struct {
 }
 
 // Dial connects to endpoint and sends the Hello. An endpoint without a name matches any server
-// of the cluster. ctx bounds only the dial, which also has a timeout of its own.
+// of the cluster. ctx bounds only the dial, which also has timeouts of its own.
 //
 // The error matches syscall.ECONNREFUSED only if nothing listens at the address, and is a
 // *wire.Error if the server's certificate is not the expected one. The server's refusal of this
 // side arrives as the error of the first ReadFrame.
 func (d *Dialer) Dial(ctx context.Context, endpoint wire.Endpoint, service wire.Service) (*Conn, error) {
-	connection, peer, err := d.dialTLS(ctx, endpoint, nativeProtocol)
+	connection, err := d.dialTCP(ctx, endpoint.Address)
+	if err != nil {
+		return nil, err
+	}
+	return d.openService(ctx, connection, endpoint, service)
+}
+
+// openService is Dial on a TCP connection that is already open. It closes it on failure.
+func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.Endpoint, service wire.Service) (*Conn, error) {
+	connection, peer, err := d.runHandshake(ctx, plain, endpoint, nativeProtocol)
 	if err != nil {
 		return nil, err
 	}
@@ -58,11 +67,7 @@ func (d *Dialer) NewHTTPClient() *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				connection, _, err := d.dialTLS(ctx, wire.Endpoint{Address: address}, httpProtocol)
-				if err != nil {
-					return nil, err
-				}
-				return connection, nil
+				return d.dialTLS(ctx, wire.Endpoint{Address: address}, httpProtocol)
 			},
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     httpIdleTimeout / 2, // The client closes first, so no request meets a closing connection.
@@ -72,13 +77,21 @@ func (d *Dialer) NewHTTPClient() *http.Client {
 	}
 }
 
-func (d *Dialer) dialTLS(ctx context.Context, endpoint wire.Endpoint, protocol string) (*tls.Conn, pki.Identity, error) {
+func (d *Dialer) dialTLS(ctx context.Context, endpoint wire.Endpoint, protocol string) (net.Conn, error) {
+	plain, err := d.dialTCP(ctx, endpoint.Address)
+	if err != nil {
+		return nil, err
+	}
+	secured, _, err := d.runHandshake(ctx, plain, endpoint, protocol)
+	if err != nil {
+		return nil, err
+	}
+	return secured, nil
+}
+
+func (d *Dialer) runHandshake(ctx context.Context, connection net.Conn, endpoint wire.Endpoint, protocol string) (*tls.Conn, pki.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	connection, err := d.dialTCP(ctx, endpoint.Address)
-	if err != nil {
-		return nil, pki.Identity{}, err
-	}
 	dialed, err := newSocket(connection)
 	if err != nil {
 		return nil, pki.Identity{}, err
@@ -92,7 +105,8 @@ func (d *Dialer) dialTLS(ctx context.Context, endpoint wire.Endpoint, protocol s
 	}
 	secured := tls.Client(dialed, config)
 	var peer pki.Identity
-	if err = secured.HandshakeContext(ctx); err == nil {
+	err = secured.HandshakeContext(ctx)
+	if err == nil {
 		state := secured.ConnectionState()
 		peer, err = pki.IdentifyPeer(&state)
 	}
@@ -114,6 +128,8 @@ const (
 )
 
 func (d *Dialer) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
 	var dialer net.Dialer
 	if d.LinkEmulator == "" {
 		return dialer.DialContext(ctx, "tcp", address)

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"syscall"
 	"time"
 
@@ -19,12 +20,13 @@ const (
 	// witnesses learn that a primary was killed.
 	minRedialDelay = time.Millisecond
 	maxRedialDelay = 200 * time.Millisecond
-	// hedgeInterval starts another dial beside one that hangs. A short timeout would never
-	// connect over a slow link, and a long one would outlast a partition.
+	// hedgeInterval starts another TCP dial beside one that hangs. A short timeout would never
+	// connect over a slow link, and a long one would outlast a partition. Handshakes are not
+	// hedged: one that is slow for lack of CPU would only get slower.
 	hedgeInterval = time.Second
 
 	keepaliveInterval = 500 * time.Millisecond
-	// minSilenceTimeout, plus twice the duration of the dial, is how long keepalives may go
+	// minSilenceTimeout, plus three times the handshake's duration, is how long keepalives may go
 	// unanswered. TCP would retransmit with a growing backoff long after a partition healed.
 	minSilenceTimeout = 2 * time.Second
 )
@@ -45,9 +47,8 @@ type queuedFrame struct {
 }
 
 type dialResult struct {
-	conn     *Conn
-	duration time.Duration
-	err      error
+	connection net.Conn
+	err        error
 }
 
 func newLink(mesh *Mesh, endpoint wire.Endpoint) *link {
@@ -99,51 +100,60 @@ func (l *link) run(ctx context.Context) {
 // answered a keepalive.
 func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) {
 	staleCount := len(l.queue)
-	dialed := l.dialHedged(ctx)
-	if dialed.err != nil {
+	conn, handshakeDuration, err := l.dialEndpoint(ctx)
+	if err != nil {
 		for range staleCount {
 			l.dropFrame()
 		}
-		if errors.Is(dialed.err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
 			l.mesh.handlers.Refused(l.endpoint)
 		}
-		return false, dialed.err
+		return false, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = dialed.conn.Close() })
-	l.mesh.goroutines.Go(func() { l.writeFrames(ctx, dialed.conn) })
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	l.mesh.goroutines.Go(func() { l.writeFrames(ctx, conn) })
 	// A failed write needs no handling of its own: it also stops the replies to keepalives.
 	for ; ; wasAnswered = true {
-		_ = dialed.conn.SetReadDeadline(time.Now().Add(minSilenceTimeout + 2*dialed.duration))
-		if _, _, err := dialed.conn.Frames.ReadFrame(maxHelloBytes); err != nil {
+		_ = conn.SetReadDeadline(time.Now().Add(minSilenceTimeout + 3*handshakeDuration))
+		if _, _, err := conn.Frames.ReadFrame(maxHelloBytes); err != nil {
 			return wasAnswered, err
 		}
 	}
 }
 
-// dialHedged returns the result of whichever dial finishes first.
-func (l *link) dialHedged(ctx context.Context) dialResult {
+func (l *link) dialEndpoint(ctx context.Context) (conn *Conn, handshakeDuration time.Duration, err error) {
+	plain, err := l.connectHedged(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	start := time.Now()
+	conn, err = l.mesh.dialer.openService(ctx, plain, l.endpoint, wire.ServiceControl)
+	return conn, time.Since(start), err
+}
+
+// connectHedged returns the result of whichever TCP dial finishes first.
+func (l *link) connectHedged(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult)
 	for {
 		l.mesh.goroutines.Go(func() {
-			start := time.Now()
-			conn, err := l.mesh.dialer.Dial(ctx, l.endpoint, wire.ServiceControl)
+			connection, err := l.mesh.dialer.dialTCP(ctx, l.endpoint.Address)
 			select {
-			case results <- dialResult{conn: conn, duration: time.Since(start), err: err}:
+			case results <- dialResult{connection: connection, err: err}:
 			case <-ctx.Done():
 				if err == nil {
-					_ = conn.Close()
+					_ = connection.Close()
 				}
 			}
 		})
 		select {
 		case result := <-results:
-			return result
+			return result.connection, result.err
 		case <-ctx.Done():
-			return dialResult{err: ctx.Err()}
+			return nil, ctx.Err()
 		case <-time.After(hedgeInterval):
 		case <-l.wake:
 		}

@@ -135,6 +135,23 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	}
 }
 
+func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
+	t.Parallel()
+	pair := startMeshPair(t)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	pair.sender.Send(wire.Endpoint{Name: "slow", Address: listener.Addr().String()}, &wire.Control{})
+	first, err := listener.Accept()
+	requireNoError(t, err)
+	defer first.Close()
+	requireNoError(t, listener.SetDeadline(time.Now().Add(3*hedgeInterval)))
+	if second, err := listener.Accept(); err == nil {
+		second.Close()
+		t.Error("the mesh opened a second connection during the first handshake")
+	}
+}
+
 func TestOnlyTheTargetsRefusalIsECONNREFUSED(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(pki.RoleNode, "main-2")

@@ -66,9 +66,9 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		{rawFrame("\xff\xff\xff\xff\x01"), wire.CodeMalformed, "exceeds the limit of 1024"},
 		{rawFrame("\x01\x00\x00\x00\x01{"), wire.CodeMalformed, "malformed wire.Hello"},
 	} {
-		connection, _, err := server.newDialer(pki.RoleWriter, "app").dialTLS(t.Context(), server.endpoint, nativeProtocol)
+		connection, err := server.newDialer(pki.RoleWriter, "app").dialTLS(t.Context(), server.endpoint, nativeProtocol)
 		requireNoError(t, err)
-		conn := &Conn{Conn: connection, Frames: wire.NewReader(connection)}
+		conn := &Conn{Conn: connection.(*tls.Conn), Frames: wire.NewReader(connection)}
 		// The refusal must survive requests that were pipelined behind the hello.
 		pipelined := (&wire.Append{Payload: make([]byte, 100_000)}).AppendFrame(test.hello.AppendFrame(nil))
 		requireRefusal(t, exchangeMessage(conn, rawFrame(pipelined)), test.code, test.text)
@@ -256,7 +256,7 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	revoked, other := server.newDialer(pki.RoleWriter, "app"), server.newDialer(pki.RoleWriter, "other")
 	native, err := server.connect(t, revoked, wire.ServiceClient)
 	requireNoError(t, err)
-	web, _, err := revoked.dialTLS(t.Context(), server.endpoint, httpProtocol)
+	web, err := revoked.dialTLS(t.Context(), server.endpoint, httpProtocol)
 	requireNoError(t, err)
 	defer web.Close()
 	_, err = io.WriteString(web, "GET / HTTP/1.1\r\nHost: main-1\r\n\r\n")
@@ -305,7 +305,7 @@ func TestServeWaitsForHandlers(t *testing.T) {
 	conn, err := dialer.Dial(t.Context(), server.endpoint, wire.ServiceRead)
 	requireNoError(t, err)
 	defer conn.Close()
-	web, _, err := dialer.dialTLS(t.Context(), server.endpoint, httpProtocol)
+	web, err := dialer.dialTLS(t.Context(), server.endpoint, httpProtocol)
 	requireNoError(t, err)
 	defer web.Close()
 	_, err = io.WriteString(web, "GET / HTTP/1.1\r\nHost: main-1\r\n\r\n")
