@@ -67,6 +67,8 @@ Admitting newcomers to that queue one at a time fixed the memory, and was slower
 
 ## Memory
 
+These figures are for a goroutine on each connection, before client connections moved to shared pollers.
+
 For each of 10,000 connections that opened at once and carried one record, with a handler that keeps nothing:
 
 | Record | Live heap | Stack | Peak resident |
