@@ -19,6 +19,7 @@ type nodeObservation struct {
 	tip, durable, saved   *batch
 	configuration         *topology.Configuration
 	epochAtStart          ids.Epoch
+	quarantineCount       int
 	isReadable, isPrimary bool
 }
 
@@ -26,7 +27,7 @@ type nodeObservation struct {
 // every saved batch that it had reported durable.
 func (n *nodeShell) checkRecovery() {
 	s, disk, state := n.sim, n.host.disk, n.log.GetState()
-	n.epochAtStart, n.first = s.getNewest().Epoch, state.First.Position
+	n.epochAtStart, n.first, n.quarantineCount = s.getNewest().Epoch, state.First.Position, n.countQuarantines()
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
 	}
@@ -140,14 +141,13 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 	switch {
 	case n.tip == nil:
 		s.count("log was emptied")
+		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
 		if kept := previous.findPrefix(n.tip.End().Position); s.getNewestTimeline().getTip().hasPrefix(kept.findChild(previous)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}
-		if s.isSaved(previous) {
-			s.count("saved log was quarantined after an override")
-		}
+		n.checkQuarantine()
 	default:
 		n.checkMembership("stored log")
 	}
@@ -227,34 +227,6 @@ func (s *simulation) checkCommitSet() {
 	for _, entry := range s.getNewest().CommitSet {
 		if n := s.nodesByBoot[entry.Boot]; n != nil && !n.hasEnded {
 			n.checkInvariant()
-		}
-	}
-}
-
-// isProtected reports whether the log must be held for member, whatever it
-// takes, until a configuration says otherwise.
-func (s *simulation) isProtected(member *topology.Member) bool {
-	return isActive(member) && !s.hostsByAddress[member.Address].disk.hasRegressed
-}
-
-func isActive(member *topology.Member) bool {
-	return member != nil && member.State == topology.StateActive
-}
-
-// checkRelease runs when the node has released the log before first.
-func (n *nodeShell) checkRelease(first ids.Position) {
-	s := n.sim
-	s.count("log was released")
-	if n.saved.getEnd().Position < first && n.core.GetReadView(n.readClock()).Saved.Position < first {
-		s.fail(checkHolds, "%s released log up to position %d, which it does not know to be saved", n.boot, first)
-	}
-	if n.configuration.ForcedTerm != s.getNewest().ForcedTerm {
-		return
-	}
-	for _, member := range s.getNewest().Members {
-		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
-		if s.isProtected(&member) && durable.Position < first {
-			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -90,23 +91,40 @@ func (d *disk) inspect(run func()) {
 	run()
 }
 
-// readFile returns nil if the file does not exist.
-func (d *disk) readFile(path string) (data []byte) {
-	d.inspect(func() { data, _ = vfs.ReadFile(d.memory, path) })
-	return data
+// listFiles returns nil if the directory does not exist.
+func (d *disk) listFiles(directory string) (paths []string) {
+	d.inspect(func() { paths, _ = d.memory.List(directory) })
+	for index, name := range paths {
+		paths[index] = filepath.Join(directory, name)
+	}
+	return paths
 }
 
-// measureUsedBytes returns the size of a file without its trailing zeros.
+// listSegmentFiles returns the paths of a node's segments, oldest first.
+func (d *disk) listSegmentFiles() []string {
+	return selectElements(d.listFiles(filepath.Join(dataDirectory, "log")), func(path string) bool { return filepath.Ext(path) == ".log" })
+}
+
+// measureUsedBytes returns the size of a file without its trailing zeros, or 0
+// if it does not exist.
 func (d *disk) measureUsedBytes(path string) int64 {
-	return int64(len(bytes.TrimRight(d.readFile(path), "\x00")))
+	var data []byte
+	d.inspect(func() { data, _ = vfs.ReadFile(d.memory, path) })
+	return int64(len(bytes.TrimRight(data, "\x00")))
 }
 
 // readByte returns -1 if the file or the offset does not exist.
-func (d *disk) readByte(path string, offset int64) int {
-	if data := d.readFile(path); offset < int64(len(data)) {
-		return int(data[offset])
-	}
-	return -1
+func (d *disk) readByte(path string, offset int64) (value int) {
+	value = -1
+	d.inspect(func() {
+		if file, err := d.memory.Open(path, vfs.ReadOnly); err == nil {
+			var data [1]byte
+			if _, err := file.ReadAt(data[:], offset); errors.Join(err, file.Close()) == nil {
+				value = int(data[0])
+			}
+		}
+	})
+	return value
 }
 
 func (h *host) flipBit(path string, bitIndex int64) {

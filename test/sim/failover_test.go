@@ -37,8 +37,7 @@ func TestUnsavedAppendIsUnreadableAndItsRetryIsStoredOnce(t *testing.T) {
 		applyToEach(standbys, (*host).pauseProcess)
 		retried, abandoned := c.writers[0].submitCall(false), c.writers[1].submitCall(false)
 		c.runFor(1500 * time.Millisecond)
-		c.writers[1].producer.Cancel(nil, errCanceled)
-		c.writers[1].advanceProducer()
+		c.writers[1].cancelCalls()
 		c.require(!retried.isComplete && errors.Is(abandoned.err, producer.ErrUnknown), "the outcomes are %v and %v", retried.err, abandoned.err)
 
 		c.n1.killProcess()
@@ -210,6 +209,34 @@ func TestLostCandidateIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLongerLogOfAnEarlierTermDoesNotLead(t *testing.T) {
+	runScenario(t, forbidRemoteSync, func(c *scenario) {
+		c.isLoadEnabled = false
+		c.runFor(time.Second)
+		heal := c.cutRoutes([]*host{c.n1}, c.listHosts(kindNode))
+		for range 20 {
+			c.writers[1].submitCall(false)
+		}
+		c.runFor(100 * time.Millisecond)
+		c.writers[1].cancelCalls()
+		c.n1.saveImage()
+		c.n1.cutPower()
+		c.waitForNewTerm()
+		c.runFor(100 * time.Millisecond)
+		heal()
+		c.n1.startProcess()
+		saved := c.writers[0].submitCall(false)
+		c.waitFor("the next term has saved a record", func() bool { return saved.isComplete && saved.err == nil })
+
+		applyToEach(c.listSite(0), (*host).cutPower)
+		c.n1.restoreImage(0)
+		applyToEach(c.listSite(0), (*host).startProcess)
+		c.require(c.n1.getNode().tip.End().Position > c.sync1.getNode().tip.End().Position, "the old log is not the longest")
+		c.waitForNewTerm()
+		c.require(c.getPrimaryHost() != c.n1, "n1 was appointed with a log of an earlier term")
+	})
 }
 
 func TestEmptyStandbyDoesNotLeadAfterASitePowerCut(t *testing.T) {

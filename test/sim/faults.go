@@ -3,7 +3,6 @@ package sim
 import (
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/topology"
@@ -271,6 +270,13 @@ func (s *simulation) fillDisk() {
 	})
 }
 
+// saveImageAfterCrash keeps images that end in an unsaved tail.
+func (s *simulation) saveImageAfterCrash(h *host) {
+	if h.kind == kindNode && len(h.images) < 2 && s.isEnabled("old node disk") && !s.getNewestTimeline().getTip().hasPrefix(h.disk.durable) {
+		h.saveImage()
+	}
+}
+
 func (s *simulation) loseDisk(victim *host, restoresImage bool) {
 	switch {
 	case !s.mayDestroyData(victim):
@@ -303,20 +309,6 @@ func (s *simulation) destroyNode() {
 		victim.wipeDisk()
 		victim.isDestroyed = true
 	}
-}
-
-// listSegmentFiles returns the paths of a node's segments, oldest first.
-func (d *disk) listSegmentFiles() (paths []string) {
-	d.inspect(func() {
-		directory := filepath.Join(dataDirectory, "log")
-		names, _ := d.memory.List(directory) // An empty disk has no such directory.
-		for _, name := range names {
-			if strings.HasSuffix(name, ".log") {
-				paths = append(paths, filepath.Join(directory, name))
-			}
-		}
-	})
-	return paths
 }
 
 // injectBitFlip aims at the bytes in use, and at the last segment above all.

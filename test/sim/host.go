@@ -183,6 +183,7 @@ func (h *host) cutPower() {
 	h.isPoweredOff = true
 	h.killProcess()
 	h.disk.memory.Crash()
+	h.sim.saveImageAfterCrash(h)
 }
 
 func (h *host) pauseProcess() {

@@ -193,6 +193,11 @@ func (c *scenario) requireCount(state string, expected int) {
 	c.require(c.counts[state] == expected, "%q happened %d times, expected %d", state, c.counts[state], expected)
 }
 
+func (w *writer) cancelCalls() {
+	w.producer.Cancel(nil, errCanceled)
+	w.advanceProducer()
+}
+
 func applyToEach(hosts []*host, apply func(*host)) {
 	for _, h := range hosts {
 		apply(h)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,11 @@ var requiredStates = []string{
 	"linearizable answer: bounds", "linearizable answer: conflict", "read delivered records", "read refused: removed",
 	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The heap is small, and the default costs a quarter of the time.
+	m.Run()
 }
 
 func newFlagTracer() tracer {

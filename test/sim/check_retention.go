@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// isProtected reports whether the log must be held for member, whatever it
+// takes, until a configuration says otherwise.
+func (s *simulation) isProtected(member *topology.Member) bool {
+	return isActive(member) && !s.hostsByAddress[member.Address].disk.hasRegressed
+}
+
+func isActive(member *topology.Member) bool {
+	return member != nil && member.State == topology.StateActive
+}
+
+// checkRelease runs when the node has released the log before first.
+func (n *nodeShell) checkRelease(first ids.Position) {
+	s := n.sim
+	s.count("log was released")
+	if n.saved.getEnd().Position < first && n.core.GetReadView(n.readClock()).Saved.Position < first {
+		s.fail(checkHolds, "%s released log up to position %d, which it does not know to be saved", n.boot, first)
+	}
+	n.checkHistoryWindow(n.tip.findPrefix(first))
+	if n.configuration.ForcedTerm != s.getNewest().ForcedTerm {
+		return
+	}
+	for _, member := range s.getNewest().Members {
+		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
+		if s.isProtected(&member) && durable.Position < first {
+			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
+		}
+	}
+}
+
+// checkHistoryWindow requires that last, the newest released batch, is outside
+// the policy's window or trimmed, and outside the member's own window too.
+func (n *nodeShell) checkHistoryWindow(last *batch) {
+	isTrimmed := last.End().Offset <= n.configuration.TrimOffset
+	isOutside := func(window topology.HistoryWindow) bool {
+		switch {
+		case window.Bytes > 0:
+			return last.End().Position+ids.Position(window.Bytes) <= n.core.GetReadView(n.readClock()).Saved.Position
+		case window.Age > 0:
+			return n.readClock().Sub(time.Unix(0, last.UnixNano)) >= window.Age
+		default:
+			return isTrimmed
+		}
+	}
+	own := n.configuration.FindMemberByName(n.host.Name).History
+	if !isTrimmed && !isOutside(n.configuration.Policy.History) || own != nil && !isOutside(*own) {
+		n.sim.fail(checkHolds, "%s released log up to %+v, inside its history window", n.boot, last.End())
+	}
+}
+
+// checkQuarantine runs when the log has lost its end. Saved records that an
+// override gave up must be kept for the operator.
+func (n *nodeShell) checkQuarantine() {
+	previousCount, t := n.quarantineCount, n.sim.findTimeline(n.configuration.Term)
+	n.quarantineCount = n.countQuarantines()
+	if n.saved == nil || t.getTip() == nil || t.contains(n.saved) || n.tip.hasPrefix(n.saved) {
+		return
+	}
+	n.sim.count("saved log was quarantined after an override")
+	if n.quarantineCount == previousCount {
+		n.sim.fail(checkSavedLog, "%s deleted diverged log that was saved, up to %+v", n.boot, n.saved.End())
+	}
+}
+
+func (n *nodeShell) countQuarantines() int {
+	return len(n.host.disk.listFiles(filepath.Join(dataDirectory, "quarantine")))
+}
