@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/exec"
@@ -32,7 +33,8 @@ func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessS
 	defer func() { _ = log.Close() }()
 	command.Stdout, command.Stderr = log, log
 	// Its own process group keeps a terminal's Ctrl-C for the supervisor.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	command.SysProcAttr = cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{})
+	command.SysProcAttr.Pdeathsig, command.SysProcAttr.Setpgid = syscall.SIGKILL, true
 	started := &child{command: command, exited: make(chan struct{})}
 	startResult := make(chan error)
 	go func() {
@@ -50,6 +52,19 @@ func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessS
 		}
 	}()
 	return started, <-startResult
+}
+
+// StartProgram runs a program that is not part of a cluster, with its output
+// appended to logPath. It ends with the caller, or when stop sends stopSignal.
+func StartProgram(command *exec.Cmd, logPath string, stopSignal syscall.Signal) (stop func(), err error) {
+	started, err := startChild(command, logPath, func(*os.ProcessState) {})
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		started.sendSignal(stopSignal)
+		started.waitForExit()
+	}, nil
 }
 
 func (c *child) hasExited() bool {

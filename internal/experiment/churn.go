@@ -30,7 +30,7 @@ type ChurnReport struct {
 // is an error.
 func (e *Experiment) RunChurn(ctx context.Context, changeCount int, maxDelay time.Duration) (*ChurnReport, error) {
 	report := &ChurnReport{}
-	before, err := e.waitUntilNormal(ctx)
+	before, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return report, err
 	}
@@ -38,7 +38,7 @@ func (e *Experiment) RunChurn(ctx context.Context, changeCount int, maxDelay tim
 	if err != nil {
 		return report, err
 	}
-	report.Load, err = e.runUnderLoad(ctx, func(ctx context.Context) error {
+	report.Load, err = e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for ; report.ChangeCount < changeCount; report.ChangeCount++ {
 			status, err := e.Cluster.GetAdmin().GetStatus(ctx)
 			if err == nil && report.ChangeCount%changesPerDelay == 0 {
@@ -74,7 +74,7 @@ func (r *ChurnReport) recordWitnessLag(status *admin.Status) {
 // keep their speed, so they go on judging it from an old epoch.
 func (e *Experiment) delayWitnesses(ctx context.Context, round int, maxDelay time.Duration) error {
 	e.Cluster.ResetLinks()
-	status, err := e.waitUntilNormal(ctx)
+	status, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return err
 	}

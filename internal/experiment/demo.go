@@ -50,20 +50,20 @@ func NewDemoTopology(rate int) *config.Topology {
 // error means that a promise was broken or the demo did not finish.
 func (e *Experiment) RunDemo(ctx context.Context, phase time.Duration) (*DemoReport, error) {
 	report := &DemoReport{}
-	before, err := e.waitUntilNormal(ctx)
+	before, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return report, err
 	}
 	report.OldPrimary = before.Primary
 	e.Log("Offering %d records/s of %d bytes from %d connections, and reading each one back.", e.Load.Rate, e.Load.Size, e.Load.Connections)
-	report.Changes, err = e.runUnderLoad(ctx, func(ctx context.Context) error { return e.replaceStandby(ctx, phase, report) })
+	report.Changes, err = e.RunUnderLoad(ctx, func(ctx context.Context) error { return e.replaceStandby(ctx, phase, report) })
 	if err != nil {
 		return report, err
 	}
 	if after := e.Cluster.GetAdmin().LearnConfiguration(nil); after.Term != before.Term {
 		return report, fmt.Errorf("the standby changes caused a failover, from term %d to %d", before.Term, after.Term)
 	}
-	report.Failover, err = e.runUnderLoad(ctx, func(ctx context.Context) error { return e.killPrimary(ctx, phase, report) })
+	report.Failover, err = e.RunUnderLoad(ctx, func(ctx context.Context) error { return e.killPrimary(ctx, phase, report) })
 	if err != nil {
 		return report, err
 	}
@@ -81,19 +81,19 @@ func (r *DemoReport) CheckPauses() error {
 }
 
 func (e *Experiment) replaceStandby(ctx context.Context, phase time.Duration, report *DemoReport) (err error) {
-	if err := sleepFor(ctx, 2*phase); err != nil {
+	if err := SleepFor(ctx, 2*phase); err != nil {
 		return err
 	}
 	e.Log("Retiring the async standby %s.", demoRetiredStandby)
 	report.RetirePauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.Cluster.RemoveStandby(ctx, demoRetiredStandby), sleepFor(ctx, phase))
+		return errors.Join(e.Cluster.RemoveStandby(ctx, demoRetiredStandby), SleepFor(ctx, phase))
 	})
 	if err != nil {
 		return err
 	}
 	e.Log("Adding the async standby %s.", demoAddedStandby)
 	report.AddPauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.Cluster.AddStandby(ctx, demoAddedStandby, "west"), sleepFor(ctx, phase))
+		return errors.Join(e.Cluster.AddStandby(ctx, demoAddedStandby, "west"), SleepFor(ctx, phase))
 	})
 	return err
 }
@@ -106,7 +106,7 @@ func (e *Experiment) killPrimary(ctx context.Context, phase time.Duration, repor
 	report.PrimaryPeakBytes = usage.PeakResidentBytes
 	e.Log("Killing the primary %s.", report.OldPrimary)
 	report.FailoverMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.runSteps(ctx, report.OldPrimary, killProcess, waitForReplacement), sleepFor(ctx, phase))
+		return errors.Join(e.runSteps(ctx, report.OldPrimary, killProcess, waitForReplacement), SleepFor(ctx, phase))
 	})
 	return err
 }

@@ -40,9 +40,9 @@ type Experiment struct {
 	window []bench.Interval
 }
 
-// runUnderLoad calls run while the load is offered. It returns an error unless
+// RunUnderLoad calls run while the load is offered. It returns an error unless
 // every record was saved and read back intact.
-func (e *Experiment) runUnderLoad(ctx context.Context, run func(context.Context) error) (*bench.Report, error) {
+func (e *Experiment) RunUnderLoad(ctx context.Context, run func(context.Context) error) (*bench.Report, error) {
 	clientOptions, err := client.LoadOptions(e.Cluster.GetContextPath())
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (e *Experiment) runUnderLoad(ctx context.Context, run func(context.Context)
 	load.OnStart = func() {
 		runner.Go(func() {
 			defer stopLoad()
-			if runErr = sleepFor(loading, warmupDuration); runErr == nil {
+			if runErr = SleepFor(loading, warmupDuration); runErr == nil {
 				runErr = run(loading)
 			}
 		})
@@ -105,7 +105,7 @@ func (e *Experiment) measureWindow(ctx context.Context, event func(context.Conte
 	window := e.takeWindow()
 	// A stalled append shows only once it completes.
 	for isSettled := false; !isSettled; {
-		if err := sleepFor(ctx, settleDuration); err != nil {
+		if err := SleepFor(ctx, settleDuration); err != nil {
 			return 0, err
 		}
 		latest := e.takeWindow()
@@ -123,9 +123,9 @@ func (e *Experiment) takeWindow() []bench.Interval {
 	return window
 }
 
-// waitUntilNormal waits until the cluster is healthy, has its commit set in one
+// WaitUntilNormal waits until the cluster is healthy, has its commit set in one
 // site, and every member is close behind the primary.
-func (e *Experiment) waitUntilNormal(ctx context.Context) (*admin.Status, error) {
+func (e *Experiment) WaitUntilNormal(ctx context.Context) (*admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if _, err := e.Cluster.WaitUntilHealthy(ctx); err != nil {
@@ -157,7 +157,8 @@ func findLastWithRole(status *admin.Status, role topology.Role) (string, error) 
 	return "", fmt.Errorf("the cluster has no member with the role %s", role)
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
+// SleepFor returns after duration, or with an error as soon as ctx ends.
+func SleepFor(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

@@ -76,7 +76,7 @@ type Recovery struct {
 // MeasureRecovery measures trialCount occurrences of event under load.
 func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCount int) (Recovery, error) {
 	recovery := Recovery{Event: event.Name}
-	_, err := e.runUnderLoad(ctx, func(ctx context.Context) error {
+	_, err := e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for trial := range trialCount {
 			waitMs, err := e.runTrial(ctx, event)
 			if err != nil {
@@ -94,7 +94,7 @@ func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCoun
 }
 
 func (e *Experiment) runTrial(ctx context.Context, event Event) (float64, error) {
-	before, err := e.waitUntilNormal(ctx)
+	before, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -102,7 +102,7 @@ func (e *Experiment) runTrial(ctx context.Context, event Event) (float64, error)
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), sleepFor(ctx, settleDuration)); err != nil {
+	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), SleepFor(ctx, settleDuration)); err != nil {
 		return 0, err
 	}
 	waitMs, err := e.measureWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
@@ -156,11 +156,11 @@ func switchOver(ctx context.Context, e *Experiment, _ string) error {
 }
 
 func waitBriefly(ctx context.Context, _ *Experiment, _ string) error {
-	return sleepFor(ctx, asyncFaultDuration)
+	return SleepFor(ctx, asyncFaultDuration)
 }
 
 func waitForCatchUp(ctx context.Context, e *Experiment, _ string) error {
-	_, err := e.waitUntilNormal(ctx)
+	_, err := e.WaitUntilNormal(ctx)
 	return err
 }
 

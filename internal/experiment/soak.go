@@ -42,7 +42,7 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	if changeCount < minSoakChangeCount {
 		return report, fmt.Errorf("a trend needs at least %d changes, not %d", minSoakChangeCount, changeCount)
 	}
-	before, err := e.waitUntilNormal(ctx)
+	before, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return report, err
 	}
@@ -50,10 +50,10 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	if err != nil {
 		return report, err
 	}
-	report.Load, err = e.runUnderLoad(ctx, func(ctx context.Context) error {
+	report.Load, err = e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for start := time.Now(); len(report.Samples) < changeCount; {
 			due := start.Add(duration * time.Duration(len(report.Samples)+1) / time.Duration(changeCount))
-			if err := errors.Join(e.runSteps(ctx, name, removeMember, wipeProcess, addMember), sleepFor(ctx, time.Until(due))); err != nil {
+			if err := errors.Join(e.runSteps(ctx, name, removeMember, wipeProcess, addMember), SleepFor(ctx, time.Until(due))); err != nil {
 				return err
 			}
 			sample, err := e.sampleUsage(start)

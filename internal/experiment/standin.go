@@ -17,7 +17,7 @@ type CommitSetLatency struct {
 // MeasureStandIn measures the latency with a local commit set, and then with
 // the member that stands in for a dead synchronous standby.
 func (e *Experiment) MeasureStandIn(ctx context.Context, duration time.Duration) ([]CommitSetLatency, error) {
-	status, err := e.waitUntilNormal(ctx)
+	status, err := e.WaitUntilNormal(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (e *Experiment) MeasureStandIn(ctx context.Context, duration time.Duration)
 		if err := e.runSteps(ctx, name, steps...); err != nil {
 			return results, err
 		}
-		report, err := e.runUnderLoad(ctx, func(ctx context.Context) error { return sleepFor(ctx, duration) })
+		report, err := e.RunUnderLoad(ctx, func(ctx context.Context) error { return SleepFor(ctx, duration) })
 		if err != nil {
 			return results, err
 		}
