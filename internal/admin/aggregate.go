@@ -128,7 +128,7 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 		ID: member.ID, Role: s.Configuration.GetRole(member), Retiring: member.Retiring,
 	}
 	if view := s.findStandbyView(member.ID); view != nil {
-		entry.Connected, entry.HeldBytes = view.Connected, new(view.HeldBytes)
+		entry.Connected, entry.Relay, entry.HeldBytes = view.Connected, view.Relay, new(view.HeldBytes)
 		entry.ReceiveBytesPerSecond = new(view.ReceiveBytesPerSecond)
 		entry.setLag(view.Lag)
 	} else if s.primary != nil && entry.Role == topology.RolePrimary {

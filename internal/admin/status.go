@@ -79,7 +79,9 @@ type MemberStatus struct {
 	Reachable bool `json:"reachable"`
 	// Connected is true if the member is the primary or receives log from it.
 	Connected bool `json:"connected"`
-	Readable  bool `json:"readable"`
+	// Relay names the standby through which the member gets the log, if any.
+	Relay    string `json:"relay,omitempty"`
+	Readable bool   `json:"readable"`
 	// Detail says why the member is unreachable, disconnected or unreadable.
 	Detail      string      `json:"detail,omitempty"`
 	FirstOffset *ids.Offset `json:"first_offset"`

@@ -52,7 +52,9 @@ func newPolicySetCommand() *cobra.Command {
   history_until_trim  keep log until 'trim' (true); each history key replaces the others
   max_hold_bytes      most log to hold for one standby (0: until a disk would fill)
   max_record_bytes    largest record
-  segment_bytes       size of a log file, the unit of release`,
+  segment_bytes       size of a log file, the unit of release
+  wan_compression     compress the log that goes to other sites (true or false)
+  site_relay          feed each site's asynchronous standbys through one of them (true or false)`,
 		Example:   "  epochlog policy set history_age 7d",
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: topology.PolicyKeys,

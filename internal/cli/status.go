@@ -135,6 +135,9 @@ func formatMemberRow(status *admin.Status, member admin.MemberStatus) []string {
 	if member.Retiring {
 		role += ", retiring"
 	}
+	if member.Relay != "" {
+		role += " via " + member.Relay
+	}
 	lag := formatOptional(member.LagSeconds, admin.FormatSeconds)
 	behind := formatOptional(member.LagBytes, func(count uint64) string { return units.FormatBytes(int64(count)) })
 	held := formatOptional(member.HeldBytes, units.FormatBytes)

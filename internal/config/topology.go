@@ -61,6 +61,8 @@ type policyTable struct {
 	MaxHoldBytes     size     `toml:"max_hold_bytes"`
 	MaxRecordBytes   size     `toml:"max_record_bytes"`
 	SegmentBytes     size     `toml:"segment_bytes"`
+	WANCompression   bool     `toml:"wan_compression"`
+	SiteRelay        bool     `toml:"site_relay"`
 }
 
 type witnessEntry struct {
@@ -130,6 +132,7 @@ func (p *policyTable) buildPolicy() topology.Policy {
 	policy := topology.NewPolicy(topology.HistoryWindow{Bytes: p.HistoryBytes.value, Age: p.HistoryAge.value, UntilTrim: p.HistoryUntilTrim})
 	policy.SyncStandbys, policy.SyncTimeout, policy.FailureTimeout = p.SyncStandbys, p.SyncTimeout.value, p.FailureTimeout.value
 	policy.MaxHoldBytes, policy.MaxRecordBytes, policy.SegmentBytes = p.MaxHoldBytes.value, p.MaxRecordBytes.value, p.SegmentBytes.value
+	policy.WANCompression, policy.SiteRelay = p.WANCompression, p.SiteRelay
 	return policy
 }
 

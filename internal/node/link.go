@@ -133,7 +133,7 @@ func (c *linkConnection) sendInline() {
 		return
 	}
 	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
-		if output.GetLogBytes() > maxInlineBytes {
+		if output.GetLogBytes() > maxInlineBytes || output.MayCompress() {
 			c.handedOver = new(output)
 			c.wakeup.raise()
 			return
@@ -183,7 +183,7 @@ func (c *linkConnection) receiveFrames(conn *transport.Conn) error {
 			return err
 		}
 		c.deliver(message)
-		if frameType == wire.TypeShip && !c.waitForDisk() {
+		if _, isShip := message.(*wire.Ship); isShip && !c.waitForDisk() {
 			return c.lifetime.Err()
 		}
 	}

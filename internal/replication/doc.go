@@ -27,4 +27,7 @@
 //	TakeOutput   ship it, while the local flush runs               link.go
 //	handleShip   standby: append, flush, acknowledge               follower.go
 //	advanceSaved take the minimum, resolve the waiting appends     commit.go
+//
+// Saved log may reach the other standbys compressed (compression.go), or through
+// a standby of their own site (routing.go, relay.go).
 package replication

@@ -48,6 +48,7 @@ type follower struct {
 	freshness     freshness
 	keepalive     timer
 	lazyFlush     timer
+	relayState
 }
 
 // fence detaches from a primary that the configuration no longer names. This
@@ -57,20 +58,29 @@ func (f *follower) fence() {
 	if member == nil || member.ID != f.member || f.node.GetConfiguration().Term != f.term {
 		f.detach()
 	}
+	f.fenceRelayLinks()
 }
 
 func (f *follower) detach() {
 	if f.link != nil {
 		f.link.close()
 		f.link = nil
+		f.fenceRelayLinks()
 	}
 }
 
 func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message) {
-	if attach, ok := message.(*wire.Attach); ok && link != f.link {
-		f.handleAttach(now, link, attach)
-	} else if ship, ok := message.(*wire.Ship); ok && link == f.link {
+	isNew := link != f.link && link != f.source
+	if ship, ok := message.(*wire.Ship); ok && link == f.link {
 		f.handleShip(now, ship)
+	} else if ok && link == f.source {
+		f.handleRelayedShip(now, ship)
+	} else if attach, ok := message.(*wire.Attach); ok && isNew {
+		f.handleAttach(now, link, attach)
+	} else if attach, ok := message.(*wire.RelayAttach); ok && isNew {
+		f.handleRelayAttach(now, link, attach)
+	} else if order, ok := message.(*wire.RelayOrder); ok && link == f.link {
+		f.handleRelayOrder(order)
 	} else {
 		f.node.HandleClosed(now, link, fmt.Errorf("unexpected %T from %s", message, link.Peer.Name))
 	}
@@ -175,8 +185,9 @@ func (f *follower) discardLog(from ids.Point, quarantineLabel string) error {
 
 func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 	node := f.node
-	if len(ship.Batches) > 0 {
-		if err := node.log.Append(ship.Batches); err != nil {
+	batches := f.skipStoredBatches(ship.Batches)
+	if len(batches) > 0 {
+		if err := node.log.Append(batches); err != nil {
 			f.handleAppendFailure(now, err)
 			return
 		}
@@ -186,12 +197,17 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 	if ship.Saved.Position > 0 {
 		f.learnSaved(ship, state.End)
 	}
-	unflushedBytes := measureDistance(state.Durable.Position, state.End.Position)
-	if unflushedBytes >= lazyFlushBytes || (ship.Urgent && unflushedBytes > 0) {
-		node.effects.RequestFlush()
-	}
-	if !ship.Urgent || len(ship.Batches) == 0 {
+	f.requestFlushIfDue(&state)
+	if !ship.Urgent || len(batches) == 0 {
 		f.acknowledge() // Otherwise the end of the flush does.
+	}
+	f.wakeTargets()
+}
+
+func (f *follower) requestFlushIfDue(state *wal.State) {
+	unflushedBytes := measureDistance(state.Durable.Position, state.End.Position)
+	if unflushedBytes >= lazyFlushBytes || (f.urgent && unflushedBytes > 0) {
+		f.node.effects.RequestFlush()
 	}
 }
 
@@ -241,10 +257,13 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		FreeBytes: freeBytes,
 		Staleness: f.freshness.getStaleness(now),
 		Impaired:  node.isDamaged() || freeBytes <= 0 || node.getFlushDuration(now) > slowFlushThreshold,
+
+		RelayAssignment: f.assignment,
 	}
 }
 
 func (f *follower) tick(now time.Time) {
+	f.paceTargets(now)
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}

@@ -26,14 +26,16 @@ type Connection interface {
 	Close()
 }
 
-// Link is one end of an ordered connection between a primary and a standby.
+// Link is one end of an ordered connection between a primary and a standby, or
+// between a relay and its target.
 type Link struct {
 	// Peer is the process at the other end. Only a dialed link has an address.
 	Peer wire.Endpoint
 
 	connection Connection
-	// standby is nil at the standby's end.
+	// standby is set at the primary's end, and target at a relay's.
 	standby *standby
+	target  *relayTarget
 	closed  atomic.Bool
 	// queue holds the messages other than Ship and Ack.
 	queue []wire.Message
@@ -42,6 +44,8 @@ type Link struct {
 	// cursor is the next position to ship. After the link is attached only the
 	// sender touches it, in TakeOutput and Encode.
 	cursor ids.Position
+	// compressFrom is the cursor's value from which compression is tried again.
+	compressFrom ids.Position
 }
 
 func (l *Link) send(message wire.Message) {
@@ -87,9 +91,12 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 			n.applyRepair(now, message)
 		}
 	default:
-		if link.standby != nil {
+		switch {
+		case link.standby != nil:
 			n.primary.handleMessage(now, link.standby, message)
-		} else {
+		case link.target != nil:
+			link.target.handleMessage(message)
+		default:
 			n.follower.handleMessage(now, link, message)
 		}
 	}
@@ -105,6 +112,9 @@ func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
 	case link == n.follower.link:
 		n.logger.Info("link to the primary closed", "primary", link.Peer.Name, "cause", cause)
 		n.follower.detach()
+	case link == n.follower.source:
+		n.logger.Info("link to the relay closed", "relay", link.Peer.Name, "cause", cause)
+		n.follower.closeSource()
 	default:
 		link.close()
 	}
@@ -118,6 +128,8 @@ type Output struct {
 	ship    wire.Ship
 	// limit is the position up to which ship may carry log.
 	limit ids.Position
+	// chunks is set if that log is to be compressed.
+	chunks *chunkCache
 }
 
 // TakeOutput returns the next frame to send on link, if there is one. The
@@ -132,6 +144,8 @@ func (n *Node) TakeOutput(now time.Time, link *Link) (Output, bool) {
 		return Output{link: link, message: message}, true
 	case link.standby != nil:
 		return n.primary.takeShip(now, link.standby)
+	case link.target != nil:
+		return link.target.takeShip(n.saved)
 	case link.due:
 		link.due = false
 		return Output{link: link, message: n.follower.makeAck(now)}, true
@@ -152,6 +166,11 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	}
 	if o.message != nil {
 		return o.message.AppendFrame(buffer[:0]), nil
+	}
+	if o.MayCompress() {
+		if frame, isCompressed := o.encodeCompressed(buffer, log); isCompressed {
+			return frame, nil
+		}
 	}
 	frame := o.ship.AppendPrefix(buffer[:0])
 	if o.link.cursor >= o.limit {

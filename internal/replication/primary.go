@@ -25,6 +25,9 @@ type primary struct {
 	sequencer *sequencer
 	// standbys has one entry for every other member.
 	standbys []*standby
+	// relays holds the relay of each site that has one.
+	relays map[string]*standby
+	chunks chunkCache
 	commitState
 	swapState
 
@@ -54,7 +57,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		return
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
-	p := &primary{node: n, term: term, sequencer: sequencer, savedAtTick: n.saved.Position}
+	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}, savedAtTick: n.saved.Position}
 	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
@@ -248,6 +251,7 @@ func (p *primary) tick(now time.Time) {
 	newlySavedBytes := measureDistance(p.savedAtTick, p.node.saved.Position)
 	p.savedAtTick = p.node.saved.Position
 	p.writeRate.observe(now, p.sequencer.end.Position)
+	p.reviewRelays(now)
 	for _, s := range p.standbys {
 		s.maintainLink(now)
 		p.scheduleShipping(now, s, newlySavedBytes)

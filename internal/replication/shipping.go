@@ -16,6 +16,7 @@ const (
 	// catchUpBytesPerSecond is how much faster than the writes a lagging standby
 	// is fed. Without writes there is no limit.
 	catchUpBytesPerSecond = 64 << 20
+	catchUpBytesPerTick   = catchUpBytesPerSecond / ids.Position(time.Second/TickInterval)
 	// A standby is caught up if it lacks no more than caughtUpBytes plus what is
 	// written in caughtUpInterval and a round trip.
 	caughtUpBytes    = 1 << 20
@@ -51,12 +52,12 @@ func (p *primary) scheduleShipping(now time.Time, s *standby, newlySavedBytes in
 	saved := p.node.saved.Position
 	s.limit, s.quotaEnd = saved, math.MaxUint64
 	if p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes+catchUpBytesPerSecond/int64(time.Second/TickInterval))
+		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + catchUpBytesPerTick
 	}
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= TickInterval/2) {
 		s.link.markDue()
-	} else if !s.isAwaited && s.isShippable() && s.shipped < saved {
+	} else if !s.isAwaited && s.isShippable() && !s.isRelayed() && s.shipped < saved {
 		s.link.connection.Wake()
 	}
 }
@@ -70,10 +71,11 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 		return Output{}, false
 	}
 	link := s.link
+	link.cursor = max(link.cursor, s.ack.Received.Position) // A relay may have been ahead.
 	s.shipped = link.cursor
-	output := Output{link: link}
+	output := Output{link: link, chunks: p.selectChunkCache(s)}
 	switch {
-	case !s.isShippable():
+	case !s.isShippable(), s.isRelayed():
 	case s.isAwaited:
 		output.limit = p.sequencer.end.Position
 	case s.shipped < s.quotaEnd:
@@ -95,9 +97,11 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 
 // isCaughtUp reports whether s is so close to the saved position that waiting
 // for it would cost writes almost nothing.
-func (p *primary) isCaughtUp(s *standby) bool {
+func (p *primary) isCaughtUp(s *standby) bool { return p.isCloseTo(s, p.node.saved.Position) }
+
+func (p *primary) isCloseTo(s *standby, position ids.Position) bool {
 	allowedBytes := caughtUpBytes + int64(float64(p.writeRate.bytesPerSecond)*(caughtUpInterval+s.roundTrip).Seconds())
-	return s.attached && !s.isStranded && measureDistance(s.ack.Received.Position, p.node.saved.Position) <= allowedBytes
+	return s.attached && !s.isStranded && measureDistance(s.ack.Received.Position, position) <= allowedBytes
 }
 
 // rateMeterInterval is the period over which a rateMeter averages.

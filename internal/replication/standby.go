@@ -53,6 +53,7 @@ type standby struct {
 	roundTrip      time.Duration
 	receiveRate    rateMeter
 	shippingState
+	routeState
 }
 
 func newStandby(now time.Time, node *Node, member *topology.Member) *standby {

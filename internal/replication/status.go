@@ -101,6 +101,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			Name:                  s.member.Name,
 			Member:                s.member.ID,
 			Connected:             s.attached,
+			Relay:                 s.getRelayName(),
 			InWaitSet:             s.isAwaited,
 			First:                 s.ack.First,
 			Durable:               s.ack.Durable,

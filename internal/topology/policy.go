@@ -19,6 +19,14 @@ type Policy struct {
 	MaxRecordBytes int64 `json:"max_record_bytes"`
 	// SegmentBytes is the size after which the primary starts a new segment.
 	SegmentBytes int64 `json:"segment_bytes"`
+	// WANCompression compresses the saved log that the primary sends to other sites.
+	WANCompression bool `json:"wan_compression,omitempty"`
+	// SiteRelay makes one asynchronous standby of each site feed the others, so
+	// that the primary sends one copy to a site, however many standbys it has.
+	// It is off because a relay that hangs makes its whole site about 0.4 s
+	// staler. Turn it on when the write rate times the number of standbys nears
+	// the bandwidth of the primary or of a link. See journal/relay.md.
+	SiteRelay bool `json:"site_relay,omitempty"`
 }
 
 // HistoryWindow says how much saved log to keep. Exactly one field is set.

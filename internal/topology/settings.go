@@ -12,7 +12,7 @@ import (
 // PolicyKeys lists the keys that KindSetPolicy accepts.
 var PolicyKeys = []string{
 	"sync_standbys", "sync_timeout", "failure_timeout", "history_bytes", "history_age",
-	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes",
+	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
 }
 
 // Validate checks that every setting is within its range.
@@ -109,10 +109,22 @@ func (p *Policy) setValue(key, value string) (err error) {
 		p.MaxRecordBytes, err = units.ParseBytes(value)
 	case "segment_bytes":
 		p.SegmentBytes, err = units.ParseBytes(value)
+	case "wan_compression":
+		p.WANCompression, err = parseSwitch(value)
+	case "site_relay":
+		p.SiteRelay, err = parseSwitch(value)
 	default:
 		return Refuse("unknown key; expected one of %s", strings.Join(PolicyKeys, ", "))
 	}
 	return err
+}
+
+func parseSwitch(value string) (bool, error) {
+	isOn, err := strconv.ParseBool(value)
+	if err != nil {
+		return false, Refuse("expected true or false")
+	}
+	return isOn, nil
 }
 
 // FormatValue returns the value of one of PolicyKeys as KindSetPolicy accepts
@@ -125,6 +137,8 @@ func (p Policy) FormatValue(key string) string {
 		"max_hold_bytes":   units.Bytes(p.MaxHoldBytes).String(),
 		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
 		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
+		"wan_compression":  strconv.FormatBool(p.WANCompression),
+		"site_relay":       strconv.FormatBool(p.SiteRelay),
 	}
 	switch {
 	case p.History.UntilTrim:

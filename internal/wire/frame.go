@@ -52,6 +52,9 @@ const (
 	TypeAnnounce
 	TypeRepairRequest
 	TypeRepairData
+	TypeCompressedShip // A Ship whose batches are compressed.
+	TypeRelayOrder
+	TypeRelayAttach
 )
 
 // Message is a value that can be sent as a frame.

@@ -8,7 +8,8 @@ type Service string
 const (
 	// ServiceControl carries Control messages from the dialer to the listener.
 	ServiceControl Service = "control"
-	// ServiceReplication is dialed by the primary, and starts with Attach.
+	// ServiceReplication is dialed by the primary, and starts with Attach, or by
+	// a relay, and starts with RelayAttach.
 	ServiceReplication Service = "replication"
 	// ServiceClient carries Append, Locate and GetBounds requests.
 	ServiceClient Service = "client"

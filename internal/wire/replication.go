@@ -60,7 +60,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes = 7 * 8
-	ackFixedBytes  = 11 * 8
+	ackFixedBytes  = 12 * 8
 )
 
 // AppendFrame implements Message.
@@ -68,17 +68,20 @@ func (s *Ship) AppendFrame(buffer []byte) []byte { return append(s.AppendPrefix(
 
 // AppendPrefix appends the frame up to, but not including, the batches.
 func (s *Ship) AppendPrefix(buffer []byte) []byte {
-	return appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+len(s.Batches)),
-		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
+	return s.appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+len(s.Batches)))
+}
+
+func (s *Ship) appendFields(buffer []byte) []byte {
+	return appendFields(buffer, uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt))
 }
 
-func parseShip(body []byte) (*Ship, error) {
+func parseShip(body []byte, isCompressed bool) (ship *Ship, err error) {
 	if len(body) < shipFixedBytes {
 		return nil, newShortFrameError("ship", body, shipFixedBytes)
 	}
 	fields := fieldReader(body)
-	ship := &Ship{
+	ship = &Ship{
 		Stamp:   Stamp(fields.readField()),
 		Urgent:  fields.readField() != 0,
 		Floor:   ids.Position(fields.readField()),
@@ -86,6 +89,11 @@ func parseShip(body []byte) (*Ship, error) {
 		Saved:   fields.readPoint(),
 		FreshAt: Stamp(fields.readField()),
 		Batches: body[shipFixedBytes:],
+	}
+	if isCompressed {
+		if ship.Batches, err = decompressBatches(ship.Batches); err != nil {
+			return nil, err
+		}
 	}
 	return ship, verifyBatches(ship.Batches)
 }
@@ -104,6 +112,8 @@ type Ack struct {
 	// Impaired is true while a flush is slow, the disk is full or the log is
 	// damaged. Such a standby is not brought into the commit set.
 	Impaired bool `json:"impaired"`
+	// RelayAssignment identifies the RelayOrder whose relay is connected, or is 0.
+	RelayAssignment Stamp `json:"relay_assignment,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -113,7 +123,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.First.Position), uint64(a.First.Offset),
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
-		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired))
+		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment))
 }
 
 func parseAck(body []byte) (*Ack, error) {
@@ -130,6 +140,8 @@ func parseAck(body []byte) (*Ack, error) {
 		FreeBytes: int64(fields.readField()),
 		Staleness: time.Duration(fields.readField()),
 		Impaired:  fields.readField() != 0,
+
+		RelayAssignment: Stamp(fields.readField()),
 	}, nil
 }
 
@@ -158,8 +170,8 @@ func (r *RepairData) AppendFrame(buffer []byte) []byte {
 // checksums of the batches in it. The message may alias body.
 func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
 	switch frameType {
-	case TypeShip:
-		return parseShip(body)
+	case TypeShip, TypeCompressedShip:
+		return parseShip(body, frameType == TypeCompressedShip)
 	case TypeAck:
 		return parseAck(body)
 	case TypeAttach:
@@ -168,6 +180,10 @@ func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[Attached](body)
 	case TypeAnnounce:
 		return ParseJSON[Announce](body)
+	case TypeRelayOrder:
+		return ParseJSON[RelayOrder](body)
+	case TypeRelayAttach:
+		return ParseJSON[RelayAttach](body)
 	case TypeRepairRequest:
 		return ParseJSON[RepairRequest](body)
 	case TypeRepairData:

@@ -49,6 +49,8 @@ type StandbyStatus struct {
 	Name      string       `json:"name"`
 	Member    ids.MemberID `json:"member"`
 	Connected bool         `json:"connected"`
+	// Relay names the standby that feeds this one. It is empty if the primary does.
+	Relay string `json:"relay,omitempty"`
 	// InWaitSet is true if writes wait for this standby.
 	InWaitSet bool      `json:"in_wait_set"`
 	First     ids.Point `json:"first"`

@@ -62,7 +62,7 @@ func listSampleMessages() []Message {
 	configuration := &topology.Configuration{Cluster: "CLUSTER", Epoch: 3, Term: 2, CommitSet: []topology.Process{process}}
 	ack := Ack{
 		Stamp: 1, Echo: 2, First: ids.Point{Position: 3, Offset: 4}, Received: ids.Point{Position: 5, Offset: 6},
-		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true,
+		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
 	}
 	return []Message{
 		&Append{Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
@@ -82,6 +82,8 @@ func listSampleMessages() []Message {
 		&Announce{Configuration: configuration},
 		&Attach{Configuration: configuration, Standby: 4, Stamp: 5},
 		&Attached{Process: process, Ack: ack},
+		&RelayOrder{Target: 4, Assignment: 5},
+		&RelayAttach{Term: 2, RelayOrder: RelayOrder{Target: 4, Assignment: 5}},
 		&Locate{MinTerm: 2},
 		&Location{Epoch: 3, Term: 2, Members: []MemberLocation{{Endpoint: Endpoint{Name: "main-1", Address: "a:1"}, Role: topology.RolePrimary}}},
 		&Bounds{FirstOffset: 1, SavedOffset: 2},

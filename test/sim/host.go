@@ -43,6 +43,8 @@ type host struct {
 	isDestroyed bool
 	// bytesPerSecond, if positive, limits each stream toward the host.
 	bytesPerSecond int
+	// shippedBytes counts the log, as encoded, that primaries have sent to it.
+	shippedBytes int
 	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the
 	// last in which it had reason to vote.
 	appliedEpoch, doubtedEpoch ids.Epoch

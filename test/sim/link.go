@@ -15,6 +15,8 @@ type linkEnd struct {
 	socket *socket
 	// isSending is true while the sender has an event scheduled.
 	isSending bool
+	// isRelay is true at a relay's end of a link to its target.
+	isRelay bool
 }
 
 // Dial implements replication.Effects.
@@ -73,6 +75,7 @@ func (e *linkEnd) encodeFrame(output replication.Output) {
 		return
 	}
 	n.sim.frameBuffer = frame
+	e.checkFrame(frame)
 	e.socket.send(slices.Clone(frame), len(frame))
 }
 

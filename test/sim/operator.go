@@ -181,6 +181,7 @@ func (s *simulation) setPolicy() {
 		{"history_bytes", "1"}, {"history_bytes", "16KiB"}, {"history_age", "2s"}, {"history_until_trim", "true"},
 		{"max_hold_bytes", "0"}, {"max_hold_bytes", "8KiB"}, {"max_record_bytes", "100"}, {"max_record_bytes", "1MiB"},
 		{"segment_bytes", "1KiB"}, {"segment_bytes", "32KiB"},
+		{"wan_compression", "true"}, {"wan_compression", "false"}, {"site_relay", "true"}, {"site_relay", "false"},
 	}...)
 	s.submitAnywhere(topology.Change{Kind: topology.KindSetPolicy, Key: setting[0], Value: setting[1]})
 }

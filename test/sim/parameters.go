@@ -68,6 +68,7 @@ func drawParameters(s *scheduler) parameters {
 	p.drawTopology(s)
 	p.drawMachines(s)
 	p.drawLoad(s.random)
+	p.drawWideArea(s)
 
 	p.faults = drawSubset(s, faultActions)
 	p.operatorActions = drawSubset(s, operatorActions)
@@ -119,6 +120,15 @@ func (p *parameters) drawTopology(s *scheduler) {
 	p.policy.History = drawElement(random, []topology.HistoryWindow{
 		{Bytes: 1}, {Bytes: 1}, {Bytes: 4 << 10}, {Bytes: 64 << 10}, {Age: time.Second}, {UntilTrim: true},
 	}...)
+}
+
+// drawWideArea gives a site that has a relay enough standbys to need one.
+func (p *parameters) drawWideArea(s *scheduler) {
+	p.policy.WANCompression, p.policy.SiteRelay = s.drawChance(0.2), s.drawChance(0.3)
+	if p.policy.SiteRelay {
+		site, count := s.random.IntN(p.siteCount), min(2+s.random.IntN(2), maxNodeHosts-len(p.nodeSites))
+		p.nodeSites = slices.Insert(p.nodeSites, len(p.nodeSites)-p.ineligibleCount, slices.Repeat([]int{site}, count)...)
+	}
 }
 
 func (p *parameters) drawMachines(s *scheduler) {

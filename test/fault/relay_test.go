@@ -1,0 +1,53 @@
+package fault
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/admin"
+)
+
+// awaitRelay waits until one of names feeds the others, and they have stored
+// log that was saved meanwhile. It returns that relay and its targets.
+func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []string) {
+	c.t.Helper()
+	c.awaitRecords(windowRecords)
+	c.AwaitStatus("one of "+strings.Join(names, ", ")+" feeds the others", func(status *admin.Status) bool {
+		return slices.ContainsFunc(names, func(candidate string) bool {
+			relay, targets = candidate, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == candidate })
+			return !slices.ContainsFunc(targets, func(name string) bool {
+				member := status.FindMember(name)
+				return member.Relay != relay || member.LagRecords == nil || *member.LagRecords > windowRecords/2
+			})
+		})
+	})
+	return relay, targets
+}
+
+func TestSiteOutlivesAKilledAndAPausedRelay(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 4, 1)))
+	east := []string{"east-1", "east-2", "east-3", "east-4"}
+	c.MustRun("", "policy", "set", "wan_compression", "true")
+	c.MustRun("", "policy", "set", "site_relay", "true")
+	relay, targets := c.awaitRelay(east...)
+	if output := c.MustRun("", "status"); !strings.Contains(output, " via east-") {
+		t.Fatalf("status names no relay:\n%s", output)
+	}
+
+	c.Must(c.inject.Kill(relay))
+	relay, targets = c.awaitRelay(targets...)
+	c.Must(c.inject.Pause(relay))
+	c.awaitRelay(targets...)
+	c.Must(c.inject.RestoreAll())
+	c.awaitRelay(east...)
+
+	c.MustRun("", "policy", "set", "site_relay", "false")
+	c.AwaitStatus("every standby is fed directly", func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool { return member.Relay != "" })
+	})
+	c.awaitRecords(windowRecords)
+	c.AwaitHealthy()
+	c.MustRun("", "verify")
+}

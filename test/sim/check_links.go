@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// checkFrame runs when a frame is sent. A relay stays within its site,
+// compression leaves it, and neither carries unsaved log.
+func (e *linkEnd) checkFrame(frame []byte) {
+	n, s := e.node, e.node.sim
+	frameType := wire.Type(frame[wire.FrameHeaderSize-1])
+	e.isRelay = e.isRelay || frameType == wire.TypeRelayAttach
+	isRelayed, isCompressed := e.isRelay && frameType == wire.TypeShip, frameType == wire.TypeCompressedShip
+	if frameType != wire.TypeShip && !isCompressed {
+		return
+	}
+	receiver := e.socket.peer.process.host
+	if !isRelayed {
+		receiver.shippedBytes += len(frame) - wire.ShipPrefixBytes
+	}
+	if !isRelayed && !isCompressed {
+		return
+	}
+	message, err := wire.ParseLinkMessage(frameType, frame[wire.FrameHeaderSize:])
+	ship, isShip := message.(*wire.Ship)
+	if err != nil || !isShip {
+		s.fail(checkSavedLog, "%s encoded an invalid frame: %v", n.boot, err)
+	}
+	state := "log was compressed"
+	if isRelayed {
+		state = "log was relayed"
+		s.counts["byte was relayed"] += len(ship.Batches)
+	}
+	s.count(state)
+	if (receiver.site == n.host.site) != isRelayed || ship.Urgent {
+		s.fail(checkSavedLog, "%s from %s in site %d to %s in site %d, with urgent %v", state, n.boot, n.host.site, receiver, receiver.site, ship.Urgent)
+	}
+	for sent := range record.Batches(ship.Batches) {
+		if !n.saved.hasPrefix(s.batches[batchKey{sent.End().Position, sent.Checksum}]) {
+			s.fail(checkSavedLog, "%s by %s up to %+v, but it is saved only up to %+v", state, n.boot, sent.End(), n.saved.getEnd())
+		}
+	}
+}

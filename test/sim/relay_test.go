@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// maxRelayFaultStaleness is what any fault of a relay may cost its targets.
+const maxRelayFaultStaleness = 600 * time.Millisecond
+
+// enableRelay is a configure function that puts n4, n5 and n6 in one site.
+func enableRelay(p *parameters) {
+	p.nodeSites, p.policy.SiteRelay, p.policy.WANCompression = []int{0, 0, 0, 1, 1, 1}, true, true
+}
+
+// waitForRelay waits until one of hosts feeds all the others, its targets.
+func (c *scenario) waitForRelay(hosts ...*host) (relay *host, targets []*host) {
+	c.waitFor("one standby feeds the others", func() bool {
+		return slices.ContainsFunc(hosts, func(candidate *host) bool {
+			relay, targets = candidate, selectElements(hosts, func(h *host) bool { return h != candidate })
+			return !slices.ContainsFunc(targets, func(h *host) bool { return c.findStandbyStatus(h).Relay != relay.Name })
+		})
+	})
+	return relay, targets
+}
+
+func (c *scenario) requireFreshFor(duration, maxStaleness time.Duration, hosts ...*host) {
+	for end := c.now + duration; c.now < end; c.runFor(5 * time.Millisecond) {
+		for _, h := range hosts {
+			staleness := h.getNode().getStatus().Lag.Staleness
+			c.require(staleness <= maxStaleness, "%s has a staleness of %v, expected at most %v", h, staleness, maxStaleness)
+		}
+	}
+}
+
+func TestTargetsStayFreshWhenTheirRelayFails(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario, *host){
+		"killed":    func(_ *scenario, relay *host) { relay.killProcess() },
+		"power cut": func(_ *scenario, relay *host) { relay.cutPower() },
+		"removed":   (*scenario).removeStandby,
+		"paused": func(c *scenario, relay *host) {
+			relay.pauseProcess()
+			c.schedule(8*time.Second, relay.resumeProcess)
+		},
+		"slow": func(c *scenario, relay *host) {
+			relay.bytesPerSecond = 4 << 10
+			c.schedule(8*time.Second, func() { relay.bytesPerSecond = 0 })
+		},
+		"partitioned from the primary": func(c *scenario, relay *host) {
+			c.schedule(8*time.Second, c.partitionHosts([]*host{relay}, []*host{c.n1}))
+		},
+		"partitioned from its site": func(c *scenario, relay *host) {
+			c.schedule(8*time.Second, c.partitionHosts([]*host{relay}, c.listSite(1)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, enableRelay, func(c *scenario) {
+				relay, targets := c.waitForRelay(c.n4, c.n5, c.n6)
+				c.requireFreshFor(time.Second, 200*time.Millisecond, targets...)
+				c.waitFor("the relay is past its probation", func() bool { return c.now > 4*time.Second })
+				injectFault(c, relay)
+				c.requireFreshFor(7*time.Second, maxRelayFaultStaleness, targets...)
+				c.requireCount("epoch: drop_hold", 0)
+			})
+		})
+	}
+}
+
+func TestRelaySendsOneCopyToItsSiteUntilItIsTurnedOff(t *testing.T) {
+	runScenario(t, enableRelay, func(c *scenario) {
+		countBytes := func() (saved, relayed int) {
+			saved, relayed = -int(c.n1.getNode().saved.End().Position), -c.counts["byte was relayed"]
+			c.runFor(3 * time.Second)
+			return saved + int(c.n1.getNode().saved.End().Position), relayed + c.counts["byte was relayed"]
+		}
+		_, targets := c.waitForRelay(c.n4, c.n5, c.n6)
+		before := targets[0].shippedBytes
+		saved, relayed := countBytes()
+		c.require(relayed > saved*3/2, "%d bytes were saved and %d relayed, expected two copies", saved, relayed)
+		c.require(targets[0].shippedBytes == before, "the primary shipped %d bytes to a relay's target", targets[0].shippedBytes-before)
+
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "site_relay", Value: "false"})
+		c.requireFreshFor(time.Second, 200*time.Millisecond, targets...)
+		_, relayed = countBytes()
+		c.require(relayed == 0, "%d bytes were relayed after site_relay was turned off", relayed)
+	})
+}
+
+func TestRelayedStandbysStandInForSynchronousOnes(t *testing.T) {
+	runScenario(t, enableRelay, func(c *scenario) {
+		c.waitForRelay(c.n4, c.n5, c.n6)
+		since := c.now
+		c.sync1.killProcess()
+		c.sync2.killProcess()
+		c.waitForWrites()
+		c.runFor(time.Second)
+		c.require(c.measureWorstPause(since) <= maxPause, "writes paused for %v", c.measureWorstPause(since))
+		for _, h := range []*host{c.n4, c.n5, c.n6} {
+			c.require(c.findStandbyStatus(h).Relay == "", "%s is fed by a relay, in a site with one asynchronous standby", h)
+		}
+	})
+}
+
+func TestRemovedTargetGetsNothingFromTheRelay(t *testing.T) {
+	runScenario(t, enableRelay, func(c *scenario) {
+		relay, targets := c.waitForRelay(c.n4, c.n5, c.n6)
+		removed := targets[0]
+		c.partitionHosts([]*host{removed}, c.listOthers(removed, relay)) // It never hears of its removal.
+		c.removeStandby(removed)
+		c.runFor(100 * time.Millisecond)
+		tip := removed.getNode().tip
+		c.runFor(2 * time.Second)
+		c.require(removed.getNode().tip == tip, "the log of the removed %s grew", removed)
+	})
+}
+
+func TestTargetKeepsItsOwnHold(t *testing.T) {
+	runScenario(t, enableRelay, func(c *scenario) {
+		relay, targets := c.waitForRelay(c.n4, c.n5, c.n6)
+		targets[0].cutPower()
+		c.runFor(5 * time.Second)
+		held := targets[0].disk.durable.End().Position
+		c.require(relay.getNode().first <= held && c.n1.getNode().first <= held, "no log is held for a relay's target")
+		targets[0].startProcess()
+		c.waitForRelay(c.n4, c.n5, c.n6)
+		c.waitForCatchUp(targets[0])
+		c.requireCount("log was emptied", 0)
+	})
+}
