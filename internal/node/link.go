@@ -166,6 +166,7 @@ func (c *linkConnection) encodeFrame(output *replication.Output) ([]byte, error)
 	c.server.truncation.RLock()
 	defer c.server.truncation.RUnlock()
 	frame, err := output.Encode(c.buffer, c.server.log)
+	c.server.metrics.linkBytes.Add(float64(len(frame)))
 	if cap(frame) <= maxRetainedBufferBytes {
 		c.buffer = frame
 	}

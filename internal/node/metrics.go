@@ -14,6 +14,7 @@ type metrics struct {
 	savedAppends  prometheus.Counter
 	savedBytes    prometheus.Counter
 	readBytes     prometheus.Counter
+	linkBytes     prometheus.Counter
 	commitSeconds prometheus.Histogram
 	flushSeconds  prometheus.Histogram
 	sessionCount  prometheus.Gauge
@@ -34,6 +35,7 @@ func newMetrics() *metrics {
 		appends:       prometheus.NewCounterVec(prometheus.CounterOpts(describe("appends_total", "Append requests, by result.")), []string{"result"}),
 		savedBytes:    prometheus.NewCounter(prometheus.CounterOpts(describe("append_bytes_total", "Payload bytes of saved appends."))),
 		readBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("read_bytes_total", "Bytes of log sent to readers."))),
+		linkBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("replication_bytes_total", "Bytes sent on replication links, after compression."))),
 		commitSeconds: newLatencyHistogram("commit_duration_seconds", "Time from the arrival of an append until it is saved."),
 		flushSeconds:  newLatencyHistogram("flush_duration_seconds", "Duration of a flush of the local log."),
 		sessionCount:  prometheus.NewGauge(prometheus.GaugeOpts(describe("client_connections", "Open native client connections."))),
@@ -64,7 +66,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for _, collector := range []prometheus.Collector{
-		m.appends, m.savedBytes, m.readBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.readerCount,
+		m.appends, m.savedBytes, m.readBytes, m.linkBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.readerCount,
 	} {
 		collector.Collect(samples)
 	}

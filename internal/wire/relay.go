@@ -2,7 +2,7 @@ package wire
 
 import "github.com/epochlog/epochlog/internal/ids"
 
-// RelayOrder, from the primary, makes a standby send its saved log to Target.
+// RelayOrder is how the primary makes a standby send its saved log to Target.
 // It replaces any earlier order for Target, and lasts as long as its link.
 type RelayOrder struct {
 	Target ids.MemberID `json:"target"`

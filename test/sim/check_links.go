@@ -36,8 +36,8 @@ func (e *linkEnd) checkFrame(frame []byte) {
 	if (receiver.site == n.host.site) != isRelayed || ship.Urgent {
 		s.fail(checkSavedLog, "%s from %s in site %d to %s in site %d, with urgent %v", state, n.boot, n.host.site, receiver, receiver.site, ship.Urgent)
 	}
-	for sent := range record.Batches(ship.Batches) {
-		if !n.saved.hasPrefix(s.batches[batchKey{sent.End().Position, sent.Checksum}]) {
+	for sent, err := range record.Batches(ship.Batches) {
+		if err != nil || !n.saved.hasPrefix(s.batches[batchKey{sent.End().Position, sent.Checksum}]) {
 			s.fail(checkSavedLog, "%s by %s up to %+v, but it is saved only up to %+v", state, n.boot, sent.End(), n.saved.getEnd())
 		}
 	}
