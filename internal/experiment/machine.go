@@ -26,7 +26,7 @@ const (
 const (
 	// recordsPerCore is the demo's rate for each core, with room to spare for the
 	// copy to a new standby.
-	recordsPerCore = 3400
+	recordsPerCore = 2500
 	// demoWriteAmplification is the nine replicas and the copy, with the same room.
 	demoWriteAmplification = 14
 	// demoSecondsOnDisk bounds each replica's log: the history window, and what is
