@@ -2,11 +2,14 @@ package pgbridge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -45,50 +48,53 @@ type archive struct {
 // its history.
 func openArchive(ctx context.Context, logClient *client.Client, source Source) (*archive, error) {
 	a := &archive{client: logClient, source: source}
-	err := a.findBounds(ctx)
-	if err != nil {
+	if err := a.findEnd(ctx); err != nil {
 		return a, err
 	}
-	if a.last, err = a.readChunk(ctx, a.endOffset-1); err != nil {
-		return nil, err
-	}
+	// Each read costs a connection, so the two ends are read concurrently.
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		// The node, not the primary, knows the first offset: it may keep more.
+		a.first, a.firstOffset, err = a.readChunk(ctx, nil)
+		return err
+	})
+	var section chunk
+	var sectionErr error
+	group.Go(func() (err error) {
+		if a.last, _, err = a.readChunk(ctx, new(a.endOffset-1)); err == nil && a.last.Timeline > 1 {
+			section, _, sectionErr = a.readChunk(ctx, &a.last.sectionOffset)
+		}
+		return err
+	})
+	err := group.Wait()
 	a.database = a.last.database
-	if a.last.sectionOffset < a.firstOffset {
+	if err == nil && a.last.sectionOffset < a.firstOffset {
 		return a, errNoWholeSection
 	}
-	section, err := a.readChunk(ctx, a.last.sectionOffset)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, sectionErr); err == nil {
+		a.history, err = parseHistory(a.last.Timeline, section.data)
 	}
-	a.history, err = parseHistory(section.Timeline, section.data)
 	return a, err
 }
 
-func (a *archive) findBounds(ctx context.Context) error {
-	if !a.source.AllowStale {
-		bounds, err := a.getBounds(ctx)
-		if err != nil {
-			return fmt.Errorf("ask the primary where the log ends: %w", err)
-		}
-		if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
+func (a *archive) findEnd(ctx context.Context) error {
+	if a.source.AllowStale {
+		reader := a.newReader(nil, 1)
+		defer reader.Close()
+		_, err := reader.Next(ctx)
+		if a.endOffset = reader.GetSavedOffset(); errors.Is(err, io.EOF) {
 			return errEmptyLog
 		}
-	}
-	// The node, not the primary, knows the first offset: it may keep more.
-	reader := a.newReader(nil, 1)
-	defer reader.Close()
-	record, err := reader.Next(ctx)
-	if errors.Is(err, io.EOF) {
-		return errEmptyLog
-	} else if err != nil {
 		return err
 	}
-	if a.source.AllowStale {
-		a.endOffset = reader.GetSavedOffset()
+	bounds, err := a.getBounds(ctx)
+	if err != nil {
+		return fmt.Errorf("ask the primary where the log ends: %w", err)
 	}
-	a.firstOffset = record.Offset
-	a.first, err = parseChunk(record)
-	return err
+	if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
+		return errEmptyLog
+	}
+	return nil
 }
 
 func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
@@ -112,22 +118,24 @@ func (a *archive) newReader(from *client.Offset, count uint64) *client.Reader {
 	return a.client.NewReader(options)
 }
 
-func (a *archive) readChunk(ctx context.Context, offset client.Offset) (chunk, error) {
-	reader := a.newReader(&offset, 1)
+// readChunk returns the chunk at offset, or the first if offset is nil.
+func (a *archive) readChunk(ctx context.Context, offset *client.Offset) (chunk, client.Offset, error) {
+	reader := a.newReader(offset, 1)
 	defer reader.Close()
 	record, err := reader.Next(ctx)
 	if err != nil {
-		return chunk{}, err
+		return chunk{}, 0, err
 	}
 	record.Data = bytes.Clone(record.Data)
-	return parseChunk(record)
+	parsed, err := parseChunk(record)
+	return parsed, record.Offset, err
 }
 
 // findSection returns the offset of the section that holds position, and false
 // if the log has none. It fails if the section is no longer whole.
 //
-// Probes alternate between interpolation, which usually hits the section at
-// once, and bisection, which bounds their number.
+// Probes interpolate, which usually hits the section at once. Every third one
+// bisects, which bounds their number.
 func (a *archive) findSection(ctx context.Context, position Position) (client.Offset, bool, error) {
 	target := Position{Timeline: position.Timeline, LSN: a.getSegmentStart(position.LSN)}
 	if order := target.compare(a.first.getSegment()); order < 0 || order == 0 && a.first.kind != kindSection {
@@ -149,12 +157,12 @@ func (a *archive) findSection(ctx context.Context, position Position) (client.Of
 			return 0, false, nil
 		}
 		fraction := 0.5
-		if middle := target.LSN + a.segmentBytes/2; probeCount%2 == 0 && lowLSN < middle && middle < highLSN {
+		if middle := target.LSN + a.segmentBytes/2; probeCount%3 < 2 && lowLSN < middle && middle < highLSN {
 			fraction = float64(middle-lowLSN) / float64(highLSN-lowLSN)
 		}
 		offset = min(low+client.Offset(fraction*float64(high-low)), high-1)
 		var err error
-		if probe, err = a.readChunk(ctx, offset); err != nil {
+		if probe, _, err = a.readChunk(ctx, &offset); err != nil {
 			return 0, false, err
 		}
 	}
