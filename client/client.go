@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -61,6 +62,9 @@ type Client struct {
 	// resendTime is the earliest time to resend after a refusal.
 	resendTime  time.Time
 	resendDelay time.Duration
+
+	// idleStream is the connection of a read that ended lately, or nil.
+	idleStream atomic.Pointer[readStream]
 
 	isDelivering     bool
 	spareCompletions []producer.Completion

@@ -56,6 +56,8 @@ type fakeRead struct {
 
 func newFakeCluster(t *testing.T) *fakeCluster {
 	f := &fakeCluster{t: t, authority: pkitest.NewAuthority(t), changed: make(chan struct{})}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.location = wire.Location{Epoch: 1, Term: 1, MaxRecordBytes: 1 << 20, FailureTimeout: fakeFailureTimeout}
 	for _, name := range []string{"first", "second", "third"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -170,10 +172,13 @@ func (n *fakeNode) answerLocate(ctx context.Context, conn *transport.Conn, minTe
 }
 
 func (n *fakeNode) serveRead(ctx context.Context, conn *transport.Conn) {
-	if _, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes); err == nil {
+	for ctx.Err() == nil {
+		_, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+		if err != nil {
+			return
+		}
 		request, _ := wire.ParseJSON[wire.ReadRequest](body)
 		n.reads <- fakeRead{ReadRequest: request, conn: conn}
-		<-ctx.Done()
 	}
 }
 

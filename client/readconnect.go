@@ -190,17 +190,26 @@ func (c *Client) refreshMembers(ctx context.Context) {
 }
 
 func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {
+	if r.stream = r.client.takeIdleStream(ctx, endpoint.Name, timeout); r.stream != nil {
+		err := r.sendRequest(ctx, timeout)
+		if _, isAnswer := errors.AsType[*wire.Error](err); err == nil || isAnswer {
+			return err
+		}
+	}
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn, err := r.client.cluster.dialer.Dial(dialCtx, endpoint, wire.ServiceRead)
 	if err != nil {
 		return err
 	}
-	conn.BufferInput()
 	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
+	return r.sendRequest(ctx, timeout)
+}
+
+func (r *Reader) sendRequest(ctx context.Context, timeout time.Duration) error {
 	request := r.buildRequest()
 	// If this write fails, the read below reports the node's reason.
-	_ = wire.WriteMessage(conn, request)
+	_ = wire.WriteMessage(r.stream.conn, request)
 	if request.MinOffset != nil {
 		timeout += minOffsetWait
 	}

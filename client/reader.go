@@ -49,7 +49,7 @@ type Record struct {
 	Offset Offset
 	// Time is the primary's wall clock when it sequenced the record.
 	Time time.Time
-	// Data is valid until the next call of Next.
+	// Data is valid until the next call of Next or Close.
 	Data []byte
 }
 
@@ -136,10 +136,12 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) closeStream() {
-	if r.stream != nil {
+	if r.stream != nil && r.hasStarted && r.next >= r.end {
+		r.client.keepIdleStream(r.stream)
+	} else if r.stream != nil {
 		r.stream.close()
-		r.stream = nil
 	}
+	r.stream = nil
 }
 
 // fetch blocks until at least one record is buffered.
@@ -180,7 +182,8 @@ func (r *Reader) receive(ctx context.Context, timeout time.Duration) error {
 		err = r.decode(data)
 	}
 	if err != nil {
-		r.closeStream()
+		r.stream.close()
+		r.stream = nil
 	}
 	return err
 }

@@ -82,3 +82,22 @@ func TestReaderStopsAtDivergence(t *testing.T) {
 	receive(t, f.nodes[0].reads).send(&wire.ReadData{}, wire.NewError(wire.CodeDiverged, "diverged"))
 	expectError(t, receive(t, done).err, ErrDiverged)
 }
+
+func TestNextReadReusesOnlyAConnectionWhoseStreamEnded(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.newClient()
+	read := func(expected string, trailer wire.Message) fakeRead {
+		done := startRead(t, c, ReadOptions{Follow: true, Count: 1})
+		request := receive(t, f.nodes[0].reads)
+		request.send(&wire.ReadData{}, newReadData(0, 0, expected), trailer)
+		if actual := receive(t, done); !slices.Equal(actual.records, []string{expected}) {
+			t.Fatalf("records are %q with error %v, expected %q", actual.records, actual.err, expected)
+		}
+		return request
+	}
+	end := wire.Signal(wire.TypeReadEnd)
+	first, second, third := read("a", end), read("b", newReadData(0, 0, "stale")), read("c", end)
+	if first.conn != second.conn || second.conn == third.conn {
+		t.Fatal("expected the second read to reuse the connection, and the third not to")
+	}
+}

@@ -9,13 +9,18 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// readStream is one connection that carries one read.
+// idleStreamLifetime is how long a finished read's connection waits for the
+// next, which spares a handshake in a search or a polling loop.
+const idleStreamLifetime = 2 * time.Second
+
+// readStream is one connection that carries one read at a time.
 type readStream struct {
 	node         string
 	conn         *transport.Conn
 	frames       *wire.Reader
 	timeout      time.Duration
 	stopWatching func() bool
+	expiry       *time.Timer
 }
 
 func newReadStream(lifetime context.Context, node string, conn *transport.Conn) *readStream {
@@ -32,10 +37,14 @@ func (s *readStream) Read(buffer []byte) (int, error) {
 	return s.conn.Read(buffer)
 }
 
-func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.ReadData, error) {
+func (s *readStream) readFrame(ctx context.Context, timeout time.Duration) (wire.Type, []byte, error) {
 	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
 	s.timeout = timeout
-	frameType, body, err := s.frames.ReadFrame(wire.MaxFrameBytes)
+	return s.frames.ReadFrame(wire.MaxFrameBytes)
+}
+
+func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.ReadData, error) {
+	frameType, body, err := s.readFrame(ctx, timeout)
 	if err != nil {
 		return wire.ReadData{}, err
 	}
@@ -48,4 +57,30 @@ func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.R
 func (s *readStream) close() {
 	s.stopWatching()
 	s.conn.Close()
+}
+
+// keepIdleStream takes a stream whose records have all arrived.
+func (c *Client) keepIdleStream(stream *readStream) {
+	stream.expiry = time.AfterFunc(idleStreamLifetime, func() {
+		c.idleStream.CompareAndSwap(stream, nil)
+		stream.close()
+	})
+	if replaced := c.idleStream.Swap(stream); replaced != nil {
+		replaced.close()
+	}
+}
+
+// takeIdleStream returns a stream to node that is ready for a request, or nil.
+func (c *Client) takeIdleStream(ctx context.Context, node string, timeout time.Duration) *readStream {
+	stream := c.idleStream.Swap(nil)
+	if stream == nil {
+		return nil
+	}
+	if stream.expiry.Stop() && stream.node == node {
+		if frameType, _, err := stream.readFrame(ctx, timeout); err == nil && frameType == wire.TypeReadEnd {
+			return stream
+		}
+	}
+	stream.close()
+	return nil
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 
@@ -71,22 +70,40 @@ func (s *Server) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	return bounds, nil
 }
 
+// serveRead answers a connection's requests in turn. It keeps reading during
+// each, to notice when the client goes away.
 func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
-	request, err := receiveReadRequest(conn)
-	if err != nil {
-		if refusal, ok := errors.AsType[*wire.Error](err); ok {
-			conn.Refuse(refusal)
-		}
-		return
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	requests := make(chan *wire.ReadRequest)
 	go func() {
-		defer cancel()
-		_, _ = io.CopyN(io.Discard, conn, 1) // Returns when the client goes away.
+		defer close(requests)
+		for ctx.Err() == nil {
+			request, err := receiveReadRequest(conn)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case requests <- request:
+			case <-ctx.Done():
+			}
+		}
 	}()
+	for request := range requests {
+		if s.answerRead(ctx, conn, request) != nil {
+			return
+		}
+	}
+	if refusal, ok := errors.AsType[*wire.Error](context.Cause(ctx)); ok {
+		conn.Refuse(refusal)
+	}
+}
+
+// answerRead returns an error if the connection must end.
+func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
 	var prefix []byte
-	err = s.Read(ctx, *request, func(data *wire.ReadData) error {
+	err := s.Read(ctx, *request, func(data *wire.ReadData) error {
 		if err := conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)); err != nil {
 			return err
 		}
@@ -97,11 +114,9 @@ func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		last = refusal
 	} else if err != nil {
-		return
+		return err
 	}
-	if conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)) == nil {
-		_ = wire.WriteMessage(conn, last) // The connection ends either way.
-	}
+	return errors.Join(err, conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)), wire.WriteMessage(conn, last))
 }
 
 func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {

@@ -2,14 +2,11 @@ package pgbridge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -48,53 +45,49 @@ type archive struct {
 // its history.
 func openArchive(ctx context.Context, logClient *client.Client, source Source) (*archive, error) {
 	a := &archive{client: logClient, source: source}
-	if err := a.findEnd(ctx); err != nil {
+	err := a.findBounds(ctx)
+	if err != nil {
 		return a, err
 	}
-	// Each read costs a connection, so the two ends are read concurrently.
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		// The node, not the primary, knows the first offset: it may keep more.
-		a.first, a.firstOffset, err = a.readChunk(ctx, nil)
-		return err
-	})
-	var section chunk
-	var sectionErr error
-	group.Go(func() (err error) {
-		if a.last, _, err = a.readChunk(ctx, new(a.endOffset-1)); err == nil && a.last.Timeline > 1 {
-			section, _, sectionErr = a.readChunk(ctx, &a.last.sectionOffset)
-		}
-		return err
-	})
-	err := group.Wait()
-	a.database = a.last.database
-	if err == nil && a.last.sectionOffset < a.firstOffset {
+	if a.last, err = a.readChunk(ctx, a.endOffset-1); err != nil {
+		return nil, err
+	}
+	if a.database = a.last.database; a.last.sectionOffset < a.firstOffset {
 		return a, errNoWholeSection
 	}
-	if err = cmp.Or(err, sectionErr); err == nil {
-		a.history, err = parseHistory(a.last.Timeline, section.data)
+	section, err := a.readChunk(ctx, a.last.sectionOffset)
+	if err != nil {
+		return nil, err
 	}
+	a.history, err = parseHistory(section.Timeline, section.data)
 	return a, err
 }
 
-func (a *archive) findEnd(ctx context.Context) error {
-	if a.source.AllowStale {
-		reader := a.newReader(nil, 1)
-		defer reader.Close()
-		_, err := reader.Next(ctx)
-		if a.endOffset = reader.GetSavedOffset(); errors.Is(err, io.EOF) {
+func (a *archive) findBounds(ctx context.Context) error {
+	if !a.source.AllowStale {
+		bounds, err := a.getBounds(ctx)
+		if err != nil {
+			return fmt.Errorf("ask the primary where the log ends: %w", err)
+		}
+		if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
 			return errEmptyLog
 		}
+	}
+	// The node, not the primary, knows the first offset: it may keep more.
+	reader := a.newReader(nil, 1)
+	defer reader.Close()
+	record, err := reader.Next(ctx)
+	if errors.Is(err, io.EOF) {
+		return errEmptyLog
+	} else if err != nil {
 		return err
 	}
-	bounds, err := a.getBounds(ctx)
-	if err != nil {
-		return fmt.Errorf("ask the primary where the log ends: %w", err)
+	if a.source.AllowStale {
+		a.endOffset = reader.GetSavedOffset()
 	}
-	if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
-		return errEmptyLog
-	}
-	return nil
+	a.firstOffset = record.Offset
+	a.first, err = parseChunkCopy(record)
+	return err
 }
 
 func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
@@ -118,17 +111,19 @@ func (a *archive) newReader(from *client.Offset, count uint64) *client.Reader {
 	return a.client.NewReader(options)
 }
 
-// readChunk returns the chunk at offset, or the first if offset is nil.
-func (a *archive) readChunk(ctx context.Context, offset *client.Offset) (chunk, client.Offset, error) {
-	reader := a.newReader(offset, 1)
+func (a *archive) readChunk(ctx context.Context, offset client.Offset) (chunk, error) {
+	reader := a.newReader(&offset, 1)
 	defer reader.Close()
 	record, err := reader.Next(ctx)
 	if err != nil {
-		return chunk{}, 0, err
+		return chunk{}, err
 	}
+	return parseChunkCopy(record)
+}
+
+func parseChunkCopy(record client.Record) (chunk, error) {
 	record.Data = bytes.Clone(record.Data)
-	parsed, err := parseChunk(record)
-	return parsed, record.Offset, err
+	return parseChunk(record)
 }
 
 // findSection returns the offset of the section that holds position, and false
@@ -162,7 +157,7 @@ func (a *archive) findSection(ctx context.Context, position Position) (client.Of
 		}
 		offset = min(low+client.Offset(fraction*float64(high-low)), high-1)
 		var err error
-		if probe, _, err = a.readChunk(ctx, &offset); err != nil {
+		if probe, err = a.readChunk(ctx, offset); err != nil {
 			return 0, false, err
 		}
 	}

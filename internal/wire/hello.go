@@ -13,7 +13,8 @@ const (
 	ServiceReplication Service = "replication"
 	// ServiceClient carries Append, Locate and GetBounds requests.
 	ServiceClient Service = "client"
-	// ServiceRead carries one ReadRequest and its stream of ReadData.
+	// ServiceRead carries a ReadRequest and its stream of ReadData, and after
+	// ReadEnd the next.
 	ServiceRead Service = "read"
 )
 
