@@ -39,6 +39,7 @@ func newNodeCommand() *cobra.Command {
 The witnesses decide whether it is the primary or a standby. It logs to stderr.`,
 	}
 	return defineProcess(command, pki.RoleNode, func(process *config.Process, logger *slog.Logger) (*service, error) {
+		node.TuneRuntime()
 		server, err := node.New(process, logger)
 		if err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +11,6 @@ import (
 // sessionsPerReplyWorker is the share that justifies one more goroutine: about
 // as many writes as fit in the time that it takes to wake a thread.
 const sessionsPerReplyWorker = 12
-
-var maxReplyWorkers = runtime.GOMAXPROCS(0)
 
 // resolution is the result of an append, on its way out of the state machine.
 type resolution struct {
@@ -58,7 +55,7 @@ func fanOutReplies(sessions []*session) {
 		sessions[0].writeReplies()
 		return
 	}
-	workerCount := min(1+len(sessions)/sessionsPerReplyWorker, maxReplyWorkers)
+	workerCount := min(1+len(sessions)/sessionsPerReplyWorker, coreCount)
 	for share := range slices.Chunk(sessions, 1+len(sessions)/workerCount) {
 		go func() {
 			for _, c := range share {

@@ -75,8 +75,8 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 	log, err := wal.Open(wal.Options{
 		FS:           vfs.OS,
 		Directory:    process.DataDirectory,
-		CacheBytes:   int64(process.CacheBytes),
-		ReserveBytes: int64(process.ReserveBytes),
+		CacheBytes:   process.CacheBytes,
+		ReserveBytes: process.ReserveBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -119,7 +119,7 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if err != nil {
 		return errors.Join(err, s.log.Close())
 	}
-	if s.poller, err = transport.NewPoller(countPollers()); err != nil {
+	if s.poller, err = transport.NewPoller(pollerCount); err != nil {
 		return errors.Join(err, socket.Close(), s.log.Close())
 	}
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()

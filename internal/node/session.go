@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	// Closing it with unread input would reset it, and could lose the message.
 	refusalLinger = 200 * time.Millisecond
 )
-
-// countPollers returns how many threads read client connections.
-func countPollers() int { return min(max(1, runtime.GOMAXPROCS(0)/4), 4) }
 
 // session serves one client connection: appends, Locate and GetBounds. It has no
 // goroutine of its own at work: a poller reads its requests (requests.go), and a

@@ -135,7 +135,7 @@ func (n *Node) adoptMembership() {
 	member := n.GetConfiguration().FindMemberByName(n.self.Name)
 	if member == nil || (member.ID != n.identity.Member && member.Address != n.self.Address) {
 		if wasMember {
-			n.logger.Warn(n.explainNonMembership())
+			n.logger.Warn("no longer a member", "reason", n.explainNonMembership())
 		}
 		n.requireCatchUp()
 		return
