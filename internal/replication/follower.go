@@ -114,7 +114,11 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	if err != nil {
 		link.close()
-		node.halt(now, err)
+		if errors.Is(err, wal.ErrNoSpace) {
+			node.logger.Error("cannot follow the primary until there is space to quarantine diverged log", "error", err)
+		} else {
+			node.halt(now, err)
+		}
 		return
 	}
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
