@@ -50,6 +50,7 @@ func encodeConfiguration(configuration *topology.Configuration) []byte {
 func (w *witnessShell) checkState() {
 	s, current := w.sim, w.core.GetConfiguration()
 	if current != w.configuration {
+		w.observeSilence() // The last vote of an epoch may end it within one step.
 		for _, entry := range w.core.GetHistory() {
 			if entry.Epoch > s.getNewest().Epoch {
 				s.recordEpoch(entry)

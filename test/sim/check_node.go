@@ -31,10 +31,7 @@ func (n *nodeShell) checkRecovery() {
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
 	}
-	expected := disk.durable
-	for expected != nil && !s.getNewestTimeline().contains(expected) {
-		expected = expected.parent
-	}
+	expected := s.getNewestTimeline().findSavedPrefix(disk.durable, disk.term)
 	// A log may be emptied, to be copied anew, by a step that did not finish.
 	if member := s.findMember(n.host); !disk.hasRegressed && !n.tip.hasPrefix(expected) && (n.tip != nil || s.isProtected(member)) {
 		s.fail(checkRecovery, "%s recovered its log up to %+v, but %+v was durable and saved", n.boot, state.End, expected.End())
@@ -75,6 +72,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
 	}
 	s.checkConfiguration(n.process, current)
+	n.host.disk.term = max(n.host.disk.term, current.Term)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return
 	}
@@ -103,7 +101,7 @@ func (n *nodeShell) observeLog(state wal.State) {
 	disk := n.host.disk
 	disk.durable = n.durable
 	if tip := s.getNewestTimeline().getTip(); disk.hasRegressed && tip != nil && n.isReadable && n.durable.hasPrefix(tip) &&
-		isActive(s.findMember(n.host)) && !disk.hasFlippedBit() {
+		isActive(s.findMember(n.host)) && !n.host.hasFlippedBit() {
 		s.count("node with a lost, old or damaged disk caught up")
 		disk.hasRegressed = false
 	}
@@ -144,21 +142,13 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		if kept := previous.findPrefix(n.tip.End().Position); s.getNewestTimeline().getTip().hasPrefix(kept.findChild(previous)) {
+		if !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}
 		n.checkQuarantine()
 	default:
 		n.checkMembership("stored log")
 	}
-}
-
-// findChild returns the batch that follows b in the log of descendant.
-func (b *batch) findChild(descendant *batch) *batch {
-	for descendant.parent != b && descendant.parent != nil {
-		descendant = descendant.parent
-	}
-	return descendant
 }
 
 // checkMembership requires that the node is a member in a configuration that

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wal"
 )
@@ -20,7 +21,9 @@ type disk struct {
 	memory *vfs.Memory
 	// durable is the last batch that the log reported durable, or nil.
 	durable *batch
-	flips   []bitFlip
+	// term is the newest one that a process on this disk has known.
+	term  ids.Term
+	flips []bitFlip
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool
@@ -138,8 +141,11 @@ func (h *host) flipBit(path string, bitIndex int64) {
 
 // hasFlippedBit forgets the flips that were repaired, overwritten or deleted,
 // and reports whether any remains.
-func (d *disk) hasFlippedBit() bool {
-	d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
+func (h *host) hasFlippedBit() bool {
+	d := h.disk
+	if n := h.getNode(); n != nil && !n.isInsideFlush { // Otherwise the write may yet be lost.
+		d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
+	}
 	return len(d.flips) > 0
 }
 

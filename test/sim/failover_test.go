@@ -162,7 +162,7 @@ func TestDamagedStandbyIsRepairedAfterFailover(t *testing.T) {
 		c.addStandby(added)
 		c.waitForWrites()
 		c.waitForCatchUp(added)
-		c.waitFor("the damage is repaired", func() bool { return !c.sync1.disk.hasFlippedBit() })
+		c.waitFor("the damage is repaired", func() bool { return !c.sync1.hasFlippedBit() })
 	})
 }
 

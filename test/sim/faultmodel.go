@@ -56,8 +56,16 @@ func (s *simulation) mayDestroyData(victim *host) bool {
 	return true
 }
 
+// mayFlipBit keeps one segment from being damaged on two nodes. Nobody knows of
+// such damage, so a swap could make those two the whole commit set.
+func (s *simulation) mayFlipBit(victim *host, path string) bool {
+	return s.mayDestroyData(victim) && !slices.ContainsFunc(s.listHosts(kindNode), func(other *host) bool {
+		return other != victim && other.hasFlippedBit() && slices.ContainsFunc(other.disk.flips, func(flip bitFlip) bool { return flip.path == path })
+	})
+}
+
 func (s *simulation) isDiskIntact(h *host) bool {
-	return !h.disk.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
+	return !h.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
 }
 
 // mayDestroyWitnessData leaves a majority of the voters with intact disks. A

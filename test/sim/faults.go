@@ -324,7 +324,7 @@ func (s *simulation) injectBitFlip() {
 	}
 	path := drawElement(s.random, paths...)
 	usedBytes := victim.disk.measureUsedBytes(path)
-	if usedBytes == 0 || !s.mayDestroyData(victim) {
+	if usedBytes == 0 || !s.mayFlipBit(victim, path) {
 		return
 	}
 	if victim.kind == kindWitness {

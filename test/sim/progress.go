@@ -121,11 +121,10 @@ func (s *simulation) replaceMembers(target *host) {
 		}
 	}
 	if isReplacing && candidateCount <= max(1, newest.Policy.SyncStandbys) {
-		name := fmt.Sprintf("x%d", candidateCount)
-		if s.findHost(name) == nil {
-			s.addHost(kindNode, name, 0)
+		if s.spare == nil || s.findMember(s.spare) != nil {
+			s.spare = s.addHost(kindNode, fmt.Sprintf("x%d", len(s.hosts)), 0)
 		}
-		s.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.findHost(name).describeMember(true)})
+		s.submitChange(target, topology.Change{Kind: topology.KindAddStandby, Member: s.spare.describeMember(true)})
 	}
 	if newest.FindMember(newest.Primary().Member).Retiring && newest.Policy.SyncStandbys == 0 {
 		s.submitChange(target, topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})

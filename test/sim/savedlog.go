@@ -50,7 +50,9 @@ func (b *batch) hasPrefix(prefix *batch) bool {
 type timeline struct {
 	forcedTerm ids.Term
 	batches    []*batch
-	savedAt    []time.Duration
+	// savedAt and savingTerms say when each batch was saved, and by which primary.
+	savedAt     []time.Duration
+	savingTerms []ids.Term
 	// lastCalls holds the latest saved call of each writer.
 	lastCalls map[*writer]*call
 	// offsets holds the offset of each saved call.
@@ -86,6 +88,16 @@ func (t *timeline) contains(b *batch) bool {
 	return b.depth < len(t.batches) && t.batches[b.depth] == b
 }
 
+// findSavedPrefix returns the part of b's log that was saved in term or before.
+// A later term may save more of it, from another copy, after the primary of term
+// has rightly had it truncated.
+func (t *timeline) findSavedPrefix(b *batch, term ids.Term) *batch {
+	for b != nil && (!t.contains(b) || t.savingTerms[b.depth] > term) {
+		b = b.parent
+	}
+	return b
+}
+
 // findSavingTime returns when the record at offset was saved, if it has been.
 func (t *timeline) findSavingTime(offset ids.Offset) (time.Duration, bool) {
 	if offset >= t.getSavedOffset() {
@@ -115,7 +127,7 @@ func (s *simulation) recordSaved(claimant *nodeShell, tip *batch) {
 		added = append(added, b)
 	}
 	for _, b := range slices.Backward(added) {
-		t.batches, t.savedAt = append(t.batches, b), append(t.savedAt, s.now)
+		t.batches, t.savedAt, t.savingTerms = append(t.batches, b), append(t.savedAt, s.now), append(t.savingTerms, tip.Term)
 		s.checkSavedRecords(t, b)
 	}
 	if t == s.getNewestTimeline() {

@@ -35,9 +35,11 @@ type simulation struct {
 	hostsByAddress map[string]*host
 	nodesByBoot    map[ids.BootID]*nodeShell
 	writers        []*writer
-	frameBuffer    []byte
-	isLoadEnabled  bool
-	isHealed       bool
+	// spare is the node that was last added as a replacement.
+	spare         *host
+	frameBuffer   []byte
+	isLoadEnabled bool
+	isHealed      bool
 
 	// What has happened, for the checks.
 	batches               map[batchKey]*batch
