@@ -42,7 +42,7 @@ func newLatencyPanel(title, xLabel string) *plot.Plot {
 	panel.Title.Text, panel.X.Label.Text, panel.Y.Label.Text = title, xLabel, "Latency, ms"
 	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(listLogTicks)
 	panel.Legend.Top, panel.Legend.Left, panel.Legend.XOffs = true, true, vg.Points(4)
-	panel.Legend.TextStyle.Font.Size = vg.Points(10)
+	panel.Legend.TextStyle.Font.Size, panel.Legend.Padding = vg.Points(10), vg.Points(2)
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 230}, color.Gray{Y: 230}
 	panel.Add(grid)
@@ -101,7 +101,6 @@ func writeTimelinePlot(r *results, path string) error {
 			continue
 		}
 		panel := newLatencyPanel(titles[current.Scenario]+" at "+formatNumber(float64(current.Rate))+" records/s, 14 processes", "Seconds")
-		panel.Legend.Left, panel.Legend.YOffs = false, vg.Points(-24)
 		for index, name := range []string{"p50", "p99"} {
 			var points plotter.XYs
 			for _, point := range current.Timeline.Points {
