@@ -156,15 +156,22 @@ func (i *Injector) waitUntilCalm(ctx context.Context) error {
 	if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
+	i.endShortTimeouts(ctx)
+	return ctx.Err()
+}
+
+// endShortTimeouts returns once no append has a short timeout. One that expires
+// is a failed append, which the checker cannot tell from a pause.
+func (i *Injector) endShortTimeouts(ctx context.Context) {
 	if i.session.isDisturbed.Swap(false) {
 		sleepFor(ctx, minAppendTimeout+maxAppendTimeout)
 	}
-	return ctx.Err()
 }
 
 // ApplyAsyncChange adds or removes an async standby of a calm cluster, and has
 // the checker look for a pause or a failover meanwhile.
 func (i *Injector) ApplyAsyncChange(ctx context.Context, change topology.Change) error {
+	i.endShortTimeouts(ctx)
 	start := time.Now()
 	err := i.cluster.ApplyChange(ctx, change)
 	sleepFor(ctx, PromisedMaxPause) // Releasing the log outlasts the change.
