@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/portset"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -73,13 +74,20 @@ func (s shell) awaitStatus(description string, isDone func(admin.Status) bool) {
 	})
 }
 
-func awaitExits(t *testing.T, processes []devcluster.Process) {
-	t.Helper()
-	clustertest.WaitUntil(t, func() error {
+// awaitExits waits until the processes have ended and their listeners are closed,
+// which the kernel does later. It then keeps their ports from other tests.
+func (s shell) awaitExits(processes []devcluster.Process) {
+	s.t.Helper()
+	ports := portset.New()
+	s.t.Cleanup(ports.ReleaseAll)
+	clustertest.WaitUntil(s.t, func() error {
 		for _, process := range processes {
 			// A zombie, which a container's init may never reap, has no command line.
 			if commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", process.PID)); len(commandLine) > 0 {
 				return fmt.Errorf("%s still runs as process %d", process.Name, process.PID)
+			}
+			if err := errors.Join(ports.ReserveAgain(process.Address), ports.ReserveAgain(process.EmulatorAddress)); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -100,7 +108,7 @@ func TestDevClusterReopensItsData(t *testing.T) {
 	processes := s.listProcesses()
 	s.run("", "dev pause east-1")
 	s.run("", "dev down")
-	awaitExits(t, processes)
+	s.awaitExits(processes)
 	s.expectStatus(0, "east-2", "", "dev up --detach")
 	s.run("second\n", "append")
 	s.expectStatus(0, "first\nsecond\n", "", "read --node east-2 --min-offset 1")
@@ -155,7 +163,7 @@ func TestKilledSupervisorLeavesNoProcess(t *testing.T) {
 
 	_ = supervisor.Process.Kill()
 	_ = supervisor.Wait()
-	awaitExits(t, started.Processes)
+	s.awaitExits(started.Processes)
 	s.run("", "dev up --detach")
 	s.expectStatus(0, "first\n", "", "read")
 }
