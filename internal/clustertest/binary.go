@@ -8,12 +8,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,10 +28,17 @@ import (
 // outcomes and must pass on a slow, busy machine.
 const Timeout = 90 * time.Second
 
+const coresPerCluster = 8
+
 var buildDirectory string
 
-// Main runs the tests, and then deletes the binary.
+// Main runs the tests, and then deletes the binary. It lowers the default of
+// -parallel, because each test runs up to 14 processes, and a starved process
+// is a fault that the test did not inject.
 func Main(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
+		panic(err)
+	}
 	directory, err := os.MkdirTemp("", "epochlog-binary-")
 	if err != nil {
 		panic(err)

@@ -33,6 +33,15 @@ type Cluster struct {
 	t testing.TB
 }
 
+// NewStableTopology returns the small topology for a test that names the role of
+// a standby. A synchronous standby is replaced if it is killed, but not if the
+// machine delays it.
+func NewStableTopology() *config.Topology {
+	topology := devcluster.NewSmallTopology()
+	topology.Policy.SyncTimeout = time.Minute
+	return topology
+}
+
 // Start starts a cluster and waits until it is healthy. A nil topology means
 // devcluster.NewSmallTopology.
 func Start(t testing.TB, topology *config.Topology) *Cluster {

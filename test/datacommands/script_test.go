@@ -24,7 +24,7 @@ func TestScripts(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			cluster := clustertest.Start(t, nil)
+			cluster := clustertest.Start(t, clustertest.NewStableTopology())
 			testscript.Run(t, testscript.Params{
 				Files: []string{path},
 				Setup: func(environment *testscript.Env) error {

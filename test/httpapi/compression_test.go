@@ -13,7 +13,7 @@ import (
 
 func TestCompressionShrinksOnlyTheCopyForAnotherSite(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, nil) // Two synchronous standbys, and east-1.
+	cluster := clustertest.Start(t, clustertest.NewStableTopology()) // Two synchronous standbys, and east-1.
 	input := strings.Repeat(strings.Repeat("a record that compresses well;", 100)+"\n", 2000)
 	countSentBytes := func() (count float64) {
 		for line := range strings.Lines(callProcess(t, cluster, "main-1", http.MethodGet, "/metrics", "").body) {

@@ -16,7 +16,7 @@ func TestCurlExample(t *testing.T) {
 	t.Parallel()
 	testenv.FindProgram(t, "curl")
 	testenv.FindProgram(t, "jq")
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	_, operator := issueContext(t, cluster, pki.RoleAdmin)
 	output, err := newProgram(cluster.NewContext(), t, "sh", repositoryRoot+"/examples/http/tour.sh",
 		filepath.Dir(operator.TLS.Key), cluster.FindProcess("east-1").Address).Output()
@@ -37,7 +37,7 @@ func TestPythonExampleSurvivesFailover(t *testing.T) {
 	t.Parallel()
 	const recordCount, script = 300, repositoryRoot + "/examples/http/client.py"
 	python := testenv.FindProgram(t, "python3")
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	contextPath, _ := issueContext(t, cluster, pki.RoleWriter)
 	var input strings.Builder
 	for index := range recordCount {

@@ -12,7 +12,7 @@ import (
 
 func TestHealthListener(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	addresses := map[string]string{"east-1": findFreeAddress(t), "witness-3": findFreeAddress(t)}
 	for name, address := range addresses {
 		process, err := config.LoadProcess(cluster.GetConfigPath(name))

@@ -23,7 +23,7 @@ var updateReference = flag.Bool("update", false, "rewrite the metrics reference 
 
 func TestMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	cluster.MustRun("a\n", "append")
 	scrape := func(name string) string { return callProcess(t, cluster, name, http.MethodGet, "/metrics", "").body }
 

@@ -105,7 +105,7 @@ func newDialer(t *testing.T, cluster *clustertest.Cluster, role pki.Role) *trans
 
 func TestEveryRoleAgainstEveryEndpoint(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	for _, role := range allRoles {
 		t.Run(string(role), func(t *testing.T) {
 			dialer := newDialer(t, cluster, role)

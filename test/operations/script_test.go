@@ -25,7 +25,7 @@ func TestScripts(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			cluster := clustertest.Start(t, nil)
+			cluster := clustertest.Start(t, clustertest.NewStableTopology())
 			provisionHost(cluster, "east-2", "east", false)
 			provisionHost(cluster, "witness-4", "west", true)
 			testscript.Run(t, testscript.Params{
