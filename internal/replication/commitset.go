@@ -33,6 +33,8 @@ const (
 //  4. The wait set stays as it is until a later epoch is seen, because until
 //     then either set may be the committed one. A timeout resolves nothing.
 type swapState struct {
+	// selected is the result of step 1.
+	selected []topology.Process
 	// proposal is the commit set change of step 4, or nil.
 	proposal         *topology.Change
 	proposalRetry    timer
@@ -49,6 +51,10 @@ const (
 	rankRemoteIncumbent
 	rankLocal
 	rankRemote
+	// A standby with a full disk stops writes, but its reserve holds the start
+	// marker of a term, without which no node serves reads.
+	rankFullIncumbent
+	rankFull
 	rankLeavingIncumbent
 	// rankLastResort is for a standby that would delay writes. It is chosen only
 	// while they are blocked anyway.
@@ -59,9 +65,9 @@ const (
 // reviewCommitSet advances the swap, and with it the state of the write path.
 func (p *primary) reviewCommitSet(now time.Time) {
 	if p.proposal == nil {
-		selected := p.selectStandbys(now)
-		p.setWaitSet(selected)
-		p.proposeIfReady(selected)
+		p.selected = p.selectStandbys(now)
+		p.setWaitSet(p.selected)
+		p.proposeIfReady(p.selected)
 		p.proposalRetry.firedAt = now
 	} else if p.proposalRetry.fire(now, proposalRetryInterval) {
 		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
@@ -109,12 +115,17 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		s.healthySince = now
 		return rankUnfit
 	}
+	if s.isFull() {
+		s.healthySince = now
+	}
 	if !isIncumbent {
 		if s.isAwaited && s.measureStall(now) > candidateStallTimeout+2*s.roundTrip {
 			s.healthySince, s.penalizedUntil = now, now.Add(probation)
 		}
 		switch {
 		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && now.Before(p.preferLocalUntil):
+			return rankUnfit
+		case s.isFull() && p.refusal == nil:
 			return rankUnfit
 		case isLeaving, now.Before(s.penalizedUntil), !s.isAwaited && !p.isCaughtUp(s):
 			return rankLastResort
@@ -123,6 +134,10 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	switch {
 	case isLeaving:
 		return rankLeavingIncumbent
+	case s.isFull() && isIncumbent:
+		return rankFullIncumbent
+	case s.isFull():
+		return rankFull
 	case s.member.ID == configuration.SwitchoverTarget:
 		return rankSwitchoverTarget
 	case isLocal && isIncumbent:
@@ -181,6 +196,21 @@ func (p *primary) proposeIfReady(selected []topology.Process) {
 	if isChanged {
 		p.proposal = p.propose(topology.Change{Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected)})
 	}
+}
+
+// checkSpace returns a refusal if the disk of the primary, or of a standby that
+// has no better replacement, is down to its reserve.
+func (p *primary) checkSpace() *wire.Error {
+	name := p.node.self.Name
+	if p.node.log.GetFreeBytes() > 0 {
+		index := slices.IndexFunc(p.selected, func(process topology.Process) bool { return p.findStandby(process.Member).isFull() })
+		if index < 0 {
+			return nil
+		}
+		name = p.findStandby(p.selected[index].Member).member.Name
+	}
+	return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with "+
+		"`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`", name)
 }
 
 // checkWaitSet returns a refusal if a process that cannot be dropped from the

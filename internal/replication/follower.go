@@ -251,16 +251,15 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 	node := f.node
 	f.keepalive.firedAt = now
 	state := node.log.GetState()
-	freeBytes := node.log.GetFreeBytes()
 	return &wire.Ack{
 		Stamp:     node.getStamp(now),
 		Echo:      f.echo,
 		First:     state.First,
 		Received:  state.End,
 		Durable:   state.Durable,
-		FreeBytes: freeBytes,
+		FreeBytes: node.log.GetFreeBytes(),
 		Staleness: f.freshness.getStaleness(now),
-		Impaired:  node.isDamaged() || freeBytes <= 0 || node.getFlushDuration(now) > slowFlushThreshold,
+		Impaired:  node.isDamaged() || node.getFlushDuration(now) > slowFlushThreshold,
 
 		RelayAssignment: f.assignment,
 	}

@@ -71,7 +71,7 @@ func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
 	target := p.findSuccessor(now)
 	waited := now.Sub(p.switchoverSince)
 	switch {
-	case target != nil && p.refusal == nil && waited >= switchoverNotice:
+	case target != nil && p.checkReplication(now) == nil && waited >= switchoverNotice:
 		return topology.Change{Kind: topology.KindSwitchover, Successor: target.process}, true
 	case configuration.SwitchoverTarget != 0 && waited >= switchoverTimeout:
 		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: "the target did not become a healthy synchronous standby"}, true
@@ -85,7 +85,8 @@ func (p *primary) findSuccessor(now time.Time) *standby {
 	index := slices.IndexFunc(configuration.CommitSet[1:], func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
 		isRequested := configuration.SwitchoverTarget == 0 || configuration.SwitchoverTarget == process.Member
-		return isRequested && s.isServing(now, process) && !s.ack.Impaired && !s.member.Retiring
+		stopsWrites := s.isFull() && p.refusal == nil
+		return isRequested && s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && !s.member.Retiring
 	})
 	if index < 0 {
 		return nil

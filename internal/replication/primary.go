@@ -227,15 +227,19 @@ func (p *primary) updateRefusal(now time.Time) {
 }
 
 func (p *primary) findRefusal(now time.Time) *wire.Error {
+	if refusal := p.checkSpace(); refusal != nil {
+		return refusal
+	}
+	return p.checkReplication(now)
+}
+
+// checkReplication returns why appends could not be saved even with free space, or nil.
+func (p *primary) checkReplication(now time.Time) *wire.Error {
 	if refusal := p.checkWaitSet(now); refusal != nil {
 		return refusal
 	}
 	if p.sequencer.producers == nil {
 		return wire.NewError(wire.CodeUnavailable, "the primary is repairing the end of its log from a standby")
-	}
-	if p.node.log.GetFreeBytes() <= 0 {
-		return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with "+
-			"`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`", p.node.self.Name)
 	}
 	return nil
 }

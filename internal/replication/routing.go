@@ -61,7 +61,7 @@ func (p *primary) mayBeRouted(s *standby) bool {
 }
 
 func (p *primary) mayRelay(now time.Time, s *standby) bool {
-	return p.mayBeRouted(s) && s.member.State == topology.StateActive && !s.ack.Impaired && !s.isOverdue(now, s.ackedAt)
+	return p.mayBeRouted(s) && s.member.State == topology.StateActive && !s.ack.Impaired && !s.isFull() && !s.isOverdue(now, s.ackedAt)
 }
 
 func (s *standby) isOverdue(now, since time.Time) bool {

@@ -172,6 +172,9 @@ func (s *standby) isServing(now time.Time, process topology.Process) bool {
 	return s.attached && s.process == process && !s.isStranded && s.measureStall(now) <= s.node.getPolicy().SyncTimeout
 }
 
+// isFull reports whether the standby's disk is known to be down to its reserve.
+func (s *standby) isFull() bool { return s.attached && s.ack.FreeBytes <= 0 }
+
 // describeFault says why isServing is false.
 func (s *standby) describeFault(process topology.Process) string {
 	switch {

@@ -109,8 +109,8 @@ type Ack struct {
 	Durable   ids.Point     `json:"durable"`
 	FreeBytes int64         `json:"free_bytes"`
 	Staleness time.Duration `json:"staleness_ns"`
-	// Impaired is true while a flush is slow, the disk is full or the log is
-	// damaged. Such a standby is not brought into the commit set.
+	// Impaired is true while a flush is slow or the log is damaged. Such a
+	// standby is not brought into the commit set.
 	Impaired bool `json:"impaired"`
 	// RelayAssignment identifies the RelayOrder whose relay is connected, or is 0.
 	RelayAssignment Stamp `json:"relay_assignment,omitempty"`

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/vfs"
+)
+
+// fillToReserve is another program that takes the free space and a little of the reserve.
+func (c *scenario) fillToReserve(h *host) {
+	h.disk.memory.SetCapacity(h.disk.memory.GetUsedBytes() + c.reserveBytes - 64<<10)
+}
+
+func (c *scenario) waitForDiskFullRefusal() {
+	c.waitFor("the primary refuses appends for lack of space", func() bool {
+		status := c.getPrimaryHost().getNode().getStatus().Primary
+		return status != nil && strings.Contains(status.Reason, "is full")
+	})
+}
+
+func TestClusterThatRestartsWithFullDisksServesReadsAndRecovers(t *testing.T) {
+	remedies := map[string]func(*scenario) topology.Change{
+		"trim": func(c *scenario) topology.Change {
+			return topology.Change{Kind: topology.KindTrim, Offset: c.getPrimaryHost().getNode().getStatus().Report.Saved.Offset}
+		},
+		"shorter window": func(*scenario) topology.Change {
+			return topology.Change{Kind: topology.KindSetPolicy, Key: "history_bytes", Value: "16KiB"}
+		},
+	}
+	for name, makeRemedy := range remedies {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, keepHistory, func(c *scenario) {
+				c.waitFor("the log is larger than the reserve", func() bool { return int64(c.n1.disk.durable.End().Position) > 2*c.reserveBytes })
+				nodes := c.listHosts(kindNode)
+				applyToEach(nodes, (*host).cutPower)
+				applyToEach(nodes, c.fillToReserve)
+				applyToEach(nodes, (*host).startProcess)
+				c.waitForNewTerm()
+				applyToEach(nodes, c.waitForCatchUp)
+				c.waitForDiskFullRefusal()
+
+				removed := []*host{c.getPrimaryHost(), c.getMemberHost(c.getNewest().CommitSet[2].Member), c.n6}
+				for _, h := range removed {
+					c.removeStandby(h)
+					c.waitFor(h.label+" is removed", func() bool { return c.getNewest().FindMemberByName(h.Name) == nil })
+				}
+				c.runFor(2 * time.Second)
+				c.waitForDiskFullRefusal()
+
+				c.commitChange(makeRemedy(c))
+				c.waitForWrites()
+				c.require(!slices.ContainsFunc(nodes, func(h *host) bool { return h.startCount != 2 }), "a node has restarted again")
+			})
+		})
+	}
+}
+
+func TestFullSynchronousStandbyIsReplacedBeforeItsReserveIsUsed(t *testing.T) {
+	runScenario(t, keepHistory, func(c *scenario) {
+		since := c.now
+		c.fillToReserve(c.sync1)
+		c.waitFor("the full standby is replaced", func() bool { return !c.getNewest().IsInCommitSet(c.findMember(c.sync1).ID) })
+		c.requireCount("flush found the disk full", 0)
+		c.requireCount("append result: disk_full", 0)
+		c.require(c.measureWorstPause(since) <= maxPause, "an append waited for %v", c.measureWorstPause(since))
+	})
+}
+
+func TestFullSynchronousStandbyWithoutReplacementKeepsItsReserve(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); forbidRemoteSync(p) }, func(c *scenario) {
+		c.fillToReserve(c.sync1)
+		c.waitForDiskFullRefusal()
+		c.runFor(5 * time.Second)
+		c.requireCount("flush found the disk full", 0)
+		c.sync1.disk.memory.SetCapacity(vfs.DefaultMemoryCapacity)
+		c.waitForWrites()
+	})
+}
