@@ -13,23 +13,37 @@ import (
 	"github.com/epochlog/epochlog/internal/provision"
 )
 
-// writeNewBundle writes the bundle of a process that a committed change added,
-// if the context names the authority.
-func writeNewBundle(command *cobra.Command, report *changeReport, role pki.Role, node config.Node) error {
+// prepareBundle checks, before a change adds a process, that its bundle can be
+// written. Once the change is committed, writeBundle writes it, if the context
+// names the authority.
+func prepareBundle(command *cobra.Command, role pki.Role, node config.Node) (writeBundle func(*changeReport) error, err error) {
 	clientContext, err := loadContext(command)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	issuer, err := provision.OpenIssuer(clientContext)
-	if errors.Is(err, provision.ErrNoAuthority) {
-		printProgress(command, "No bundle was written for %s: %v. If it has none yet, repeat this command with that context.", node.Name, err)
-		return nil
+	issuer, openErr := provision.OpenIssuer(clientContext)
+	switch {
+	case openErr == nil:
+		err = issuer.CheckProcess(role, node)
+		writeBundle = func(report *changeReport) error { return writeNewBundle(command, report, issuer, role, node) }
+	case errors.Is(openErr, provision.ErrNoAuthority):
+		err = provision.ValidateBundleName(node.Name)
+		writeBundle = func(*changeReport) error {
+			printProgress(command, "No bundle was written for %s: %v. If it has none yet, repeat this command with that context.", node.Name, openErr)
+			return nil
+		}
+	default:
+		err = openErr
 	}
-	var bundle provision.Bundle
-	if err == nil {
-		issuer.KeepsCertificates = report.Epoch == report.PreviousEpoch
-		bundle, err = issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
+	if err != nil {
+		return nil, withExitStatus(exitRefused, fmt.Errorf("refused, and nothing was changed: %w", err))
 	}
+	return writeBundle, nil
+}
+
+func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provision.Issuer, role pki.Role, node config.Node) error {
+	issuer.KeepsCertificates = report.Epoch == report.PreviousEpoch
+	bundle, err := issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
 	if err != nil {
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)
 	}

@@ -45,9 +45,11 @@ command returns. Repeating the command is safe.`,
 			}
 			member.History = &window
 		}
-		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, func(report *changeReport) error {
-			return writeNewBundle(command, report, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
-		})
+		writeBundle, err := prepareBundle(command, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
+		if err != nil {
+			return err
+		}
+		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, writeBundle)
 	})
 	return command
 }

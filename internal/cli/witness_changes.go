@@ -21,10 +21,8 @@ func addWitnessFlags(command *cobra.Command) *topology.Witness {
 	return added
 }
 
-func newWitnessBundleWriter(command *cobra.Command, added *topology.Witness) func(*changeReport) error {
-	return func(report *changeReport) error {
-		return writeNewBundle(command, report, pki.RoleWitness, config.Node{Name: added.Name, Site: added.Site, Address: added.Address})
-	}
+func prepareWitnessBundle(command *cobra.Command, added *topology.Witness) (writeBundle func(*changeReport) error, err error) {
+	return prepareBundle(command, pki.RoleWitness, config.Node{Name: added.Name, Site: added.Site, Address: added.Address})
 }
 
 func newWitnessAddCommand() *cobra.Command {
@@ -41,8 +39,11 @@ witness's bundle. Repeating the command is safe.`,
 	flags := addChangeFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		added.Name = arguments[0]
-		change := topology.Change{Kind: topology.KindAddWitness, Witness: *added}
-		return flags.runChange(command, client, change, newWitnessBundleWriter(command, added))
+		writeBundle, err := prepareWitnessBundle(command, added)
+		if err != nil {
+			return err
+		}
+		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddWitness, Witness: *added}, writeBundle)
 	})
 	return command
 }
@@ -105,6 +106,10 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 		return withExitStatus(exitRefused, fmt.Errorf("no witness is named %q", oldName))
 	}
 	added.Site = cmp.Or(added.Site, model.Site)
+	writeBundle, err := prepareWitnessBundle(command, added)
+	if err != nil {
+		return err
+	}
 
 	if old != nil {
 		printReplacementPlan(command, configuration, oldName, *added)
@@ -117,7 +122,7 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 	}
 	flags.wait, flags.isStep = true, true
 	addition := topology.Change{Kind: topology.KindAddWitness, Witness: *added}
-	if report.Add, err = flags.executeChange(command, client, addition, newWitnessBundleWriter(command, added)); err != nil {
+	if report.Add, err = flags.executeChange(command, client, addition, writeBundle); err != nil {
 		if report.Add != nil {
 			return fmt.Errorf("%w; %s is not removed until you repeat the command", err, oldName)
 		}

@@ -22,7 +22,8 @@ const (
 // reservedNames are the entries of a cluster directory that Init writes besides the bundles.
 var reservedNames = []string{authorityDirectoryName, AdminName, ContextFileName}
 
-func validateBundleName(name string) error {
+// ValidateBundleName checks that name can be that of a bundle in a cluster directory.
+func ValidateBundleName(name string) error {
 	if slices.Contains(reservedNames, name) {
 		return fmt.Errorf("the name %q is reserved; choose one other than %q", name, reservedNames)
 	}

@@ -87,7 +87,7 @@ func buildGenesis(description *config.Topology) (*topology.Configuration, error)
 		if node.Address == "" {
 			return nil, fmt.Errorf(`%s has no address; set address = "HOST:PORT"`, node.Name)
 		}
-		if err := validateBundleName(node.Name); err != nil {
+		if err := ValidateBundleName(node.Name); err != nil {
 			return nil, err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/topology"
@@ -81,18 +83,44 @@ func (i *Issuer) GetBundleDirectory(name string) string {
 	return filepath.Join(filepath.Dir(i.context.AuthorityDirectory), name)
 }
 
+// CheckProcess returns the error that AddProcess would, as far as that is known without writing.
+func (i *Issuer) CheckProcess(role pki.Role, node config.Node) error {
+	if err := cmp.Or(ValidateBundleName(node.Name), topology.ValidateAddress(node.Address)); err != nil {
+		return err
+	}
+	directory := i.GetBundleDirectory(node.Name)
+	previous, _, err := i.readBundle(directory)
+	if err == nil && previous.Role != role {
+		return topology.Refuse("%s is the bundle of a %s, not a %s; move it or choose another name", directory, previous.Role, role)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A client that awaits an external authority has no certificate yet.
+	if _, err := os.Stat(filepath.Join(directory, ContextFileName)); err == nil {
+		return topology.Refuse("%s is the bundle of a client, not a %s; move it or choose another name", directory, role)
+	}
+	if _, err := i.buildProcess(filepath.Join(directory, ConfigFileName), node); err != nil {
+		return err
+	}
+	if err = unix.Access(directory, unix.W_OK); errors.Is(err, fs.ErrNotExist) {
+		err = unix.Access(filepath.Dir(directory), unix.W_OK)
+	}
+	if err != nil {
+		return fmt.Errorf("write to %s: %w", directory, err)
+	}
+	return nil
+}
+
 // AddProcess writes the bundle of a node or witness, which first contacts the given witnesses.
 // Repeating it is safe: an existing bundle keeps its data and its other settings, and gets the
 // new site, address and witnesses, and a new certificate.
 func (i *Issuer) AddProcess(role pki.Role, node config.Node, witnesses []wire.Endpoint) (Bundle, error) {
-	if err := cmp.Or(validateBundleName(node.Name), topology.ValidateAddress(node.Address)); err != nil {
+	if err := i.CheckProcess(role, node); err != nil {
 		return Bundle{}, err
 	}
 	directory := i.GetBundleDirectory(node.Name)
 	previous, previousHosts, err := i.readBundle(directory)
-	if err == nil && previous.Role != role {
-		err = topology.Refuse("%s is the bundle of a %s, not a %s; move it or choose another name", directory, previous.Role, role)
-	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Bundle{}, err
 	}
