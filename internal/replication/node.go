@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// TickInterval is how often Tick must be called. It is also the period at
-	// which saved log is shipped to asynchronous standbys.
+	// TickInterval is how often Tick must be called.
 	TickInterval = 10 * time.Millisecond
 	// housekeepingInterval is the period of retention, repair and retries.
 	housekeepingInterval = 100 * time.Millisecond

@@ -40,8 +40,6 @@ type primary struct {
 	copyStart ids.Point
 
 	writeRate rateMeter
-	// savedAtTick is the saved position at the previous tick.
-	savedAtTick ids.Position
 	// switchoverSince is when the pending switchover request was first seen.
 	switchoverSince time.Time
 }
@@ -57,7 +55,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		return
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
-	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}, savedAtTick: n.saved.Position}
+	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}}
 	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
@@ -252,14 +250,13 @@ func (p *primary) refuseDeferred(refusal *wire.Error) {
 }
 
 func (p *primary) tick(now time.Time) {
-	newlySavedBytes := measureDistance(p.savedAtTick, p.node.saved.Position)
-	p.savedAtTick = p.node.saved.Position
 	p.writeRate.observe(now, p.sequencer.end.Position)
 	p.reviewRelays(now)
 	for _, s := range p.standbys {
 		s.maintainLink(now)
-		p.scheduleShipping(now, s, newlySavedBytes)
+		s.receiveRate.observe(now, s.ack.Received.Position)
 	}
+	p.scheduleShipping(now)
 	p.reviewCommitSet(now)
 	p.expireBarriers(now)
 }
@@ -294,6 +291,7 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		s.handleAck(now, ack)
 		if s.isAwaited {
 			p.advanceSaved(now)
+			p.scheduleShipping(now)
 		}
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && attached.Process.Member == s.member.ID {
 		s.handleAttached(now, attached)

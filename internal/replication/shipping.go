@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// shipInterval is the period at which a standby outside the wait set is fed.
+	shipInterval = TickInterval / 2
 	// heartbeatInterval is the longest silence on a link. It bounds the
 	// staleness of an idle standby.
 	heartbeatInterval = 50 * time.Millisecond
@@ -24,11 +26,14 @@ const (
 )
 
 // shippingState paces one link. A standby in the wait set is sent each batch as
-// it is sealed. Any other is sent saved log only, once a tick.
+// it is sealed. Any other is sent saved log only, in its turn.
 type shippingState struct {
 	// shipped is the link's cursor as of the last TakeOutput.
 	shipped ids.Position
-	// limit and quotaEnd are set at each tick: shipping never passes limit, and
+	// lastTurn numbers the period of its latest turn, which was at turnAt.
+	lastTurn int64
+	turnAt   time.Time
+	// limit and quotaEnd are set at each turn: shipping never passes limit, and
 	// stops after the frame that passes quotaEnd.
 	limit, quotaEnd ids.Position
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
@@ -44,18 +49,32 @@ func (p *primary) wakeWaitSet() {
 	}
 }
 
-func (p *primary) scheduleShipping(now time.Time, s *standby, newlySavedBytes int64) {
-	s.receiveRate.observe(now, s.ack.Received.Position)
-	if !s.attached {
-		return
+// scheduleShipping gives each standby one turn in every shipInterval. It runs on
+// ticks and on the wait set's acknowledgements, so under load the turns are spread
+// out. Simultaneous turns would queue a burst ahead of the next synchronous batch.
+func (p *primary) scheduleShipping(now time.Time) {
+	elapsed, spacing := time.Duration(p.node.getStamp(now)), shipInterval/time.Duration(max(1, len(p.standbys)))
+	if p.node.getPolicy().WANCompression {
+		spacing = 0 // Senders share a compressed chunk only if they move together.
 	}
+	for index, s := range p.standbys {
+		if turn := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && turn != s.lastTurn {
+			s.lastTurn = turn
+			p.takeTurn(now, s)
+		}
+	}
+}
+
+func (p *primary) takeTurn(now time.Time, s *standby) {
 	saved := p.node.saved.Position
-	s.limit, s.quotaEnd = saved, math.MaxUint64
-	if p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + catchUpBytesPerTick
+	s.quotaEnd = math.MaxUint64
+	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
+		catchUpBytes := catchUpBytesPerSecond * min(now.Sub(s.turnAt), TickInterval).Seconds()
+		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + ids.Position(catchUpBytes)
 	}
+	s.limit, s.turnAt = saved, now
 	silence := now.Sub(s.shippedAt)
-	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= TickInterval/2) {
+	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
 	} else if !s.isAwaited && s.isShippable() && !s.isRelayed() && s.shipped < saved {
 		s.link.connection.Wake()

@@ -132,7 +132,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	}
 	s.isStranded = s.link.cursor < first
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
-	s.shippingState = shippingState{shipped: s.link.cursor}
+	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
 	if s.isStranded && s.node.mayCopyLog(s.member) {
 		s.disconnect(now, errors.New("log was released while the link was being attached"))
