@@ -106,6 +106,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	f.detach()
 	f.primaryFirst = attach.First.Position
+	node.replay = producerReplay{} // It may cover log that is about to be truncated.
 	err := f.reconcileLog(attach)
 	if errors.Is(err, wal.ErrDamaged) && !slices.Contains(configuration.CommitSet, node.getProcess()) {
 		// Damage hides the point to truncate at. A process of the commit set may
@@ -267,6 +268,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 
 func (f *follower) tick(now time.Time) {
 	f.paceTargets(now)
+	f.prepareSuccession()
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}

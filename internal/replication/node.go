@@ -74,6 +74,7 @@ type Node struct {
 	// primary is set while this process leads the current term.
 	primary  *primary
 	follower follower
+	replay   producerReplay
 
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved ids.Point

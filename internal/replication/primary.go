@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -72,7 +73,8 @@ func (p *primary) loadProducers(now time.Time) {
 	if p.sequencer.producers != nil {
 		return
 	}
-	if err := p.sequencer.loadProducers(); err == nil {
+	if err := p.node.replay.advance(p.node.log, math.MaxInt64); err == nil {
+		p.sequencer.producers, p.node.replay = p.node.replay.table, producerReplay{}
 		p.updateRefusal(now)
 	} else if !errors.Is(err, wal.ErrDamaged) {
 		p.node.halt(now, fmt.Errorf("rebuild the deduplication table: %w", err))

@@ -19,8 +19,8 @@ const (
 	maxProducerCount = retainedProducerCount + retainedProducerCount/4
 )
 
-// producerTable deduplicates appends. Only the primary has one: it rebuilds it
-// from the last checkpoint and the batches after it.
+// producerTable deduplicates appends. A new primary gets it from a
+// producerReplay.
 type producerTable struct {
 	producers     []record.Producer
 	indexes       map[ids.ProducerID]int

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -15,14 +14,13 @@ const (
 	targetBatchBytes = 256 << 10
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
 	maxCheckpointBytes = 16 << 20
-	replayChunkBytes   = 256 << 10
 )
 
 // sequencer assigns offsets and turns entries into the batches of one term.
 type sequencer struct {
 	log  *wal.Log
 	term ids.Term
-	// producers is nil until loadProducers succeeds.
+	// producers is nil until the primary has replayed the last segment.
 	producers *producerTable
 	// open is the batch being filled: room for the header, then entries.
 	open            []byte
@@ -52,47 +50,6 @@ func startSequencer(now time.Time, log *wal.Log, term ids.Term) (*sequencer, err
 		}
 	}
 	return s, s.writeBatch(now, record.KindTermStart)
-}
-
-// loadProducers replays the last segment. It fails while that is damaged.
-func (s *sequencer) loadProducers() error {
-	var table *producerTable
-	var chunk []byte
-	for position := s.log.GetState().LastCheckpoint.Position; position < s.end.Position; position += ids.Position(len(chunk)) {
-		var err error
-		if chunk, err = s.log.Read(chunk[:0], position, s.end.Position, replayChunkBytes); err != nil {
-			return err
-		}
-		for batch, err := range record.Batches(chunk) {
-			if err == nil {
-				table, err = replayBatch(table, batch)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	s.producers = table
-	return nil
-}
-
-func replayBatch(table *producerTable, batch record.Batch) (*producerTable, error) {
-	if batch.Kind == record.KindCheckpoint {
-		checkpoint, err := record.ParseCheckpoint(batch.Body())
-		return newProducerTable(checkpoint), err
-	}
-	if table == nil {
-		return nil, errors.New("the last segment does not start with a checkpoint")
-	}
-	offset := batch.Start.Offset
-	for entry, err := range batch.Entries() {
-		if err != nil {
-			return nil, err
-		}
-		table.add(&entry, offset, batch.UnixNano/int64(time.Second))
-		offset += ids.Offset(entry.RecordCount)
-	}
-	return table, nil
 }
 
 // getNextOffset returns the offset that the next record will get.
