@@ -1,5 +1,5 @@
 // Package bench offers load to a log, measures latency and throughput, and
-// checks every record by reading it back. It drives epochlog through
+// checks every record by reading it back. RunTail measures readers. Run drives epochlog through
 // LogTarget, and any other system through the Target interface.
 package bench
 

@@ -57,6 +57,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 	flags.BoolVar(&options.SkipVerification, "no-verify", false, "do not read the records back")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also report latency for every 100 ms")
 	addJSONFlag(command)
+	command.AddCommand(newBenchTailCommand())
 	return command
 }
 
@@ -96,16 +97,13 @@ func runBench(command *cobra.Command, options bench.Options, verifyNode string, 
 }
 
 func writeBenchReport(output io.Writer, report *bench.Report) {
-	describe := func(latency bench.Latency) string {
-		return fmt.Sprintf("p50 %.3f  p99 %.3f  p99.9 %.3f  max %.3f ms", latency.P50Ms, latency.P99Ms, latency.P999Ms, latency.MaxMs)
-	}
 	for _, interval := range report.Timeline {
-		_, _ = fmt.Fprintf(output, "%8.1f s  %7d saved  %s\n", interval.EndSeconds, interval.Saved, describe(interval.Latency))
+		_, _ = fmt.Fprintf(output, "%8.1f s  %7d saved  %s\n", interval.EndSeconds, interval.Saved, describeLatency(interval.Latency))
 	}
 	_, _ = fmt.Fprintf(output, "Throughput  %.0f records/s, %.1f MB/s, over %.1f s\n", report.RecordsPerSecond, report.MegabytesPerSecond, report.Seconds)
-	_, _ = fmt.Fprintf(output, "Latency     %s\n", describe(report.Latency))
+	_, _ = fmt.Fprintf(output, "Latency     %s\n", describeLatency(report.Latency))
 	if report.ScheduleDelay.MaxMs > 0 {
-		_, _ = fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describe(report.ScheduleDelay))
+		_, _ = fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))
 	}
 	_, _ = fmt.Fprintf(output, "Records     %d saved, %d refused, %d unknown\n", report.Saved, report.Refused, report.Unknown)
 	if report.Verified {
@@ -113,4 +111,8 @@ func writeBenchReport(output io.Writer, report *bench.Report) {
 	} else {
 		_, _ = fmt.Fprintln(output, "Read back   not verified")
 	}
+}
+
+func describeLatency(latency bench.Latency) string {
+	return fmt.Sprintf("p50 %.3f  p99 %.3f  p99.9 %.3f  max %.3f ms", latency.P50Ms, latency.P99Ms, latency.P999Ms, latency.MaxMs)
 }
