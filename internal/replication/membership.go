@@ -97,7 +97,8 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.locations = listLocations(next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
-		n.floor, n.follower.freshness = 0, freshness{}
+		n.floor = 0
+		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)
 	return true
