@@ -17,6 +17,9 @@ const (
 	// maxWriteBytes ends the gathering of requests for one write.
 	maxWriteBytes = 256 << 10
 
+	// gatherDelay is the silence after which new appends gather in one request.
+	gatherDelay = 100 * time.Millisecond
+
 	minResendDelay = 5 * time.Millisecond
 	maxResendDelay = 200 * time.Millisecond
 )
@@ -29,6 +32,12 @@ func (c *Client) transmit() {
 	if l == nil || l.isWriting || !c.producer.HasNext() {
 		c.mutex.Unlock()
 		return
+	}
+	if l.unansweredCount > 0 && time.Since(l.silenceTime) > gatherDelay {
+		if c.producer.ReportStall(); !c.producer.HasNext() {
+			c.mutex.Unlock()
+			return
+		}
 	}
 	l.isWriting = true
 	// The producer no longer counts the bytes of a canceled request.

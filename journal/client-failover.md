@@ -30,6 +30,15 @@ primary anyway. To bound the descriptors, only 4,096 clones of one client get on
 6 s after first use, so short programs never pay for it. It makes no visible difference for a frozen primary, where the
 stall leaves time to connect.
 
+## The backlog after a freeze
+
+During a two-second freeze at 40,000 records/s, each client kept sending small requests, and resent them all to the
+successor. The last client's oldest record waited behind everybody else's backlog. Now, after 100 ms of silence with two
+requests in flight, new appends gather in one request, which is sent after the first result.
+
+With 1 KiB records, in memory and at a load average of 60 to 70, the worst pause was 2,573, 2,692, 2,699 and 2,910 ms before,
+and 2,317, 2,394, 2,520 and 2,951 ms after.
+
 ## Wrong guesses and bugs
 
 - I expected connecting ahead of a switchover to be free. The timeline showed the opposite: 3,000 handshakes in half a second

@@ -148,7 +148,7 @@ func (m *model) receive() {
 }
 
 func (m *model) injectFault() {
-	switch m.random.IntN(6) {
+	switch m.random.IntN(7) {
 	case 0:
 		m.late, m.requests, m.results = append(m.late, m.requests), nil, nil
 		m.producer.Connect(0, modelMaxRecordBytes)
@@ -156,6 +156,8 @@ func (m *model) injectFault() {
 		m.producer.Cancel(m.appends[max(0, len(m.appends)-1-m.random.IntN(8))].stream, context.Canceled)
 	case 2:
 		m.producer.Stop(m.appends[max(0, len(m.appends)-1-m.random.IntN(8))].stream, context.Canceled)
+	case 4:
+		m.producer.ReportStall()
 	case 3:
 		m.primary.log = append(m.primary.log, "")
 	default:

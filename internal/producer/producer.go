@@ -21,6 +21,9 @@ import (
 // requests are sent, so that small ones cannot occupy the whole window.
 const maxPartialRequests = wire.MaxUnresolvedAppends / 2
 
+// maxStalledRequests replaces maxPartialRequests during a stall.
+const maxStalledRequests = 2
+
 // Callback receives the offset of an append's first record, or an error that
 // matches ErrRefused or ErrUnknown.
 type Callback func(offset ids.Offset, err error)
@@ -45,6 +48,7 @@ type Producer struct {
 	bufferedBytes int
 	isConnected   bool
 	isPaused      bool
+	isStalled     bool
 	lastRefusal   error
 	// stopping holds the streams to cancel once no result is outstanding.
 	stopping    []stop
@@ -83,6 +87,11 @@ func (p *Producer) IsStopping() bool { return len(p.stopping) > 0 }
 
 // Resume lets Next resend from the oldest unresolved request.
 func (p *Producer) Resume() { p.isPaused = false }
+
+// ReportStall says that the primary has long been silent. Until the next result,
+// from any primary, new appends gather in one request instead of many small ones,
+// all of which a successor would have to take before the oldest of other writers.
+func (p *Producer) ReportStall() { p.isStalled = true }
 
 // Connect starts sending on a new connection, from the oldest unresolved
 // request. The arguments come from the primary's wire.Location.
@@ -192,7 +201,8 @@ func (p *Producer) findSendable() *request {
 
 // canExtendWindow reports whether next may get a sequence after those of window.
 func (p *Producer) canExtendWindow(next *request, window []*request) bool {
-	if p.lastSequence+1-window[0].sequence >= wire.MaxUnresolvedAppends || !next.isClosed && p.inFlightCount >= maxPartialRequests {
+	hasRoomForPartial := p.inFlightCount < maxStalledRequests || !p.isStalled && p.inFlightCount < maxPartialRequests
+	if p.lastSequence+1-window[0].sequence >= wire.MaxUnresolvedAppends || !next.isClosed && !hasRoomForPartial {
 		return false
 	}
 	// The primary checks only that a sequence follows the last stored one. If
@@ -212,6 +222,7 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	answered := p.requests[index]
 	answered.isInFlight = false
 	p.inFlightCount--
+	p.isStalled = false
 
 	isRetryable := false
 	switch result.Code { //nolint:exhaustive // Every other code is final.

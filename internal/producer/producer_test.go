@@ -103,6 +103,24 @@ func TestWindowIsBounded(t *testing.T) {
 	}
 }
 
+func TestAppendsGatherDuringAStall(t *testing.T) {
+	p, stream := newConnectedProducer(), &Stream{Ordered: true}
+	p.ReportStall()
+	for _, data := range []string{"a", "b", "c", "d"} {
+		submitRecord(t, p, stream, wire.AnyOffset, data)
+		p.Next()
+	}
+	p.Connect(7, 1<<20)
+	for p.HasNext() {
+		p.Next()
+	}
+	resentCount := p.GetInFlightCount()
+	p.HandleResult(wire.AppendResult{Sequence: 1})
+	if backlog, _ := p.Next(); resentCount != 2 || string(backlog.Payload) != "\x01c\x01d" {
+		t.Fatalf("resent %d requests and then %q, expected 2 and then one request with c and d", resentCount, backlog.Payload)
+	}
+}
+
 func BenchmarkPipelinedAppend(b *testing.B) {
 	p, stream, records := newConnectedProducer(), &Stream{Ordered: true}, [][]byte{make([]byte, 100)}
 	var completions []Completion
