@@ -1,35 +1,25 @@
 package wire
 
 import (
+	"bytes"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 )
 
 // MaxCompressibleBytes bounds the batches of a compressed Ship, and so the
 // memory that decompressing one frame can take.
 const MaxCompressibleBytes = 2 << 20
 
-// maxEncoderCount bounds concurrent compressions, each of which has its own tables.
-const maxEncoderCount = 4
+// outputBuffers holds buffers for the worst case, so that results need not be that large.
+var outputBuffers = sync.Pool{New: func() any { return new(make([]byte, s2.MaxEncodedLen(MaxCompressibleBytes))) }}
 
-var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		// Batches have checksums of their own. Constant options cannot fail.
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(MaxCompressibleBytes), zstd.WithEncoderConcurrency(maxEncoderCount))
-		return encoder
-	})
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxCompressibleBytes), zstd.WithDecoderConcurrency(1))
-		return decoder
-	})
-)
-
-// CompressBatches returns at most MaxCompressibleBytes of batches as one
-// Zstandard frame.
+// CompressBatches returns at most MaxCompressibleBytes of batches as one S2
+// block.
 func CompressBatches(batches []byte) []byte {
-	return getEncoder().EncodeAll(batches, make([]byte, 0, len(batches)/2))
+	buffer, _ := outputBuffers.Get().(*[]byte)
+	defer outputBuffers.Put(buffer)
+	return bytes.Clone(s2.Encode(*buffer, batches))
 }
 
 // AppendCompressedFrame appends a frame that is parsed as s, with the batches
@@ -39,9 +29,12 @@ func (s *Ship) AppendCompressedFrame(buffer, compressed []byte) []byte {
 }
 
 func decompressBatches(compressed []byte) ([]byte, error) {
-	batches, err := getDecoder().DecodeAll(compressed, nil)
+	if length, err := s2.DecodedLen(compressed); err == nil && length > MaxCompressibleBytes {
+		return nil, NewError(CodeMalformed, "shipped log decompresses to %d bytes, and the limit is %d", length, MaxCompressibleBytes)
+	}
+	batches, err := s2.Decode(nil, compressed)
 	if err != nil {
-		return nil, NewError(CodeMalformed, "shipped log does not decompress to at most %d bytes: %v", MaxCompressibleBytes, err)
+		return nil, NewError(CodeMalformed, "shipped log does not decompress: %v", err)
 	}
 	return batches, nil
 }
