@@ -30,6 +30,11 @@ type routeState struct {
 	directUntil time.Time
 	// electedAt is when this standby last became its site's relay.
 	electedAt time.Time
+	// queueDelay is how long a relay's first orders took to reach it, until it
+	// has caught up. On a saturated network it gains only after as long again,
+	// when the log queued for its targets has drained. Replacing it sooner would
+	// fill the queues anew.
+	queueDelay time.Duration
 	// pace compares a relay with the primary, and a target with its relay.
 	pace paceMonitor
 }
@@ -68,11 +73,15 @@ func (s *standby) isOverdue(now, since time.Time) bool {
 	return now.Sub(findLatest(since, s.node.resumedAt)) > relayTimeout+2*s.roundTrip
 }
 
-// isRelayKeepingUp gives a new relay time: if the primary's network is
-// saturated, the relay can only gain once its targets have connected.
 func (p *primary) isRelayKeepingUp(now time.Time, relay *standby) bool {
 	relay.pace.observe(now, relay.ack.Received.Position, p.node.saved.Position)
-	return p.mayRelay(now, relay) && (now.Sub(relay.electedAt) < probation || !relay.isOverdue(now, relay.pace.keptUpAt))
+	if relay.ack.Echo < p.node.getStamp(relay.electedAt) {
+		relay.queueDelay = now.Sub(relay.electedAt)
+	} else if relay.ack.Staleness < relayTimeout {
+		relay.queueDelay = 0
+	}
+	since := findLatest(relay.pace.keptUpAt, relay.electedAt.Add(relay.queueDelay+probation))
+	return p.mayRelay(now, relay) && !relay.isOverdue(now, since.Add(relay.queueDelay))
 }
 
 // electRelay picks, among the most advanced standbys of a site, the one that
@@ -84,7 +93,7 @@ func (p *primary) electRelay(now time.Time, site string) {
 	})
 	candidates = slices.DeleteFunc(candidates, func(s *standby) bool { return !p.isCloseTo(s, leader.ack.Received.Position) })
 	relay := slices.MinFunc(candidates, func(left, right *standby) int { return left.electedAt.Compare(right.electedAt) })
-	relay.electedAt, relay.pace = now, paceMonitor{keptUpAt: now}
+	relay.electedAt, relay.pace = now, paceMonitor{}
 	p.relays[site] = relay
 }
 
@@ -100,6 +109,8 @@ func (p *primary) routeStandby(now time.Time, s, relay *standby) {
 		}
 	case !isPossible || s.relayLink != relay.link:
 		s.cancelRelayOrder()
+	case relay.ack.Echo < s.assignment && !s.isRelayed():
+		s.pace.keptUpAt = now.Add(probation) // The order is still queued.
 	case s.isOverdue(now, s.pace.keptUpAt):
 		p.node.logger.Info("a standby does not keep up with its relay, and is fed directly", "standby", s.member.Name, "relay", relay.member.Name)
 		s.cancelRelayOrder()
@@ -124,16 +135,22 @@ func (s *standby) getRelayName() string {
 	return s.relayLink.Peer.Name
 }
 
-// paceMonitor records when a copy last kept up with its source: it had gained
-// on the source, or had reached where the source was the time before.
+// paceMonitor compares a copy of the log with its source.
 type paceMonitor struct {
-	keptUpAt       time.Time
+	// keptUpAt is the latest time at which the copy gained on the source, or as
+	// of which it now has all that the source had.
+	keptUpAt time.Time
+	// At sampledAt the source ended at sourcePosition, lagBytes ahead.
+	sampledAt      time.Time
 	sourcePosition ids.Position
 	lagBytes       int64
 }
 
 func (m *paceMonitor) observe(now time.Time, position, sourcePosition ids.Position) {
-	if lagBytes := measureDistance(position, sourcePosition); position >= m.sourcePosition || lagBytes < m.lagBytes {
-		*m = paceMonitor{now, sourcePosition, lagBytes}
+	switch lagBytes := measureDistance(position, sourcePosition); {
+	case lagBytes == 0, lagBytes < m.lagBytes, m.sampledAt.IsZero():
+		*m = paceMonitor{now, now, sourcePosition, lagBytes}
+	case position >= m.sourcePosition:
+		*m = paceMonitor{m.sampledAt, now, sourcePosition, lagBytes}
 	}
 }

@@ -89,6 +89,23 @@ func TestRelaySendsOneCopyToItsSiteUntilItIsTurnedOff(t *testing.T) {
 	})
 }
 
+// On a saturated network an order reaches the relay seconds after it was given.
+func TestRelayEngagesBehindLongQueues(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		enableRelay(p)
+		p.policy.SiteRelay, p.policy.WANCompression = false, false
+	}, func(c *scenario) {
+		site := []*host{c.n4, c.n5, c.n6}
+		applyToEach(site, func(h *host) { h.bytesPerSecond = 10 << 10 })
+		c.waitFor("the queues are long", func() bool { return c.n4.getNode().getStatus().Lag.Staleness > 2*time.Second })
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "site_relay", Value: "true"})
+		c.waitFor("a standby is fed by a relay", func() bool {
+			return slices.ContainsFunc(site, func(h *host) bool { return c.findStandbyStatus(h).Relay != "" })
+		})
+		applyToEach(site, func(h *host) { h.bytesPerSecond = 0 })
+	})
+}
+
 func TestRelayedStandbysStandInForSynchronousOnes(t *testing.T) {
 	runScenario(t, enableRelay, func(c *scenario) {
 		c.waitForRelay(c.n4, c.n5, c.n6)
