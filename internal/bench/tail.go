@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +120,12 @@ func RunTail(ctx context.Context, options TailOptions, logClient *client.Client)
 // openReaders returns readers that have received a marker record, and so are
 // connected. The caller closes them, after an error too.
 func (r *tailRun) openReaders(ctx context.Context) ([]*client.Reader, error) {
+	// A mistyped node name must leave no record in the log.
+	check := r.client.NewReader(client.ReadOptions{Node: r.options.Node, Count: 1, Timeout: r.options.Timeout})
+	defer check.Close()
+	if _, err := check.Next(ctx); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
 	appending, cancel := context.WithTimeout(ctx, r.options.Timeout)
 	defer cancel()
 	marker, err := r.client.Append(appending, []byte("tail benchmark"))
