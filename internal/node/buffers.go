@@ -9,9 +9,17 @@ import (
 // holds one only while it has a request, and steady load makes no garbage.
 var bufferPools [32]sync.Pool
 
-const minBufferBytes = 512
+const (
+	minBufferBytes = 512
+	// A larger buffer has its exact size and is not pooled. Rounded up and kept for
+	// each processor, such buffers would take several times their budget.
+	maxPooledBufferBytes = 4 << 20
+)
 
 func getBuffer(length int) *[]byte {
+	if length > maxPooledBufferBytes {
+		return new(make([]byte, length))
+	}
 	class := bits.Len(uint(max(length, minBufferBytes) - 1))
 	buffer, ok := bufferPools[class].Get().(*[]byte)
 	if !ok {
@@ -21,4 +29,8 @@ func getBuffer(length int) *[]byte {
 	return buffer
 }
 
-func putBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }
+func putBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBufferBytes {
+		bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer)
+	}
+}

@@ -113,11 +113,19 @@ func (c *linkConnection) sendFrames() error {
 		if err == nil {
 			err = c.conn.Send(frame)
 		}
+		if err == nil {
+			err = output.SendRemainder(c.buffer, c.server.log, c.sendPiece)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *linkConnection) sendPiece(piece []byte) error {
+	c.server.metrics.linkBytes.Add(float64(len(piece)))
+	return c.conn.Send(piece)
 }
 
 // sendInline sends on the calling goroutine whatever is small and fits in the

@@ -219,35 +219,27 @@ func (r *readStream) sendRecords(ctx context.Context) error {
 	defer budget.Release(int64(reservedBytes))
 	buffer := getBuffer(reservedBytes)
 	defer putBuffer(buffer)
-	before := *r.cursor
-	data, err := r.readLog(ctx, *buffer)
-	if err != nil {
-		return err
-	}
-	r.reservedBytes = max(readChunkBytes, len(data.Batches))
-	if extraBytes := int64(len(data.Batches) - reservedBytes); extraBytes > 0 {
-		if !budget.TryAcquire(extraBytes) {
-			*r.cursor = before // Wait for budget for this large batch, then read it again.
-			return nil
-		}
-		defer budget.Release(extraBytes)
+	data, requiredBytes, err := r.readLog(ctx, *buffer)
+	r.reservedBytes = max(readChunkBytes, requiredBytes, min(len(data.Batches), maxPooledBufferBytes))
+	if err != nil || requiredBytes > 0 {
+		return err // A large batch is read once there is budget for it.
 	}
 	r.server.metrics.readBytes.Add(float64(len(data.Batches)))
 	return r.deliver(&data)
 }
 
-func (r *readStream) readLog(ctx context.Context, buffer []byte) (wire.ReadData, error) {
+func (r *readStream) readLog(ctx context.Context, buffer []byte) (data wire.ReadData, requiredBytes int, err error) {
 	server := r.server
 	if err := server.readers.reads.Acquire(ctx, 1); err != nil {
-		return wire.ReadData{}, err
+		return data, 0, err
 	}
 	defer server.readers.reads.Release(1)
 	server.truncation.RLock()
 	defer server.truncation.RUnlock()
 	view := query(server, server.core.GetReadView)
-	data, refusal := r.cursor.Read(buffer, &view, readChunkBytes)
+	data, requiredBytes, refusal := r.cursor.Read(buffer, &view, readChunkBytes)
 	if refusal != nil {
-		return data, refusal
+		return data, 0, refusal
 	}
-	return data, nil
+	return data, requiredBytes, nil
 }

@@ -109,6 +109,21 @@ func computeChecksum(encoded []byte) Checksum {
 	return Checksum(crc32.Checksum(encoded[4:], castagnoli))
 }
 
+// Digest computes the checksum of a batch from its consecutive pieces.
+type Digest struct {
+	checksum  uint32
+	byteCount int
+}
+
+// Add takes the next piece.
+func (d *Digest) Add(piece []byte) {
+	d.checksum = crc32.Update(d.checksum, castagnoli, piece[min(len(piece), max(0, 4-d.byteCount)):])
+	d.byteCount += len(piece)
+}
+
+// GetChecksum returns the checksum of the pieces so far.
+func (d *Digest) GetChecksum() Checksum { return Checksum(d.checksum) }
+
 // Seal encodes header into the first HeaderSize bytes of encoded, whose
 // remainder is the body. It computes the header's Length and Checksum.
 func Seal(encoded []byte, header Header) Batch {

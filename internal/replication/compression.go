@@ -52,8 +52,8 @@ func (c *chunkCache) getChunk(start ids.Position) *chunk {
 }
 
 func (c *chunk) compress(buffer []byte, log *wal.Log, limit ids.Position) {
-	batches, err := log.Read(buffer[:0], c.start, limit, maxShipBytes)
-	if err != nil || len(batches) > wire.MaxCompressibleBytes {
+	batches, err := log.ReadBounded(buffer[:0], c.start, limit, maxShipBytes, wire.MaxCompressibleBytes)
+	if err != nil {
 		return // The uncompressed read that follows reports err.
 	}
 	c.length = ids.Position(len(batches))

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +11,13 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// maxShipBytes bounds the log in one frame, unless a single batch is larger,
-// and so the memory that a stuck sender holds.
-const maxShipBytes = 512 << 10
+const (
+	// maxShipBytes bounds the log in one frame, unless a single batch is larger.
+	maxShipBytes = 512 << 10
+	// maxBufferedBatchBytes is the largest batch that a sender reads whole, and so
+	// the memory that a stuck one holds.
+	maxBufferedBatchBytes = 3 * maxShipBytes
+)
 
 // ErrLinkClosed is returned by Encode once the Node has closed the link.
 var ErrLinkClosed = errors.New("replication link is closed")
@@ -130,6 +135,8 @@ type Output struct {
 	limit ids.Position
 	// chunks is set if that log is to be compressed.
 	chunks *chunkCache
+	// large is the batch that Encode left to SendRemainder, or nil.
+	large *wal.LargeBatchError
 }
 
 // TakeOutput returns the next frame to send on link, if there is one. The
@@ -157,9 +164,9 @@ func (n *Node) TakeOutput(now time.Time, link *Link) (Output, bool) {
 // GetLogBytes returns how much log is waiting to be shipped.
 func (o *Output) GetLogBytes() int64 { return measureDistance(o.link.cursor, o.limit) }
 
-// Encode returns the frame, reusing the memory of buffer. It may be called
-// while another goroutine uses the Node. After an error the caller must close
-// the connection and call HandleClosed.
+// Encode returns the frame, reusing the memory of buffer, or its start if
+// SendRemainder has more. Both may be called while another goroutine uses the
+// Node. After an error the caller must close the connection and call HandleClosed.
 func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	if o.link.closed.Load() {
 		return nil, ErrLinkClosed // The log may have been truncated since.
@@ -172,16 +179,27 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 			return frame, nil
 		}
 	}
-	frame := o.ship.AppendPrefix(buffer[:0])
+	frame := o.ship.AppendPrefix(buffer[:0], 0)
 	if o.link.cursor >= o.limit {
 		return frame, nil
 	}
-	frame, err := log.Read(frame, o.link.cursor, o.limit, maxShipBytes)
-	if err != nil {
+	frame, err := log.ReadBounded(frame, o.link.cursor, o.limit, maxShipBytes, maxBufferedBatchBytes)
+	batchBytes := len(frame) - wire.ShipPrefixBytes
+	if o.large, _ = errors.AsType[*wal.LargeBatchError](err); o.large != nil {
+		batchBytes = o.large.Header.Length
+	} else if err != nil {
 		return nil, err
 	}
-	o.ship.Batches = frame[wire.ShipPrefixBytes:]
-	o.ship.AppendPrefix(frame[:0]) // Now with the final length.
-	o.link.cursor += ids.Position(len(o.ship.Batches))
+	o.ship.AppendPrefix(frame[:0], batchBytes) // Now with the final length.
+	o.link.cursor += ids.Position(batchBytes)
 	return frame, nil
+}
+
+// SendRemainder passes the rest of the frame, if there is any, to send in pieces.
+// It overwrites buffer, and stays right if the log is truncated meanwhile.
+func (o *Output) SendRemainder(buffer []byte, log *wal.Log, send func([]byte) error) error {
+	if o.large == nil {
+		return nil
+	}
+	return log.StreamBatch(o.large.Header, slices.Grow(buffer[:0], maxShipBytes)[:maxShipBytes], send)
 }

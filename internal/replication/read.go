@@ -134,27 +134,31 @@ func (c *Cursor) MakeHeartbeat(view *ReadView) (wire.ReadData, *wire.Error) {
 
 // Read returns the next message, with about maxBytes of batches in the memory
 // of buffer. It requires HasRecords. The caller must keep Attach messages from
-// being handled between taking view and the end of Read.
-func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (wire.ReadData, *wire.Error) {
-	data, refusal := c.MakeHeartbeat(view)
+// being handled between taking view and the end of Read. If the next batch is
+// longer than both maxBytes and cap(buffer), it only returns that length.
+func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.ReadData, requiredBytes int, refusal *wire.Error) {
+	data, refusal = c.MakeHeartbeat(view)
 	if refusal != nil {
-		return data, refusal
+		return data, 0, refusal
 	}
 	if !c.isPositioned {
 		point, err := c.log.Seek(c.next)
 		if err != nil {
-			return data, c.explainFailure(view, err)
+			return data, 0, c.explainFailure(view, err)
 		}
 		c.position, c.isPositioned = point.Position, true
 	}
-	batches, err := c.log.Read(buffer[:0], c.position, view.Saved.Position, maxBytes)
+	batches, err := c.log.ReadBounded(buffer[:0], c.position, view.Saved.Position, maxBytes, cap(buffer))
+	if large, isLarge := errors.AsType[*wal.LargeBatchError](err); isLarge {
+		return data, large.Header.Length, nil
+	}
 	if err != nil {
-		return data, c.explainFailure(view, err)
+		return data, 0, c.explainFailure(view, err)
 	}
 	deliveredBytes := 0
 	for batch, err := range record.Batches(batches) {
 		if err != nil {
-			return data, c.explainFailure(view, err)
+			return data, 0, c.explainFailure(view, err)
 		}
 		deliveredBytes += batch.Length
 		if c.next = min(max(c.next, batch.End().Offset), c.end); c.IsFinished() {
@@ -163,7 +167,7 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (wire.ReadDat
 	}
 	c.position += ids.Position(deliveredBytes)
 	data.To, data.Batches = c.next, batches[:deliveredBytes]
-	return data, nil
+	return data, 0, nil
 }
 
 func (c *Cursor) explainFailure(view *ReadView, err error) *wire.Error {

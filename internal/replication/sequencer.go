@@ -12,6 +12,8 @@ const (
 	// targetBatchBytes is the size at which a batch is sealed without waiting
 	// for the flush in progress.
 	targetBatchBytes = 256 << 10
+	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
+	maxRetainedBatchBytes = 8 << 20
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
 	maxCheckpointBytes = 16 << 20
 )
@@ -104,5 +106,8 @@ func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
 	})
 	s.end, s.lastChecksum = batch.End(), batch.Checksum
 	s.open, s.openRecordCount = s.open[:record.HeaderSize], 0
+	if cap(s.open) > maxRetainedBatchBytes {
+		s.open = make([]byte, record.HeaderSize)
+	}
 	return s.log.Append(batch.Bytes)
 }

@@ -17,13 +17,24 @@ var (
 	errInvalid = errors.New("no valid batch")
 )
 
+// readLimit holds the arguments of ReadBounded.
+type readLimit struct{ maxBytes, maxBatchBytes int }
+
+func newReadLimit(maxBytes int) readLimit { return readLimit{maxBytes, record.MaxBatchBytes} }
+
 // Read appends to buffer the whole batches of [from, min(to, End)), unflushed
 // ones included: at least one if the range is not empty, and more while they
 // fit in maxBytes. It may stop early at the end of a segment or before damage.
 // Batches that come from disk are verified.
-func (l *Log) Read(buffer []byte, from, to ids.Position, maxBytes int) (result []byte, err error) {
+func (l *Log) Read(buffer []byte, from, to ids.Position, maxBytes int) ([]byte, error) {
+	return l.ReadBounded(buffer, from, to, maxBytes, record.MaxBatchBytes)
+}
+
+// ReadBounded is Read, except that it returns a *LargeBatchError if the first
+// batch is longer than both maxBytes and maxBatchBytes.
+func (l *Log) ReadBounded(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int) (result []byte, err error) {
 	err = l.retryIfStale(func(view *snapshot) (err error) {
-		result, err = l.readBatches(view, buffer, Range{from, to}, maxBytes, view.cacheStart)
+		result, err = l.readBatches(view, buffer, Range{from, to}, readLimit{maxBytes, maxBatchBytes}, view.cacheStart)
 		return err
 	})
 	if err != nil {
@@ -49,7 +60,7 @@ func (l *Log) retryIfStale(read func(*snapshot) error) error {
 
 // readBatches reads from disk if the range starts before diskEnd, and
 // otherwise from the cache.
-func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, maxBytes int, diskEnd ids.Position) ([]byte, error) {
+func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, limit readLimit, diskEnd ids.Position) ([]byte, error) {
 	span.To = min(span.To, view.End.Position)
 	switch {
 	case span.From < view.First.Position:
@@ -59,9 +70,9 @@ func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, maxBytes in
 	case span.From >= span.To:
 		return buffer, nil
 	case span.From < diskEnd:
-		return l.readFromDisk(view, buffer, span, maxBytes, l.readSegment)
+		return l.readFromDisk(view, buffer, span, limit, l.readSegment)
 	}
-	result, err := fetchBatches(buffer, span, maxBytes, false, l.copyFromCache)
+	result, err := fetchBatches(buffer, span, limit, false, l.copyFromCache)
 	if errors.Is(err, errInvalid) {
 		err = newBoundaryError(span)
 	}
@@ -72,7 +83,7 @@ func newBoundaryError(span Range) error {
 	return fmt.Errorf("%w: no batch starts at position %d and ends by %d", ErrOutOfRange, span.From, span.To)
 }
 
-func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, maxBytes int,
+func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, limit readLimit,
 	read func(segment, []byte, ids.Position) error,
 ) ([]byte, error) {
 	source := view.findExtent(span.From)
@@ -80,7 +91,7 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, maxBytes i
 	if err := l.checkKnownDamage(span.From); err != nil {
 		return nil, err
 	}
-	result, err := fetchBatches(buffer, span, maxBytes, true, func(destination []byte, position ids.Position) error {
+	result, err := fetchBatches(buffer, span, limit, true, func(destination []byte, position ids.Position) error {
 		return read(source.segment, destination, position)
 	})
 	if errors.Is(err, errInvalid) || isMediaError(err) {
@@ -91,14 +102,14 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, maxBytes i
 
 // fetchBatches appends to buffer the leading valid batches of span, whose
 // bytes it gets from fetch. It returns errInvalid if there is none.
-func fetchBatches(buffer []byte, span Range, maxBytes int, verify bool, fetch func([]byte, ids.Position) error) ([]byte, error) {
+func fetchBatches(buffer []byte, span Range, limit readLimit, verify bool, fetch func([]byte, ids.Position) error) ([]byte, error) {
 	start, spanBytes := len(buffer), int(span.To-span.From)
 	extend := func(length int) error {
 		fetchedBytes := len(buffer) - start
 		buffer = slices.Grow(buffer, length-fetchedBytes)[:start+length]
 		return fetch(buffer[start+fetchedBytes:], span.From+ids.Position(fetchedBytes))
 	}
-	if err := extend(min(spanBytes, max(maxBytes, record.HeaderSize))); err != nil {
+	if err := extend(min(spanBytes, max(limit.maxBytes, record.HeaderSize))); err != nil {
 		return nil, err
 	}
 	first, err := record.ParseHeader(buffer[start:])
@@ -106,6 +117,9 @@ func fetchBatches(buffer []byte, span Range, maxBytes int, verify bool, fetch fu
 		return nil, errInvalid
 	}
 	if first.Length > len(buffer)-start {
+		if first.Length > limit.maxBatchBytes {
+			return nil, &LargeBatchError{Header: first}
+		}
 		if err := extend(first.Length); err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 
 func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, error) {
 	source := view.findExtent(l.scrubPosition)
-	buffer, err := l.readFromDisk(view, buffer, Range{l.scrubPosition, noLimit}, maxBytes, l.readSegmentDirectly)
+	buffer, err := l.readFromDisk(view, buffer, Range{l.scrubPosition, noLimit}, newReadLimit(maxBytes), l.readSegmentDirectly)
 	if errors.Is(err, ErrDamaged) {
 		if damaged, found := l.findDamage(l.scrubPosition); found {
 			l.scrubPosition = damaged.To
@@ -61,7 +61,7 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 // a flush has stored its block again, or the read error was transient.
 func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) {
 	span := Range{max(damaged.From, source.start.Position), min(damaged.To, source.end.Position)}
-	valid, err := fetchBatches(nil, span, digestReadBytes, true, func(destination []byte, position ids.Position) error {
+	valid, err := fetchBatches(nil, span, newReadLimit(digestReadBytes), true, func(destination []byte, position ids.Position) error {
 		return l.readSegmentDirectly(source.segment, destination, position)
 	})
 	l.mutex.Lock()
@@ -117,7 +117,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 				return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, to, view.End.Position)
 			}
 			if stepBytes > 0 && position >= view.First.Position && position < view.Durable.Position {
-				buffer, err = l.readFromDisk(view, buffer[:0], Range{position, to}, stepBytes, l.readSegmentDirectly)
+				buffer, err = l.readFromDisk(view, buffer[:0], Range{position, to}, newReadLimit(stepBytes), l.readSegmentDirectly)
 				return err
 			}
 			if position >= view.First.Position {
@@ -125,7 +125,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 					l.dropCache(source.segment)
 				}
 			}
-			buffer, err = l.readBatches(view, buffer[:0], Range{position, to}, digestReadBytes, view.Durable.Position)
+			buffer, err = l.readBatches(view, buffer[:0], Range{position, to}, newReadLimit(digestReadBytes), view.Durable.Position)
 			return err
 		})
 		if err != nil {

@@ -46,7 +46,7 @@ func (l *Log) findBatch(view *snapshot, owner extent, isAfter func(ids.Point) bo
 		if header, err := l.peekHeader(view, owner.segment, start.Position); err == nil && header.Start == start && header.End() == end {
 			return start, end, nil
 		}
-		buffer, err = l.readBatches(view, buffer[:0], Range{start.Position, end.Position}, indexInterval, view.cacheStart)
+		buffer, err = l.readBatches(view, buffer[:0], Range{start.Position, end.Position}, newReadLimit(indexInterval), view.cacheStart)
 		if errors.Is(err, ErrDamaged) {
 			if start, err = l.skipDamage(view, start, end, isAfter, err); err == nil {
 				continue
@@ -98,7 +98,7 @@ func (l *Log) peekHeader(view *snapshot, owner segment, position ids.Position) (
 
 // readBatch returns the batch at position, which is before End.
 func (l *Log) readBatch(view *snapshot, position ids.Position) (record.Batch, error) {
-	data, err := l.readBatches(view, nil, Range{position, view.End.Position}, 0, view.cacheStart)
+	data, err := l.readBatches(view, nil, Range{position, view.End.Position}, newReadLimit(0), view.cacheStart)
 	if err != nil {
 		return record.Batch{}, err
 	}

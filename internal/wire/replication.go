@@ -64,11 +64,13 @@ const (
 )
 
 // AppendFrame implements Message.
-func (s *Ship) AppendFrame(buffer []byte) []byte { return append(s.AppendPrefix(buffer), s.Batches...) }
+func (s *Ship) AppendFrame(buffer []byte) []byte {
+	return append(s.AppendPrefix(buffer, len(s.Batches)), s.Batches...)
+}
 
-// AppendPrefix appends the frame up to, but not including, the batches.
-func (s *Ship) AppendPrefix(buffer []byte) []byte {
-	return s.appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+len(s.Batches)))
+// AppendPrefix appends the frame up to, but not including, batches of batchBytes.
+func (s *Ship) AppendPrefix(buffer []byte, batchBytes int) []byte {
+	return s.appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+batchBytes))
 }
 
 func (s *Ship) appendFields(buffer []byte) []byte {

@@ -70,6 +70,12 @@ func (e *linkEnd) sendFrames() {
 func (e *linkEnd) encodeFrame(output replication.Output) {
 	n := e.node
 	frame, err := output.Encode(n.sim.frameBuffer, n.log)
+	if err == nil {
+		err = output.SendRemainder(nil, n.log, func(piece []byte) error {
+			frame = append(frame, piece...)
+			return nil
+		})
+	}
 	if err != nil {
 		n.core.HandleClosed(n.readClock(), e.link, err)
 		return

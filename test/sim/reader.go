@@ -17,6 +17,7 @@ type reader struct {
 	// node and cursor are the current stream, if cursor is not nil.
 	node    *nodeShell
 	cursor  *replication.Cursor
+	buffer  []byte
 	request wire.ReadRequest
 	// last holds the record before next. It is nil until the first record.
 	last *batch
@@ -65,8 +66,10 @@ func (r *reader) readMessage() {
 	if !r.cursor.HasRecords(&view) {
 		_, refusal := r.cursor.MakeHeartbeat(&view)
 		r.handleRefusal(refusal)
-	} else if data, refusal := r.cursor.Read(nil, &view, drawElement(s.random, 1, 1000, 256<<10)); refusal != nil {
+	} else if data, requiredBytes, refusal := r.cursor.Read(r.buffer, &view, drawElement(s.random, 1, 1000, 256<<10)); refusal != nil {
 		r.handleRefusal(refusal)
+	} else if requiredBytes > 0 {
+		r.buffer = make([]byte, requiredBytes)
 	} else if !n.hasEnded {
 		r.checkData(&data)
 	}
