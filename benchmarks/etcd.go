@@ -37,9 +37,9 @@ func prepareEtcd(ctx context.Context) (*system, error) {
 		name: etcdName, sweepConnections: 16,
 		description: version + ", writes to the leader, a transaction for a batch; 2 of 3 replicas flush",
 		shapes: map[string][]shape{
-			scenarioConcurrent:   {{Connections: 100, Depth: 10}, {Connections: 12, Depth: 250}},
-			scenarioBatched:      {{Connections: 16, Depth: 4, BatchSize: 128}, {Connections: 16, BatchSize: 1000}, {Connections: 16, Depth: 2, BatchSize: 256, Mode: modePacked}},
-			scenarioBatchedSmall: {{Connections: 16, Depth: 4, BatchSize: 128}, {Connections: 16, BatchSize: 1000}, {Connections: 16, Depth: 2, BatchSize: 2000, Mode: modePacked}},
+			scenarioConcurrent:   {{Connections: 12, Depth: 250}},
+			scenarioBatched:      {{Connections: 16, BatchSize: 1000}, {Connections: 16, Depth: 2, BatchSize: 256, Mode: modePacked}},
+			scenarioBatchedSmall: {{Connections: 16, BatchSize: 1000}, {Connections: 16, Depth: 2, BatchSize: 2000, Mode: modePacked}},
 		},
 		runCluster: newPeerRunner(func(_ context.Context, group *servers) (peer, error) {
 			return &etcd{servers: group, executable: executable}, nil

@@ -62,7 +62,7 @@ func prepareNATS(ctx context.Context, name string) (*system, error) {
 	prepared := &system{
 		name: name, sweepConnections: 16,
 		description: version + ", JetStream R3, default sync_interval; no replica flushes, so not durable",
-		shapes:      map[string][]shape{scenarioConcurrent: {{Connections: 3000}, {Connections: 12, Depth: 250}}},
+		shapes:      map[string][]shape{scenarioConcurrent: {{Connections: 4, Depth: 750}, {Connections: 12, Depth: 250}}},
 	}
 	syncSetting := ""
 	if name == natsName {

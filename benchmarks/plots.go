@@ -67,7 +67,7 @@ func alignLatencyAxes(panels []*plot.Plot) {
 		low, high = min(low, panel.Y.Min), max(high, panel.Y.Max)
 	}
 	for _, panel := range panels {
-		panel.Y.Min, panel.Y.Max = low/1.5, high*3
+		panel.Y.Min, panel.Y.Max = low/2.5, high*3
 	}
 }
 
@@ -101,6 +101,7 @@ func writeTimelinePlot(r *results, path string) error {
 			continue
 		}
 		panel := newLatencyPanel(titles[current.Scenario]+" at "+formatNumber(float64(current.Rate))+" records/s, 14 processes", "Seconds")
+		panel.Legend.Top, panel.Legend.Left, panel.Legend.XOffs, panel.Legend.YOffs = false, false, 0, vg.Points(4) // The events are labeled at the top.
 		for index, name := range []string{"p50", "p99"} {
 			var points plotter.XYs
 			for _, point := range current.Timeline.Points {

@@ -23,7 +23,7 @@ const (
 	maxPostgresPoolSize  = 1000
 	postgresSegmentBytes = 64 << 20
 	// postgresPrefillRate, in bytes for each second of a trial, sizes the recycled WAL.
-	postgresPrefillRate = 500 << 20
+	postgresPrefillRate = 640 << 20
 	// pgoutputHeaderBytes precedes a message with an empty prefix: type, flags, LSN, prefix and length.
 	pgoutputHeaderBytes = 1 + 1 + 8 + 1 + 4
 )
@@ -81,8 +81,8 @@ func (s *suite) preparePostgres(ctx context.Context) (*system, error) {
 		description: version + ", two synchronous standbys, pg_logical_emit_message, recycled WAL; 3 of 3 replicas flush",
 		shapes: map[string][]shape{
 			scenarioConcurrent:   {{Connections: 128}, {Connections: 512}, {Connections: 256, Mode: modeCommitDelay}},
-			scenarioBatched:      {{Connections: 16, BatchSize: 512}, {Connections: 64, BatchSize: 128}, {Connections: 32, BatchSize: 256, Mode: modePacked}},
-			scenarioBatchedSmall: {{Connections: 16, BatchSize: 2000}, {Connections: 64, BatchSize: 500}, {Connections: 32, BatchSize: 2000, Mode: modePacked}},
+			scenarioBatched:      {{Connections: 32, BatchSize: 256}, {Connections: 32, BatchSize: 256, Mode: modePacked}},
+			scenarioBatchedSmall: {{Connections: 16, BatchSize: 2000}, {Connections: 32, BatchSize: 2000, Mode: modePacked}},
 		},
 		runCluster: newPeerRunner(func(ctx context.Context, group *servers) (peer, error) {
 			p := &postgres{servers: group, binaryDirectory: directory, pool: make(chan *pgx.Conn, maxPostgresPoolSize)}
