@@ -5,8 +5,11 @@ import (
 	"sync"
 )
 
-// maxPooledOutputBytes is the largest ciphertext buffer that is reused.
+// maxPooledOutputBytes is the largest ciphertext buffer that is reused, and the most that a
+// polled socket keeps for a peer that does not read.
 const maxPooledOutputBytes = 2 << 20
+
+var errOutputFull = errors.New("the peer reads none of the output that it causes")
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -20,16 +23,27 @@ type output struct {
 	pending *[]byte
 }
 
-// Write implements net.Conn.
+// Write implements net.Conn. On a polled socket it never blocks: crypto/tls also writes from
+// Read, for a key update or an alert, and so on the goroutine that would have to wake it.
 func (s *socket) Write(ciphertext []byte) (int, error) {
+	isPolled := s.polled.Load() != nil
 	s.output.mutex.Lock()
-	if pending := s.output.pending; pending != nil {
-		*pending = append(*pending, ciphertext...)
+	isCollecting := s.output.pending != nil
+	if !isCollecting && !isPolled {
 		s.output.mutex.Unlock()
+		return s.writeAll(ciphertext)
+	}
+	defer s.output.mutex.Unlock()
+	s.output.startCollecting()
+	if isPolled && len(*s.output.pending) > maxPooledOutputBytes {
+		return 0, errOutputFull
+	}
+	*s.output.pending = append(*s.output.pending, ciphertext...)
+	if isCollecting {
 		return len(ciphertext), nil
 	}
-	s.output.mutex.Unlock()
-	return s.writeAll(ciphertext)
+	_, err := s.tryFlush() // What does not fit goes out ahead of the next frame.
+	return len(ciphertext), err
 }
 
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
@@ -70,6 +84,11 @@ func (c *Conn) TrySend(data []byte) (isComplete bool, err error) {
 	s := c.getSocket()
 	s.output.mutex.Lock()
 	defer s.output.mutex.Unlock()
+	return s.tryFlush()
+}
+
+// tryFlush sends as much pending output as fits. The caller holds output.mutex.
+func (s *socket) tryFlush() (isComplete bool, err error) {
 	pending := s.output.pending
 	byteCount, err := s.getStream().write(*pending, false)
 	if errors.Is(err, ErrWouldBlock) {
@@ -112,12 +131,16 @@ func (c *Conn) getSocket() *socket {
 func (c *Conn) encrypt(data []byte) error {
 	collected := &c.getSocket().output
 	collected.mutex.Lock()
-	if collected.pending == nil {
-		collected.pending, _ = outputPool.Get().(*[]byte)
-	}
+	collected.startCollecting()
 	collected.mutex.Unlock()
 	_, err := c.Write(data)
 	return err
+}
+
+func (o *output) startCollecting() {
+	if o.pending == nil {
+		o.pending, _ = outputPool.Get().(*[]byte)
+	}
 }
 
 func (o *output) release() {

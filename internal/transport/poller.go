@@ -79,7 +79,7 @@ func (p *Poller) Close() {
 
 // Add takes conn over from the Go runtime; its deadlines no longer work. From now on only
 // onReadable may read it. That function must not block, and is called again only after new input
-// or RequestPoll, so it should read until ErrWouldBlock.
+// or RequestPoll, so it should read until ErrWouldBlock. Send and TrySend write to it.
 func (p *Poller) Add(conn *Conn, onReadable func()) error {
 	target := conn.getSocket()
 	stream := &polledStream{
@@ -94,7 +94,6 @@ func (p *Poller) Add(conn *Conn, onReadable func()) error {
 	}); err != nil || duplicateErr != nil {
 		return errors.Join(err, os.NewSyscallError("fcntl", duplicateErr))
 	}
-	stream.shard.setStream(stream.descriptor, stream)
 	target.polled.Store(stream)
 	if err := target.Conn.Close(); err != nil { // A concurrent Close came first.
 		stream.close()
@@ -220,6 +219,10 @@ func (s *polledStream) arm(operation int) error {
 	defer s.mutex.RUnlock()
 	if s.isClosed {
 		return net.ErrClosed
+	}
+	if operation == unix.EPOLL_CTL_ADD {
+		// No earlier, because the shard may still hold an event for the descriptor's previous use.
+		s.shard.setStream(s.descriptor, s)
 	}
 	return s.shard.control(operation, s.descriptor, pollEvents)
 }
