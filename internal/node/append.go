@@ -25,6 +25,10 @@ func (s *Server) tryAdmit(payloadBytes int) bool {
 	return payloadBytes <= record.MaxPayloadBytes && s.appendBudget.TryAcquire(int64(payloadBytes+appendOverheadBytes))
 }
 
+// isBudgetAwaited reports whether an append waits in admit. The semaphore serves
+// in order, so it then refuses even a request for nothing.
+func (s *Server) isBudgetAwaited() bool { return !s.appendBudget.TryAcquire(0) }
+
 // admit waits for budget for an append.
 func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
 	if payloadBytes > record.MaxPayloadBytes {

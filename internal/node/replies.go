@@ -135,6 +135,8 @@ func (c *session) finishWrite(written outbox, err error) {
 	c.requestBytes -= written.requestBytes
 	if c.isWriting = len(c.outbox.frames) > 0; c.isWriting {
 		go c.writeReplies()
+	} else if c.isEnding && c.requestCount == 0 {
+		c.close()
 	} else {
 		c.outbox.frames = written.frames[:0]
 	}

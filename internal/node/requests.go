@@ -13,8 +13,10 @@ const (
 	// maxHeadBytes is the part of a frame that is read before it is admitted. It
 	// bounds any request but an append, and holds most appends whole.
 	maxHeadBytes = 16 << 10
-	// bodyTimeout bounds how long a slow sender can sit on admitted budget.
-	bodyTimeout = 30 * time.Second
+	// While others wait for budget, an admitted append is refused if none of its
+	// body has arrived for bodyStallTimeout, or it is incomplete after bodyTimeout.
+	bodyStallTimeout = 250 * time.Millisecond
+	bodyTimeout      = 10 * time.Second
 
 	discardEverything = math.MaxInt
 )
@@ -25,9 +27,9 @@ type stage uint8
 const (
 	stageHeader stage = iota
 	stageHead
-	// stageQueued: a goroutine waits for admission. stageAdmitted: it got it.
+	// stageQueued: a goroutine waits for admission.
 	stageQueued
-	stageAdmitted
+	// stageRest holds budget, and reads the part of an append after its head.
 	stageRest
 	// stageDiscard skips the rest of a refused request.
 	stageDiscard
@@ -84,15 +86,8 @@ func (c *session) advance() error {
 		return c.finishHeader()
 	case stageHead:
 		return c.finishHead()
-	case stageAdmitted:
-		c.awaitRest()
 	case stageRest:
-		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
-		if refusal := c.server.submit(message, c); refusal != nil {
-			c.refuseAppend(message, refusal)
-		} else {
-			in.awaitHeader()
-		}
+		c.finishAppend()
 	case stageQueued, stageDiscard:
 		c.discardInput()
 	}
@@ -133,7 +128,7 @@ func (c *session) finishHead() error {
 		c.refuseAppend(message, wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and appending needs role %s",
 			peer.Name, peer.Role, pki.RoleWriter))
 	case c.server.tryAdmit(payloadBytes):
-		in.stage = stageAdmitted
+		c.awaitRest()
 	default:
 		in.stage = stageQueued
 		go c.awaitAdmission(message, payloadBytes)
@@ -152,7 +147,7 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 	case refusal != nil:
 		c.refuseAppend(message, refusal)
 	default:
-		c.inbox.stage = stageAdmitted
+		c.awaitRest()
 	}
 	c.conn.RequestPoll()
 }
@@ -162,17 +157,54 @@ func (c *session) refuseAppend(message wire.Append, refusal *wire.Error) {
 	if c.queueResult(time.Now(), new(makeRefusal(message, refusal)), in.getPayloadBytes()) {
 		c.writeReplies()
 	}
-	in.awaitDiscard(in.bodyLength - len(*in.body))
+	in.awaitDiscard(in.bodyLength - len(*in.body) + len(in.missing))
 }
 
+// awaitRest continues an append that has been admitted. Its budget must not
+// depend on another poll, which a client that neither reads nor writes never gets.
 func (c *session) awaitRest() {
 	in := &c.inbox
-	in.stage = stageRest
-	if head := in.body; len(*head) < in.bodyLength {
-		in.body = getBuffer(in.bodyLength)
-		in.missing = (*in.body)[copy(*in.body, *head):]
-		putBuffer(head)
-		in.bodyTimer = time.AfterFunc(bodyTimeout, c.close)
+	head := in.body
+	if len(*head) == in.bodyLength {
+		c.finishAppend()
+		return
+	}
+	in.stage, in.body = stageRest, getBuffer(in.bodyLength)
+	in.missing = (*in.body)[copy(*in.body, *head):]
+	putBuffer(head)
+	c.watchBody(time.Now().Add(bodyTimeout))
+}
+
+// watchBody keeps a sender that has stopped in the middle of an append from
+// holding budget that other writers need.
+func (c *session) watchBody(deadline time.Time) {
+	in := &c.inbox
+	missingBytes := len(in.missing)
+	var timer *time.Timer
+	timer = time.AfterFunc(bodyStallTimeout, func() {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		if in.bodyTimer != timer {
+			return
+		}
+		if isProgressing := len(in.missing) < missingBytes && time.Now().Before(deadline); isProgressing || !c.server.isBudgetAwaited() {
+			c.watchBody(deadline)
+			return
+		}
+		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
+		c.server.returnBudget(1, in.getPayloadBytes())
+		c.refuseAppend(message, wire.NewError(wire.CodeOverloaded, "%s is overloaded, and the last %d bytes of this append were slow to arrive",
+			c.server.process.Name, len(in.missing)))
+	})
+	in.bodyTimer = timer
+}
+
+func (c *session) finishAppend() {
+	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
+	if refusal := c.server.submit(message, c); refusal != nil {
+		c.refuseAppend(message, refusal)
+	} else {
+		c.inbox.awaitHeader()
 	}
 }
 
@@ -190,7 +222,7 @@ func (c *session) discardInput() {
 // abandonRequest gives up the request that is being read.
 func (c *session) abandonRequest() {
 	in := &c.inbox
-	if in.stage == stageAdmitted || in.stage == stageRest {
+	if in.stage == stageRest {
 		c.server.returnBudget(1, in.getPayloadBytes())
 	}
 	in.awaitDiscard(discardEverything)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -38,7 +39,9 @@ type session struct {
 	// requestCount and requestBytes cover requests whose reply is not written.
 	requestCount, requestBytes int
 	// isPaused is set while reading waits for those counts to fall.
-	isPaused  bool
+	isPaused bool
+	// isEnding is set once the client has sent its last request.
+	isEnding  bool
 	outbox    outbox
 	isWriting bool
 	// timedSequence is the append whose latency is being measured since timedAt.
@@ -74,15 +77,24 @@ func (c *session) readRequests() {
 	if errors.Is(err, transport.ErrWouldBlock) {
 		return
 	}
+	isHalfClosed := errors.Is(err, io.EOF) && c.inbox.stage != stageRest
 	c.abandonRequest()
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		c.post(refusal, 0)
-		c.inbox.awaitDiscard(discardEverything)
 		c.conn.RequestPoll()
 		time.AfterFunc(refusalLinger, c.close)
-	} else {
+	} else if !isHalfClosed || !c.deferClose() {
 		c.close()
 	}
+}
+
+// deferClose reports whether a reply is outstanding. finishWrite then closes
+// the connection after the last reply.
+func (c *session) deferClose() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isEnding = true
+	return c.requestCount > 0 || c.isWriting
 }
 
 func (c *session) close() { _ = c.conn.Close() }

@@ -1,0 +1,213 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/portset"
+	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+const testTimeout = 30 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testNode is the writable primary of a cluster with no standby and one witness.
+type testNode struct {
+	*Server
+	t      *testing.T
+	dialer *transport.Dialer
+	// stop returns once Serve has.
+	stop func()
+}
+
+// startNode fails the test unless every budget is free once the test's connections are closed.
+func startNode(t *testing.T) *testNode {
+	t.Helper()
+	t.Parallel()
+	ports := portset.New()
+	t.Cleanup(ports.ReleaseAll)
+	describe := func(name string) []config.Node {
+		return []config.Node{{Name: name, Site: "main", Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20}}
+	}
+	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
+	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = 0, 1<<20, time.Minute, record.MaxRecordBytes
+	directory := filepath.Join(t.TempDir(), "cluster")
+	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe("main-1"), Witnesses: describe("witness-1")}, directory))(t)
+	logger := slog.New(slog.DiscardHandler)
+	server := must(New(must(config.LoadProcess(cluster.Bundles[0].Path))(t), logger))(t)
+	voter := must(witness.New(must(config.LoadProcess(cluster.Bundles[1].Path))(t), logger))(t)
+	admin := must(config.LoadContext(cluster.Bundles[2].Path))(t)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	results := make(chan error)
+	go func() { results <- server.Serve(ctx, nil) }()
+	go func() { results <- voter.Serve(ctx, nil) }()
+	n := &testNode{Server: server, t: t, dialer: &transport.Dialer{Credentials: must(pki.Load(admin.TLS))(t), Cluster: admin.Cluster}}
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		requireNoError(t, errors.Join(<-results, <-results))
+	})
+	t.Cleanup(n.stop)
+	t.Cleanup(func() {
+		n.waitUntil("every session has ended", func() bool { return len(n.listSessions()) == 0 })
+		n.waitUntil("every budget is free", func() bool {
+			return n.readers.streamCount.Load() == 0 && n.isBudgetFree(maxAppendBytes) &&
+				n.readers.bytes.TryAcquire(maxReadBytes)
+		})
+	})
+	n.waitUntil("the node is the primary", func() bool {
+		_, err := server.GetBounds(ctx)
+		return err == nil
+	})
+	return n
+}
+
+func (n *testNode) isBudgetFree(byteCount int64) bool {
+	isFree := n.appendBudget.TryAcquire(byteCount)
+	if isFree {
+		n.appendBudget.Release(byteCount)
+	}
+	return isFree
+}
+
+// occupyBudget takes the whole append budget until release is called.
+func (n *testNode) occupyBudget() (release func()) {
+	requireNoError(n.t, n.appendBudget.Acquire(n.t.Context(), maxAppendBytes))
+	release = sync.OnceFunc(func() { n.appendBudget.Release(maxAppendBytes) })
+	n.t.Cleanup(release)
+	return release
+}
+
+func (n *testNode) listSessions() (sessions []*session) {
+	for _, value := range n.sessions.sessions.Range {
+		sessions = append(sessions, value.(*session))
+	}
+	return sessions
+}
+
+func (n *testNode) waitForStage(expected stage, sessionCount int) {
+	n.t.Helper()
+	n.waitUntil("the sessions reach the stage", func() bool {
+		actualCount := 0
+		for _, c := range n.listSessions() {
+			c.reading.Lock()
+			if c.inbox.stage == expected {
+				actualCount++
+			}
+			c.reading.Unlock()
+		}
+		return actualCount == sessionCount
+	})
+}
+
+func (n *testNode) waitUntil(description string, isDone func() bool) {
+	n.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			n.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// testClient is one connection, and one producer.
+type testClient struct {
+	*transport.Conn
+	t        *testing.T
+	producer ids.ProducerID
+	sequence ids.Sequence
+}
+
+func (n *testNode) connect(service wire.Service) *testClient {
+	n.t.Helper()
+	conn := must(n.dialer.Dial(n.t.Context(), wire.Endpoint{Address: n.process.Address}, service))(n.t)
+	n.t.Cleanup(func() { conn.Close() })
+	requireNoError(n.t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	return &testClient{Conn: conn, t: n.t, producer: ids.NewProducerID()}
+}
+
+// encodeAppend returns the frame of the producer's next append.
+func (c *testClient) encodeAppend(data []byte) []byte {
+	c.sequence++
+	return (&wire.Append{
+		Producer: c.producer, Sequence: c.sequence, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset,
+		Payload: record.Payload(nil).AppendRecord(data),
+	}).AppendFrame(nil)
+}
+
+func (c *testClient) send(data []byte) {
+	c.t.Helper()
+	must(c.Write(data))(c.t)
+}
+
+// receive returns the body of the next frame, other than an unrequested Location.
+func (c *testClient) receive(expected wire.Type) []byte {
+	c.t.Helper()
+	for {
+		actual, body, err := c.Frames.ReadFrame(wire.MaxFrameBytes)
+		requireNoError(c.t, err)
+		if actual == expected {
+			return body
+		} else if actual != wire.TypeLocation {
+			c.t.Fatalf("frame type is %d, expected %d", actual, expected)
+		}
+	}
+}
+
+func (c *testClient) requireResult(expected wire.Code) wire.AppendResult {
+	c.t.Helper()
+	result := must(wire.ParseAppendResult(c.receive(wire.TypeAppendResult)))(c.t)
+	if result.Code != expected {
+		c.t.Fatalf("result is %+v, expected code %s", result, expected)
+	}
+	return result
+}
+
+func (c *testClient) requireSaved(data []byte) ids.Offset {
+	c.t.Helper()
+	c.send(c.encodeAppend(data))
+	return c.requireResult(wire.CodeOK).Offset
+}
+
+// awaitFailure discards frames until the connection fails, and returns the cause.
+func (c *testClient) awaitFailure() (err error) {
+	c.t.Helper()
+	for err == nil {
+		_, _, err = c.Frames.ReadFrame(wire.MaxFrameBytes)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.t.Fatal("the connection is still open")
+	}
+	return err
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		requireNoError(t, err)
+		return value
+	}
+}
