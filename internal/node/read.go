@@ -179,6 +179,8 @@ type readStream struct {
 	deliver func(*wire.ReadData) error
 	// reservedBytes is the budget to take for the next message.
 	reservedBytes int
+	// dueAt is the earliest time for the next message.
+	dueAt time.Time
 }
 
 func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
@@ -188,7 +190,8 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.server.viewChanged.subscribe()
 		if view = query(r.server, r.server.core.GetReadView); r.cursor.HasRecords(&view) {
-			err = r.sendRecords(ctx)
+			time.Sleep(time.Until(r.dueAt))
+			err = r.sendRecords(ctx, view.IsPrimary)
 			continue
 		}
 		select {
@@ -211,7 +214,7 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 	return r.deliver(&data)
 }
 
-func (r *readStream) sendRecords(ctx context.Context) error {
+func (r *readStream) sendRecords(ctx context.Context, isPrimary bool) error {
 	budget, reservedBytes := r.server.readers.bytes, r.reservedBytes
 	if err := budget.Acquire(ctx, int64(reservedBytes)); err != nil {
 		return err
@@ -225,7 +228,21 @@ func (r *readStream) sendRecords(ctx context.Context) error {
 		return err // A large batch is read once there is budget for it.
 	}
 	r.server.metrics.readBytes.Add(float64(len(data.Batches)))
+	if isPrimary {
+		r.scheduleNextMessage(len(data.Batches))
+	}
 	return r.deliver(&data)
+}
+
+func (r *readStream) scheduleNextMessage(byteCount int) {
+	r.server.update(func(now time.Time) {
+		// One tick of credit makes up for sleeps that end late.
+		if earliest := now.Add(-replication.TickInterval); r.dueAt.Before(earliest) {
+			r.dueAt = earliest
+		}
+		// A longer silence would make the client reconnect.
+		r.dueAt = r.dueAt.Add(min(r.server.core.PaceRead(r.cursor, byteCount), wire.ReadHeartbeatInterval))
+	})
 }
 
 func (r *readStream) readLog(ctx context.Context, buffer []byte) (data wire.ReadData, requiredBytes int, err error) {

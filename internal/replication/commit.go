@@ -82,6 +82,7 @@ func (p *primary) advanceSaved(now time.Time) {
 		node.caughtUp = true
 		node.raiseSaved(durable)
 		p.resolveWaiters()
+		p.pacer.handleSaved(now, durable.Position)
 	}
 	p.confirmTerm(node.getStampTime(echo))
 }

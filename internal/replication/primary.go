@@ -41,6 +41,7 @@ type primary struct {
 	copyStart ids.Point
 
 	writeRate rateMeter
+	pacer     catchUpPacer
 	// switchoverSince is when the pending switchover request was first seen.
 	switchoverSince time.Time
 }
@@ -58,6 +59,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
 	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}}
 	p.copyStart = n.log.GetState().First
+	p.pacer.bytesPerSecond = catchUpBytesPerSecond
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
@@ -202,6 +204,7 @@ func (p *primary) sealBatch(now time.Time) {
 		p.node.halt(now, fmt.Errorf("append a batch: %w", err))
 		return
 	}
+	p.pacer.handleSealed(now, p.sequencer.end.Position)
 	p.wakeWaitSet()
 }
 

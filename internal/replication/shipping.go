@@ -15,10 +15,6 @@ const (
 	// heartbeatInterval is the longest silence on a link. It bounds the
 	// staleness of an idle standby.
 	heartbeatInterval = 50 * time.Millisecond
-	// catchUpBytesPerSecond is how much faster than the writes a lagging standby
-	// is fed. Without writes there is no limit.
-	catchUpBytesPerSecond = 64 << 20
-	catchUpBytesPerTick   = catchUpBytesPerSecond / ids.Position(time.Second/TickInterval)
 	// A standby is caught up if it lacks no more than caughtUpBytes plus what is
 	// written in caughtUpInterval and a round trip.
 	caughtUpBytes    = 1 << 20
@@ -69,14 +65,18 @@ func (p *primary) takeTurn(now time.Time, s *standby) {
 	saved := p.node.saved.Position
 	s.quotaEnd = math.MaxUint64
 	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		catchUpBytes := catchUpBytesPerSecond * min(now.Sub(s.turnAt), TickInterval).Seconds()
+		catchUpBytes := float64(p.pacer.bytesPerSecond) * min(now.Sub(s.turnAt), TickInterval).Seconds()
 		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + ids.Position(catchUpBytes)
 	}
 	s.limit, s.turnAt = saved, now
+	isFedInTurns := !s.isAwaited && s.isShippable() && !s.isRelayed()
+	if isFedInTurns && s.quotaEnd < saved {
+		p.pacer.hasLaggingStandby = true
+	}
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
-	} else if !s.isAwaited && s.isShippable() && !s.isRelayed() && s.shipped < saved {
+	} else if isFedInTurns && s.shipped < saved {
 		s.link.connection.Wake()
 	}
 }

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/ids"
+)
+
+// While a primary takes writes, a lagging standby or reader gets the write rate
+// plus a catch-up rate. Without writes there is no limit. journal/scale.md has
+// the measurements.
+const (
+	// minCatchUpBytesPerSecond ends every lag, whatever that costs the writes.
+	minCatchUpBytesPerSecond = 8 << 20
+	// catchUpBytesPerSecond is the initial rate, and the highest for a standby.
+	catchUpBytesPerSecond = 64 << 20
+	catchUpBytesPerTick   = catchUpBytesPerSecond / ids.Position(time.Second/TickInterval)
+	maxReadBytesPerSecond = 4 << 30
+
+	pacingInterval = 100 * time.Millisecond
+	// latencyTolerance keeps jitter from counting as a queue.
+	latencyTolerance = time.Millisecond
+	// maxUnpacedReadBytes is the lag up to which a reader counts as following.
+	maxUnpacedReadBytes = 8 << 20
+)
+
+// catchUpPacer finds the catch-up rate that the primary's disk and network have
+// to spare: it halves the rate whenever the commit latency is a quarter above
+// its baseline, and otherwise raises it by a tenth.
+type catchUpPacer struct {
+	bytesPerSecond int64
+	// baseline is the commit latency with no catching up, or the least allowed.
+	baseline time.Duration
+
+	// One batch at a time is timed: it ends at timedEnd, or that is zero.
+	timedEnd ids.Position
+	sealedAt time.Time
+
+	// The current interval.
+	startedAt                           time.Time
+	totalLatency                        time.Duration
+	sampleCount                         int
+	hasLaggingStandby, hasLaggingReader bool
+}
+
+func (c *catchUpPacer) handleSealed(now time.Time, end ids.Position) {
+	if c.timedEnd == 0 {
+		c.timedEnd, c.sealedAt = end, now
+	}
+}
+
+func (c *catchUpPacer) handleSaved(now time.Time, saved ids.Position) {
+	if c.timedEnd == 0 || saved < c.timedEnd {
+		return
+	}
+	c.totalLatency += now.Sub(c.sealedAt)
+	c.sampleCount++
+	c.timedEnd = 0
+	if now.Sub(c.startedAt) >= pacingInterval {
+		c.adjustRate(c.totalLatency / time.Duration(c.sampleCount))
+		*c = catchUpPacer{bytesPerSecond: c.bytesPerSecond, baseline: c.baseline, startedAt: now}
+	}
+}
+
+func (c *catchUpPacer) adjustRate(latency time.Duration) {
+	isCatchingUp := c.hasLaggingStandby || c.hasLaggingReader
+	if c.baseline == 0 {
+		c.baseline = latency
+	} else if !isCatchingUp || c.bytesPerSecond == minCatchUpBytesPerSecond {
+		// Latency that remains at the lowest rate has another cause.
+		c.baseline += (latency - c.baseline) / 16
+	}
+	switch {
+	case !isCatchingUp:
+		c.bytesPerSecond = catchUpBytesPerSecond
+	case latency > c.baseline+c.baseline/4+latencyTolerance:
+		c.bytesPerSecond = max(c.bytesPerSecond/2, minCatchUpBytesPerSecond)
+	case c.hasLaggingStandby:
+		c.bytesPerSecond = min(c.bytesPerSecond+c.bytesPerSecond/10, catchUpBytesPerSecond)
+	default:
+		c.bytesPerSecond = min(c.bytesPerSecond+c.bytesPerSecond/10, maxReadBytesPerSecond)
+	}
+}
+
+// PaceRead returns the time that a reader must allow for the byteCount bytes
+// that it has just read through cursor. It includes the write rate, or the
+// release of log would overtake a reader that starts at the first offset.
+func (n *Node) PaceRead(cursor *Cursor, byteCount int) time.Duration {
+	p := n.primary
+	if p == nil || p.writeRate.bytesPerSecond == 0 || measureDistance(cursor.position, n.saved.Position) <= maxUnpacedReadBytes {
+		return 0
+	}
+	p.pacer.hasLaggingReader = true
+	return time.Duration(byteCount) * time.Second / time.Duration(p.writeRate.bytesPerSecond+p.pacer.bytesPerSecond)
+}
