@@ -16,8 +16,8 @@ import (
 
 const (
 	// A standby that no write waits for flushes once it has lazyFlushBytes, or
-	// after lazyFlushInterval. Larger writes delay other flushes on the same disk.
-	lazyFlushBytes    = 128 << 10
+	// after lazyFlushInterval.
+	lazyFlushBytes    = 1 << 20
 	lazyFlushInterval = 200 * time.Millisecond
 	// keepaliveInterval is the longest silence of a standby, even while a large
 	// frame is still arriving.
