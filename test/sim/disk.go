@@ -27,6 +27,8 @@ type disk struct {
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool
+	// hasFailedSync is set while reads may show writes that the device lacks.
+	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.
 	isOvercommitted bool
 	// A sync takes syncFactor times its usual time, and none ends before hungUntil.
@@ -143,7 +145,7 @@ func (h *host) flipBit(path string, bitIndex int64) {
 // and reports whether any remains.
 func (h *host) hasFlippedBit() bool {
 	d := h.disk
-	if n := h.getNode(); n != nil && !n.isInsideFlush { // Otherwise the write may yet be lost.
+	if n := h.getNode(); n != nil && !n.isInsideFlush && !d.hasFailedSync { // Otherwise the write may yet be lost.
 		d.flips = slices.DeleteFunc(d.flips, func(flip bitFlip) bool { return d.readByte(flip.path, flip.offset) != int(flip.value) })
 	}
 	return len(d.flips) > 0
@@ -181,6 +183,7 @@ func (p *process) interceptDiskCall(operation vfs.Operation, path string) error 
 	case operation == p.failingOperation:
 		p.sim.trace(p.host, "EIO at: %s %s", operation, path)
 		p.failingOperation, p.hasSeenIOError = "", true
+		p.host.disk.hasFailedSync = p.host.disk.hasFailedSync || operation == vfs.OperationSync
 		return syscall.EIO
 	default:
 		return nil

@@ -185,6 +185,7 @@ func (h *host) cutPower() {
 	h.isPoweredOff = true
 	h.killProcess()
 	h.disk.memory.Crash()
+	h.disk.hasFailedSync = false
 	h.sim.saveImageAfterCrash(h)
 }
 
