@@ -25,7 +25,7 @@ func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
 	s.checker.RecordSavedOffset(call, bounds.SavedOffset)
 	status, err := devcluster.WaitForStatus(waiting, s.admin, findExcessRetention)
 	s.checker.RecordCheck(history.PromiseNoHoldAfterRemoval, err)
-	if status == nil {
+	if status == nil || s.options.ExternalWriter {
 		return call.GetFloor(), err
 	}
 	var reads sync.WaitGroup

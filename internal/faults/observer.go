@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -50,6 +51,15 @@ func (o *observer) listNodeNames() []string {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return slices.Collect(maps.Keys(o.nodeAddresses))
+}
+
+// pickNode returns any data node, removed or not.
+func (o *observer) pickNode() (name, address string) {
+	names := o.listNodeNames()
+	name = names[rand.N(len(names))]
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return name, o.nodeAddresses[name]
 }
 
 // setHalted must be called after a process has stopped, and before it runs again.

@@ -33,24 +33,30 @@ type readCursor struct {
 func (s *Session) startReaders(ctx context.Context) {
 	s.readers.Go(func() { s.followLog(ctx, "") })
 	s.readers.Go(func() { s.followEveryNode(ctx) })
-	for _, probe := range []func(context.Context, string){s.readOldRange, s.readOwnWrites, s.readWithMaxLag} {
-		s.readers.Go(func() {
-			for sleepFor(ctx, retryDelay) {
-				nodes := s.observer.listNodeNames()
-				probing, cancel := context.WithTimeout(ctx, probeTimeout)
-				probe(probing, nodes[rand.N(len(nodes))])
-				cancel()
-			}
-		})
+	for _, probe := range []func(context.Context, string){s.readOldRange, s.readOwnWrites, s.readWithMaxLag, s.readToEnd} {
+		s.repeatOnRandomNodes(ctx, probeTimeout, func(ctx context.Context, node, _ string) { probe(ctx, node) })
 	}
+	s.startHTTPReaders(ctx)
+}
+
+func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration, probe func(ctx context.Context, node, address string)) {
 	s.readers.Go(func() {
-		for sleepFor(ctx, queryInterval) {
-			call := s.checker.BeginCall()
-			if bounds, err := s.client.GetBounds(ctx); err == nil {
-				s.checker.RecordSavedOffset(call, bounds.SavedOffset)
-			}
+		for sleepFor(ctx, retryDelay) {
+			node, address := s.observer.pickNode()
+			probing, cancel := context.WithTimeout(ctx, timeout)
+			probe(probing, node, address)
+			cancel()
 		}
 	})
+}
+
+func (s *Session) querySavedOffsetRepeatedly(ctx context.Context) {
+	for sleepFor(ctx, queryInterval) {
+		call := s.checker.BeginCall()
+		if bounds, err := s.client.GetBounds(ctx); err == nil {
+			s.checker.RecordSavedOffset(call, bounds.SavedOffset)
+		}
+	}
 }
 
 func (s *Session) followEveryNode(ctx context.Context) {
@@ -89,24 +95,44 @@ func (s *Session) readRecords(ctx context.Context, cursor *readCursor, options c
 		if err != nil {
 			return err
 		}
-		if cursor.isReleased {
-			cursor.next, cursor.isReleased = record.Offset, false
-		}
-		if record.Offset >= s.startOffset {
-			s.checker.RecordRead(reader.GetNode(), cursor.next, record.Offset, record.Data)
-		}
-		cursor.next = record.Offset + 1
-		cursor.recordCount++
+		s.recordRead(cursor, reader.GetNode(), record.Offset, record.Data)
 	}
+}
+
+func (s *Session) recordRead(cursor *readCursor, node string, offset ids.Offset, data []byte) {
+	if cursor.isReleased {
+		cursor.next, cursor.isReleased = offset, false
+	}
+	if offset >= s.startOffset {
+		s.checker.RecordRead(node, cursor.next, offset, data)
+	}
+	cursor.next = offset + 1
+	cursor.recordCount++
+}
+
+// pickSavedRange favors recent records. The count may be 0.
+func (s *Session) pickSavedRange() (from, count ids.Offset) {
+	floor := s.checker.GetFloor()
+	maxDistance := min(floor-s.startOffset, ids.Offset(maxRangeAge.Seconds())*ids.Offset(s.options.Rate))
+	distance := rand.N(rand.N(maxDistance+1) + 1)
+	return floor - distance, min(distance, oldRangeLength)
 }
 
 // readOldRange reads from disk what the followers read from memory, and what a
 // node copied or kept across a restart.
 func (s *Session) readOldRange(ctx context.Context, node string) {
-	floor := s.checker.GetFloor()
-	maxDistance := min(floor-s.startOffset, ids.Offset(maxRangeAge.Seconds())*ids.Offset(s.options.Rate))
-	cursor := readCursor{next: floor - rand.N(rand.N(maxDistance+1)+1)}
-	_ = s.readRecords(ctx, &cursor, client.ReadOptions{Node: node, Count: oldRangeLength})
+	from, _ := s.pickSavedRange()
+	_ = s.readRecords(ctx, &readCursor{next: from}, client.ReadOptions{Node: node, Count: oldRangeLength})
+}
+
+// readToEnd checks that a read which names no node has every record that was
+// saved before it began.
+func (s *Session) readToEnd(ctx context.Context, _ string) {
+	call := s.checker.BeginCall()
+	cursor := readCursor{next: max(call.GetFloor(), s.startOffset+oldRangeLength) - oldRangeLength}
+	if errors.Is(s.readRecords(ctx, &cursor, client.ReadOptions{}), io.EOF) {
+		s.checker.RecordFreshRead(call, "the primary", 0, cursor.next)
+	}
 }
 
 func (s *Session) readOwnWrites(ctx context.Context, node string) {

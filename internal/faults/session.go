@@ -40,11 +40,15 @@ type Options struct {
 	MaxPause time.Duration
 	// ExternalFaults must be set unless every fault goes through an Injector.
 	ExternalFaults bool
+	// ExternalWriter means that another program writes the log. The session then
+	// appends and reads no record, and checks saved offsets, samples and epochs.
+	ExternalWriter bool
 }
 
 // Validate returns an error that names the first invalid option.
 func (o Options) Validate() error {
 	switch {
+	case o.ExternalWriter: // The load options are unused.
 	case o.Rate < 1 || o.Connections < 1:
 		return fmt.Errorf("rate (%d) and connections (%d) must be positive", o.Rate, o.Connections)
 	case o.RecordBytes < history.MinRecordBytes || o.RecordBytes > 1<<20:
@@ -53,7 +57,8 @@ func (o Options) Validate() error {
 	return nil
 }
 
-// Session is one checked run. It must be the cluster's only writer.
+// Session is one checked run. It must be the cluster's only writer, unless
+// Options.ExternalWriter is set.
 type Session struct {
 	options     Options
 	checker     *history.Checker
@@ -64,6 +69,8 @@ type Session struct {
 	// isDisturbed lets some writers use timeouts that are short enough to
 	// produce refused and unknown outcomes.
 	isDisturbed atomic.Bool
+
+	httpAppendCount, httpRetryCount, httpRecordCount atomic.Uint64
 
 	stopWriters, stopReaders context.CancelFunc
 	writers, readers         sync.WaitGroup
@@ -80,7 +87,7 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	if err == nil {
 		s.checker, err = history.NewChecker(history.Options{
 			Directory: options.Directory, StartOffset: s.startOffset,
-			MaxPause: cmp.Or(options.MaxPause, PromisedMaxPause), ExternalFaults: options.ExternalFaults,
+			MaxPause: cmp.Or(options.MaxPause, PromisedMaxPause), ExternalFaults: options.ExternalFaults, ExternalWriter: options.ExternalWriter,
 		})
 	}
 	if err != nil {
@@ -93,8 +100,11 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	reading, stopReaders := context.WithCancel(context.WithoutCancel(ctx))
 	s.stopWriters, s.stopReaders = stopWriters, stopReaders
 	s.readers.Go(func() { s.observer.sampleRepeatedly(reading) })
-	s.startReaders(reading)
-	s.startWriters(writing, s.connectWriters(ctx))
+	s.readers.Go(func() { s.querySavedOffsetRepeatedly(reading) })
+	if !options.ExternalWriter {
+		s.startReaders(reading)
+		s.startWriters(writing, s.connectWriters(ctx))
+	}
 	return s, nil
 }
 
@@ -176,6 +186,7 @@ func (s *Session) Finish(ctx context.Context) (*history.Report, error) {
 	}
 	historyErr := s.observer.replayHistory(ctx)
 	report, err := s.checker.Finish(firstRetained)
+	report.HTTPAppends, report.HTTPRetries, report.HTTPRecordsRead = s.httpAppendCount.Load(), s.httpRetryCount.Load(), s.httpRecordCount.Load()
 	return report, errors.Join(ctx.Err(), historyErr, err)
 }
 

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// Of every writerCycle connections, one pipelines, one appends atomically
-	// and one gives up early. The others append single records.
+	// Of every writerCycle connections, one pipelines, one appends atomically,
+	// one gives up early and two use HTTP. The others append single records.
 	writerCycle      = 8
 	atomicSize       = 3
 	pipelineDepth    = 4
@@ -24,9 +24,8 @@ const (
 
 	// The writers rest for quietDuration in each second. Otherwise the log would
 	// never stand still for long enough for a conditional append to succeed.
-	quietDuration          = 40 * time.Millisecond
-	conditionalWriterCount = 2
-	conditionalInterval    = 10 * time.Millisecond
+	quietDuration       = 40 * time.Millisecond
+	conditionalInterval = 10 * time.Millisecond
 
 	connectConcurrency = 32
 )
@@ -39,62 +38,96 @@ type writer struct {
 	records [][]byte
 }
 
+// connection is a writer of either interface, with the call that it repeats.
+type connection struct {
+	connect func(context.Context) error
+	close   func()
+	step    func(context.Context)
+	// recordCount is what one step appends. It is 0 for conditional appends,
+	// which do not count toward the rate.
+	recordCount int
+}
+
+func (s *Session) listConnections() []connection {
+	connections := []connection{
+		s.newConnection(0, (*writer).appendConditionally),
+		s.newConnection(0, (*writer).appendConditionally),
+		s.newHTTPConnection(0, (*httpWriter).appendConditionally),
+	}
+	for index := range s.options.Connections {
+		var next connection
+		switch index % writerCycle {
+		case 1:
+			next = s.newConnection(pipelineDepth, (*writer).appendPipelined)
+		case 2:
+			next = s.newConnection(atomicSize, func(w *writer, ctx context.Context) { w.appendRecords(ctx, atomicSize) })
+		case 3:
+			next = s.newConnection(1, (*writer).appendWithShortTimeout)
+		case 4:
+			next = s.newHTTPConnection(1, (*httpWriter).appendPlain)
+		case 5:
+			next = s.newHTTPConnection(atomicSize, (*httpWriter).appendIdempotently)
+		default:
+			next = s.newConnection(1, func(w *writer, ctx context.Context) { w.appendRecords(ctx, 1) })
+		}
+		connections = append(connections, next)
+	}
+	return connections
+}
+
+func (s *Session) newConnection(recordCount int, step func(*writer, context.Context)) connection {
+	w := &writer{session: s, client: s.client.Clone(), records: s.newRecords()}
+	return connection{w.client.Connect, w.client.Close, func(ctx context.Context) { step(w, ctx) }, recordCount}
+}
+
+func (s *Session) newHTTPConnection(recordCount int, step func(*httpWriter, context.Context)) connection {
+	w := s.newHTTPWriter()
+	return connection{w.connect, w.close, func(ctx context.Context) { step(w, ctx) }, recordCount}
+}
+
 // connectWriters opens every connection before the load starts, so that no
 // append's wait includes the first handshakes.
-func (s *Session) connectWriters(ctx context.Context) []*writer {
+func (s *Session) connectWriters(ctx context.Context) []connection {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	writers := make([]*writer, s.options.Connections+conditionalWriterCount)
+	connections := s.listConnections()
 	var connecting errgroup.Group
 	connecting.SetLimit(connectConcurrency)
-	for index := range writers {
-		writers[index] = s.newWriter()
-		connecting.Go(func() error { return writers[index].client.Connect(ctx) })
+	for _, c := range connections {
+		connecting.Go(func() error { return c.connect(ctx) })
 	}
 	_ = connecting.Wait() // A writer that has not connected does so at its first append.
-	return writers
+	return connections
 }
 
-func (s *Session) startWriters(ctx context.Context, writers []*writer) {
+func (s *Session) startWriters(ctx context.Context, connections []connection) {
 	activeShare := 1 - quietDuration.Seconds()
 	interval := time.Duration(activeShare * float64(time.Second) * float64(s.options.Connections) / float64(s.options.Rate))
-	for index, w := range writers[conditionalWriterCount:] {
+	for _, c := range connections {
 		s.writers.Go(func() {
-			defer w.client.Close()
-			switch index % writerCycle {
-			case 1:
-				repeatPaced(ctx, interval*pipelineDepth, w.appendPipelined)
-			case 2:
-				repeatPaced(ctx, interval*atomicSize, func(ctx context.Context) { w.appendRecords(ctx, atomicSize) })
-			case 3:
-				repeatPaced(ctx, interval, w.appendWithShortTimeout)
-			default:
-				repeatPaced(ctx, interval, func(ctx context.Context) { w.appendRecords(ctx, 1) })
-			}
-		})
-	}
-	for _, w := range writers[:conditionalWriterCount] {
-		s.writers.Go(func() {
-			defer w.client.Close()
+			defer c.close()
 			calling, cancel := extendContext(ctx)
 			defer cancel()
+			if c.recordCount > 0 {
+				repeatPaced(ctx, interval*time.Duration(c.recordCount), func() { c.step(calling) })
+				return
+			}
 			for sleepFor(ctx, conditionalInterval) {
-				w.appendConditionally(calling)
+				c.step(calling)
 			}
 		})
 	}
 }
 
-func (s *Session) newWriter() *writer {
-	w := &writer{session: s, client: s.client.Clone()}
+func (s *Session) newRecords() (records [][]byte) {
 	for range atomicSize {
 		data := make([]byte, s.options.RecordBytes)
 		for index := range data {
 			data[index] = byte(rand.Uint32())
 		}
-		w.records = append(w.records, data)
+		records = append(records, data)
 	}
-	return w
+	return records
 }
 
 // extendContext returns a context that ends some time after ctx does.
@@ -106,12 +139,10 @@ func extendContext(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // repeatPaced calls step once in each interval, outside the quiet periods. It
 // does not make up for the calls that a stall displaced.
-func repeatPaced(ctx context.Context, interval time.Duration, step func(context.Context)) {
-	calling, cancel := extendContext(ctx)
-	defer cancel()
+func repeatPaced(ctx context.Context, interval time.Duration, step func()) {
 	for due := time.Now().Add(rand.N(interval + 1)); sleepFor(ctx, time.Until(due)); {
 		if time.Duration(time.Now().Nanosecond()) >= quietDuration {
-			step(calling)
+			step()
 		}
 		if due = due.Add(interval); time.Since(due) > time.Second {
 			due = time.Now().Add(rand.N(interval + 1))
@@ -125,12 +156,17 @@ func (w *writer) appendRecords(ctx context.Context, recordCount int) {
 	w.recordOutcome(ctx, call, offset, err)
 }
 
-func (w *writer) appendWithShortTimeout(ctx context.Context) {
-	if w.session.isDisturbed.Load() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, minAppendTimeout+rand.N(maxAppendTimeout))
-		defer cancel()
+// shortenTimeout has no effect while the cluster has no fault.
+func (s *Session) shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !s.isDisturbed.Load() {
+		return ctx, func() {}
 	}
+	return context.WithTimeout(ctx, minAppendTimeout+rand.N(maxAppendTimeout))
+}
+
+func (w *writer) appendWithShortTimeout(ctx context.Context) {
+	ctx, cancel := w.session.shortenTimeout(ctx)
+	defer cancel()
 	w.appendRecords(ctx, 1)
 }
 
@@ -142,10 +178,17 @@ func (w *writer) appendConditionally(ctx context.Context) {
 }
 
 func (w *writer) appendPipelined(ctx context.Context) {
+	if rand.N(2) == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = w.session.shortenTimeout(ctx)
+		defer cancel()
+	}
 	pipeline := w.client.NewPipeline(ctx)
+	var calls []history.AppendCall
 	var nextOffset client.Offset
 	for range pipelineDepth {
 		call := w.session.checker.BeginAppend(w.records[0])
+		calls = append(calls, call)
 		recordResult := func(offset client.Offset, err error) {
 			w.recordOutcome(ctx, call, offset, err)
 			if err == nil && offset < nextOffset {
@@ -158,7 +201,9 @@ func (w *writer) appendPipelined(ctx context.Context) {
 			w.recordOutcome(ctx, call, 0, err)
 		}
 	}
-	_ = pipeline.Close() // Each append has recorded its own outcome.
+	if pipeline.Close() != nil {
+		w.session.checker.RecordFailedPipeline(calls)
+	}
 }
 
 func (w *writer) recordOutcome(ctx context.Context, call history.AppendCall, offset client.Offset, err error) {

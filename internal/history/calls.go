@@ -97,6 +97,18 @@ func (c *Checker) RecordUnknown(call AppendCall) {
 	c.recordWait(call, true)
 }
 
+// RecordFailedPipeline records the appends of a pipeline that had a failure, in
+// order of submission. Those that are in the log must be a prefix of them.
+func (c *Checker) RecordFailedPipeline(calls []AppendCall) {
+	numbers := make([]uint64, len(calls))
+	for index, call := range calls {
+		numbers[index] = call.number
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failedPipelines = append(c.failedPipelines, numbers)
+}
+
 // RecordSavedOffset records the result of a linearizable query.
 func (c *Checker) RecordSavedOffset(call Call, savedOffset ids.Offset) {
 	c.mutex.Lock()
@@ -147,7 +159,7 @@ func (c *Checker) observeEnd(call Call, endOffset ids.Offset, source string) {
 // raiseFloor ignores an offset that the appends sent so far cannot reach, so
 // that one wild answer neither fills the disk nor fails every later check.
 func (c *Checker) raiseFloor(endOffset ids.Offset, source string) (plausible bool) {
-	if endOffset > c.options.StartOffset+ids.Offset(c.lastNumber*MaxRecordCount) {
+	if !c.options.ExternalWriter && endOffset > c.options.StartOffset+ids.Offset(c.lastNumber*MaxRecordCount) {
 		c.report.check(PromiseRightAnswers, false, "%s reported offset %d after only %d appends", source, endOffset, c.lastNumber)
 		return false
 	}
@@ -194,6 +206,19 @@ func (c *Checker) locateAppend(number uint64, count uint8, firstOffset ids.Offse
 
 func (c *Checker) getOffsetSlot(offset ids.Offset) *uint64 {
 	return c.offsets.getSlot(uint64(offset - c.options.StartOffset))
+}
+
+// checkFailedPipelines must follow checkOffsets. An append that nobody saw may
+// be among the records that were released unread, if there are any.
+func (c *Checker) checkFailedPipelines() {
+	for _, numbers := range c.failedPipelines {
+		for index := 1; index < len(numbers); index++ {
+			earlier := *c.appends.getSlot(numbers[index-1]) & valueMask
+			later := *c.appends.getSlot(numbers[index]) & valueMask
+			c.report.check(PromiseRightAnswers, later == 0 || earlier < later && (earlier > 0 || c.report.ReleasedUnread > 0),
+				"pipelined append %d is at offset %d, but append %d is not before it", numbers[index], later-1, numbers[index-1])
+		}
+	}
 }
 
 func (c *Checker) checkOffsets(firstRetained ids.Offset) {

@@ -31,6 +31,9 @@ type Options struct {
 	// ExternalFaults means that faults happen without RecordFault, so the checks
 	// that ask whether an event had a cause are skipped.
 	ExternalFaults bool
+	// ExternalWriter means that appends happen without BeginAppend, so the checks
+	// that need their records or their results are skipped.
+	ExternalWriter bool
 }
 
 // Checker checks one run. It is safe for concurrent use.
@@ -46,6 +49,8 @@ type Checker struct {
 	// the latest that was acknowledged. Numbers start at 1.
 	lastNumber, lastSavedNumber uint64
 	offsets, appends            *table
+	// failedPipelines holds the append numbers of each, in order of submission.
+	failedPipelines [][]uint64
 
 	timeline timeline
 	cluster  clusterState
@@ -94,8 +99,11 @@ func (c *Checker) RecordCheck(promise Promise, failure error) {
 func (c *Checker) Finish(firstRetained ids.Offset) (*Report, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.checkOffsets(firstRetained)
 	c.checkEpochs()
-	c.checkAsyncChanges()
+	if !c.options.ExternalWriter {
+		c.checkOffsets(firstRetained)
+		c.checkFailedPipelines()
+		c.checkAsyncChanges()
+	}
 	return &c.report, errors.Join(c.offsets.close(), c.appends.close())
 }

@@ -187,6 +187,10 @@ var violations = []struct {
 		s.RecordAsyncChange("remove", Interval{Start: time.Now()})
 		s.failOver(2, majority...)
 	}},
+	{"gap in a failed pipeline", 11, "append 1 is not before it", func(s *script) {
+		lost := s.sendAppend(1)
+		s.RecordFailedPipeline([]AppendCall{lost.AppendCall, s.saveAppend().AppendCall})
+	}},
 	{"retention leak", 5, "holds log for d", func(s *script) {
 		s.removeAsyncStandby()
 		s.sampleNode(1, func(_ *Sample, status *wire.NodeStatus) {

@@ -64,6 +64,12 @@ type Counts struct {
 	ReleasedUnread uint64 `json:"released_unread"`
 	Failovers      uint64 `json:"failovers"`
 	Epochs         uint64 `json:"epochs"`
+	// Faults counts one for each process that a fault affected.
+	Faults uint64 `json:"faults"`
+	// The share of the HTTP interface, which the caller fills in.
+	HTTPAppends     uint64 `json:"http_appends"`
+	HTTPRetries     uint64 `json:"http_retries"`
+	HTTPRecordsRead uint64 `json:"http_records_read"`
 }
 
 // Report is the result of a run.

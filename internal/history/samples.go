@@ -102,7 +102,7 @@ func (c *Checker) RecordSample(sample *Sample) {
 		}
 	}
 	for _, name := range sample.Configuration.ListCommitSetNames() {
-		if sample.Stable && slices.Contains(sample.HaltedNodes, name) {
+		if sample.Stable && slices.Contains(sample.HaltedNodes, name) && !c.options.ExternalWriter {
 			c.report.check(PromiseNeverWeakened, !sample.savedDuring,
 				"an append was saved in epoch %d while %s, of its commit set, was not running", sample.Configuration.Epoch, name)
 		}

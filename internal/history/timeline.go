@@ -55,6 +55,7 @@ func (c *Checker) RecordFault(node string, effect Effect) (end func()) {
 	defer c.mutex.Unlock()
 	fault := &Fault{Node: node, Effect: effect, Interval: Interval{Start: time.Now()}}
 	c.timeline.faults = append(c.timeline.faults, fault)
+	c.report.Faults++
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

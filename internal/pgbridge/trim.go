@@ -44,8 +44,11 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 		return TrimPlan{}, err
 	}
 	index := a.history.find(start.Timeline)
-	if index < 0 || start.LSN < a.history[index].begin || start.LSN >= a.history[index].end || start.compare(a.last.getEnd()) >= 0 {
+	if index < 0 || start.LSN < a.history[index].begin || start.LSN >= a.history[index].end {
 		return TrimPlan{}, fmt.Errorf("%w: the backup starts at %s, which does not lead to the log's end at %s", ErrMismatch, start, a.last.getEnd())
+	}
+	if start.compare(a.last.getEnd()) >= 0 {
+		return TrimPlan{}, fmt.Errorf("%w yet: it ends at %s, and the backup starts at %s; wait for the receiver to catch up", ErrMismatch, a.last.getEnd(), start)
 	}
 	// Recovery reads whole segments, and this one may begin on an ancestor.
 	part := a.history.listSpans(index, a.getSegmentStart(start.LSN), start.LSN+1)[0]

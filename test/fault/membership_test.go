@@ -56,7 +56,7 @@ func TestSeededSchedule(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 2, 2), newSite("west", 0, 1)))
 	c.inject.RunSchedule(t.Context(), faults.Schedule{Seed: *scheduleSeed, Duration: *scheduleDuration, Log: t.Logf})
-	if report := c.checkPromises(); report.Epochs == 0 || report.RecordsRead == 0 {
-		t.Fatalf("the counts are %+v, expected changes and reads", report.Counts)
+	if report := c.checkPromises(); report.Epochs == 0 || report.RecordsRead == 0 || report.HTTPAppends == 0 || report.HTTPRecordsRead == 0 {
+		t.Fatalf("the counts are %+v, expected changes, and appends and reads through both interfaces", report.Counts)
 	}
 }

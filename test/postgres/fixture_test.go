@@ -92,6 +92,10 @@ INSERT INTO commits VALUES ($id);
 UPDATE pgbench_branches SET bbalance = bbalance + $delta WHERE bid = 1;
 COMMIT`
 
+// balancesAgree holds if every transfer was applied wholly or not at all.
+const balancesAgree = `(SELECT sum(abalance) FROM pgbench_accounts) = (SELECT sum(id % 997) FROM commits)
+AND (SELECT sum(bbalance) FROM pgbench_branches) = (SELECT sum(delta) FROM pgbench_history)`
+
 // load runs transfers on several connections until each one fails.
 type load struct {
 	t       testing.TB
@@ -103,7 +107,13 @@ type load struct {
 }
 
 func startLoad(target *server, connectionCount int) *load {
-	l, ctx := &load{t: target.t}, target.t.Context()
+	l := &load{t: target.t}
+	l.startWorkers(target, connectionCount)
+	return l
+}
+
+func (l *load) startWorkers(target *server, connectionCount int) {
+	ctx := l.t.Context()
 	for range connectionCount {
 		conn, err := pgx.Connect(ctx, target.dsn)
 		require(l.t, err)
@@ -121,7 +131,6 @@ func startLoad(target *server, connectionCount int) *load {
 			}
 		})
 	}
-	return l
 }
 
 func (l *load) getCommitCount() int {

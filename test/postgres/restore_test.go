@@ -61,8 +61,7 @@ func TestPostgresRestore(t *testing.T) {
 
 	restored := f.startRecovery("backup", "restored", "--node east-3").awaitWritable()
 	expectCommits(restored, transactions.committed...)
-	restored.awaitCondition(`(SELECT sum(abalance) FROM pgbench_accounts) = (SELECT sum(id % 997) FROM commits)
-		AND (SELECT sum(bbalance) FROM pgbench_branches) = (SELECT sum(delta) FROM pgbench_history)`)
+	restored.awaitCondition(balancesAgree)
 	t.Logf("restored all %d committed transactions", len(transactions.committed))
 	checkWithWaldump(f, len(transactions.committed))
 }
