@@ -159,7 +159,10 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 		return f.discardLog(ids.Point{}, "")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
-		return node.log.Truncate(common)
+		err := node.log.Truncate(common)
+		// If all that precedes common was released, the log is now empty.
+		node.saved = findEarliestPoint(node.saved, node.log.GetState().End)
+		return err
 	default:
 		return nil
 	}
