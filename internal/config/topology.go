@@ -87,6 +87,7 @@ func LoadTopology(path string) (*Topology, error) {
 	file := topologyFile{Policy: policyTable{
 		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout}, FailureTimeout: duration{defaults.FailureTimeout},
 		MaxHoldBytes: size{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
+		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay,
 	}}
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err

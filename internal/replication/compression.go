@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// cachedChunkCount covers senders that are up to 160 ms apart.
+	// cachedChunkCount covers senders that are up to 80 ms apart.
 	cachedChunkCount = 16
 	// A chunk is sent compressed if that saves 1/minSavingDivisor of it. If not,
 	// skipFactor times as much log is sent before the next attempt.
@@ -62,10 +62,14 @@ func (c *chunk) compress(buffer []byte, log *wal.Log, limit ids.Position) {
 	}
 }
 
+// isCompressedFor is false for any log that a write waits for.
+func (p *primary) isCompressedFor(s *standby) bool {
+	return p.node.getPolicy().WANCompression && !s.isAwaited && s.member.Site != p.node.member.Site
+}
+
 // selectChunkCache returns nil if the next frame to s is not to be compressed.
-// Nothing that a write waits for ever is.
 func (p *primary) selectChunkCache(s *standby) *chunkCache {
-	if !p.node.getPolicy().WANCompression || s.isAwaited || s.member.Site == p.node.member.Site || s.link.cursor < s.link.compressFrom {
+	if !p.isCompressedFor(s) || s.link.cursor < s.link.compressFrom {
 		return nil
 	}
 	return &p.chunks

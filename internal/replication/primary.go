@@ -29,6 +29,9 @@ type primary struct {
 	// relays holds the relay of each site that has one.
 	relays map[string]*standby
 	chunks chunkCache
+	// savedAtPeriod is the saved position when the shipInterval numbered period began.
+	period        int64
+	savedAtPeriod ids.Position
 	commitState
 	swapState
 

@@ -50,8 +50,8 @@ func (p *primary) wakeWaitSet() {
 // out. Simultaneous turns would queue a burst ahead of the next synchronous batch.
 func (p *primary) scheduleShipping(now time.Time) {
 	elapsed, spacing := time.Duration(p.node.getStamp(now)), shipInterval/time.Duration(max(1, len(p.standbys)))
-	if p.node.getPolicy().WANCompression {
-		spacing = 0 // Senders share a compressed chunk only if they move together.
+	if period := int64(elapsed / shipInterval); period != p.period {
+		p.period, p.savedAtPeriod = period, p.node.saved.Position
 	}
 	for index, s := range p.standbys {
 		if turn := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && turn != s.lastTurn {
@@ -63,6 +63,9 @@ func (p *primary) scheduleShipping(now time.Time) {
 
 func (p *primary) takeTurn(now time.Time, s *standby) {
 	saved := p.node.saved.Position
+	if p.isCompressedFor(s) {
+		saved = p.savedAtPeriod // Senders share a chunk only if they stop at the same positions.
+	}
 	s.quotaEnd = math.MaxUint64
 	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
 		catchUpBytes := float64(p.pacer.bytesPerSecond) * min(now.Sub(s.turnAt), TickInterval).Seconds()

@@ -19,7 +19,8 @@ type Policy struct {
 	MaxRecordBytes int64 `json:"max_record_bytes"`
 	// SegmentBytes is the size after which the primary starts a new segment.
 	SegmentBytes int64 `json:"segment_bytes"`
-	// WANCompression compresses the saved log that the primary sends to other sites.
+	// WANCompression compresses the saved log that the primary sends to other
+	// sites. See journal/wan-compression.md.
 	WANCompression bool `json:"wan_compression,omitempty"`
 	// SiteRelay makes one asynchronous standby of each site feed the others, so
 	// that the primary sends one copy to a site, however many standbys it has.
@@ -46,5 +47,6 @@ func NewPolicy(history HistoryWindow) Policy {
 		History:        history,
 		MaxRecordBytes: 16 << 20,
 		SegmentBytes:   64 << 20,
+		WANCompression: true,
 	}
 }

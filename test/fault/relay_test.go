@@ -29,7 +29,6 @@ func TestSiteOutlivesAKilledAndAPausedRelay(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 4, 1)))
 	east := []string{"east-1", "east-2", "east-3", "east-4"}
-	c.MustRun("", "policy", "set", "wan_compression", "true")
 	c.MustRun("", "policy", "set", "site_relay", "true")
 	relay, targets := c.awaitRelay(east...)
 	if output := c.MustRun("", "status"); !strings.Contains(output, " via east-") {

@@ -124,7 +124,7 @@ func (p *parameters) drawTopology(s *scheduler) {
 
 // drawWideArea gives a site that has a relay enough standbys to need one.
 func (p *parameters) drawWideArea(s *scheduler) {
-	p.policy.WANCompression, p.policy.SiteRelay = s.drawChance(0.2), s.drawChance(0.3)
+	p.policy.WANCompression, p.policy.SiteRelay = s.drawChance(0.5), s.drawChance(0.3)
 	if p.policy.SiteRelay {
 		site, count := s.random.IntN(p.siteCount), min(2+s.random.IntN(2), maxNodeHosts-len(p.nodeSites))
 		p.nodeSites = slices.Insert(p.nodeSites, len(p.nodeSites)-p.ineligibleCount, slices.Repeat([]int{site}, count)...)
