@@ -23,11 +23,28 @@ const (
 	scrubPassPause = time.Hour
 )
 
+// runTicks skips ticks while the state machine is idle. Those that follow keep
+// their phase, so a record after a pause is shipped as soon as any other.
 func (s *Server) runTicks() {
-	ticker := time.NewTicker(replication.TickInterval)
-	defer ticker.Stop()
-	for s.update(s.core.Tick); waitFor(s.lifetime, ticker.C); {
-		s.update(s.core.Tick)
+	startedAt, interval := time.Now(), replication.TickInterval
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	tick := func(now time.Time) {
+		s.core.Tick(now)
+		if s.isSkippingTicks = s.core.IsIdle(); s.isSkippingTicks {
+			interval = replication.IdleTickInterval
+		}
+	}
+	for {
+		interval = replication.TickInterval
+		select {
+		case <-timer.C:
+			s.update(tick)
+		case <-s.idleEnded:
+		case <-s.lifetime.Done():
+			return
+		}
+		timer.Reset(interval - time.Since(startedAt)%replication.TickInterval)
 	}
 }
 

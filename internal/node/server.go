@@ -48,11 +48,14 @@ type Server struct {
 	mutex      spinMutex
 	core       *replication.Node
 	inline     inlineWork
+	// isSkippingTicks is true while runTicks waits for IdleTickInterval.
+	isSkippingTicks bool
 	// resolutions holds the results that the current event has produced, or is nil.
 	resolutions *[]resolution
 
 	flushRequests signal
 	savedChanges  signal
+	idleEnded     signal
 	// Each broadcast wakes everyone who waits for that event.
 	flushed, viewChanged, configurationChanged broadcast
 
@@ -94,6 +97,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		metrics:       newMetrics(),
 		flushRequests: newSignal(),
 		savedChanges:  newSignal(),
+		idleEnded:     newSignal(),
 		appendBudget:  semaphore.NewWeighted(maxAppendBytes),
 		readers:       newReaderLimits(),
 	}
@@ -159,6 +163,10 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 func (s *Server) update(event func(now time.Time)) {
 	s.mutex.Lock()
 	event(time.Now())
+	if s.isSkippingTicks && !s.core.IsIdle() {
+		s.isSkippingTicks = false
+		s.idleEnded.raise()
+	}
 	resolutions := s.resolutions
 	s.resolutions = nil
 	s.mutex.Unlock()

@@ -19,9 +19,9 @@ const (
 	// after lazyFlushInterval.
 	lazyFlushBytes    = 1 << 20
 	lazyFlushInterval = 200 * time.Millisecond
-	// keepaliveInterval is the longest silence of a standby, even while a large
-	// frame is still arriving.
-	keepaliveInterval = 250 * time.Millisecond
+	// keepaliveInterval is the longest silence of a standby, to within a tick,
+	// even while a large frame is still arriving.
+	keepaliveInterval = 200 * time.Millisecond
 	// slowFlushThreshold is the flush duration that makes a standby impaired.
 	slowFlushThreshold = 250 * time.Millisecond
 )

@@ -13,6 +13,9 @@ import (
 const (
 	// TickInterval is how often Tick must be called.
 	TickInterval = 10 * time.Millisecond
+	// IdleTickInterval is how often Tick must be called while IsIdle. It is a
+	// multiple of TickInterval between heartbeatInterval and localPauseThreshold.
+	IdleTickInterval = 6 * TickInterval
 	// housekeepingInterval is the period of retention, repair and retries.
 	housekeepingInterval = 100 * time.Millisecond
 	// localPauseThreshold is the gap between ticks, or the duration of a flush,
@@ -134,6 +137,16 @@ func (n *Node) Tick(now time.Time) {
 			n.primary.keepHouse(now)
 		}
 	}
+}
+
+// IsIdle reports whether no timer needs ticks at TickInterval. Any event may
+// change the result.
+func (n *Node) IsIdle() bool {
+	if n.primary != nil {
+		return n.primary.isIdle()
+	}
+	isPacingTargets := len(n.follower.targets) > 0 && n.follower.savedRate.bytesPerSecond > 0
+	return n.confirmed && !isPacingTargets
 }
 
 func (n *Node) detectLocalPause(now time.Time) {

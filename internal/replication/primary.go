@@ -269,6 +269,16 @@ func (p *primary) tick(now time.Time) {
 	p.expireBarriers(now)
 }
 
+// isIdle reports whether there is nothing to save, ship, confirm or change.
+func (p *primary) isIdle() bool {
+	saved := p.node.saved
+	return saved == p.sequencer.end && p.writeRate.bytesPerSecond == 0 && p.sequencer.isBatchEmpty() &&
+		p.refusal == nil && p.proposal == nil && len(p.barriers) == 0 && p.switchoverSince.IsZero() &&
+		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
+			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)
+		})
+}
+
 // keepHouse does the work that can wait for housekeepingInterval.
 func (p *primary) keepHouse(now time.Time) {
 	p.copyStart = p.findCopyStart()

@@ -12,7 +12,7 @@ import (
 )
 
 // relayTimeout, plus two round trips, is how long a relay or its target may be
-// silent or fall behind. It must exceed keepaliveInterval.
+// silent or fall behind. It must exceed keepaliveInterval plus IdleTickInterval.
 const relayTimeout = 300 * time.Millisecond
 
 // routeState is the primary's record of where a standby gets its log. Under the

@@ -160,9 +160,15 @@ func (l *link) connectHedged(ctx context.Context) (net.Conn, error) {
 	}
 }
 
+// getKeepaliveDelay aligns keepalives with the wall clock, so that one wake-up of a process
+// sends or receives those of all its links. A step of the clock only shifts their phase.
+func getKeepaliveDelay() time.Duration {
+	return keepaliveInterval - time.Duration(time.Now().UnixNano())%keepaliveInterval
+}
+
 func (l *link) writeFrames(ctx context.Context, conn *Conn) {
-	ticker := time.NewTicker(keepaliveInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(getKeepaliveDelay())
+	defer timer.Stop()
 	keepalive := wire.Signal(wire.TypeKeepalive).AppendFrame(nil)
 	for _, err := conn.Write(keepalive); err == nil; {
 		select {
@@ -170,7 +176,8 @@ func (l *link) writeFrames(ctx context.Context, conn *Conn) {
 			if time.Since(queued.queuedAt) < maxQueuedAge {
 				_, err = conn.Write(queued.frame)
 			}
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(getKeepaliveDelay())
 			_, err = conn.Write(keepalive)
 		case <-ctx.Done():
 			return

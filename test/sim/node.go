@@ -18,7 +18,8 @@ type nodeShell struct {
 	storedIdentity replication.Identity
 	// deferred holds the callbacks that the core made during the current step.
 	// They run after the checks have seen the step.
-	deferred []func()
+	deferred  []func()
+	sinceTick time.Duration
 	nodeObservation
 }
 
@@ -45,11 +46,19 @@ func startNode(p *process) error {
 	p.shell, s.nodesByBoot[p.boot] = n, n
 	n.checkRecovery()
 
-	p.repeat(replication.TickInterval, func() { n.core.Tick(p.readClock()) })
+	p.repeat(replication.TickInterval, n.tick)
 	p.repeat(s.stateStorageInterval, n.storeState)
 	p.repeat(s.scrubInterval, n.scrubLog)
 	p.scheduleSoon(n.maintainLog)
 	return nil
+}
+
+// tick skips ticks while the node is idle, as package node does.
+func (n *nodeShell) tick() {
+	if n.sinceTick += replication.TickInterval; n.sinceTick >= replication.IdleTickInterval || !n.core.IsIdle() {
+		n.sinceTick = 0
+		n.core.Tick(n.readClock())
+	}
 }
 
 func (n *nodeShell) releaseResources() {
