@@ -178,9 +178,11 @@ func TestOverloadIsRefusedAndLosesNothing(t *testing.T) {
 	c.Must(err)
 	defer root.Close()
 
-	// Nothing is saved, so the appends pile up beyond what the primary admits.
+	// Nothing is saved, so the appends pile up beyond what the primary admits. The
+	// standby is slow, not frozen: the primary would close a silent link, and then
+	// refuse appends for that reason instead.
 	const writerCount = 80
-	c.Must(c.Pause("main-2"))
+	c.Must(c.SetLink(linkemulator.Link{A: "main-1", B: "main-2", Shape: linkemulator.Shape{BytesPerSecond: 10_000}}))
 	var writers errgroup.Group
 	data, ctx := make([]byte, 1<<20), c.NewContext()
 	for range writerCount {
@@ -197,7 +199,8 @@ func TestOverloadIsRefusedAndLosesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	c.Must(errors.Join(c.Resume("main-2"), writers.Wait()))
+	c.ResetLinks()
+	c.Must(writers.Wait())
 	if bounds, err := root.GetBounds(ctx); err != nil || bounds.SavedOffset != writerCount {
 		t.Fatalf("the saved offset is %d with error %v, expected %d", bounds.SavedOffset, err, writerCount)
 	}
