@@ -32,7 +32,7 @@ func getQuickSeedCount() uint64 {
 	if testing.Short() {
 		return 10
 	}
-	return 150
+	return 300
 }
 
 // requiredStates must each be reached by the quick set. A change that makes the
