@@ -16,11 +16,21 @@ const (
 	maxPooledBufferBytes = 4 << 20
 )
 
+func getBufferClass(length int) int { return bits.Len(uint(max(length, minBufferBytes) - 1)) }
+
+// getBufferCapacity returns the memory that getBuffer takes for length.
+func getBufferCapacity(length int) int {
+	if length > maxPooledBufferBytes {
+		return length
+	}
+	return 1 << getBufferClass(length)
+}
+
 func getBuffer(length int) *[]byte {
 	if length > maxPooledBufferBytes {
 		return new(make([]byte, length))
 	}
-	class := bits.Len(uint(max(length, minBufferBytes) - 1))
+	class := getBufferClass(length)
 	buffer, ok := bufferPools[class].Get().(*[]byte)
 	if !ok {
 		buffer = new(make([]byte, 1<<class))

@@ -17,6 +17,7 @@ const (
 	// maxReadBytes bounds the log that all readers together have in memory.
 	maxReadBytes   = 64 << 20
 	readChunkBytes = 256 << 10
+	sendPieceBytes = 64 << 10
 	// maxConcurrentReads bounds the readers that compete with flushes for the disk.
 	maxConcurrentReads = 8
 	// deliveryTimeout is when a reader that takes no data loses its connection,
@@ -108,7 +109,7 @@ func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *
 			return err
 		}
 		prefix = data.AppendPrefix(prefix[:0])
-		return conn.Send(prefix, data.Batches)
+		return sendInPieces(conn, prefix, data.Batches)
 	})
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
@@ -117,6 +118,15 @@ func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *
 		return err
 	}
 	return errors.Join(err, conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)), wire.WriteMessage(conn, last))
+}
+
+// sendInPieces bounds the ciphertext that a reader holds while it takes no data.
+func sendInPieces(conn *transport.Conn, prefix, batches []byte) (err error) {
+	for ; err == nil && len(prefix)+len(batches) > 0; prefix = nil {
+		piece := batches[:min(len(batches), sendPieceBytes)]
+		batches, err = batches[len(piece):], conn.Send(prefix, piece)
+	}
+	return err
 }
 
 func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {
@@ -215,7 +225,7 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 }
 
 func (r *readStream) sendRecords(ctx context.Context, isPrimary bool) error {
-	budget, reservedBytes := r.server.readers.bytes, r.reservedBytes
+	budget, reservedBytes := r.server.readers.bytes, getBufferCapacity(r.reservedBytes)
 	if err := budget.Acquire(ctx, int64(reservedBytes)); err != nil {
 		return err
 	}
