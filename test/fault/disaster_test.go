@@ -1,12 +1,17 @@
 package fault
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/linkemulator"
@@ -46,6 +51,57 @@ func TestLossOfTheMainSiteAndTheMoveBack(t *testing.T) {
 	}
 	c.MustRun("", "verify")
 	expectQuarantined(t, c.GetDataDirectory("main-1"), "lost")
+}
+
+// The main site is cut off but alive, and its primary goes on saving records.
+func TestOverrideTellsEveryClientOfItsLoss(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, newTopology(newSite("main", 3, 1), newSite("east", 3, 2)))
+	c.MustRun("shipped\n", "append")
+	c.MustRun("", "read", "--site", "east", "--min-offset", "0")
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}}))
+	writer := c.NewClient()
+	_, err := writer.Append(c.NewContext(), []byte("lost"), []byte("lost too"))
+	c.Must(err)
+	var issued struct{ Producer string }
+	c.Must(json.Unmarshal([]byte(fetchBody(c, http.MethodPost, "https://"+c.FindProcess("main-1").Address+"/v1/producers", "")), &issued))
+	reader := c.NewClient().NewReader(client.ReadOptions{Follow: true})
+	defer reader.Close()
+	for range 3 {
+		_, err := reader.Next(c.NewContext())
+		c.Must(err)
+	}
+	oldTerm := c.GetStatus().Term
+
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"); result.Status != 0 {
+			return fmt.Errorf("the override gave %v", result)
+		}
+		return nil
+	})
+	records := "https://" + c.FindProcess(c.GetStatus().Primary).Address + "/v1/records"
+	expectCode := func(reply, code string) {
+		if !strings.Contains(reply, `"code":"`+code+`"`) {
+			t.Fatalf("the reply is %s, expected the code %s", reply, code)
+		}
+	}
+	expectCode(fetchBody(c, http.MethodPost, records+"?sequence=1&producer="+issued.Producer, `{"records": [{"text": "retry"}]}`), "expired")
+	// The override cannot reach the old primary, which is why the operator must stop it.
+	_, err = writer.Append(c.NewContext(), []byte("saved after the override"))
+	c.Must(err)
+	_, err = reader.Next(c.NewContext())
+	c.Must(err)
+
+	c.Heal()
+	c.AwaitHealthy()
+	expectEqual(t, "the offsets in the new term", c.MustRun("a\nb\nc\nd\n", "append"), "1\n2\n3\n4\n")
+	if record, err := reader.Next(c.NewContext()); !errors.Is(err, client.ErrDiverged) {
+		t.Fatalf("the reader continued with %q and the error %v, expected ErrDiverged", record.Data, err)
+	}
+	expectCode(fetchBody(c, http.MethodGet, fmt.Sprint(records, "?from=3&previous_term=", oldTerm), ""), "diverged")
+	quarantines, _ := filepath.Glob(filepath.Join(c.GetDataDirectory("main-1"), "quarantine", "*"))
+	expectEqual(t, "the number of quarantines", len(quarantines), 1)
+	expectEqual(t, "the number of quarantined records", strings.Count(c.MustRun("", "inspect", "--records", quarantines[0]), "\n"), 3)
 }
 
 func expectQuarantined(t *testing.T, dataDirectory, record string) {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/linkemulator"
@@ -34,6 +36,28 @@ func TestLagGrowsOnCutLinkAndStaysLowWhenIdle(t *testing.T) {
 	expectEqual(t, "a read without max_lag", c.MustRun("", "read", "--node", "east-1"), "first\n")
 	c.Heal()
 	expectEqual(t, "a read after the partition", c.MustRun("", "read", "--node", "east-1", "--min-offset", "1"), "first\nsecond\n")
+}
+
+func TestReaderThatStallsIsDisconnectedAndResumesWithoutAGap(t *testing.T) {
+	t.Parallel()
+	const recordCount = 400 // of 128 KiB, more than the sockets and the reader buffer
+	description := newTopology(newSite("main", 3, 1))
+	description.Policy.History.Bytes = 1 << 30
+	c := clustertest.Start(t, description)
+	appendBytes(c, c.NewClient(), recordCount*(128<<10))
+	reader := c.NewClient().NewReader(client.ReadOptions{Node: "main-2", MinOffset: new(client.Offset(recordCount - 1))})
+	defer reader.Close()
+	for expected := range client.Offset(recordCount) {
+		record, err := reader.Next(c.NewContext())
+		c.Must(err)
+		expectEqual(t, "the offset", record.Offset, expected)
+		clustertest.WaitUntil(t, func() error {
+			if expected == 0 && !strings.Contains(fetchBody(c, http.MethodGet, "https://"+c.FindProcess("main-2").Address+"/metrics", ""), "\nepochlog_read_streams 0\n") {
+				return errors.New("main-2 still serves the stalled reader")
+			}
+			return nil
+		})
+	}
 }
 
 // overwriteAfter writes data to the segment that holds marker, just after it.
