@@ -2,10 +2,12 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wal"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -54,24 +56,20 @@ func (n *Node) hasDamagedHistory() bool {
 	return found && to <= n.findSharedStart()
 }
 
-// isStuckAtDamage reports whether the only copy of some unsaved log is damaged.
+// isStuckAtDamage reports whether the commit set needs log of which the only
+// reachable copy is damaged.
 // A primary never takes back a batch, so only a new term can save anything more.
 func (p *primary) isStuckAtDamage() bool {
 	from, _, found := p.node.log.GetDamageAfter(p.node.saved.Position)
 	if !found || len(p.node.listRepairSources(from)) > 0 {
 		return false
 	}
-	// It is unsaved if a process of the commit set lacks it, or every member does.
-	// Their last acknowledgements count, because the damage closes their links.
-	standbys, lackingCount := p.node.GetConfiguration().CommitSet[1:], 0
-	for _, process := range standbys {
-		if s := p.findStandby(process.Member); s.process.Boot != "" && s.ack.Received.Position <= from {
-			if lackingCount++; s.process == process || lackingCount == len(standbys) {
-				return true
-			}
-		}
-	}
-	return false
+	// Their last acknowledgements count, because the damage closes their links. If
+	// a silent member has the batch, the witnesses wait for it and appoint it.
+	return slices.ContainsFunc(p.node.GetConfiguration().CommitSet[1:], func(process topology.Process) bool {
+		s := p.findStandby(process.Member)
+		return s.process.Boot != "" && s.ack.Received.Position <= from
+	})
 }
 
 // findCopyStart returns the point from which the primary can supply the log.
