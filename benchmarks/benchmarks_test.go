@@ -12,30 +12,24 @@ import (
 
 	"github.com/epochlog/epochlog/internal/bench"
 	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // TestEverySystem checks that each driver stores and reads back records, and asserts no speed.
 func TestEverySystem(t *testing.T) {
 	postgres, err := filepath.EvalSymlinks(testenv.FindProgram(t, "postgres", "/usr/lib/postgresql/*/bin"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	directory, measuredDirectory, renderedDirectory := t.TempDir(), t.TempDir(), t.TempDir()
-	requireSuccess(t, os.Chmod(filepath.Dir(directory), 0o711))
-	requireSuccess(t, runCommand(t.Context(), []string{
+	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o711))
+	require.NoError(t, runCommand(t.Context(), []string{
 		"--scenarios=single,batched-1k,sweep,birchmoor", "--duration=50ms", "--rate=500", "--connections=2", "--sweep-rates=500",
 		"--allow-memory-backed", "--postgres", filepath.Dir(postgres), "--directory", directory, "--output", measuredDirectory,
 	}, io.Discard, t.Output()))
 
 	resultsPath := filepath.Join(measuredDirectory, "results.json")
 	measured, err := loadResults(resultsPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, name := range systemNames {
 		if measured.findBest(scenarioSingle, false, name) == nil {
 			t.Errorf("%s has no result for a single client", name)
@@ -44,10 +38,10 @@ func TestEverySystem(t *testing.T) {
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("--directory has %v (%v), expected nothing", entries, err)
 	}
-	requireSuccess(t, runCommand(t.Context(), []string{"--render", resultsPath, "--output", renderedDirectory}, io.Discard, t.Output()))
+	require.NoError(t, runCommand(t.Context(), []string{"--render", resultsPath, "--output", renderedDirectory}, io.Discard, t.Output()))
 	for _, name := range []string{"results.md", "latency-by-load.png", "latency-over-time.png"} {
 		expected, err := os.ReadFile(filepath.Join(measuredDirectory, name))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if actual, err := os.ReadFile(filepath.Join(renderedDirectory, name)); err != nil || string(actual) != string(expected) {
 			t.Errorf("%s differs when it is rendered from the JSON (%v)", name, err)
 		}
@@ -118,7 +112,7 @@ func TestLostMessageFailsTheTrial(t *testing.T) {
 	for lostCount := range 2 {
 		load := bench.Options{Rate: 1000, BatchSize: 10, Size: smallRecordBytes, Duration: 50 * time.Millisecond}
 		report, err := runPeerTrial(t.Context(), &memoryPeer{lostCount: lostCount}, load, modePacked)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if err := checkReport(report); report.Mismatched != int64(lostCount*load.BatchSize) || (err != nil) != (lostCount > 0) {
 			t.Errorf("with %d messages lost, %d records are mismatched and the error is %v", lostCount, report.Mismatched, err)
 		}

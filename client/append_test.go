@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -46,7 +47,7 @@ func TestSilentPrimaryIsReplacedOnTheWatchersConnection(t *testing.T) {
 	f := newFakeCluster(t)
 	done := startAppend(t.Context(), f.newClient(), "a")
 	original := receive(t, f.nodes[0].appends)
-	waitUntil(t, "the client watches the successor", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
+	require.WaitUntil(t, time.Minute, "the client watches the successor", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
 	f.appointSecond()
 	retry := receive(t, f.nodes[1].appends)
 	if retry.Producer != original.Producer || retry.Sequence != original.Sequence {
@@ -66,7 +67,7 @@ func TestRepeatedStallsCostOneHandshakeAndNoResend(t *testing.T) {
 		done := startAppend(t.Context(), c, "a")
 		request := receive(t, f.nodes[0].appends)
 		time.Sleep(fakeFailureTimeout)
-		waitUntil(t, "the client watches the successor", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
+		require.WaitUntil(t, time.Minute, "the client watches the successor", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
 		request.answer(wire.CodeOK, offset)
 		expectSaved(t, done, offset)
 	}
@@ -86,7 +87,7 @@ func TestIdleClientConnectsAheadOfASwitchover(t *testing.T) {
 	announced := f.change(func(location *wire.Location) { location.SwitchoverTarget = "second" })
 	announced.IsPrimary = true
 	_ = wire.WriteMessage(request.conn, &announced)
-	waitUntil(t, "the client watches the target", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
+	require.WaitUntil(t, time.Minute, "the client watches the target", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
 	_ = wire.WriteMessage(request.conn, new(f.appointSecond()))
 	done = startAppend(t.Context(), c, "b")
 	receive(t, f.nodes[1].appends).answer(wire.CodeOK, 1)
@@ -133,7 +134,7 @@ func TestCanceledAppend(t *testing.T) {
 	receive(t, f.nodes[0].appends).answer(wire.CodeUnavailable, 0)
 	resend := receive(t, f.nodes[0].appends)
 	cancel()
-	waitUntil(t, "the append is stopping", func() bool {
+	require.WaitUntil(t, time.Minute, "the append is stopping", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		return c.producer.IsStopping()
@@ -223,7 +224,7 @@ func TestAppendsWithShortTimeoutsStillFindTheSuccessor(t *testing.T) {
 	f.change(func(location *wire.Location) { location.FailureTimeout = time.Second })
 	c := f.newClient()
 	f.appointSecond()
-	waitUntil(t, "an append reaches the successor", func() bool {
+	require.WaitUntil(t, time.Minute, "an append reaches the successor", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
 		_, _ = c.Append(ctx, []byte("a")) // No node answers.
@@ -249,7 +250,7 @@ func TestFailoverOfManyClientsNeedsNoHandshake(t *testing.T) {
 		}
 		outcomes, requests = append(outcomes, startAppend(t.Context(), c, "a")), append(requests, receive(t, f.nodes[0].appends))
 	}
-	waitUntil(t, "every client has a spare", func() bool { return f.nodes[1].connectionCount.Load() == clientCount })
+	require.WaitUntil(t, time.Minute, "every client has a spare", func() bool { return f.nodes[1].connectionCount.Load() == clientCount })
 
 	location := f.change(func(location *wire.Location) {
 		members := location.Members

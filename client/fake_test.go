@@ -214,12 +214,3 @@ func receive[T any](t *testing.T, channel <-chan T) T {
 		panic("unreachable")
 	}
 }
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}

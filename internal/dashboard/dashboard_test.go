@@ -20,6 +20,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 	"github.com/epochlog/epochlog/internal/topology"
 )
@@ -75,18 +76,11 @@ func (c *fakeCluster) GetHistory(context.Context) ([]topology.HistoryEntry, erro
 	return []topology.HistoryEntry{{Epoch: 2, Term: 2, Summary: "summary" + markup, Change: change}}, nil
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startDashboard returns the links that the dashboard announces.
 func startDashboard(t *testing.T) <-chan string {
 	links, stopped, cluster := make(chan string, 4), make(chan error), newFakeCluster(t)
 	go func() { stopped <- Serve(t.Context(), cluster, 0, func(link string) { links <- link }) }()
-	t.Cleanup(func() { requireNoError(t, <-stopped) })
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return links
 }
 
@@ -94,7 +88,7 @@ func TestSamples(t *testing.T) {
 	cluster := newFakeCluster(t)
 	poller := &sampler{cluster: cluster}
 	takeSample := func() sample {
-		requireNoError(t, poller.takeSample(t.Context(), time.Unix(cluster.tickCount+1, 0)))
+		require.NoError(t, poller.takeSample(t.Context(), time.Unix(cluster.tickCount+1, 0)))
 		return getSuffix(poller.getSnapshot(0).Samples, 1)[0]
 	}
 	if first := takeSample(); first.LatencySeconds != nil || first.RecordsPerSecond != nil || len(first.LagSeconds) != 0 {
@@ -126,11 +120,11 @@ func TestTokenWorksOnce(t *testing.T) {
 	sendRequest := func(method, path, host, credential string, expected int) []byte {
 		t.Helper()
 		request, err := http.NewRequestWithContext(t.Context(), method, base+path, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.Host = host
 		request.Header.Set("Authorization", "Bearer "+credential)
 		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		if err != nil || response.StatusCode != expected {
@@ -143,7 +137,7 @@ func TestTokenWorksOnce(t *testing.T) {
 	sendRequest(http.MethodPost, "/api/session", "", "wrong", http.StatusUnauthorized)
 	sendRequest(http.MethodPost, "/api/session", "other.example", token, http.StatusMisdirectedRequest)
 	var created struct{ Session string }
-	requireNoError(t, json.Unmarshal(sendRequest(http.MethodPost, "/api/session", "", token, http.StatusOK), &created))
+	require.NoError(t, json.Unmarshal(sendRequest(http.MethodPost, "/api/session", "", token, http.StatusOK), &created))
 	sendRequest(http.MethodPost, "/api/session", "", token, http.StatusUnauthorized)
 	sendRequest(http.MethodGet, "/api/snapshot", "localhost:9000", created.Session, http.StatusOK)
 	sendRequest(http.MethodPost, "/api/snapshot", "", created.Session, http.StatusMethodNotAllowed)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -91,7 +92,7 @@ func TestProducerTokenCarriesNotBefore(t *testing.T) {
 	server := startFixture(t, node)
 	for range 2 {
 		var created struct{ Producer string }
-		requireNoError(t, json.Unmarshal([]byte(server.post(t, "/v1/producers", "", "").body), &created))
+		require.NoError(t, json.Unmarshal([]byte(server.post(t, "/v1/producers", "", "").body), &created))
 		server.post(t, "/v1/records?sequence=3&expected_offset=0&producer="+created.Producer, mediaTypeRecord, "a")
 	}
 	appends := node.listAppends()
@@ -163,7 +164,7 @@ const appendPreamble = "POST /v1/records HTTP/1.1\r\nHost: test\r\nContent-Type:
 func readStatus(t *testing.T, connection io.Reader) int {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode
 }
@@ -178,7 +179,7 @@ func TestIncompleteOrEncodedBodyIsRefused(t *testing.T) {
 		fmt.Sprintf("Content-Length: %d\r\n\r\n", maxAppendBodyBytes+1): 413,
 	} {
 		connection := server.sendRaw(t, appendPreamble+rest)
-		requireNoError(t, connection.CloseWrite())
+		require.NoError(t, connection.CloseWrite())
 		if actual := readStatus(t, connection); actual != expected {
 			t.Errorf("status for %q is %d, expected %d", rest, actual, expected)
 		}
@@ -203,7 +204,7 @@ func TestStalledUploadsAreBoundedAndSpareSmallAppends(t *testing.T) {
 	if actual := readStatus(t, queued); actual != http.StatusTooManyRequests {
 		t.Fatalf("status of an upload beyond the budget is %d, expected 429", actual)
 	}
-	requireNoError(t, stalled.Close())
+	require.NoError(t, stalled.Close())
 	if actual := readStatus(t, server.sendRaw(t, largeRequest)); actual != http.StatusContinue {
 		t.Fatalf("status after the stalled client left is %d, expected 100", actual)
 	}
@@ -213,7 +214,7 @@ func TestRefusalReachesClientThatSendsFirst(t *testing.T) {
 	const size = maxAppendBodyBytes + 1
 	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+fmt.Sprintf("Content-Length: %d\r\n\r\n", size))
 	_, err := connection.Write(make([]byte, size))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := readStatus(t, connection); actual != http.StatusRequestEntityTooLarge {
 		t.Fatalf("status is %d, expected 413", actual)
 	}
@@ -222,7 +223,7 @@ func TestRefusalReachesClientThatSendsFirst(t *testing.T) {
 func TestStalledBodyTimesOutAndClosesConnection(t *testing.T) {
 	t.Parallel()
 	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+"Content-Length: 10\r\n\r\n12345")
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(6*baseTransferTimeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*baseTransferTimeout)))
 	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 400") {
 		t.Fatalf("response is %q (%v), expected status 400 and the end of the connection", response, err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -70,21 +71,14 @@ type fixture struct {
 	client  *http.Client
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startListener runs serve on a loopback port until the test ends.
 func startListener(t *testing.T, serve func(context.Context, net.Listener) error) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- serve(t.Context(), listener) }()
-	t.Cleanup(func() { requireNoError(t, <-stopped) })
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return listener.Addr().String()
 }
 
@@ -111,10 +105,10 @@ type reply struct {
 func sendRequest(t *testing.T, client *http.Client, method, target, contentType string, body io.Reader) reply {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, target, body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Content-Type", contentType)
 	response, err := client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	return reply{status: response.StatusCode, header: response.Header, body: string(content), err: err}
@@ -134,10 +128,10 @@ func (f *fixture) post(t *testing.T, path, contentType, body string) reply {
 func (f *fixture) sendRaw(t *testing.T, text string) *tls.Conn {
 	t.Helper()
 	connection, err := tls.Dial("tcp", f.address, f.writer.NewClientTLS(""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	_, err = io.WriteString(connection, text)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return connection
 }
 

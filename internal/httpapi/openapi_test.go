@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -38,7 +39,7 @@ type openAPI struct {
 }
 
 func parseOpenAPI(t *testing.T) (document openAPI) {
-	requireNoError(t, yaml.Unmarshal(openAPIDocument, &document))
+	require.NoError(t, yaml.Unmarshal(openAPIDocument, &document))
 	return document
 }
 

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 type jsonBatch struct {
@@ -34,7 +36,7 @@ func FuzzDecodeJSONBatch(f *testing.F) {
 			return
 		}
 		var batch jsonBatch
-		requireNoError(t, json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &batch))
+		require.NoError(t, json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &batch))
 		var expected []string
 		for _, entry := range batch.Records {
 			expected = append(expected, entry.Text+string(entry.Base64))
@@ -62,7 +64,7 @@ func FuzzDecodeBinaryBatch(f *testing.F) {
 func BenchmarkDecodeBatch(b *testing.B) {
 	content := bytes.Repeat([]byte("0123456789abcdef"), 64)
 	base64Body, err := json.Marshal(jsonBatch{slices.Repeat([]jsonRecord{{Base64: content}}, 256)})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, test := range []struct {
 		name   string
 		body   []byte
@@ -79,7 +81,7 @@ func BenchmarkDecodeBatch(b *testing.B) {
 			body := slices.Clone(test.body)
 			for b.Loop() {
 				copy(body, test.body)
-				requireNoError(b, test.decode(body))
+				require.NoError(b, test.decode(body))
 			}
 		})
 	}

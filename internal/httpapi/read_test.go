@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func TestRecordLargerThanChunk(t *testing.T) {
 	server := startReadFixture(t, newReadData(10, 11, content), nil)
 	for _, encoding := range []string{"base64", "text"} {
 		var line jsonRecord
-		requireNoError(t, json.NewDecoder(strings.NewReader(server.get(t, "/v1/records?encoding="+encoding).body)).Decode(&line))
+		require.NoError(t, json.NewDecoder(strings.NewReader(server.get(t, "/v1/records?encoding="+encoding).body)).Decode(&line))
 		if line.Text+string(line.Base64) != content {
 			t.Errorf("the record was altered in encoding %s", encoding)
 		}
@@ -116,13 +117,13 @@ func TestTailFlushesAndEndsWithClient(t *testing.T) {
 	}})
 	connection := server.sendRaw(t, "GET /v1/records?follow=true HTTP/1.1\r\nHost: test\r\n\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	line, err := bufio.NewReader(response.Body).ReadString('\n')
 	if err != nil || !strings.Contains(line, `"seconds":null`) {
 		t.Errorf("first line is %q (%v), expected progress with unknown lag", line, err)
 	}
-	requireNoError(t, connection.Close())
+	require.NoError(t, connection.Close())
 	<-ended
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/provision"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -62,17 +63,17 @@ func startNode(t *testing.T) *testNode {
 	n := &testNode{Server: server, t: t, dialer: &transport.Dialer{Credentials: must(pki.Load(admin.TLS))(t), Cluster: admin.Cluster}}
 	n.stop = sync.OnceFunc(func() {
 		cancel()
-		requireNoError(t, errors.Join(<-results, <-results))
+		require.NoError(t, errors.Join(<-results, <-results))
 	})
 	t.Cleanup(n.stop)
 	t.Cleanup(func() {
-		n.waitUntil("every session has ended", func() bool { return len(n.listSessions()) == 0 })
-		n.waitUntil("every budget is free", func() bool {
+		require.WaitUntil(n.t, testTimeout, "every session has ended", func() bool { return len(n.listSessions()) == 0 })
+		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {
 			return n.readers.streamCount.Load() == 0 && n.isBudgetFree(maxAppendBytes) &&
 				n.readers.bytes.TryAcquire(maxReadBytes)
 		})
 	})
-	n.waitUntil("the node is the primary", func() bool {
+	require.WaitUntil(n.t, testTimeout, "the node is the primary", func() bool {
 		_, err := server.GetBounds(ctx)
 		return err == nil
 	})
@@ -89,7 +90,7 @@ func (n *testNode) isBudgetFree(byteCount int64) bool {
 
 // occupyBudget takes the whole append budget until release is called.
 func (n *testNode) occupyBudget() (release func()) {
-	requireNoError(n.t, n.appendBudget.Acquire(n.t.Context(), maxAppendBytes))
+	require.NoError(n.t, n.appendBudget.Acquire(n.t.Context(), maxAppendBytes))
 	release = sync.OnceFunc(func() { n.appendBudget.Release(maxAppendBytes) })
 	n.t.Cleanup(release)
 	return release
@@ -104,7 +105,7 @@ func (n *testNode) listSessions() (sessions []*session) {
 
 func (n *testNode) waitForStage(expected stage, sessionCount int) {
 	n.t.Helper()
-	n.waitUntil("the sessions reach the stage", func() bool {
+	require.WaitUntil(n.t, testTimeout, "the sessions reach the stage", func() bool {
 		actualCount := 0
 		for _, c := range n.listSessions() {
 			c.reading.Lock()
@@ -115,15 +116,6 @@ func (n *testNode) waitForStage(expected stage, sessionCount int) {
 		}
 		return actualCount == sessionCount
 	})
-}
-
-func (n *testNode) waitUntil(description string, isDone func() bool) {
-	n.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			n.t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 // testClient is one connection, and one producer.
@@ -138,7 +130,7 @@ func (n *testNode) connect(service wire.Service) *testClient {
 	n.t.Helper()
 	conn := must(n.dialer.Dial(n.t.Context(), wire.Endpoint{Address: n.process.Address}, service))(n.t)
 	n.t.Cleanup(func() { conn.Close() })
-	requireNoError(n.t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(n.t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	return &testClient{Conn: conn, t: n.t, producer: ids.NewProducerID()}
 }
 
@@ -161,7 +153,7 @@ func (c *testClient) receive(expected wire.Type) []byte {
 	c.t.Helper()
 	for {
 		actual, body, err := c.Frames.ReadFrame(wire.MaxFrameBytes)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		if actual == expected {
 			return body
 		} else if actual != wire.TypeLocation {
@@ -197,17 +189,10 @@ func (c *testClient) awaitFailure() (err error) {
 	return err
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func must[T any](value T, err error) func(*testing.T) T {
 	return func(t *testing.T) T {
 		t.Helper()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return value
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -27,9 +28,9 @@ func encodeHeader(frameType wire.Type, bodyLength int) []byte {
 // readLog returns every saved record.
 func (n *testNode) readLog() (records [][]byte) {
 	n.t.Helper()
-	requireNoError(n.t, n.Read(n.t.Context(), wire.ReadRequest{}, func(data *wire.ReadData) error {
+	require.NoError(n.t, n.Read(n.t.Context(), wire.ReadRequest{}, func(data *wire.ReadData) error {
 		for batch, err := range record.Batches(data.Batches) {
-			requireNoError(n.t, err)
+			require.NoError(n.t, err)
 			for _, stored := range batch.Records() {
 				records = append(records, slices.Clone(stored))
 			}
@@ -100,7 +101,7 @@ func TestHalfClosedConnectionGetsItsResults(t *testing.T) {
 	client := n.connect(wire.ServiceClient)
 	release := n.occupyBudget()
 	client.send(append(client.encodeAppend([]byte("first")), client.encodeAppend([]byte("second"))...))
-	requireNoError(t, client.CloseWrite())
+	require.NoError(t, client.CloseWrite())
 	n.waitForStage(stageQueued, 1)
 	release()
 	client.requireResult(wire.CodeOK)
@@ -123,7 +124,7 @@ func TestDisconnectionAtEachStageStoresNothing(t *testing.T) {
 		n.waitForStage(test.stage, 1)
 		client.Close()
 		release()
-		n.waitUntil("the session has ended", func() bool { return len(n.listSessions()) == 0 })
+		require.WaitUntil(n.t, testTimeout, "the session has ended", func() bool { return len(n.listSessions()) == 0 })
 	}
 	n.requireLog()
 }
@@ -147,7 +148,7 @@ func TestStalledBodyYieldsItsBudget(t *testing.T) {
 	data := makeRecord(4 * maxHeadBytes)
 	// Leave room for one such append.
 	const occupiedBytes = maxAppendBytes - 6*maxHeadBytes
-	requireNoError(t, n.appendBudget.Acquire(t.Context(), occupiedBytes))
+	require.NoError(t, n.appendBudget.Acquire(t.Context(), occupiedBytes))
 	defer n.appendBudget.Release(occupiedBytes)
 	stalled, other := n.connect(wire.ServiceClient), n.connect(wire.ServiceClient)
 	frame := stalled.encodeAppend(data)
@@ -168,7 +169,7 @@ func TestClientThatReadsNoReplyStopsOnlyItself(t *testing.T) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	sending.Go(func() { blocked.send(bytes.Repeat((&wire.Locate{}).AppendFrame(nil), requestCount)) })
-	n.waitUntil("the session is paused", func() bool {
+	require.WaitUntil(n.t, testTimeout, "the session is paused", func() bool {
 		return slices.ContainsFunc(n.listSessions(), func(c *session) bool {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -21,22 +21,9 @@ import (
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected the text %q", err, expected)
-	}
-}
 
 // runHandshake returns the client's identity as the server saw it, and the errors of both sides.
 func runHandshake(client, server *tls.Config) (pki.Identity, error) {
@@ -60,7 +47,7 @@ func runHandshake(client, server *tls.Config) (pki.Identity, error) {
 func writeBundle(t *testing.T, directory string, bundle pki.Bundle) pki.Files {
 	t.Helper()
 	files := pki.Files{Authority: filepath.Join(directory, "authority.pem"), Certificate: filepath.Join(directory, "certificate.pem"), Key: filepath.Join(directory, "key.pem")}
-	requireNoError(t, errors.Join(os.WriteFile(files.Authority, bundle.Authority, 0o600),
+	require.NoError(t, errors.Join(os.WriteFile(files.Authority, bundle.Authority, 0o600),
 		os.WriteFile(files.Certificate, bundle.Certificate, 0o600), os.WriteFile(files.Key, bundle.Key, 0o600)))
 	return files
 }
@@ -82,36 +69,36 @@ func TestRolePermits(t *testing.T) {
 func TestAuthorityOfTheSameNameWithAnotherKeyIsRefused(t *testing.T) {
 	genuine := pkitest.NewAuthority(t)
 	forger, err := pki.NewAuthority(genuine.Cluster)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bundle, err := forger.Issue(pki.Request{Role: pki.RoleNode, Name: "main-1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bundle.Authority = append(genuine.IssueBundle(pki.RoleReader, "any").Authority, bundle.Authority...)
 	forged, err := pki.NewCredentials(bundle)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := genuine.IssueCredentials(pki.RoleNode, "main-1")
 
 	_, err = runHandshake(node.NewClientTLS("main-1"), node.NewServerTLS()) // Caches the genuine certificate.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = runHandshake(forged.NewClientTLS("main-1"), node.NewServerTLS())
-	requireErrorText(t, err, "not valid for clientAuth: x509: certificate signed by unknown authority")
+	require.ErrorContains(t, err, "not valid for clientAuth: x509: certificate signed by unknown authority")
 	_, err = runHandshake(node.NewClientTLS("main-1"), forged.NewServerTLS())
-	requireErrorText(t, err, "not valid for serverAuth: x509: certificate signed by unknown authority")
+	require.ErrorContains(t, err, "not valid for serverAuth: x509: certificate signed by unknown authority")
 }
 
 // An external authority may set no extended key usage, which leaves only the role to check.
 func TestClientCertificateWithoutUsagesCannotServe(t *testing.T) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), URIs: []*url.URL{{Scheme: "epochlog", Host: "C", Path: "/admin/main-1"}}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
 	admin, err := pki.NewCredentials(pki.Bundle{Authority: certificatePEM, Certificate: certificatePEM, Key: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = runHandshake(admin.NewClientTLS("main-1"), admin.NewServerTLS())
-	requireErrorText(t, err, "has role admin, expected node or witness")
+	require.ErrorContains(t, err, "has role admin, expected node or witness")
 }
 
 func TestCachedCertificateStillNeedsItsKeyAndExpires(t *testing.T) {
@@ -126,17 +113,17 @@ func TestCachedCertificateStillNeedsItsKeyAndExpires(t *testing.T) {
 		}
 
 		copied, err := client.NewClientTLS("").GetClientCertificate(nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		impostor := authority.IssueCredentials(pki.RoleReader, "impostor").NewClientTLS("")
 		own, err := impostor.GetClientCertificate(nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		own.Certificate = copied.Certificate
 		_, err = runHandshake(impostor, server)
-		requireErrorText(t, err, "invalid signature by the client certificate")
+		require.ErrorContains(t, err, "invalid signature by the client certificate")
 
 		time.Sleep(2 * time.Minute)
 		_, err = runHandshake(client.NewClientTLS(""), server)
-		requireErrorText(t, err, "certificate has expired")
+		require.ErrorContains(t, err, "certificate has expired")
 	})
 }
 
@@ -145,7 +132,7 @@ func TestCredentialsFollowValidChangesOnly(t *testing.T) {
 		authority, directory := pkitest.NewAuthority(t), t.TempDir()
 		first, second := authority.IssueBundle(pki.RoleWriter, "app"), authority.IssueBundle(pki.RoleWriter, "app")
 		credentials, err := pki.Load(writeBundle(t, directory, first))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		client, server := credentials.NewClientTLS(""), authority.IssueCredentials(pki.RoleNode, "main-1").NewServerTLS()
 		for _, step := range []struct{ written, expected pki.Bundle }{
 			{pki.Bundle{Authority: first.Authority, Certificate: first.Certificate, Key: second.Key}, first},
@@ -156,7 +143,7 @@ func TestCredentialsFollowValidChangesOnly(t *testing.T) {
 			writeBundle(t, directory, step.written)
 			time.Sleep(time.Second)
 			_, expected, err := pki.ParseChain(step.expected.Certificate)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if actual, err := runHandshake(client, server); err != nil || actual != expected {
 				t.Fatalf("the client presented %+v, %v; expected %+v", actual, err, expected)
 			}
@@ -179,8 +166,8 @@ func TestLoadNamesTheFileAndTheCause(t *testing.T) {
 		} {
 			files := writeBundle(t, t.TempDir(), bundle)
 			_, err := pki.Load(files)
-			requireErrorText(t, err, expected)
-			requireErrorText(t, err, files.Certificate)
+			require.ErrorContains(t, err, expected)
+			require.ErrorContains(t, err, files.Certificate)
 		}
 	})
 }
@@ -191,19 +178,19 @@ func TestPEMFilesSavedOnWindows(t *testing.T) {
 		*content = append([]byte("\ufeff"), bytes.ReplaceAll(*content, []byte("\n"), []byte("\r\n"))...)
 	}
 	_, err := pki.NewCredentials(bundle)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestIssueRefusesNamesThatChangeTheIdentity(t *testing.T) {
 	authority, err := pki.NewAuthority("CLUSTER")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for expected, request := range map[string]pki.Request{
 		`name "../admin/x"`: {Role: pki.RoleReader, Name: "../admin/x"},
 		`role "admin/x"`:    {Role: "admin/x", Name: "x"},
 		`host "log:7400"`:   {Role: pki.RoleNode, Name: "x", Hosts: []string{"log:7400"}},
 	} {
 		_, err := authority.Issue(request)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -225,7 +212,7 @@ func TestRevocationClosesOnlyTrackedMatches(t *testing.T) {
 	} {
 		var tracked, untracked closeCounter
 		credentials.SetRevocations(nil)
-		requireNoError(t, errors.Join(credentials.TrackPeer(&tracked, &peer), credentials.TrackPeer(&untracked, &peer)))
+		require.NoError(t, errors.Join(credentials.TrackPeer(&tracked, &peer), credentials.TrackPeer(&untracked, &peer)))
 		credentials.UntrackPeer(&untracked)
 		credentials.SetRevocations(revocations)
 		isRefused := credentials.TrackPeer(&closeCounter{}, &peer) != nil

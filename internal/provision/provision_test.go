@@ -12,27 +12,14 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected the text %q", err, expected)
-	}
-}
 
 func loadSample(t *testing.T) *config.Topology {
 	t.Helper()
 	sample, err := config.LoadTopology("../../packaging/topology.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return sample
 }
 
@@ -40,11 +27,11 @@ func initSample(t *testing.T) (directory string, issuer *Issuer) {
 	t.Helper()
 	directory = filepath.Join(t.TempDir(), "cluster")
 	_, err := Init(loadSample(t), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	context, err := config.LoadContext(filepath.Join(directory, ContextFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issuer, err = OpenIssuer(context)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory, issuer
 }
 
@@ -52,10 +39,10 @@ func initSample(t *testing.T) (directory string, issuer *Issuer) {
 func readTree(t *testing.T, directory string) map[string]string {
 	t.Helper()
 	contents := map[string]string{}
-	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
 		information, err := entry.Info()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if information.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %s", path, information.Mode())
 		}
@@ -72,9 +59,9 @@ func readTree(t *testing.T, directory string) map[string]string {
 func loadBundle(t *testing.T, directory string) (*config.Process, pki.Identity) {
 	t.Helper()
 	process, err := config.LoadProcess(filepath.Join(directory, ConfigFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	credentials, err := pki.Load(process.TLS)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return process, credentials.GetIdentity()
 }
 
@@ -83,7 +70,7 @@ func TestBundlesAreSelfContained(t *testing.T) {
 	authorityKey := readTree(t, directory)["authority/key.pem"]
 	for name, role := range map[string]pki.Role{"main-1": pki.RoleNode, "witness-5": pki.RoleWitness} {
 		moved := filepath.Join(t.TempDir(), "moved")
-		requireNoError(t, os.Rename(filepath.Join(directory, name), moved))
+		require.NoError(t, os.Rename(filepath.Join(directory, name), moved))
 		process, identity := loadBundle(t, moved)
 		if identity.Name != name || identity.Role != role || identity.Cluster != process.Cluster || len(process.Witnesses) != 5 {
 			t.Errorf("%s has %+v and %+v", name, process, identity)
@@ -100,10 +87,10 @@ func TestBundlesAreSelfContained(t *testing.T) {
 func TestInitNeverOverwrites(t *testing.T) {
 	directory, _ := initSample(t)
 	for _, removed := range []string{"absent", authorityDirectoryName, AdminName, ContextFileName} {
-		requireNoError(t, os.RemoveAll(filepath.Join(directory, removed)))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, removed)))
 		before := readTree(t, directory)
 		_, err := Init(loadSample(t), directory)
-		requireErrorText(t, err, "already exists")
+		require.ErrorContains(t, err, "already exists")
 		if !maps.Equal(readTree(t, directory), before) {
 			t.Fatalf("without %s, a second Init changed files", removed)
 		}
@@ -122,7 +109,7 @@ func TestFailedInitLeavesNothing(t *testing.T) {
 		sample, directory := loadSample(t), t.TempDir()
 		edit(sample)
 		_, err := Init(sample, directory)
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			t.Errorf("%s: left %v", expected, entries)
 		}
@@ -133,15 +120,15 @@ func TestAddProcessKeepsSettingsAndData(t *testing.T) {
 	_, issuer := initSample(t)
 	node := config.Node{Name: "east-2", Site: "east", Address: "10.2.0.12:7400", CacheBytes: 1 << 20}
 	bundle, err := issuer.AddProcess(pki.RoleNode, node, issuer.context.Witnesses)
-	requireNoError(t, err)
-	requireNoError(t, writeFile(filepath.Join(bundle.Directory, "data/segment"), []byte("log")))
+	require.NoError(t, err)
+	require.NoError(t, writeFile(filepath.Join(bundle.Directory, "data/segment"), []byte("log")))
 
 	issuer.KeepsCertificates = true
 	if repeated, err := issuer.AddProcess(pki.RoleNode, node, issuer.context.Witnesses); err != nil || repeated != bundle {
 		t.Fatalf("repeating gave %+v, %v; expected %+v", repeated, err, bundle)
 	}
 	_, err = issuer.AddProcess(pki.RoleNode, config.Node{Name: "east-2", Site: "west", Address: "new.example.org:7400"}, issuer.context.Witnesses[:3])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	process, identity := loadBundle(t, bundle.Directory)
 	if identity.Serial == bundle.Serial {
 		t.Error("the certificate was kept, although the host changed")
@@ -153,20 +140,20 @@ func TestAddProcessKeepsSettingsAndData(t *testing.T) {
 		t.Error("the data changed")
 	}
 	_, err = issuer.AddProcess(pki.RoleWitness, node, issuer.context.Witnesses)
-	requireErrorText(t, err, "is the bundle of a node")
+	require.ErrorContains(t, err, "is the bundle of a node")
 }
 
 func TestClientBundleDoesNotLeadToTheAuthority(t *testing.T) {
 	_, issuer := initSample(t)
 	bundle, err := issuer.AddClient(pki.RoleReader, "app", issuer.GetBundleDirectory("app"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	context, err := config.LoadContext(bundle.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := OpenIssuer(context); !errors.Is(err, ErrNoAuthority) {
 		t.Errorf("error is %v, expected ErrNoAuthority", err)
 	}
 	_, err = issuer.AddClient(pki.RoleReader, "main-1", issuer.GetBundleDirectory("main-1"))
-	requireErrorText(t, err, "is not empty")
+	require.ErrorContains(t, err, "is not empty")
 }
 
 func TestRenewReplacesTheKeyAndKeepsTheHosts(t *testing.T) {
@@ -175,9 +162,9 @@ func TestRenewReplacesTheKeyAndKeepsTheHosts(t *testing.T) {
 	before := readTree(t, directory)
 	_, previous := loadBundle(t, directory)
 	renewed, err := issuer.Renew(directory, []string{"log.example.org"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, hosts, err := issuer.readBundle(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := []string{"log.example.org", "main-1", "10.1.0.11"}; !slices.Equal(hosts, expected) {
 		t.Errorf("hosts are %q, expected %q", hosts, expected)
 	}
@@ -188,34 +175,34 @@ func TestRenewReplacesTheKeyAndKeepsTheHosts(t *testing.T) {
 
 	_, otherIssuer := initSample(t)
 	_, err = otherIssuer.Renew(directory, nil)
-	requireErrorText(t, err, "belongs to cluster")
+	require.ErrorContains(t, err, "belongs to cluster")
 }
 
 func TestInstallNeverOverwritesData(t *testing.T) {
 	_, issuer := initSample(t)
 	source, state, owner := issuer.GetBundleDirectory("witness-1"), t.TempDir(), Owner{UserID: os.Getuid(), GroupID: os.Getgid()}
 	installed, err := Install(source, state, owner)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := readTree(t, source)
 	if installed.Role != pki.RoleWitness || installed.Renewed || !maps.Equal(readTree(t, installed.Directory), expected) {
 		t.Fatalf("installed %+v, expected a copy of the bundle", installed)
 	}
 	for path := range expected {
 		if strings.HasPrefix(path, "data/") {
-			requireNoError(t, writeFile(filepath.Join(installed.Directory, path), []byte("live")))
+			require.NoError(t, writeFile(filepath.Join(installed.Directory, path), []byte("live")))
 		}
 	}
 
 	for _, isRenewal := range []bool{true, false} {
 		_, err = issuer.Renew(source, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for path, content := range readTree(t, source) {
 			if expected[path] = content; strings.HasPrefix(path, "data/") {
 				expected[path] = "live"
 			}
 		}
 		if !isRenewal { // A new system disk beside the old data disk.
-			requireNoError(t, os.Remove(filepath.Join(installed.Directory, ConfigFileName)))
+			require.NoError(t, os.Remove(filepath.Join(installed.Directory, ConfigFileName)))
 		}
 		installed, err = Install(source, state, owner)
 		if err != nil || installed.Renewed != isRenewal || !maps.Equal(readTree(t, installed.Directory), expected) {
@@ -225,5 +212,5 @@ func TestInstallNeverOverwritesData(t *testing.T) {
 
 	_, otherIssuer := initSample(t)
 	_, err = Install(otherIssuer.GetBundleDirectory("witness-1"), state, owner)
-	requireErrorText(t, err, "move that directory away")
+	require.ErrorContains(t, err, "move that directory away")
 }

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 var (
@@ -32,31 +32,24 @@ func sealSampleBatch() Batch {
 	})
 }
 
-func requireEqual[T any](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
-
 func TestEncodingMatchesTheDocumentedLayout(t *testing.T) {
-	requireEqual(t, "batch after the checksum", hex.EncodeToString(sealSampleBatch().Bytes[4:]),
+	require.Equal(t, "batch after the checksum", hex.EncodeToString(sealSampleBatch().Bytes[4:]),
 		"50000000"+"ddccbbaa"+"02000000"+"0500000000000000"+"8403000000000000"+"0700000000000000"+"0100000000000000"+"01010000"+
 			"01000000000000000000000000000000"+"ac02"+"01"+"02"+"07"+"056669727374"+"00")
-	requireEqual(t, "CRC32C check value", computeChecksum([]byte("....123456789")), 0xe3069283)
+	require.Equal(t, "CRC32C check value", computeChecksum([]byte("....123456789")), 0xe3069283)
 }
 
 func TestBatchRoundTrip(t *testing.T) {
 	sealed := sealSampleBatch()
 	parsed, err := Parse(append(slices.Clone(sealed.Bytes), "trailing"...))
-	requireEqual(t, "error", errors.Join(err, parsed.Verify()), nil)
-	requireEqual(t, "batch", parsed, sealed)
-	requireEqual(t, "end", parsed.End(), ids.Point{Position: 980, Offset: 9})
+	require.Equal(t, "error", errors.Join(err, parsed.Verify()), nil)
+	require.Equal(t, "batch", parsed, sealed)
+	require.Equal(t, "end", parsed.End(), ids.Point{Position: 980, Offset: 9})
 	records := map[ids.Offset]string{}
 	for offset, data := range parsed.Records() {
 		records[offset] = string(data)
 	}
-	requireEqual(t, "records", records, map[ids.Offset]string{7: "first", 8: ""})
+	require.Equal(t, "records", records, map[ids.Offset]string{7: "first", 8: ""})
 }
 
 func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
@@ -78,8 +71,8 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 func TestCheckpointRoundTrip(t *testing.T) {
 	encoded := sampleCheckpoint.AppendTo(nil)
 	parsed, err := ParseCheckpoint(encoded)
-	requireEqual(t, "error", err, nil)
-	requireEqual(t, "checkpoint", parsed, sampleCheckpoint)
+	require.Equal(t, "error", err, nil)
+	require.Equal(t, "checkpoint", parsed, sampleCheckpoint)
 	for length := range encoded {
 		if _, err := ParseCheckpoint(encoded[:length]); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("error for the first %d bytes is %v, expected %v", length, err, ErrCorrupt)
@@ -90,7 +83,7 @@ func TestCheckpointRoundTrip(t *testing.T) {
 func TestFindTermSkipsTermsWithoutRecords(t *testing.T) {
 	history := TermHistory{{2, ids.Point{}}, {3, ids.Point{Position: 100, Offset: 4}}, {7, ids.Point{Position: 152, Offset: 4}}}
 	for offset, expected := range map[ids.Offset]ids.Term{0: 2, 3: 2, 4: 7, 99: 7} {
-		requireEqual(t, "term", history.FindTerm(offset), expected)
+		require.Equal(t, "term", history.FindTerm(offset), expected)
 	}
 }
 
@@ -136,9 +129,9 @@ func FuzzBatches(f *testing.F) {
 				return
 			}
 			resealed, err := Parse(Seal(slices.Clone(batch.Bytes), batch.Header).Bytes)
-			requireEqual(t, "error", errors.Join(err, resealed.Verify()), nil)
+			require.Equal(t, "error", errors.Join(err, resealed.Verify()), nil)
 			resealed.Checksum = batch.Checksum
-			requireEqual(t, "header", resealed.Header, batch.Header)
+			require.Equal(t, "header", resealed.Header, batch.Header)
 			recordBytes := 0
 			for _, data := range batch.Records() {
 				recordBytes += len(data) + 1
@@ -159,7 +152,7 @@ func FuzzPayload(f *testing.F) {
 			lengths = append(lengths, len(data))
 		}
 		if err == nil {
-			requireEqual(t, "record count and largest size", []int{recordCount, largestBytes}, []int{len(lengths) - 1, slices.Max(lengths)})
+			require.Equal(t, "record count and largest size", []int{recordCount, largestBytes}, []int{len(lengths) - 1, slices.Max(lengths)})
 		}
 	})
 }
@@ -173,8 +166,8 @@ func FuzzCheckpoint(f *testing.F) {
 			return
 		}
 		reparsed, err := ParseCheckpoint(parsed.AppendTo(nil))
-		requireEqual(t, "error", errors.Join(err, termsError), nil)
-		requireEqual(t, "checkpoint", reparsed, parsed)
-		requireEqual(t, "terms", terms, parsed.Terms)
+		require.Equal(t, "error", errors.Join(err, termsError), nil)
+		require.Equal(t, "checkpoint", reparsed, parsed)
+		require.Equal(t, "terms", terms, parsed.Terms)
 	})
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -106,17 +107,17 @@ func writeResourceUsage(writer http.ResponseWriter, _ *http.Request) {
 func startHelper(b *testing.B, task helperTask, processorCount int) (output string, stop func()) {
 	b.Helper()
 	encoded, err := json.Marshal(task)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	command := exec.Command(os.Args[0])
 	command.Env = append(os.Environ(), helperVariable+"="+string(encoded), fmt.Sprint("GOMAXPROCS=", processorCount))
 	stdin, err := command.StdinPipe()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	stdout, err := command.StdoutPipe()
-	requireNoError(b, err)
-	requireNoError(b, command.Start())
+	require.NoError(b, err)
+	require.NoError(b, command.Start())
 	_, err = fmt.Fscanln(stdout, &output)
-	requireNoError(b, err)
-	return output, func() { requireNoError(b, errors.Join(stdin.Close(), command.Wait())) }
+	require.NoError(b, err)
+	return output, func() { require.NoError(b, errors.Join(stdin.Close(), command.Wait())) }
 }
 
 func startServerProcess(b *testing.B) *testServer {
@@ -129,7 +130,7 @@ func startServerProcess(b *testing.B) *testServer {
 func (s *testServer) getResourceUsage(b *testing.B) (usage resourceUsage) {
 	b.Helper()
 	_, body := s.getHTTP(b, s.newDialer(pki.RoleAdmin, "admin").NewHTTPClient())
-	requireNoError(b, json.Unmarshal([]byte(body), &usage))
+	require.NoError(b, json.Unmarshal([]byte(body), &usage))
 	return usage
 }
 
@@ -139,7 +140,7 @@ func (s *testServer) startClientProcess(b *testing.B, clientCount, recordBytes i
 	task := helperTask{Bundle: s.authority.IssueBundle(pki.RoleWriter, "app"), Server: s.endpoint, ClientCount: clientCount, RecordBytes: recordBytes}
 	output, stop := startHelper(b, task, runtime.GOMAXPROCS(0))
 	elapsed, err := time.ParseDuration(output)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return elapsed, stop
 }
 
@@ -152,7 +153,7 @@ func BenchmarkReconnectStorm(b *testing.B) {
 		server := startServerProcess(b)
 		witness := server.newDialer(pki.RoleWitness, "witness-1")
 		conn, err := server.connect(b, witness, wire.ServiceControl)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		before := server.getResourceUsage(b)
 		stopRoundTrips := measureWorstLatency(func() { panicOnError(exchangeKeepalive(conn)) })
 		stopDials := measureWorstLatency(func() {

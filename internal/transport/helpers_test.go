@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -63,14 +64,14 @@ func startTestServer(t testing.TB) *testServer {
 func (s *testServer) start(t testing.TB) *testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", s.endpoint.Address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.endpoint.Address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- s.Serve(ctx, listener) }()
 	s.stop = sync.OnceFunc(func() {
 		cancel()
-		requireNoError(t, <-served)
+		require.NoError(t, <-served)
 	})
 	t.Cleanup(s.stop)
 	return s
@@ -96,16 +97,16 @@ func (s *testServer) getHTTP(t testing.TB, client *http.Client) (int, string) {
 	t.Helper()
 	t.Cleanup(client.CloseIdleConnections)
 	response, err := client.Get("https://" + s.endpoint.Address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(body)
 }
 
 func (s *testServer) waitForLog(t testing.TB, expected string) {
 	t.Helper()
-	waitUntil(t, "the server logs "+expected, func() bool { return strings.Contains(s.log.String(), expected) })
+	require.WaitUntil(t, testTimeout, "the server logs "+expected, func() bool { return strings.Contains(s.log.String(), expected) })
 }
 
 // echoFrames answers each frame with a keepalive. It retains no body, like a data node.
@@ -156,13 +157,6 @@ func (b *logBuffer) String() string {
 	return b.buffer.String()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireRefusal(t testing.TB, err error, code wire.Code, text string) {
 	t.Helper()
 	if refusal, found := errors.AsType[*wire.Error](err); !found || refusal.Code != code || !strings.Contains(refusal.Message, text) {
@@ -176,14 +170,5 @@ func requireClosed(t testing.TB, connection net.Conn) {
 	_ = connection.SetReadDeadline(time.Now().Add(testTimeout))
 	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("the connection is still open")
-	}
-}
-
-func waitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (p *meshPair) sendPoll(epoch ids.Epoch) {
 // deliverPoll repeats a message until it arrives.
 func (p *meshPair) deliverPoll(t *testing.T, epoch ids.Epoch) {
 	t.Helper()
-	waitUntil(t, "a message arrives", func() bool {
+	require.WaitUntil(t, testTimeout, "a message arrives", func() bool {
 		p.sendPoll(epoch)
 		for len(p.received) > 0 {
 			if (<-p.received).epoch == epoch {
@@ -76,7 +77,7 @@ func TestMeshDeliversInOrderWithTheAuthenticatedPeer(t *testing.T) {
 		pair.sendPoll(epoch)
 	}
 	peer := wire.Peer{Endpoint: wire.Endpoint{Name: "witness-1", Address: "127.0.0.1:7401"}, IsWitness: true, Certificate: pair.dialer.Credentials.GetIdentity().Serial}
-	waitUntil(t, "every message arrives", func() bool { return len(pair.received) == 100 })
+	require.WaitUntil(t, testTimeout, "every message arrives", func() bool { return len(pair.received) == 100 })
 	for epoch := range ids.Epoch(100) {
 		if actual, expected := <-pair.received, (receivedPoll{peer, epoch}); actual != expected {
 			t.Fatalf("received %+v, expected %+v", actual, expected)
@@ -91,7 +92,7 @@ func TestMeshReportsAStoppedPeerUnaskedAndReconnects(t *testing.T) {
 		t.Fatalf("%d refusals from a running peer", count)
 	}
 	pair.receiver.stop()
-	waitUntil(t, "refusals repeat", func() bool { return pair.refusedCount.Load() >= 3 })
+	require.WaitUntil(t, testTimeout, "refusals repeat", func() bool { return pair.refusedCount.Load() >= 3 })
 	pair.receiver.start(t)
 	pair.deliverPoll(t, 2)
 }
@@ -100,7 +101,7 @@ func TestMeshLogsARefusalOnce(t *testing.T) {
 	pair := startMeshPair(t)
 	pair.dialer.Cluster = "OTHER"
 	pair.sendPoll(1)
-	waitUntil(t, "the dial repeats", func() bool { return strings.Count(pair.receiver.log.String(), "expects cluster") >= 3 })
+	require.WaitUntil(t, testTimeout, "the dial repeats", func() bool { return strings.Count(pair.receiver.log.String(), "expects cluster") >= 3 })
 	if log := pair.senderLog.String(); strings.Count(log, "expects cluster") != 1 || pair.refusedCount.Load() != 0 {
 		t.Errorf("expected one log line and no Refused event, actual log:\n%s", log)
 	}
@@ -109,7 +110,7 @@ func TestMeshLogsARefusalOnce(t *testing.T) {
 func TestMeshRefusesAMalformedMessage(t *testing.T) {
 	pair := startMeshPair(t)
 	conn, err := pair.receiver.connect(t, pair.dialer, wire.ServiceControl)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRefusal(t, exchangeMessage(conn, rawFrame("\x01\x00\x00\x00\x04[")), wire.CodeMalformed, "wire.Control")
 	pair.deliverPoll(t, 1)
 }
@@ -127,7 +128,7 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	for epoch := range ids.Epoch(10 * maxQueuedFrames) {
 		pair.sendPoll(1000 + epoch) // Must not block.
 	}
-	waitUntil(t, "the mesh dials beside a hung dial", func() bool { return emulator.dialCount.Load() >= 3 })
+	require.WaitUntil(t, testTimeout, "the mesh dials beside a hung dial", func() bool { return emulator.dialCount.Load() >= 3 })
 	emulator.isPartitioned.Store(false)
 	pair.deliverPoll(t, 2)
 	if count := pair.refusedCount.Load(); count != 0 {
@@ -139,13 +140,13 @@ func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	pair.sender.Send(wire.Endpoint{Name: "slow", Address: listener.Addr().String()}, &wire.Control{})
 	first, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer first.Close()
-	requireNoError(t, listener.SetDeadline(time.Now().Add(3*hedgeInterval)))
+	require.NoError(t, listener.SetDeadline(time.Now().Add(3*hedgeInterval)))
 	if second, err := listener.Accept(); err == nil {
 		second.Close()
 		t.Error("the mesh opened a second connection during the first handshake")
@@ -160,7 +161,7 @@ func TestOnlyTheTargetsRefusalIsECONNREFUSED(t *testing.T) {
 		_, err := server.connect(t, dialer, wire.ServiceControl)
 		return err
 	}
-	requireNoError(t, dialThrough(startFakeEmulator(t, emulatorDirect).address))
+	require.NoError(t, dialThrough(startFakeEmulator(t, emulatorDirect).address))
 	if err := dialThrough(startFakeEmulator(t, emulatorRefused).address); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("error is %v, expected ECONNREFUSED", err)
 	}
@@ -198,7 +199,7 @@ type fakeEmulator struct {
 func startFakeEmulator(t *testing.T, reply byte) *fakeEmulator {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	emulator := &fakeEmulator{listener: listener, address: listener.Addr().String()}
 	context.AfterFunc(t.Context(), func() { listener.Close() })
 	t.Cleanup(emulator.goroutines.Wait)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type polledConn struct {
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
 	poller, err := NewPoller(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(poller.Close)
 	s := &polledServer{testServer: newTestServer(t, pkitest.NewAuthority(t)), accepted: make(chan *polledConn, 1)}
 	s.dialer = s.newDialer(pki.RoleWriter, "writer")
@@ -57,9 +58,9 @@ func startPolledServer(t *testing.T) *polledServer {
 func (s *polledServer) connectPair(t *testing.T) (client *Conn, polled *polledConn) {
 	t.Helper()
 	client, err := s.dialer.Dial(t.Context(), s.endpoint, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
-	requireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	polled = <-s.accepted
 	polled.awaitVisit(t)
 	return client, polled
@@ -88,7 +89,7 @@ func (c *polledConn) awaitVisit(t *testing.T) {
 // awaitInput waits for the result of io.ReadAll over all visits.
 func (c *polledConn) awaitInput(t *testing.T, expected []byte, expectedErr error) {
 	t.Helper()
-	waitUntil(t, "the expected input is read", func() bool {
+	require.WaitUntil(t, testTimeout, "the expected input is read", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		return bytes.Equal(c.input, expected) && errors.Is(c.err, expectedErr)
@@ -104,7 +105,7 @@ func makeData(length int) []byte {
 // takeCiphertext encrypts data without sending it.
 func takeCiphertext(t *testing.T, conn *Conn, data []byte) []byte {
 	t.Helper()
-	requireNoError(t, conn.encrypt(data))
+	require.NoError(t, conn.encrypt(data))
 	collected := &conn.getSocket().output
 	defer collected.release()
 	return bytes.Clone(*collected.pending)
@@ -115,7 +116,7 @@ func TestPolledReadResumesAtEveryByteOfARecord(t *testing.T) {
 	expected := makeData(40)
 	for _, value := range takeCiphertext(t, client, expected) {
 		_, err := client.NetConn().Write([]byte{value})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		polled.awaitVisit(t)
 	}
 	polled.awaitInput(t, expected, ErrWouldBlock)
@@ -130,16 +131,16 @@ func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 		holder.mutex.Lock()
 		holder.RequestPoll()
 		expected := makeData(length)
-		requireNoError(t, client.Send(expected[:min(length, 1)]))
+		require.NoError(t, client.Send(expected[:min(length, 1)]))
 		finish := func() {
-			requireNoError(t, client.getSocket().Conn.(*net.TCPConn).CloseWrite())
+			require.NoError(t, client.getSocket().Conn.(*net.TCPConn).CloseWrite())
 		}
 		if length <= 1 {
 			finish()
 		}
 		holder.mutex.Unlock()
 		if length > 1 {
-			requireNoError(t, client.Send(expected[1:]))
+			require.NoError(t, client.Send(expected[1:]))
 			finish()
 		}
 		polled.awaitInput(t, expected, nil)
@@ -152,7 +153,7 @@ func TestFinishSendCompletesTrySendInOrder(t *testing.T) {
 	for piece, isComplete := makeData(100_003), true; isComplete; expected = append(expected, piece...) {
 		var err error
 		isComplete, err = polled.TrySend(piece)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	last := makeData(3 * maxPooledOutputBytes)
 	expected = append(expected, last...)
@@ -160,7 +161,7 @@ func TestFinishSendCompletesTrySendInOrder(t *testing.T) {
 	go func() { sent <- errors.Join(polled.FinishSend(), polled.Send(last[:1], last[1:])) }()
 	actual := make([]byte, len(expected))
 	_, err := io.ReadFull(client, actual)
-	requireNoError(t, errors.Join(err, <-sent))
+	require.NoError(t, errors.Join(err, <-sent))
 	if !bytes.Equal(actual, expected) {
 		t.Fatal("the bytes received differ from those sent")
 	}
@@ -189,7 +190,7 @@ func fillSocket(t *testing.T, polled *polledConn) {
 		}
 	}
 	// Acknowledgements may still free some space. A smaller buffer stays full.
-	requireNoError(t, syscall.SetsockoptInt(stream.descriptor, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1))
+	require.NoError(t, syscall.SetsockoptInt(stream.descriptor, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1))
 	for {
 		if _, err := stream.write([]byte{0}, false); err != nil {
 			return
@@ -205,8 +206,8 @@ func TestWriteFromTheReadPathDoesNotBlockThePoller(t *testing.T) {
 	corrupt := takeCiphertext(t, client, []byte("data"))
 	corrupt[len(corrupt)-1] ^= 1
 	_, err := client.NetConn().Write(corrupt)
-	requireNoError(t, err)
-	waitUntil(t, "the read fails", func() bool {
+	require.NoError(t, err)
+	require.WaitUntil(t, testTimeout, "the read fails", func() bool {
 		polled.mutex.Lock()
 		defer polled.mutex.Unlock()
 		return !errors.Is(polled.err, ErrWouldBlock)
@@ -237,7 +238,7 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 		if _, err := closed.TrySend([]byte("late")); !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("error is %v, expected net.ErrClosed", err)
 		}
-		requireNoError(t, client.Send([]byte("data")))
+		require.NoError(t, client.Send([]byte("data")))
 		polled.awaitInput(t, []byte("data"), ErrWouldBlock)
 		client.Close()
 		closed = polled

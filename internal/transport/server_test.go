@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -37,7 +38,7 @@ func TestEveryRoleAgainstEveryService(t *testing.T) {
 			t.Run(fmt.Sprint(role, "/", service), func(t *testing.T) {
 				_, err := server.connect(t, server.newDialer(role, "peer"), service)
 				if slices.Contains(services, service) {
-					requireNoError(t, err)
+					require.NoError(t, err)
 				} else {
 					requireRefusal(t, err, wire.CodeForbidden, "has role "+string(role))
 				}
@@ -53,7 +54,7 @@ func (f rawFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...
 func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 	server := startTestServer(t)
 	bystander, err := server.connect(t, server.newDialer(pki.RoleWriter, "bystander"), wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, test := range []struct {
 		hello wire.Message
 		code  wire.Code
@@ -67,7 +68,7 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		{rawFrame("\x01\x00\x00\x00\x01{"), wire.CodeMalformed, "malformed wire.Hello"},
 	} {
 		connection, err := server.newDialer(pki.RoleWriter, "app").dialTLS(t.Context(), server.endpoint, nativeProtocol)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		conn := &Conn{Conn: connection.(*tls.Conn), Frames: wire.NewReader(connection)}
 		// The refusal must survive requests that were pipelined behind the hello.
 		pipelined := (&wire.Append{Payload: make([]byte, 100_000)}).AppendFrame(test.hello.AppendFrame(nil))
@@ -75,7 +76,7 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		conn.Close()
 		server.waitForLog(t, test.text)
 	}
-	requireNoError(t, exchangeKeepalive(bystander))
+	require.NoError(t, exchangeKeepalive(bystander))
 }
 
 func TestOtherClusterIsRefusedOnBothSides(t *testing.T) {
@@ -99,7 +100,7 @@ func TestClientCertificateAndTLS13AreRequired(t *testing.T) {
 	requireAlert(t, server, outdated, "protocol version")
 
 	response, err := new(http.Transport).RoundTrip(newRequest(t, "http://"+server.endpoint.Address))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), "https://") {
 		t.Errorf("plain HTTP got %d %s, expected 400 and advice", response.StatusCode, body)
@@ -121,7 +122,7 @@ func requireAlert(t *testing.T, server *testServer, config *tls.Config, text str
 func newRequest(t *testing.T, url string) *http.Request {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return request
 }
 
@@ -146,7 +147,7 @@ func TestOversizedHTTPHeaderIsRefused(t *testing.T) {
 	request := newRequest(t, "https://"+server.endpoint.Address)
 	request.Header.Set("Padding", strings.Repeat("x", 2*maxHeaderBytes))
 	response, err := server.newDialer(pki.RoleReader, "app").NewHTTPClient().Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("status is %d, expected 431", response.StatusCode)
@@ -158,7 +159,7 @@ func TestFullServerAdmitsClusterAndAdmins(t *testing.T) {
 	server.MaxConnections = 2
 	writer := server.start(t).newDialer(pki.RoleWriter, "app")
 	native, err := server.connect(t, writer, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if status, body := server.getHTTP(t, writer.NewHTTPClient()); status != http.StatusOK || body != "app" {
 		t.Fatalf("response is %d %q, expected 200 and the peer's name", status, body)
 	}
@@ -169,14 +170,14 @@ func TestFullServerAdmitsClusterAndAdmins(t *testing.T) {
 		t.Errorf("a writer's response is %d %s, expected 429", status, body)
 	}
 	_, err = server.connect(t, server.newDialer(pki.RoleWitness, "witness-1"), wire.ServiceControl)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	admin := server.newDialer(pki.RoleAdmin, "admin").NewHTTPClient()
 	if status, _ := server.getHTTP(t, admin); status != http.StatusOK {
 		t.Errorf("an admin's status is %d, expected 200", status)
 	}
 
 	native.Close()
-	waitUntil(t, "a closed connection frees its slot", func() bool {
+	require.WaitUntil(t, testTimeout, "a closed connection frees its slot", func() bool {
 		admin.CloseIdleConnections()
 		_, err := server.connect(t, writer, wire.ServiceClient)
 		return err == nil
@@ -185,9 +186,9 @@ func TestFullServerAdmitsClusterAndAdmins(t *testing.T) {
 
 func TestConnectionLimitLeavesDescriptorsForTheLog(t *testing.T) {
 	var descriptors syscall.Rlimit
-	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors))
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors))
 	limit, err := computeConnectionLimit(1 << 40)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if uint64(limit+adminReserve+handshakeReserve) >= descriptors.Cur {
 		t.Errorf("limit is %d with %d descriptors", limit, descriptors.Cur)
 	}
@@ -197,16 +198,16 @@ func TestIdleSocketsDoNotLockOutPeers(t *testing.T) {
 	server := newTestServer(t, pkitest.NewAuthority(t))
 	server.MaxConnections = 2
 	established, err := server.start(t).connect(t, server.newDialer(pki.RoleWriter, "app"), wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	idle := make([]net.Conn, adminReserve+handshakeReserve+10)
 	for index := range idle {
 		idle[index], err = net.Dial("tcp", server.endpoint.Address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer idle[index].Close()
 	}
 	_, err = server.connect(t, server.newDialer(pki.RoleWriter, "app"), wire.ServiceClient)
-	requireNoError(t, err)
-	requireNoError(t, exchangeKeepalive(established))
+	require.NoError(t, err)
+	require.NoError(t, exchangeKeepalive(established))
 	_ = idle[0].SetReadDeadline(time.Now().Add(handshakeTimeout / 2))
 	if _, err := idle[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("reading the oldest idle socket gave %v, expected it to be closed", err)
@@ -218,7 +219,7 @@ func TestStalledHandshakesHoldNoSlotAndTimeOut(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(pki.RoleWriter, "app")
 	established, err := server.connect(t, dialer, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var answered, finished sync.WaitGroup
 	resume := make(chan struct{})
 	defer finished.Wait()
@@ -227,7 +228,7 @@ func TestStalledHandshakesHoldNoSlotAndTimeOut(t *testing.T) {
 	var stalled net.Conn
 	for range runtime.GOMAXPROCS(0) + 1 {
 		stalled, err = net.Dial("tcp", server.endpoint.Address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		config := dialer.Credentials.NewClientTLS("")
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			answered.Done()
@@ -243,28 +244,28 @@ func TestStalledHandshakesHoldNoSlotAndTimeOut(t *testing.T) {
 	}
 	answered.Wait()
 	_, err = server.connect(t, dialer, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if time.Since(start) >= handshakeTimeout {
 		t.Error("a handshake waited for stalled ones to time out")
 	}
 	requireClosed(t, stalled)
-	requireNoError(t, exchangeKeepalive(established))
+	require.NoError(t, exchangeKeepalive(established))
 }
 
 func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	server := startTestServer(t)
 	revoked, other := server.newDialer(pki.RoleWriter, "app"), server.newDialer(pki.RoleWriter, "other")
 	native, err := server.connect(t, revoked, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	web, err := revoked.dialTLS(t.Context(), server.endpoint, httpProtocol)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer web.Close()
 	_, err = io.WriteString(web, "GET / HTTP/1.1\r\nHost: main-1\r\n\r\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = web.Read(make([]byte, 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bystander, err := server.connect(t, other, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	server.SetRevocations([]topology.Revocation{{Name: "app", IssuedBefore: time.Now()}})
 	requireClosed(t, native)
@@ -274,16 +275,16 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	if status, body := server.getHTTP(t, revoked.NewHTTPClient()); status != http.StatusForbidden || !strings.Contains(body, "is revoked") {
 		t.Errorf("response is %d %s, expected 403 and the reason", status, body)
 	}
-	requireNoError(t, exchangeKeepalive(bystander))
+	require.NoError(t, exchangeKeepalive(bystander))
 	_, err = server.connect(t, server.newDialer(pki.RoleWriter, "app"), wire.ServiceClient)
-	requireNoError(t, err) // Issued after the revocation.
+	require.NoError(t, err) // Issued after the revocation.
 }
 
 func TestRevokedServerIsRefusedByDialingNode(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(pki.RoleNode, "main-2")
 	conn, err := server.connect(t, dialer, wire.ServiceReplication)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	(&Server{Credentials: dialer.Credentials}).SetRevocations([]topology.Revocation{{Serial: conn.Peer.Serial}})
 	requireClosed(t, conn)
 	_, err = server.connect(t, dialer, wire.ServiceReplication)
@@ -303,13 +304,13 @@ func TestServeWaitsForHandlers(t *testing.T) {
 	server.HTTP = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { waitForCancellation(request.Context()) })
 	dialer := server.start(t).newDialer(pki.RoleReader, "app")
 	conn, err := dialer.Dial(t.Context(), server.endpoint, wire.ServiceRead)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	web, err := dialer.dialTLS(t.Context(), server.endpoint, httpProtocol)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer web.Close()
 	_, err = io.WriteString(web, "GET / HTTP/1.1\r\nHost: main-1\r\n\r\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	<-started
 	<-started
 

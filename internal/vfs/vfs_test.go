@@ -6,24 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"syscall"
 	"testing"
+
+	"github.com/epochlog/epochlog/internal/require"
 )
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error is %v, expected %v", actual, expected)
-	}
-}
-
-func requireEqual[T any](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
 
 func readString(t *testing.T, fileSystem FS, path string) string {
 	t.Helper()
@@ -31,16 +18,16 @@ func readString(t *testing.T, fileSystem FS, path string) string {
 	if errors.Is(err, fs.ErrNotExist) {
 		return "missing"
 	}
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return string(data)
 }
 
 func writeUnsynced(t *testing.T, fileSystem FS, path string, data []byte, offset int64) File {
 	t.Helper()
 	file, err := fileSystem.Open(path, ReadWrite|Create)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	_, err = file.WriteAt(data, offset)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return file
 }
 
@@ -50,28 +37,28 @@ func TestImplementationsAgree(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
 			first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
 			_, err := fileSystem.Open(first, Create)
-			requireError(t, err, fs.ErrNotExist)
-			requireError(t, fileSystem.MkdirAll(directory), nil)
+			require.ErrorIs(t, err, fs.ErrNotExist)
+			require.ErrorIs(t, fileSystem.MkdirAll(directory), nil)
 
 			file := writeUnsynced(t, fileSystem, first, []byte("abc"), 2)
-			requireError(t, fileSystem.Rename(first, second), nil)
-			requireError(t, errors.Join(file.Truncate(4), file.Sync(), file.DropCache(), file.Close()), nil)
-			requireEqual(t, "content", readString(t, fileSystem, second), "\x00\x00ab")
-			requireError(t, fileSystem.Remove(first), fs.ErrNotExist)
+			require.ErrorIs(t, fileSystem.Rename(first, second), nil)
+			require.ErrorIs(t, errors.Join(file.Truncate(4), file.Sync(), file.DropCache(), file.Close()), nil)
+			require.Equal(t, "content", readString(t, fileSystem, second), "\x00\x00ab")
+			require.ErrorIs(t, fileSystem.Remove(first), fs.ErrNotExist)
 
 			lock, err := fileSystem.Lock(first)
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 			_, err = fileSystem.Lock(first)
-			requireError(t, err, ErrLocked)
-			requireError(t, lock.Close(), nil)
+			require.ErrorIs(t, err, ErrLocked)
+			require.ErrorIs(t, lock.Close(), nil)
 			lock, err = fileSystem.Lock(first)
-			requireError(t, err, nil)
-			requireError(t, lock.Close(), nil)
+			require.ErrorIs(t, err, nil)
+			require.ErrorIs(t, lock.Close(), nil)
 
 			names, err := fileSystem.List(directory)
-			requireError(t, err, nil)
-			requireEqual(t, "names", names, []string{"first", "second"})
-			requireError(t, fileSystem.Remove(directory), syscall.ENOTEMPTY)
+			require.ErrorIs(t, err, nil)
+			require.Equal(t, "names", names, []string{"first", "second"})
+			require.ErrorIs(t, fileSystem.Remove(directory), syscall.ENOTEMPTY)
 		})
 	}
 }
@@ -79,11 +66,11 @@ func TestImplementationsAgree(t *testing.T) {
 func TestFilesArePrivate(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "private")
 	path := filepath.Join(directory, "file")
-	requireError(t, errors.Join(OS.MkdirAll(directory), WriteFileAtomic(OS, path, nil)), nil)
+	require.ErrorIs(t, errors.Join(OS.MkdirAll(directory), WriteFileAtomic(OS, path, nil)), nil)
 	for path, expected := range map[string]fs.FileMode{directory: 0o700, path: 0o600} {
 		info, err := os.Stat(path)
-		requireError(t, err, nil)
-		requireEqual(t, "permissions", info.Mode().Perm(), expected)
+		require.ErrorIs(t, err, nil)
+		require.Equal(t, "permissions", info.Mode().Perm(), expected)
 	}
 }
 
@@ -100,25 +87,25 @@ func collectOutcomes(memory *Memory, observe func(*Memory) string) map[string]bo
 
 func TestCrashTearsAndReordersSectors(t *testing.T) {
 	memory := NewMemory(0)
-	requireError(t, WriteFileAtomic(memory, "/file", bytes.Repeat([]byte("o"), 2*SectorSize)), nil)
+	require.ErrorIs(t, WriteFileAtomic(memory, "/file", bytes.Repeat([]byte("o"), 2*SectorSize)), nil)
 	file := writeUnsynced(t, memory, "/file", []byte("nn"), SectorSize-1)
 	observe := func(image *Memory) string { return readString(t, image, "/file")[SectorSize-2 : SectorSize+2] }
-	requireEqual(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"oooo": true, "onoo": true, "oono": true, "onno": true})
-	requireError(t, file.Sync(), nil)
-	requireEqual(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"onno": true})
+	require.Equal(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"oooo": true, "onoo": true, "oono": true, "onno": true})
+	require.ErrorIs(t, file.Sync(), nil)
+	require.Equal(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"onno": true})
 }
 
 func TestCrashReordersDirectoryChanges(t *testing.T) {
 	memory := NewMemory(0)
-	requireError(t, errors.Join(WriteFileAtomic(memory, "/a", []byte("a")), WriteFileAtomic(memory, "/b", []byte("b"))), nil)
-	requireError(t, errors.Join(memory.Remove("/a"), memory.Rename("/b", "/c")), nil)
+	require.ErrorIs(t, errors.Join(WriteFileAtomic(memory, "/a", []byte("a")), WriteFileAtomic(memory, "/b", []byte("b"))), nil)
+	require.ErrorIs(t, errors.Join(memory.Remove("/a"), memory.Rename("/b", "/c")), nil)
 	observe := func(image *Memory) string {
 		return readString(t, image, "/a") + " " + readString(t, image, "/b") + " " + readString(t, image, "/c")
 	}
-	requireEqual(t, "outcomes", collectOutcomes(memory, observe),
+	require.Equal(t, "outcomes", collectOutcomes(memory, observe),
 		map[string]bool{"a b missing": true, "missing b missing": true, "a missing b": true, "missing missing b": true})
-	requireError(t, memory.SyncDirectory("/"), nil)
-	requireEqual(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"missing missing b": true})
+	require.ErrorIs(t, memory.SyncDirectory("/"), nil)
+	require.Equal(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"missing missing b": true})
 }
 
 func TestCrashIsDeterministic(t *testing.T) {
@@ -130,34 +117,34 @@ func TestCrashIsDeterministic(t *testing.T) {
 		left, right := memory.Clone(seed), memory.Clone(seed)
 		left.Crash()
 		right.Crash()
-		requireEqual(t, "files", left.files, right.files)
+		require.Equal(t, "files", left.files, right.files)
 	}
 }
 
 func TestFailedSyncLosesVisibleWrites(t *testing.T) {
 	memory := NewMemory(0)
-	requireError(t, WriteFileAtomic(memory, "/file", []byte("old")), nil)
+	require.ErrorIs(t, WriteFileAtomic(memory, "/file", []byte("old")), nil)
 	file := writeUnsynced(t, memory, "/file", []byte("new"), 0)
 	memory.SetFault(func(Operation, string) error { return syscall.EIO })
-	requireError(t, file.Sync(), syscall.EIO)
+	require.ErrorIs(t, file.Sync(), syscall.EIO)
 	memory.SetFault(nil)
-	requireError(t, file.Sync(), nil)
-	requireEqual(t, "content", readString(t, memory, "/file"), "new")
+	require.ErrorIs(t, file.Sync(), nil)
+	require.Equal(t, "content", readString(t, memory, "/file"), "new")
 	memory.Crash()
-	requireEqual(t, "content", readString(t, memory, "/file"), "old")
+	require.Equal(t, "content", readString(t, memory, "/file"), "old")
 }
 
 func TestKillClosesFilesAndKeepsWrites(t *testing.T) {
 	memory := NewMemory(0)
 	file := writeUnsynced(t, memory, "/file", []byte("a"), 0)
 	_, err := memory.Lock("/lock")
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	memory.Kill()
-	requireError(t, file.Sync(), fs.ErrClosed)
+	require.ErrorIs(t, file.Sync(), fs.ErrClosed)
 	_, err = memory.Lock("/lock")
-	requireError(t, err, nil)
-	requireError(t, memory.FlipBit("/file", 1), nil)
-	requireEqual(t, "content", readString(t, memory, "/file"), "c")
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, memory.FlipBit("/file", 1), nil)
+	require.Equal(t, "content", readString(t, memory, "/file"), "c")
 }
 
 func TestFullVolumeAllowsOverwrites(t *testing.T) {
@@ -165,15 +152,15 @@ func TestFullVolumeAllowsOverwrites(t *testing.T) {
 	memory.SetCapacity(4)
 	file := writeUnsynced(t, memory, "/file", []byte("abc"), 0)
 	count, err := file.WriteAt([]byte("xyz"), 2)
-	requireError(t, err, syscall.ENOSPC)
-	requireEqual(t, "bytes written", count, 2)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, "bytes written", count, 2)
 	writeUnsynced(t, memory, "/file", []byte("1"), 0)
-	requireEqual(t, "content", readString(t, memory, "/file"), "1bxy")
+	require.Equal(t, "content", readString(t, memory, "/file"), "1bxy")
 }
 
 func TestWriteFileAtomicSurvivesCrashes(t *testing.T) {
 	memory, newContent := NewMemory(0), string(bytes.Repeat([]byte("n"), 3*SectorSize))
-	requireError(t, WriteFileAtomic(memory, "/file", []byte("old")), nil)
+	require.ErrorIs(t, WriteFileAtomic(memory, "/file", []byte("old")), nil)
 	observe := func(image *Memory) string { return readString(t, image, "/file") }
 	outcomes := map[string]bool{}
 	memory.SetFault(func(Operation, string) error {
@@ -182,7 +169,7 @@ func TestWriteFileAtomicSurvivesCrashes(t *testing.T) {
 		}
 		return nil
 	})
-	requireError(t, WriteFileAtomic(memory, "/file", []byte(newContent)), nil)
-	requireEqual(t, "outcomes during the call", outcomes, map[string]bool{"old": true, newContent: true})
-	requireEqual(t, "outcomes after the call", collectOutcomes(memory, observe), map[string]bool{newContent: true})
+	require.ErrorIs(t, WriteFileAtomic(memory, "/file", []byte(newContent)), nil)
+	require.Equal(t, "outcomes during the call", outcomes, map[string]bool{"old": true, newContent: true})
+	require.Equal(t, "outcomes after the call", collectOutcomes(memory, observe), map[string]bool{newContent: true})
 }

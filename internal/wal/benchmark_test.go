@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -36,8 +37,8 @@ type benchmarkLog struct {
 
 func newBenchmarkLog(b *testing.B, retainedBytes ids.Position) *benchmarkLog {
 	log, err := Open(Options{Directory: b.TempDir()})
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, log.Close()) })
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, log.Close()) })
 	repeatInBackground(b, func() time.Duration {
 		more, err := log.Maintain()
 		if err != nil {
@@ -216,8 +217,8 @@ func BenchmarkBulk(b *testing.B) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		for index := range files {
 			file, err := vfs.OS.Open(filepath.Join(b.TempDir(), "file"), vfs.ReadWrite|vfs.Create|vfs.Direct)
-			requireNoError(b, err)
-			b.Cleanup(func() { requireNoError(b, file.Close()) })
+			require.NoError(b, err)
+			b.Cleanup(func() { require.NoError(b, file.Close()) })
 			files[index] = file
 		}
 		b.SetBytes(3 * flushBytes)
@@ -255,25 +256,25 @@ func BenchmarkCold(b *testing.B) {
 	measure("file", func(b *testing.B) {
 		for _, source := range view.segments {
 			file, err := vfs.OS.Open(log.getPath(source), vfs.Direct)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			for offset := int64(0); err == nil; offset += int64(len(buffer)) {
 				_, err = file.ReadAt(buffer, offset)
 			}
-			requireNoError(b, file.Close())
+			require.NoError(b, file.Close())
 		}
 	})
 	for _, maxBytes := range []int{256 << 10, 1 << 20} {
 		measure(fmt.Sprintf("read/%dKiB", maxBytes>>10), func(b *testing.B) {
 			for position := ids.Position(0); position < view.End.Position; {
 				data, err := log.Read(buffer[:0], position, noLimit, maxBytes)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				position += ids.Position(len(data))
 			}
 		})
 	}
 	measure("digest", func(b *testing.B) {
 		_, err := log.Digest(0, view.End.Position)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	})
 	b.Run("seek", func(b *testing.B) {
 		var offset ids.Offset
@@ -282,7 +283,7 @@ func BenchmarkCold(b *testing.B) {
 			log.dropCache(view.segments[findSegmentByOffset(view.segments, offset)])
 		}, func() {
 			_, err := log.Seek(offset)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		})
 	})
 }
@@ -294,7 +295,7 @@ func BenchmarkTruncate(b *testing.B) {
 		b.StopTimer()
 		log.write(256 << 10)
 		b.StartTimer()
-		requireNoError(b, log.Truncate(end))
+		require.NoError(b, log.Truncate(end))
 	}
 }
 
@@ -304,26 +305,26 @@ func BenchmarkOpen(b *testing.B) {
 	const segmentCount = 160_000
 	options := Options{Directory: b.TempDir()}
 	log, err := Open(options)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var last segment
 	for index := range segmentCount {
 		last = segment{start: ids.Point{Position: ids.Position(index) * benchmarkSegmentBytes}, previousPosition: last.start.Position}
 		if index == segmentCount-1 {
 			break
 		}
-		requireNoError(b, os.WriteFile(log.getPath(last), nil, 0o600))
+		require.NoError(b, os.WriteFile(log.getPath(last), nil, 0o600))
 	}
 	checkpoint := record.Seal(make([]byte, record.HeaderSize+1), record.Header{Kind: record.KindCheckpoint, Term: 1, Start: last.start})
 	appendAndFlush(b, log, checkpoint.Bytes)
 	(&benchmarkLog{Log: log, b: b, retainedBytes: noLimit}).fill(benchmarkSegmentBytes - 4<<20)
-	requireNoError(b, os.Rename(log.getPath(log.segments[0]), log.getPath(last)))
+	require.NoError(b, os.Rename(log.getPath(log.segments[0]), log.getPath(last)))
 	for b.Loop() {
-		requireNoError(b, log.Close())
+		require.NoError(b, log.Close())
 		log, err = Open(options)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
-	requireEqual(b, "segment count", len(log.segments), segmentCount)
-	requireNoError(b, log.Close())
+	require.Equal(b, "segment count", len(log.segments), segmentCount)
+	require.NoError(b, log.Close())
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.GC() // The second collection empties chunkPool.

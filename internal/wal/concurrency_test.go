@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -42,7 +43,7 @@ func TestConcurrentUse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			options.CacheBytes, options.ReserveBytes = 200_000, 1
 			log, err := Open(options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			ctx, cancel := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			for _, step := range []func() error{
@@ -74,33 +75,33 @@ func TestConcurrentUse(t *testing.T) {
 			cancel()
 			group.Wait()
 			requireContent(t, log, expected)
-			requireNoError(t, errors.Join(log.Flush(), log.Close()))
+			require.NoError(t, errors.Join(log.Flush(), log.Close()))
 			log, err = Open(options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected.firstIndex = expected.countBatchesBefore(log.GetState().First.Position)
 			requireContent(t, log, expected)
-			requireNoError(t, log.Close())
+			require.NoError(t, log.Close())
 		})
 	}
 }
 
 func writeAtRandom(t *testing.T, log *Log) *history {
 	expected := &history{}
-	requireNoError(t, log.Append(expected.addCheckpoint()))
+	require.NoError(t, log.Append(expected.addCheckpoint()))
 	for range 1000 {
 		switch choice := rand.N(20); choice {
 		case 0, 1:
-			requireNoError(t, log.Append(expected.addCheckpoint()))
+			require.NoError(t, log.Append(expected.addCheckpoint()))
 		case 2:
 			index := max(expected.firstIndex+1, len(expected.batches)-rand.N(8))
-			requireNoError(t, log.Truncate(expected.getPoint(index)))
+			require.NoError(t, log.Truncate(expected.getPoint(index)))
 			expected.batches = expected.batches[:index]
 		case 3:
 			end := expected.getEnd().Position
 			log.Release(end - min(end, ids.Position(500_000)))
 			expected.firstIndex = expected.countBatchesBefore(log.GetState().First.Position)
 		default:
-			requireNoError(t, log.Append(expected.addRecords(rand.N(20_000))))
+			require.NoError(t, log.Append(expected.addRecords(rand.N(20_000))))
 		}
 	}
 	return expected
@@ -114,24 +115,24 @@ func TestMemoryOperationsDoNotWaitForTheDisk(t *testing.T) {
 		"RecordSaved": func(log *testLog) error { return log.RecordSaved(log.GetState().End) },
 		"Maintain":    func(log *testLog) error { _, err := log.Maintain(); return err },
 	} {
-		log, t := newTestLog(t, 2, 2, 100), labeledFailer{t, name}
-		requireNoError(t, log.Append(log.addRecords(100)))
+		log, t := newTestLog(t, 2, 2, 100), labeledTest{t, name}
+		require.NoError(t, log.Append(log.addRecords(100)))
 		callCount := 0
 		log.memory.SetFault(func(vfs.Operation, string) error {
 			callCount++
 			start := log.getEnd().Position
-			requireNoError(t, log.Append(log.addTermStart()))
+			require.NoError(t, log.Append(log.addTermStart()))
 			actual, err := log.Read(nil, start, noLimit, 0)
-			requireNoError(t, err)
-			requireEqual(t, "batch", actual, log.batches[len(log.batches)-1].Bytes)
+			require.NoError(t, err)
+			require.Equal(t, "batch", actual, log.batches[len(log.batches)-1].Bytes)
 			log.Release(0)
 			log.GetFreeBytes()
 			log.GetSaved()
 			log.GetDamage()
 			return nil
 		})
-		requireNoError(t, operation(log))
-		requireEqual(t, "used the disk", callCount > 0, true)
+		require.NoError(t, operation(log))
+		require.Equal(t, "used the disk", callCount > 0, true)
 	}
 }
 
@@ -139,7 +140,7 @@ func TestReadThatOverlapsAChangeReportsNoDamage(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*testLog){
 		"truncation": func(log *testLog) {
-			requireNoError(t, log.Truncate(log.getPoint(1)))
+			require.NoError(t, log.Truncate(log.getPoint(1)))
 			log.batches = log.batches[:1]
 		},
 		"release": func(log *testLog) {
@@ -148,7 +149,7 @@ func TestReadThatOverlapsAChangeReportsNoDamage(t *testing.T) {
 			log.firstIndex = 8
 		},
 	} {
-		log, t := newSavedLog(t, 3), labeledFailer{t, name}
+		log, t := newSavedLog(t, 3), labeledTest{t, name}
 		log.memory.SetFault(func(vfs.Operation, string) error {
 			log.memory.SetFault(nil)
 			change(log)

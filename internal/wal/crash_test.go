@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -113,13 +114,13 @@ func (w *workload) run() error {
 }
 
 // recoverAndCheck opens a disk image, and returns the history that it holds.
-func (w *workload) recoverAndCheck(t failer, image *vfs.Memory) (*Log, *history) {
+func (w *workload) recoverAndCheck(t require.Test, image *vfs.Memory) (*Log, *history) {
 	log := openLog(t, image)
 	state, recovered := log.GetState(), w.clone()
 	if state.End.Position < w.required || state.First.Position > w.releaseLimit {
 		t.Fatalf("recovered %+v, expected at least positions %d to %d", state, w.releaseLimit, w.required)
 	}
-	requireEqual(t, "Durable", state.Durable, state.End)
+	require.Equal(t, "Durable", state.Durable, state.End)
 	recovered.firstIndex = w.countBatchesBefore(state.First.Position)
 	recovered.batches = recovered.batches[:w.countBatchesBefore(state.End.Position)]
 	requireContent(t, log, recovered)
@@ -130,7 +131,7 @@ func (w *workload) recoverAndCheck(t failer, image *vfs.Memory) (*Log, *history)
 	return log, recovered
 }
 
-func (w *workload) checkQuarantined(t failer, image *vfs.Memory, recovered *history) {
+func (w *workload) checkQuarantined(t require.Test, image *vfs.Memory, recovered *history) {
 	kept := map[record.Checksum]bool{}
 	for _, batch := range recovered.batches {
 		kept[batch.Checksum] = true
@@ -153,7 +154,7 @@ func (w *workload) checkQuarantined(t failer, image *vfs.Memory, recovered *hist
 
 // checkContinuation checks that recovery left a durable log with nothing stale
 // after it, by appending the very batch that was lost and crashing again.
-func (w *workload) checkContinuation(t failer, image *vfs.Memory, log *Log, recovered *history) {
+func (w *workload) checkContinuation(t require.Test, image *vfs.Memory, log *Log, recovered *history) {
 	if count := len(recovered.batches); count < len(w.batches) {
 		maintainUntilIdle(t, log)
 		recovered.batches = w.batches[:count+1]
@@ -163,23 +164,23 @@ func (w *workload) checkContinuation(t failer, image *vfs.Memory, log *Log, reco
 	requireContent(t, openLog(t, image), recovered)
 }
 
-// labeledFailer says in a failure which of many cases failed.
-type labeledFailer struct {
+// labeledTest says in a failure which of many cases failed.
+type labeledTest struct {
 	*testing.T
 	label string
 }
 
-func (f labeledFailer) Fatalf(format string, arguments ...any) {
+func (f labeledTest) Fatalf(format string, arguments ...any) {
 	f.Helper()
 	f.T.Fatalf(f.label+": "+format, arguments...)
 }
 
 // runWorkload calls fault before every file system call of the workload.
-func runWorkload(t *testing.T, fault func(w *workload, callIndex int, t failer) error) (w *workload, callCount int, err error) {
+func runWorkload(t *testing.T, fault func(w *workload, callIndex int, t require.Test) error) (w *workload, callCount int, err error) {
 	w = &workload{testLog: testLog{history: &history{}, memory: vfs.NewMemory(0)}}
 	w.memory.SetFault(func(operation vfs.Operation, path string) error {
 		callCount++
-		return fault(w, callCount-1, labeledFailer{t, fmt.Sprintf("call %d, %s %s", callCount-1, operation, path)})
+		return fault(w, callCount-1, labeledTest{t, fmt.Sprintf("call %d, %s %s", callCount-1, operation, path)})
 	})
 	if w.Log, err = Open(Options{FS: w.memory, Directory: testDirectory, CacheBytes: 1000, ReserveBytes: 1}); err == nil {
 		err = w.run()
@@ -190,7 +191,7 @@ func runWorkload(t *testing.T, fault func(w *workload, callIndex int, t failer) 
 
 func TestCrashAtEveryCall(t *testing.T) {
 	t.Parallel()
-	_, callCount, err := runWorkload(t, func(w *workload, callIndex int, t failer) error {
+	_, callCount, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
 		for seed := range *crashSeedCount {
 			image := w.memory.Clone(uint64(seed<<16 + callIndex))
 			if seed > 0 { // Seed 0 is the death of the process alone.
@@ -201,13 +202,13 @@ func TestCrashAtEveryCall(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Logf("crashed at each of %d calls", callCount)
 }
 
 func TestCrashAtEveryCallOfRecovery(t *testing.T) {
 	t.Parallel()
-	_, _, err := runWorkload(t, func(w *workload, callIndex int, t failer) error {
+	_, _, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
 		image, seed := w.memory.Clone(uint64(callIndex)), uint64(callIndex)<<16
 		image.Crash()
 		image.SetFault(func(operation vfs.Operation, _ string) error {
@@ -221,7 +222,7 @@ func TestCrashAtEveryCallOfRecovery(t *testing.T) {
 		openLog(t, image)
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // After a failed sync, the page cache still shows what the device never got.
@@ -230,7 +231,7 @@ func TestErrorAtEveryCall(t *testing.T) {
 	for _, injected := range []error{syscall.EIO, syscall.ENOSPC} {
 		for failingIndex, callCount := 0, 1; failingIndex < callCount; failingIndex++ {
 			var w *workload
-			w, callCount, _ = runWorkload(t, func(_ *workload, callIndex int, _ failer) error {
+			w, callCount, _ = runWorkload(t, func(_ *workload, callIndex int, _ require.Test) error {
 				if callIndex == failingIndex {
 					return injected
 				}
@@ -239,7 +240,7 @@ func TestErrorAtEveryCall(t *testing.T) {
 			if callCount > failingIndex {
 				callCount = failingIndex + 2
 			}
-			t := labeledFailer{t, fmt.Sprintf("%v at call %d", injected, failingIndex)}
+			t := labeledTest{t, fmt.Sprintf("%v at call %d", injected, failingIndex)}
 			w.memory.Kill()
 			_, recovered := w.recoverAndCheck(t, w.memory)
 			w.memory.Crash()
@@ -254,12 +255,12 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 		log := newTestLog(t, 1, 1, 100)
 		durable := log.GetState().Durable
 		log.memory.SetFault(failOperation(vfs.OperationSync, injected))
-		requireNoError(t, log.Append(log.addRecords(100)))
-		requireError(t, log.Flush(), injected)
+		require.NoError(t, log.Append(log.addRecords(100)))
+		require.ErrorIs(t, log.Flush(), injected)
 		log.memory.SetFault(nil)
-		requireError(t, log.Flush(), injected)
-		requireError(t, log.Append(log.addRecords(100)), injected)
-		requireEqual(t, "Durable", log.GetState().Durable, durable)
+		require.ErrorIs(t, log.Flush(), injected)
+		require.ErrorIs(t, log.Append(log.addRecords(100)), injected)
+		require.Equal(t, "Durable", log.GetState().Durable, durable)
 	}
 }
 
@@ -290,7 +291,7 @@ func TestCrashWhileStoringALongHint(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, log.RecordSaved(log.getEnd()))
+	require.NoError(t, log.RecordSaved(log.getEnd()))
 }
 
 func TestReleaseDuringMaintainLeavesNoGap(t *testing.T) {
@@ -303,7 +304,7 @@ func TestReleaseDuringMaintainLeavesNoGap(t *testing.T) {
 			return nil
 		})
 		_, err := log.Maintain()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		log.memory, log.firstIndex = log.memory.Clone(seed), 4
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)

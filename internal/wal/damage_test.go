@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -21,35 +22,35 @@ func newSavedLog(t *testing.T, segmentCount int) *testLog {
 		appendAndFlush(t, log.Log, log.addSegments(1, 1, 600))
 		appendAndFlush(t, log.Log, append(log.addTermStart(), log.addRecords(1500)...))
 	}
-	requireNoError(t, log.RecordSaved(log.getEnd()))
+	require.NoError(t, log.RecordSaved(log.getEnd()))
 	return log
 }
 
 // flipBit damages a byte of the batch at index.
-func (l *testLog) flipBit(t failer, index, byteIndex int) {
+func (l *testLog) flipBit(t require.Test, index, byteIndex int) {
 	t.Helper()
 	view, position := l.getSnapshot(), l.batches[index].Start.Position
 	owner := view.findExtent(position)
-	requireNoError(t, l.memory.FlipBit(l.getPath(owner.segment), 8*(owner.getFileOffset(position)+int64(byteIndex))))
+	require.NoError(t, l.memory.FlipBit(l.getPath(owner.segment), 8*(owner.getFileOffset(position)+int64(byteIndex))))
 }
 
 // requireDamage checks that the batches [fromIndex, toIndex) are the lowest
 // damage and are not served.
-func (l *testLog) requireDamage(t failer, fromIndex, toIndex int) {
+func (l *testLog) requireDamage(t require.Test, fromIndex, toIndex int) {
 	t.Helper()
 	expected := Range{l.getPoint(fromIndex).Position, l.getPoint(toIndex).Position}
 	from, to, _ := l.GetDamage()
-	requireEqual(t, "damage", Range{from, to}, expected)
+	require.Equal(t, "damage", Range{from, to}, expected)
 	_, err := l.Digest(l.GetState().First.Position, l.getEnd().Position)
-	requireError(t, err, ErrDamaged)
+	require.ErrorIs(t, err, ErrDamaged)
 }
 
 // repairAll repairs from the history, one batch at a time, and checks the
 // result before and after a crash.
-func (l *testLog) repairAll(t failer) {
+func (l *testLog) repairAll(t require.Test) {
 	t.Helper()
 	for from, _, found := l.GetDamage(); found; from, _, found = l.GetDamage() {
-		requireNoError(t, l.Repair(l.batches[l.countBatchesBefore(from)].Bytes))
+		require.NoError(t, l.Repair(l.batches[l.countBatchesBefore(from)].Bytes))
 		if next, _, found := l.GetDamage(); found && next <= from {
 			t.Fatalf("damage starts at %d after a repair at %d", next, from)
 		}
@@ -67,18 +68,18 @@ func TestDamageInEveryBatchIsReportedAndRepaired(t *testing.T) {
 		for index := range 4 * segmentCount {
 			for _, byteIndex := range []int{0, 4, 6, 8, 16, 24, 32, 48, 49, -1} {
 				log := newSavedLog(t, segmentCount)
-				t := labeledFailer{t, fmt.Sprintf("%d segments, batch %d, byte %d", segmentCount, index, byteIndex)}
+				t := labeledTest{t, fmt.Sprintf("%d segments, batch %d, byte %d", segmentCount, index, byteIndex)}
 				log.flipBit(t, index, (byteIndex+log.batches[index].Length)%log.batches[index].Length)
 				log.crashAndOpen(t)
-				requireEqual(t, "state", log.GetState(), log.getState())
+				require.Equal(t, "state", log.GetState(), log.getState())
 
 				_, err := log.Read(nil, log.getPoint(index).Position, noLimit, 1<<20)
-				requireError(t, err, ErrDamaged)
+				require.ErrorIs(t, err, ErrDamaged)
 				log.requireDamage(t, index, index+1)
 				for _, intact := range [][2]int{{0, index}, {index + 1, len(log.batches)}} {
 					actual, err := readRange(log.Log, log.getPoint(intact[0]).Position, log.getPoint(intact[1]).Position)
-					requireNoError(t, err)
-					requireEqual(t, "intact batches", actual, log.getBytes(intact[0], intact[1]))
+					require.NoError(t, err)
+					require.Equal(t, "intact batches", actual, log.getBytes(intact[0], intact[1]))
 				}
 				appendAndFlush(t, log.Log, log.addRecords(10))
 				log.repairAll(t)
@@ -92,22 +93,22 @@ func TestMissingSegmentsAreReportedAtOpenAndRepaired(t *testing.T) {
 	const segmentCount = 4
 	for missingSet := 1; missingSet < 1<<segmentCount; missingSet++ {
 		log := newSavedLog(t, segmentCount)
-		t := labeledFailer{t, fmt.Sprintf("missing segments %04b", missingSet)}
+		t := labeledTest{t, fmt.Sprintf("missing segments %04b", missingSet)}
 		lowestIndex := -1
 		for index := segmentCount - 1; index >= 0; index-- {
 			if missingSet&(1<<index) != 0 {
-				requireNoError(t, log.memory.Remove(log.getPath(log.segments[index])))
+				require.NoError(t, log.memory.Remove(log.getPath(log.segments[index])))
 				lowestIndex = index
 			}
 		}
-		requireNoError(t, log.memory.SyncDirectory(log.directory))
+		require.NoError(t, log.memory.SyncDirectory(log.directory))
 		log.crashAndOpen(t)
-		requireEqual(t, "state", log.GetState(), log.getState())
+		require.Equal(t, "state", log.GetState(), log.getState())
 		from, _, found := log.GetDamage()
-		requireEqual(t, "damage found", found, true)
-		requireEqual(t, "start of the damage", from, log.getPoint(4*lowestIndex).Position)
+		require.Equal(t, "damage found", found, true)
+		require.Equal(t, "start of the damage", from, log.getPoint(4*lowestIndex).Position)
 		log.repairAll(t)
-		requireEqual(t, "segment count", len(log.ListSegments()), segmentCount)
+		require.Equal(t, "segment count", len(log.ListSegments()), segmentCount)
 	}
 }
 
@@ -120,7 +121,7 @@ func TestDamagedCheckpointAboveTheHintKeepsLaterBatches(t *testing.T) {
 		appendAndFlush(t, log.Log, log.addSegments(1, 3, 100))
 		log.flipBit(t, index, record.HeaderSize)
 		log.crashAndOpen(t)
-		requireEqual(t, "End", log.GetState().End, log.getEnd())
+		require.Equal(t, "End", log.GetState().End, log.getEnd())
 		log.requireDamage(t, index, index+1)
 		log.repairAll(t)
 	}
@@ -147,7 +148,7 @@ func TestScrubFindsDamageThatTheCacheHides(t *testing.T) {
 	}
 	scrubWholeLog(t, log.Log)
 	log.requireDamage(t, 1, 3)
-	requireNoError(t, log.Repair(log.getBytes(0, 8)))
+	require.NoError(t, log.Repair(log.getBytes(0, 8)))
 	log.requireDamage(t, 12, 13)
 	log.repairAll(t)
 }
@@ -157,13 +158,13 @@ func TestUnreadableSegmentIsDamage(t *testing.T) {
 	log := newSavedLog(t, 3)
 	log.memory.SetFault(failOperation(vfs.OperationOpen, syscall.EMFILE))
 	_, err := log.Read(nil, 0, noLimit, 1<<20)
-	requireError(t, err, syscall.EMFILE)
+	require.ErrorIs(t, err, syscall.EMFILE)
 	_, _, found := log.GetDamage()
-	requireEqual(t, "damage found", found, false)
+	require.Equal(t, "damage found", found, false)
 
 	log.memory.SetFault(failOperation(vfs.OperationRead, syscall.EIO))
 	_, err = log.Read(nil, 0, noLimit, 1<<20)
-	requireError(t, err, ErrDamaged)
+	require.ErrorIs(t, err, ErrDamaged)
 	log.memory.SetFault(nil)
 	log.requireDamage(t, 0, 4)
 	log.repairAll(t)
@@ -182,11 +183,11 @@ func TestRepairRefusesWrongBatches(t *testing.T) {
 	}
 	corrupt := log.getBytes(1, 2)
 	corrupt[100] ^= 1
-	requireError(t, log.Repair(corrupt), record.ErrCorrupt)
-	requireError(t, log.Repair(log.getBytes(2, 3)), ErrDiscontinuous)
-	requireError(t, log.Repair(reseal(1, func(header *record.Header) { header.Term++ })), ErrDiscontinuous)
-	requireError(t, log.Repair(reseal(1, func(header *record.Header) { header.PreviousChecksum++ })), ErrDiscontinuous)
-	requireError(t, log.Repair(append(log.getBytes(1, 2), reseal(2, func(header *record.Header) { header.UnixNano++ })...)), ErrDiscontinuous)
+	require.ErrorIs(t, log.Repair(corrupt), record.ErrCorrupt)
+	require.ErrorIs(t, log.Repair(log.getBytes(2, 3)), ErrDiscontinuous)
+	require.ErrorIs(t, log.Repair(reseal(1, func(header *record.Header) { header.Term++ })), ErrDiscontinuous)
+	require.ErrorIs(t, log.Repair(reseal(1, func(header *record.Header) { header.PreviousChecksum++ })), ErrDiscontinuous)
+	require.ErrorIs(t, log.Repair(append(log.getBytes(1, 2), reseal(2, func(header *record.Header) { header.UnixNano++ })...)), ErrDiscontinuous)
 	log.requireDamage(t, 1, 3)
 	log.repairAll(t)
 }
@@ -196,10 +197,10 @@ func TestSeekPassesDamage(t *testing.T) {
 	log := newSavedLog(t, 2)
 	log.flipBit(t, 1, 100)
 	_, err := log.Seek(0)
-	requireError(t, err, ErrDamaged)
+	require.ErrorIs(t, err, ErrDamaged)
 	start, err := log.Seek(2)
-	requireNoError(t, err)
-	requireEqual(t, "result of Seek", start, log.getPoint(3))
+	require.NoError(t, err)
+	require.Equal(t, "result of Seek", start, log.getPoint(3))
 }
 
 func TestTruncateAndReleaseClearDamage(t *testing.T) {
@@ -210,7 +211,7 @@ func TestTruncateAndReleaseClearDamage(t *testing.T) {
 	scrubWholeLog(t, log.Log)
 	log.Release(log.getPoint(4).Position)
 	log.requireDamage(t, 7, 8)
-	requireNoError(t, log.Truncate(log.getPoint(7)))
+	require.NoError(t, log.Truncate(log.getPoint(7)))
 	log.firstIndex, log.batches = 4, log.batches[:7]
 	requireContent(t, log.Log, log.history)
 }
@@ -223,8 +224,8 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	requireContent(t, log.Log, log.history)
 	for _, expected := range []bool{false, true} {
 		stored, err := log.findIndex(view.getExtent(0))
-		requireNoError(t, err)
-		requireEqual(t, "index is stored", stored != nil, expected)
+		require.NoError(t, err)
+		require.Equal(t, "index is stored", stored != nil, expected)
 		scrubWholeLog(t, log.Log)
 	}
 }
@@ -234,11 +235,11 @@ func TestHintSurvivesTheLossOfOneCopy(t *testing.T) {
 	for _, damagedCopies := range [][]int64{{0}, {1}, {0, 1}} {
 		log := newSavedLog(t, 2)
 		for _, copyIndex := range damagedCopies {
-			requireNoError(t, log.memory.FlipBit(filepath.Join(log.directory, hintName), 8*(copyIndex*hintCopySize+60)))
+			require.NoError(t, log.memory.FlipBit(filepath.Join(log.directory, hintName), 8*(copyIndex*hintCopySize+60)))
 		}
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)
-		requireEqual(t, "hint is kept", log.GetSaved() == log.getEnd(), len(damagedCopies) == 1)
+		require.Equal(t, "hint is kept", log.GetSaved() == log.getEnd(), len(damagedCopies) == 1)
 	}
 }
 
@@ -246,8 +247,8 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	t.Parallel()
 	log := newSavedLog(t, 1)
 	path := log.getPath(log.segments[0])
-	requireNoError(t, log.Close())
-	requireNoError(t, log.memory.Rename(path, strings.Replace(path, ".v1.", ".v2.", 1)))
+	require.NoError(t, log.Close())
+	require.NoError(t, log.memory.Rename(path, strings.Replace(path, ".v1.", ".v2.", 1)))
 	_, err := Open(Options{FS: log.memory, Directory: testDirectory})
 	if err == nil || !strings.Contains(err.Error(), "format version 1") {
 		t.Fatalf("error is %v, expected one that names the format version", err)
@@ -257,15 +258,15 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 func TestScrubOnTheRealFileSystem(t *testing.T) {
 	t.Parallel()
 	log, err := Open(Options{Directory: t.TempDir()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	source := &history{}
 	appendAndFlush(t, log, source.addSegments(2, 3, 5000))
 	// A size that is not a multiple of the block size ends a direct read early.
-	requireNoError(t, os.Truncate(log.getPath(log.segments[0]), int64(source.getPoint(3).Position+100)))
+	require.NoError(t, os.Truncate(log.getPath(log.segments[0]), int64(source.getPoint(3).Position+100)))
 	scrubWholeLog(t, log)
-	requireEqual(t, "damage", log.damage, []Range{{source.getPoint(3).Position, source.getPoint(4).Position}})
-	requireNoError(t, log.Repair(source.getBytes(3, 4)))
+	require.Equal(t, "damage", log.damage, []Range{{source.getPoint(3).Position, source.getPoint(4).Position}})
+	require.NoError(t, log.Repair(source.getBytes(3, 4)))
 	scrubWholeLog(t, log)
 	requireContent(t, log, source)
 }

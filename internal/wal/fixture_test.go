@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -24,10 +25,10 @@ type fixtureContent struct {
 func listRecords(t *testing.T, batches []byte) (records []string) {
 	t.Helper()
 	for batch, err := range record.Batches(batches) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if batch.Kind == record.KindCheckpoint {
 			_, err := record.ParseCheckpoint(batch.Body())
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		for offset, data := range batch.Records() {
 			records = append(records, fmt.Sprintf("%d:%x", offset, data))
@@ -37,22 +38,22 @@ func listRecords(t *testing.T, batches []byte) (records []string) {
 }
 
 func writeFixture(t *testing.T, directory string) {
-	requireNoError(t, os.Mkdir(directory, 0o700)) // An existing fixture never changes.
+	require.NoError(t, os.Mkdir(directory, 0o700)) // An existing fixture never changes.
 	log, err := Open(Options{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source := &history{}
 	for range 3 {
 		appendAndFlush(t, log, source.addSegments(1, 1, 8))
 		appendAndFlush(t, log, append(source.addTermStart(), source.addRecords(8)...))
 	}
 	log.Release(source.getPoint(4).Position)
-	requireNoError(t, log.RecordSaved(source.getPoint(10)))
-	requireNoError(t, os.Remove(log.getPath(log.space.unused[0].segment)))
+	require.NoError(t, log.RecordSaved(source.getPoint(10)))
+	require.NoError(t, os.Remove(log.getPath(log.space.unused[0].segment)))
 	_, err = log.Quarantine(source.getPoint(11), "diverged")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 11)), listRecords(t, source.getBytes(11, 12))}
-	requireNoError(t, vfs.WriteDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, content))
-	requireNoError(t, log.Close())
+	require.NoError(t, vfs.WriteDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, content))
+	require.NoError(t, log.Close())
 }
 
 // Every release must open the directories that earlier ones wrote.
@@ -63,27 +64,27 @@ func TestFixturesOpen(t *testing.T) {
 	}
 	for version := 1; version <= FormatVersion; version++ {
 		directory := t.TempDir()
-		requireNoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/v%d", version))))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/v%d", version))))
 		var expected fixtureContent
-		requireNoError(t, vfs.ReadDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, &expected))
+		require.NoError(t, vfs.ReadDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, &expected))
 
 		log, err := Open(Options{Directory: directory})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state, view := log.GetState(), log.getSnapshot()
 		batches, err := readRange(log, state.First.Position, state.End.Position)
-		requireNoError(t, err)
-		requireEqual(t, "saved offset", log.GetSaved().Offset, 10)
+		require.NoError(t, err)
+		require.Equal(t, "saved offset", log.GetSaved().Offset, 10)
 		storedIndex, err := log.findIndex(view.getExtent(0))
-		requireNoError(t, err)
-		requireEqual(t, "index is stored", storedIndex != nil, true)
-		requireNoError(t, log.Close())
+		require.NoError(t, err)
+		require.Equal(t, "index is stored", storedIndex != nil, true)
+		require.NoError(t, log.Close())
 
 		var quarantined []byte
 		_, err = Inspect(vfs.OS, log.getQuarantinePath("0001-diverged"), func(batch record.Batch) error {
 			quarantined = append(quarantined, batch.Bytes...)
 			return nil
 		})
-		requireNoError(t, err)
-		requireEqual(t, "content", fixtureContent{state, listRecords(t, batches), listRecords(t, quarantined)}, expected)
+		require.NoError(t, err)
+		require.Equal(t, "content", fixtureContent{state, listRecords(t, batches), listRecords(t, quarantined)}, expected)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -12,7 +13,7 @@ func FuzzSegmentName(f *testing.F) {
 	f.Add(segment{ids.Point{Position: 0xabc, Offset: 7}, 5, -1}.formatName())
 	f.Fuzz(func(t *testing.T, name string) {
 		if parsed, ok := parseSegmentName(name); ok {
-			requireEqual(t, "name", parsed.formatName(), name)
+			require.Equal(t, "name", parsed.formatName(), name)
 		}
 	})
 }
@@ -21,15 +22,15 @@ func FuzzSegmentName(f *testing.F) {
 
 func FuzzHint(f *testing.F) {
 	log := newTestLog(f, 2, 1, 10)
-	requireNoError(f, log.RecordSaved(log.getEnd()))
+	require.NoError(f, log.RecordSaved(log.getEnd()))
 	body, _, _ := parseEnvelope(log.hint.encode())
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = parseHint(body)
 		if parsed, err := parseHint(sealEnvelope(body)); err == nil && len(body) <= hintCopySize-envelopeHeaderSize {
 			reparsed, err := parseHint(parsed.encode())
-			requireNoError(t, err)
-			requireEqual(t, "hint", reparsed, parsed)
+			require.NoError(t, err)
+			require.Equal(t, "hint", reparsed, parsed)
 		}
 	})
 }
@@ -40,7 +41,7 @@ func FuzzIndex(f *testing.F) {
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if parsed := parseIndex(sealEnvelope(body), owner); parsed != nil {
-			requireEqual(t, "encoded index", parsed.encode(owner.end), sealEnvelope(body))
+			require.Equal(t, "encoded index", parsed.encode(owner.end), sealEnvelope(body))
 		}
 	})
 }
@@ -54,12 +55,12 @@ func FuzzRecovery(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset, removedBytes uint16, data []byte) {
 		log := newSavedLog(t, 3)
 		names, err := log.memory.List(log.directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		path := filepath.Join(log.directory, names[int(fileIndex)%len(names)])
 		content, err := vfs.ReadFile(log.memory, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		copy(content[int(offset)%len(content):], data)
-		requireNoError(t, vfs.WriteFileAtomic(log.memory, path, content[:max(0, len(content)-int(removedBytes))]))
+		require.NoError(t, vfs.WriteFileAtomic(log.memory, path, content[:max(0, len(content)-int(removedBytes))]))
 		log.crashAndOpen(t)
 		scrubWholeLog(t, log.Log)
 		log.repairAll(t)

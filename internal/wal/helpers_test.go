@@ -2,45 +2,17 @@ package wal
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
 const testDirectory = "/data"
-
-// failer is the part of testing.TB that rapid.T has too.
-type failer interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireError(t failer, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error is %v, expected %v", actual, expected)
-	}
-}
-
-func requireEqual[T any](t failer, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
 
 // history is a log as a plain list of batches, which tests compare a Log with.
 type history struct {
@@ -146,24 +118,24 @@ func (h *history) getState() (state State) {
 }
 
 // openLog opens a log with a cache so small that most reads go to disk.
-func openLog(t failer, fileSystem vfs.FS) *Log {
+func openLog(t require.Test, fileSystem vfs.FS) *Log {
 	t.Helper()
 	log, err := Open(Options{FS: fileSystem, Directory: testDirectory, CacheBytes: 1000, ReserveBytes: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log
 }
 
-func appendAndFlush(t failer, log *Log, batches []byte) {
+func appendAndFlush(t require.Test, log *Log, batches []byte) {
 	t.Helper()
-	requireNoError(t, log.Append(batches))
-	requireNoError(t, log.Flush())
+	require.NoError(t, log.Append(batches))
+	require.NoError(t, log.Flush())
 }
 
-func maintainUntilIdle(t failer, log *Log) {
+func maintainUntilIdle(t require.Test, log *Log) {
 	t.Helper()
 	for range 10_000 {
 		more, err := log.Maintain()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !more {
 			return
 		}
@@ -171,12 +143,12 @@ func maintainUntilIdle(t failer, log *Log) {
 	t.Fatalf("Maintain still has work after 10000 steps")
 }
 
-func scrubWholeLog(t failer, log *Log) {
+func scrubWholeLog(t require.Test, log *Log) {
 	t.Helper()
 	for isComplete := false; !isComplete; {
 		var err error
 		isComplete, err = log.Scrub(10_000)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -188,26 +160,26 @@ func readRange(log *Log, from, to ids.Position) (data []byte, err error) {
 }
 
 // requireContent checks every way of reading the log against expected.
-func requireContent(t failer, log *Log, expected *history) {
+func requireContent(t require.Test, log *Log, expected *history) {
 	t.Helper()
 	state, expectedState := log.GetState(), expected.getState()
 	expectedState.Durable = state.Durable
-	requireEqual(t, "state", state, expectedState)
+	require.Equal(t, "state", state, expectedState)
 	actual, err := readRange(log, state.First.Position, state.End.Position)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected.getBytes(expected.firstIndex, len(expected.batches))) {
 		t.Fatalf("the content of %+v differs from what was appended", state)
 	}
 	for _, batch := range expected.batches[expected.firstIndex:] {
 		if batch.RecordCount > 0 {
 			start, err := log.Seek(batch.End().Offset - 1)
-			requireNoError(t, err)
-			requireEqual(t, "result of Seek", start, batch.Start)
+			require.NoError(t, err)
+			require.Equal(t, "result of Seek", start, batch.Start)
 		}
 	}
 	digest, err := log.Digest(state.First.Position, state.End.Position)
-	requireNoError(t, err)
-	requireEqual(t, "digest", digest, state.LastChecksum)
+	require.NoError(t, err)
+	require.Equal(t, "digest", digest, state.LastChecksum)
 	if from, to, found := log.GetDamage(); found {
 		t.Fatalf("damage is reported from %d to %d, expected none", from, to)
 	}
@@ -229,7 +201,7 @@ func newTestLog(t testing.TB, segmentCount, batchCount, recordBytes int) *testLo
 	return log
 }
 
-func (l *testLog) crashAndOpen(t failer) {
+func (l *testLog) crashAndOpen(t require.Test) {
 	t.Helper()
 	l.memory.Crash()
 	l.Log = openLog(t, l.memory)

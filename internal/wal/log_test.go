@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -22,18 +23,18 @@ func TestAppendStoresNothingOnError(t *testing.T) {
 		valid, invalid := longer.addCheckpoint(), longer.addRecords(10)
 		header := longer.batches[len(longer.batches)-1].Header
 		change(&header)
-		t := labeledFailer{t, name}
-		requireError(t, log.Append(append(valid, record.Seal(invalid, header).Bytes...)), ErrDiscontinuous)
+		t := labeledTest{t, name}
+		require.ErrorIs(t, log.Append(append(valid, record.Seal(invalid, header).Bytes...)), ErrDiscontinuous)
 		requireContent(t, log.Log, log.history)
 	}
-	requireError(t, log.Append(log.clone().addRecords(10)[:60]), record.ErrTruncated)
+	require.ErrorIs(t, log.Append(log.clone().addRecords(10)[:60]), record.ErrTruncated)
 }
 
 func TestEmptyLogStartsAtAnyCheckpoint(t *testing.T) {
 	t.Parallel()
 	source, log := newSavedLog(t, 3), newTestLog(t, 0, 0, 0)
-	requireEqual(t, "state", log.GetState(), State{})
-	requireError(t, log.Append(source.getBytes(5, 12)), ErrDiscontinuous)
+	require.Equal(t, "state", log.GetState(), State{})
+	require.ErrorIs(t, log.Append(source.getBytes(5, 12)), ErrDiscontinuous)
 	appendAndFlush(t, log.Log, source.getBytes(8, 12))
 	source.firstIndex = 8
 	log.crashAndOpen(t)
@@ -57,15 +58,15 @@ func TestInvalidArgumentsAreNotDamage(t *testing.T) {
 		{end.Position, noLimit}:                 nil,
 	} {
 		actual, err := log.Read([]byte("prefix"), span.From, span.To, 1<<20)
-		requireError(t, err, expected)
-		requireEqual(t, "buffer", string(actual), "prefix")
+		require.ErrorIs(t, err, expected)
+		require.Equal(t, "buffer", string(actual), "prefix")
 	}
 	_, err := log.Seek(0)
-	requireError(t, err, ErrReleased)
+	require.ErrorIs(t, err, ErrReleased)
 	_, err = log.Seek(end.Offset + 1)
-	requireError(t, err, ErrOutOfRange)
+	require.ErrorIs(t, err, ErrOutOfRange)
 	for _, point := range []ids.Point{{Position: onDisk.Position + 1}, {Position: cached.Position}, {Position: end.Position}, {Position: noLimit}} {
-		requireError(t, log.Truncate(point), ErrOutOfRange)
+		require.ErrorIs(t, log.Truncate(point), ErrOutOfRange)
 	}
 	requireContent(t, log.Log, log.history)
 }
@@ -77,8 +78,8 @@ func TestReadReturnsWholeBatchesUpToMaxBytes(t *testing.T) {
 		length := log.batches[1].Length
 		for maxBytes, batchCount := range map[int]int{0: 1, 2*length - 1: 1, 2 * length: 2, 1 << 30: 3} {
 			actual, err := log.Read([]byte("prefix"), log.getPoint(1).Position, log.getPoint(4).Position, maxBytes)
-			requireNoError(t, err)
-			requireEqual(t, "batches", actual, append([]byte("prefix"), log.getBytes(1, 1+batchCount)...))
+			require.NoError(t, err)
+			require.Equal(t, "batches", actual, append([]byte("prefix"), log.getBytes(1, 1+batchCount)...))
 		}
 	}
 }
@@ -87,11 +88,11 @@ func TestFindLimits(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 3, 2, 10) // Batch times are 1 to 9, and each segment has 4 records.
 	for offset, index := range map[ids.Offset]int{0: 0, 3: 0, 4: 3, 7: 3, 8: 6, 100: 6} {
-		requireEqual(t, "release limit", log.FindReleaseLimit(offset), log.getPoint(index).Position)
+		require.Equal(t, "release limit", log.FindReleaseLimit(offset), log.getPoint(index).Position)
 	}
 	log.crashAndOpen(t)
 	for cutoff, index := range map[int64]int{0: 0, 3: 0, 4: 3, 6: 3, 7: 6, 100: 6} {
-		requireEqual(t, "age limit", log.FindAgeLimit(time.Unix(0, cutoff)), log.getPoint(index).Position)
+		require.Equal(t, "age limit", log.FindAgeLimit(time.Unix(0, cutoff)), log.getPoint(index).Position)
 	}
 }
 
@@ -99,21 +100,21 @@ func TestLargestBatchOnTheRealFileSystem(t *testing.T) {
 	t.Parallel()
 	options, expected := Options{Directory: t.TempDir(), CacheBytes: 1 << 20}, &history{}
 	log, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = Open(options)
-	requireError(t, err, vfs.ErrLocked)
+	require.ErrorIs(t, err, vfs.ErrLocked)
 	appendAndFlush(t, log, expected.addSegments(1, 3, 100))
 	appendAndFlush(t, log, expected.addRecords(record.MaxBatchBytes-100))
 	appendAndFlush(t, log, expected.addSegments(1, 3, 100))
-	requireNoError(t, log.Close())
-	requireError(t, log.Append(expected.clone().addRecords(1)), ErrClosed)
+	require.NoError(t, log.Close())
+	require.ErrorIs(t, log.Append(expected.clone().addRecords(1)), ErrClosed)
 	_, err = log.Read(nil, 0, noLimit, 0)
-	requireError(t, err, ErrClosed)
+	require.ErrorIs(t, err, ErrClosed)
 
 	log, err = Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireContent(t, log, expected)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 }
 
 func countCalls(memory *vfs.Memory, action func()) map[vfs.Operation]int {
@@ -130,14 +131,14 @@ func countCalls(memory *vfs.Memory, action func()) map[vfs.Operation]int {
 func TestOpenAndSeekDoNotDependOnTheLengthOfTheLog(t *testing.T) {
 	t.Parallel()
 	short, long := newTestLog(t, 3, 1, 10), newTestLog(t, 300, 1, 10)
-	requireEqual(t, "calls of Open",
+	require.Equal(t, "calls of Open",
 		countCalls(long.memory, func() { long.crashAndOpen(t) }), countCalls(short.memory, func() { short.crashAndOpen(t) }))
 
 	log := newTestLog(t, 2, 400, 20_000)
 	calls := countCalls(log.memory, func() {
 		start, err := log.Seek(700)
-		requireNoError(t, err)
-		requireEqual(t, "result of Seek", start, log.getPoint(351))
+		require.NoError(t, err)
+		require.Equal(t, "result of Seek", start, log.getPoint(351))
 	})
 	if calls[vfs.OperationRead] > 3 {
 		t.Fatalf("Seek made %d reads, expected at most 3", calls[vfs.OperationRead])
@@ -147,10 +148,10 @@ func TestOpenAndSeekDoNotDependOnTheLengthOfTheLog(t *testing.T) {
 func TestCacheIsBoundedOnceDurable(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 0, 0, 0)
-	requireNoError(t, log.Append(log.addSegments(2, 10, chunkSize)))
+	require.NoError(t, log.Append(log.addSegments(2, 10, chunkSize)))
 	calls := countCalls(log.memory, func() { requireContent(t, log.Log, log.history) })
-	requireEqual(t, "reads of unflushed log", calls[vfs.OperationRead], 0)
-	requireNoError(t, log.Flush())
+	require.Equal(t, "reads of unflushed log", calls[vfs.OperationRead], 0)
+	require.NoError(t, log.Flush())
 	if count := len(log.cache.chunks); count > 2 {
 		t.Fatalf("the cache has %d chunks, expected at most 2", count)
 	}
@@ -158,7 +159,7 @@ func TestCacheIsBoundedOnceDurable(t *testing.T) {
 
 func TestGetStateDoesNotAllocate(t *testing.T) {
 	log := newSavedLog(t, 2)
-	requireEqual(t, "allocation count", testing.AllocsPerRun(100, func() { log.GetState() }), 0)
+	require.Equal(t, "allocation count", testing.AllocsPerRun(100, func() { log.GetState() }), 0)
 }
 
 func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
@@ -167,7 +168,7 @@ func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
 		log := newTestLog(t, 1, 1, 10)
 		log.SetUrgent(isUrgent)
 		calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, log.addRecords(5<<20)) })
-		requireEqual(t, "write count", calls[vfs.OperationWrite], expectedWriteCount)
+		require.Equal(t, "write count", calls[vfs.OperationWrite], expectedWriteCount)
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)
 	}

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -39,7 +40,7 @@ func (m *model) appendBatches(t *rapid.T) {
 			data = append(data, m.addRecords(rapid.IntRange(0, 3000).Draw(t, "size"))...)
 		}
 	}
-	requireNoError(t, m.Append(data))
+	require.NoError(t, m.Append(data))
 	if rapid.Bool().Draw(t, "flush") {
 		m.flush(t)
 	}
@@ -54,17 +55,17 @@ func (m *model) appendRemovedBatch(t *rapid.T) {
 }
 
 func (m *model) flush(t *rapid.T) {
-	requireNoError(t, m.Flush())
-	requireEqual(t, "Durable", m.GetState().Durable, m.GetState().End)
+	require.NoError(t, m.Flush())
+	require.Equal(t, "Durable", m.GetState().Durable, m.GetState().End)
 }
 
 func (m *model) truncate(t *rapid.T) {
 	index := m.drawIndex(t)
 	if rapid.Bool().Draw(t, "quarantine") {
 		_, err := m.Quarantine(m.getPoint(index), "model")
-		requireNoError(t, err)
+		require.NoError(t, err)
 	} else {
-		requireNoError(t, m.Truncate(m.getPoint(index)))
+		require.NoError(t, m.Truncate(m.getPoint(index)))
 	}
 	m.cutHistory(index)
 }
@@ -93,7 +94,7 @@ func (m *model) restart(t *rapid.T) {
 		m.memory.Kill()
 	}
 	m.Log = openLog(t, m.memory)
-	requireEqual(t, "saved hint", m.GetSaved(), saved)
+	require.Equal(t, "saved hint", m.GetSaved(), saved)
 	if before.Durable == before.First {
 		m.cutHistory(m.firstIndex)
 		return
@@ -117,10 +118,10 @@ func TestLogMatchesModel(t *testing.T) {
 			"release":        m.release,
 			"restart":        m.restart,
 			"maintain":       func(t *rapid.T) { maintainUntilIdle(t, m.Log) },
-			"record saved":   func(t *rapid.T) { requireNoError(t, m.RecordSaved(m.getPoint(m.drawIndex(t)))) },
+			"record saved":   func(t *rapid.T) { require.NoError(t, m.RecordSaved(m.getPoint(m.drawIndex(t)))) },
 			"scrub": func(t *rapid.T) {
 				_, err := m.Scrub(rapid.IntRange(1, 100_000).Draw(t, "max bytes"))
-				requireNoError(t, err)
+				require.NoError(t, err)
 			},
 			"": func(t *rapid.T) { requireContent(t, m.Log, m.history) },
 		})

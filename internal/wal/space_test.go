@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -15,8 +16,8 @@ func TestFlushOverwritesPreparedFiles(t *testing.T) {
 			maintainUntilIdle(t, log.Log)
 			usedBytes := log.memory.GetUsedBytes()
 			calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, batches) })
-			requireEqual(t, "files opened by Flush", calls[vfs.OperationOpen], 0)
-			requireEqual(t, "bytes allocated by Flush", log.memory.GetUsedBytes()-usedBytes, 0)
+			require.Equal(t, "files opened by Flush", calls[vfs.OperationOpen], 0)
+			require.Equal(t, "bytes allocated by Flush", log.memory.GetUsedBytes()-usedBytes, 0)
 		}
 		for segmentIndex := range 8 {
 			for range 30 {
@@ -42,7 +43,7 @@ func TestIdleLogStaysSmall(t *testing.T) {
 		t.Fatalf("the log uses %d bytes, expected at most 16 KiB", usedBytes)
 	}
 	calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
-	requireEqual(t, "calls of an idle Maintain", calls, map[vfs.Operation]int{vfs.OperationGetFreeBytes: 1})
+	require.Equal(t, "calls of an idle Maintain", calls, map[vfs.Operation]int{vfs.OperationGetFreeBytes: 1})
 }
 
 func TestReleaseIsPacedAndReturnsSpace(t *testing.T) {
@@ -51,22 +52,22 @@ func TestReleaseIsPacedAndReturnsSpace(t *testing.T) {
 	maintainUntilIdle(t, log.Log)
 	freeBytes := log.GetFreeBytes()
 	calls := countCalls(log.memory, func() { log.Release(noLimit) })
-	requireEqual(t, "calls of Release", len(calls), 0)
-	requireEqual(t, "bytes freed by Release", log.GetFreeBytes()-freeBytes, int64(log.GetState().First.Position))
+	require.Equal(t, "calls of Release", len(calls), 0)
+	require.Equal(t, "bytes freed by Release", log.GetFreeBytes()-freeBytes, int64(log.GetState().First.Position))
 
 	calls = countCalls(log.memory, func() {
 		more, err := log.Maintain()
-		requireNoError(t, err)
-		requireEqual(t, "more", more, true)
+		require.NoError(t, err)
+		require.Equal(t, "more", more, true)
 	})
-	requireEqual(t, "files removed or recycled in one step", calls[vfs.OperationRemove]+calls[vfs.OperationRename], maxDeletedFiles)
+	require.Equal(t, "files removed or recycled in one step", calls[vfs.OperationRemove]+calls[vfs.OperationRename], maxDeletedFiles)
 
 	log.crashAndOpen(t)
 	log.firstIndex = len(log.batches) - 2
 	requireContent(t, log.Log, log.history)
 	maintainUntilIdle(t, log.Log)
 	names, err := log.memory.List(log.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(names) > 2+maxSpareCount {
 		t.Fatalf("files are %s, expected a segment, the hint and spares", strings.Join(names, ", "))
 	}
@@ -78,14 +79,14 @@ func TestFullVolumeIsRetryable(t *testing.T) {
 		log := newTestLog(t, 4, 4, 8000)
 		durable := log.GetState().Durable
 		log.memory.SetCapacity(log.memory.GetUsedBytes() + 5000)
-		requireNoError(t, log.Append(append(log.addSegments(batchCount, 0, 0), log.addRecords(40_000)...)))
+		require.NoError(t, log.Append(append(log.addSegments(batchCount, 0, 0), log.addRecords(40_000)...)))
 		for range 3 {
-			requireError(t, log.Flush(), ErrNoSpace)
+			require.ErrorIs(t, log.Flush(), ErrNoSpace)
 		}
 		_, err := log.Quarantine(log.getPoint(2), "full")
-		requireError(t, err, ErrNoSpace)
-		requireNoError(t, log.RecordSaved(log.getEnd()))
-		requireEqual(t, "hint", log.GetSaved(), durable)
+		require.ErrorIs(t, err, ErrNoSpace)
+		require.NoError(t, log.RecordSaved(log.getEnd()))
+		require.Equal(t, "hint", log.GetSaved(), durable)
 		maintainUntilIdle(t, log.Log)
 		if freeBytes := log.GetFreeBytes(); freeBytes > 0 {
 			t.Fatalf("%d bytes are free, expected none", freeBytes)
@@ -94,7 +95,7 @@ func TestFullVolumeIsRetryable(t *testing.T) {
 		log.Release(durable.Position)
 		log.firstIndex = 15
 		maintainUntilIdle(t, log.Log)
-		requireNoError(t, log.Flush())
+		require.NoError(t, log.Flush())
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)
 	}
@@ -105,9 +106,9 @@ func TestFullVolumeCanBeOpenedAndTruncated(t *testing.T) {
 	log := newTestLog(t, 2, 4, 8000)
 	expected := log.clone()
 	log.memory.SetCapacity(log.memory.GetUsedBytes() + 5000)
-	requireNoError(t, log.Append(append(log.addRecords(10), log.addRecords(40_000)...)))
-	requireError(t, log.Flush(), ErrNoSpace)
-	requireNoError(t, log.Truncate(expected.getEnd()))
+	require.NoError(t, log.Append(append(log.addRecords(10), log.addRecords(40_000)...)))
+	require.ErrorIs(t, log.Flush(), ErrNoSpace)
+	require.NoError(t, log.Truncate(expected.getEnd()))
 	log.memory.Kill()
 	requireContent(t, openLog(t, log.memory), expected)
 }
@@ -118,7 +119,7 @@ func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
 	memory, expected := vfs.NewMemory(0), &history{}
 	memory.SetCapacity(capacityBytes)
 	log, err := Open(Options{FS: memory, Directory: testDirectory, ReserveBytes: reserveBytes})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := 0; log.GetFreeBytes() > 0; index++ {
 		if index%50 == 0 {
 			appendAndFlush(t, log, expected.addCheckpoint())
@@ -138,12 +139,12 @@ func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
 func TestLargeFileIsDeletedInSteps(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 3, maxDeletedBytes-1000)
-	requireNoError(t, log.Truncate(log.getPoint(0)))
+	require.NoError(t, log.Truncate(log.getPoint(0)))
 	for range 3 {
 		usedBytes := log.memory.GetUsedBytes()
 		_, err := log.Maintain()
-		requireNoError(t, err)
-		requireEqual(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
+		require.NoError(t, err)
+		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
 	}
-	requireEqual(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
+	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
 }

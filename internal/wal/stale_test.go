@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
 
@@ -42,9 +43,9 @@ func TestBatchOfARecycledFileIsNotLog(t *testing.T) {
 	log.firstIndex = 3
 	appendAndFlush(t, log.Log, append(log.addCheckpoint(), log.addAlignedBatch()...))
 	data, err := vfs.ReadFile(log.memory, log.getPath(log.segments[1]))
-	requireNoError(t, err)
-	requireEqual(t, "stale batch is present", bytes.HasPrefix(data[blockSize:], log.batches[2].Bytes), true)
-	requireNoError(t, log.RecordSaved(log.getEnd()))
+	require.NoError(t, err)
+	require.Equal(t, "stale batch is present", bytes.HasPrefix(data[blockSize:], log.batches[2].Bytes), true)
+	require.NoError(t, log.RecordSaved(log.getEnd()))
 	log.flipBit(t, 7, 100)
 	log.crashAndOpen(t)
 	log.requireDamage(t, 7, 8)
@@ -57,7 +58,7 @@ func TestReleasedSegmentDoesNotReturnAfterReseeding(t *testing.T) {
 	log := newTestLog(t, 3, 5, 4000)
 	log.Release(noLimit)
 	maintainUntilIdle(t, log.Log)
-	requireNoError(t, log.Truncate(ids.Point{}))
+	require.NoError(t, log.Truncate(ids.Point{}))
 	appendAndFlush(t, log.Log, log.batches[0].Bytes)
 	requireNotInLastSegment(t, log, log.batches[3])
 }
@@ -65,7 +66,7 @@ func TestReleasedSegmentDoesNotReturnAfterReseeding(t *testing.T) {
 func requireNotInLastSegment(t *testing.T, log *testLog, stale record.Batch) {
 	t.Helper()
 	data, err := vfs.ReadFile(log.memory, log.getPath(log.segments[len(log.segments)-1]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if bytes.Contains(data, stale.Bytes) {
 		t.Fatal("the new segment holds an old batch at its own position")
 	}

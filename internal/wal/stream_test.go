@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 func streamBatch(log *Log, header record.Header, pieceBytes int) (streamed []byte, err error) {
@@ -22,19 +23,19 @@ func TestLargeBatchIsReportedAndStreamed(t *testing.T) {
 	for _, batch := range log.batches {
 		from, to := batch.Start.Position, log.getEnd().Position
 		data, err := log.ReadBounded(nil, from, to, 0, batch.Length)
-		requireNoError(t, err)
-		requireEqual(t, "the batch at the limit", data, batch.Bytes)
+		require.NoError(t, err)
+		require.Equal(t, "the batch at the limit", data, batch.Bytes)
 
 		_, err = log.ReadBounded(nil, from, to, 0, batch.Length-1)
 		large, isLarge := errors.AsType[*LargeBatchError](err)
-		requireEqual(t, "whether the batch is too large", isLarge, batch.Length > record.HeaderSize)
+		require.Equal(t, "whether the batch is too large", isLarge, batch.Length > record.HeaderSize)
 		if !isLarge {
 			continue
 		}
 		for _, pieceBytes := range []int{3, 100, 1 << 20} {
 			streamed, err := streamBatch(log.Log, large.Header, pieceBytes)
-			requireNoError(t, err)
-			requireEqual(t, "the streamed batch", streamed, batch.Bytes)
+			require.NoError(t, err)
+			require.Equal(t, "the streamed batch", streamed, batch.Bytes)
 		}
 	}
 }
@@ -43,8 +44,8 @@ func TestStreamOfDamagedBatchIsIncompleteAndRecordsTheDamage(t *testing.T) {
 	log := newSavedLog(t, 2)
 	log.flipBit(t, 3, 200)
 	streamed, err := streamBatch(log.Log, log.batches[3].Header, 100)
-	requireError(t, err, ErrDamaged)
-	requireEqual(t, "whether the stream is incomplete", len(streamed) < log.batches[3].Length, true)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, "whether the stream is incomplete", len(streamed) < log.batches[3].Length, true)
 	log.requireDamage(t, 3, 4)
 }
 
@@ -57,7 +58,7 @@ func TestStreamOfReplacedBatchIsIncomplete(t *testing.T) {
 	streamedBytes := 0
 	err := log.StreamBatch(original.Header, make([]byte, 100), func(piece []byte) error {
 		if streamedBytes += len(piece); streamedBytes == len(piece) {
-			requireNoError(t, log.Truncate(original.Start))
+			require.NoError(t, log.Truncate(original.Start))
 			appendAndFlush(t, log.Log, record.Seal(replacement, original.Header).Bytes)
 		}
 		return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -90,10 +91,10 @@ func newCluster(t testing.TB, seed uint64, witnessSites ...string) *cluster {
 	}
 	var err error
 	c.genesis, err = topology.NewGenesis(testCluster, members, witnesses, topology.NewPolicy(topology.HistoryWindow{UntilTrim: true}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.newest = c.genesis
 	for _, name := range c.witnesses {
-		requireNoError(t, Bootstrap(c.hosts[name].disk, testDirectory, c.genesis, name))
+		require.NoError(t, Bootstrap(c.hosts[name].disk, testDirectory, c.genesis, name))
 	}
 	for _, name := range c.names {
 		c.startHost(name)
@@ -108,13 +109,6 @@ func newHealthyCluster(t testing.TB, seed uint64) *cluster {
 	c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
 	c.runFor(2 * time.Second)
 	return c
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (c *cluster) addHost(name, site string, isWitness bool) *host {
@@ -242,7 +236,7 @@ func (c *cluster) deliverControl(from, to *host, encoded []byte) {
 		return
 	}
 	var control wire.Control
-	requireNoError(c.t, json.Unmarshal(encoded, &control))
+	require.NoError(c.t, json.Unmarshal(encoded, &control))
 	switch {
 	case !to.running:
 	case to.node != nil:

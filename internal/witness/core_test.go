@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -22,7 +23,7 @@ func (c *cluster) commitChanges(count int) {
 	c.t.Helper()
 	for range count {
 		_, err := c.submitRequest(c.findLeader(), newPolicyRequest(int(c.newest.Epoch)))
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 	}
 }
 
@@ -169,7 +170,7 @@ func TestConcurrentRequestsAllCommit(t *testing.T) {
 	var epochs []ids.Epoch
 	for index := range requestCount {
 		c.startRequest(c.witnesses[index%5], newPolicyRequest(index+1), func(result Result, err error) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if result.Current.Policy.MaxHoldBytes != int64(index+1) || result.Current.Epoch != result.Previous.Epoch+1 {
 				t.Errorf("request %d got the result of another change: %+v", index, result)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
@@ -115,19 +116,19 @@ func (s *scenario) runHostAction(action string, target *host) {
 
 func (s *scenario) parseDuration(text string) time.Duration {
 	duration, err := time.ParseDuration(text)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return duration
 }
 
 func (s *scenario) parseInteger(text string) int {
 	value, err := strconv.Atoi(text)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return value
 }
 
 func (s *scenario) printRequest(witness, changeJSON string, dryRun bool) {
 	request := Request{DryRun: dryRun}
-	requireNoError(s.t, json.Unmarshal([]byte(changeJSON), &request.Change))
+	require.NoError(s.t, json.Unmarshal([]byte(changeJSON), &request.Change))
 	result, err := s.submitRequest(witness, request)
 	switch {
 	case err != nil:
@@ -152,7 +153,7 @@ func (s *scenario) churnStandby(witness string, changeCount int) {
 			change = topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name}
 		}
 		_, err := s.submitRequest(witness, Request{Change: change})
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 	}
 	s.printedEpoch = s.newest.Epoch
 	fmt.Fprintf(&s.output, "epoch %d, term %d\n", s.newest.Epoch, s.newest.Term)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -13,7 +14,7 @@ import (
 func newStateWithHistory(t testing.TB, epochCount int) *state {
 	t.Helper()
 	built, err := decodeState(newCluster(t, 1, "main").hosts["w1"].core.replica.encodeSnapshot())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range epochCount {
 		built.appendHistory(topology.HistoryEntry{Epoch: ids.Epoch(index + 2), Summary: "removed standby east-1", Change: topology.Change{
 			Kind: topology.KindRemoveStandby, Name: "east-1", Request: ids.RequestID(fmt.Sprintf("%026d", index)), IfEpoch: ids.Epoch(index + 1),

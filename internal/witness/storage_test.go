@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
@@ -27,14 +28,14 @@ var (
 func readFixture(t testing.TB) []byte {
 	t.Helper()
 	data, err := os.ReadFile(fixturePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func openFile(t *testing.T, data []byte, cluster ids.ClusterID) (*Core, *vfs.Memory, error) {
 	t.Helper()
 	disk := vfs.NewMemory(1)
-	requireNoError(t, errors.Join(disk.MkdirAll(testDirectory), vfs.WriteFileAtomic(disk, testFilePath, data)))
+	require.NoError(t, errors.Join(disk.MkdirAll(testDirectory), vfs.WriteFileAtomic(disk, testFilePath, data)))
 	core, err := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: cluster}, testStart)
 	return core, disk, err
 }
@@ -47,14 +48,14 @@ func TestFixtureOpens(t *testing.T) {
 		}
 		c.runFor(2 * time.Second)
 		_, err := c.submitRequest("w1", Request{Change: topology.Change{Kind: topology.KindRemoveWitness, Name: "w5", Request: "fixture"}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		c.killHost("main-1")
 		c.runFor(time.Second)
 		data, err := vfs.ReadFile(c.hosts["w1"].disk, testFilePath)
-		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(fixturePath), 0o700), os.WriteFile(fixturePath, data, 0o600)))
+		require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(fixturePath), 0o700), os.WriteFile(fixturePath, data, 0o600)))
 	}
 	core, _, err := openFile(t, readFixture(t), testCluster)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	current := core.GetConfiguration()
 	if names := strings.Join(current.ListCommitSetNames(), " "); current.Epoch != 6 || current.Term != 5 || names != "main-2 main-3 east-1" || len(current.Witnesses) != 4 {
 		t.Errorf("unexpected configuration %+v", current)
@@ -68,16 +69,16 @@ func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	fixture := readFixture(t)
 	intact, _, err := openFile(t, fixture, testCluster)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := 0; index < len(fixture); index += 7 {
 		fixture[index] ^= 0x10
 		core, disk, err := openFile(t, fixture, testCluster)
 		fixture[index] ^= 0x10
-		requireNoError(t, err)
+		require.NoError(t, err)
 		history := core.GetHistory()
 		if len(history) == 0 {
 			_, err := vfs.ReadFile(disk, testFilePath+".damaged")
-			requireNoError(t, err)
+			require.NoError(t, err)
 		} else if string(encodeJSON(history)) != string(encodeJSON(intact.GetHistory()[:len(history)])) || core.replica.index >= intact.replica.index {
 			t.Fatalf("a flipped bit in byte %d gave a state that is not an earlier one", index)
 		}
@@ -88,9 +89,9 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	_, _, otherCluster := openFile(t, readFixture(t), "other")
 	_, _, otherVersion := openFile(t, appendRecord(nil, binary.LittleEndian.AppendUint32([]byte(fileMagic), FormatVersion+1)), testCluster)
 	core, disk, err := openFile(t, readFixture(t), testCluster)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, locked := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: testCluster}, testStart)
-	requireNoError(t, core.Close())
+	require.NoError(t, core.Close())
 	for expected, actual := range map[string]error{
 		"belongs to cluster cluster, not other": otherCluster,
 		"format version is 2":                   otherVersion,
@@ -109,7 +110,7 @@ func commitUntilFailure(c *cluster, core *Core, lastValue int) (acknowledged int
 	now := c.now
 	for value := 1; value <= lastValue && err == nil; value++ {
 		_, err = core.Submit(now, newPolicyRequest(value), func(_ Result, err error) {
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			acknowledged = value
 		})
 		for acknowledged < value && err == nil {
@@ -156,7 +157,7 @@ func FuzzFile(f *testing.F) {
 			return
 		}
 		restored, err := restoreReplica(core.replica.exportImage())
-		if requireNoError(t, err); string(encodeJSON(restored.state)) != string(encodeJSON(core.replica.state)) {
+		if require.NoError(t, err); string(encodeJSON(restored.state)) != string(encodeJSON(core.replica.state)) {
 			t.Error("the state changed in a round trip through an image")
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
@@ -19,9 +20,9 @@ import (
 func newDialer(t *testing.T, contextPath string) (*transport.Dialer, *config.Context) {
 	t.Helper()
 	context, err := config.LoadContext(contextPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	credentials, err := pki.Load(context.TLS)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &transport.Dialer{Credentials: credentials, Cluster: context.Cluster}, context
 }
 
@@ -40,9 +41,9 @@ func TestRevokedClientIsRefusedUntilRenewed(t *testing.T) {
 	var conns []*transport.Conn
 	for _, endpoint := range context.Nodes {
 		conn, err := dialer.Dial(t.Context(), endpoint, wire.ServiceClient)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer conn.Close()
-		requireNoError(t, locatePrimary(conn))
+		require.NoError(t, locatePrimary(conn))
 		conns = append(conns, conn)
 	}
 	cluster.MustRun("", "cert", "revoke", "app", "--yes", "--wait")
@@ -77,7 +78,7 @@ func TestEveryCertificateIsReplacedWithoutARestart(t *testing.T) {
 	dialer, context := newDialer(t, cluster.GetContextPath())
 	for _, endpoint := range append(context.Nodes, context.Witnesses...) {
 		var renewed []provision.Bundle
-		requireNoError(t, json.Unmarshal([]byte(cluster.MustRun("", "cert", "renew", "--json", filepath.Join(cluster.GetDirectory(), endpoint.Name))), &renewed))
+		require.NoError(t, json.Unmarshal([]byte(cluster.MustRun("", "cert", "renew", "--json", filepath.Join(cluster.GetDirectory(), endpoint.Name))), &renewed))
 		clustertest.WaitUntil(t, func() error {
 			client := dialer.NewHTTPClient()
 			defer client.CloseIdleConnections()

@@ -14,17 +14,11 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireResult(t *testing.T, result clustertest.Result, status int, text string) {
 	t.Helper()
@@ -49,12 +43,12 @@ func newWorkspace(t *testing.T) *workspace {
 	var addresses [3]string
 	for index := range addresses {
 		listener, err := net.Listen("tcp", host+":0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer listener.Close()
 		addresses[index] = listener.Addr().String()
 	}
 	w := &workspace{t: t, directory: t.TempDir(), host: host, nodeAddress: addresses[0], healthAddress: addresses[1]}
-	requireNoError(t, os.WriteFile(filepath.Join(w.directory, "topology.toml"), fmt.Appendf(nil, `
+	require.NoError(t, os.WriteFile(filepath.Join(w.directory, "topology.toml"), fmt.Appendf(nil, `
 policy = { history_bytes = "4 MiB", segment_bytes = "1 MiB", sync_standbys = 0 }
 nodes = [{ name = "main-1", site = "main", address = %q, health_address = %q, reserve_bytes = "1mb" }]
 witnesses = [{ name = "witness-1", site = "main", address = %q }]
@@ -85,7 +79,7 @@ func (w *workspace) startProcess(role, name string, flags ...string) *os.Process
 	var log strings.Builder
 	command := exec.Command(clustertest.GetBinary(w.t), append([]string{role, "--config", ".epochlog/" + name + "/config.toml"}, flags...)...)
 	command.Dir, command.Stderr, command.SysProcAttr = w.directory, &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(w.t, command.Start())
+	require.NoError(w.t, command.Start())
 	w.t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		if err := command.Wait(); err != nil || w.t.Failed() {
@@ -115,7 +109,7 @@ func TestInitAndRunProcesses(t *testing.T) {
 	requireResult(t, w.runCommand("", "node", "--config", ".epochlog/main-1/config.toml"), 1, "another process")
 
 	for signal, pattern := range map[os.Signal]string{syscall.SIGUSR1: "*.goroutine.pprof", syscall.SIGUSR2: "*.trace"} {
-		requireNoError(t, node.Signal(signal))
+		require.NoError(t, node.Signal(signal))
 		clustertest.WaitUntil(t, func() error {
 			if paths, _ := filepath.Glob(filepath.Join(w.directory, "profiles", pattern)); len(paths) != 1 {
 				return fmt.Errorf("%s matches %q, expected one file", pattern, paths)

@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/bench"
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 // httpTarget appends over HTTP with idempotent producers, and reads back through
@@ -62,14 +63,14 @@ func BenchmarkBatchedAppends(b *testing.B) {
 	const roundCount = 3
 	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
 	cluster, err := devcluster.Open(devcluster.Options{Directory: b.TempDir(), Executable: clustertest.GetBinary(b), Topology: description, DirectLocal: true})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer cluster.Close()
 	status, err := cluster.WaitUntilHealthy(b.Context())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	clientOptions, err := client.LoadOptions(cluster.GetContextPath())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	native, err := bench.NewLogTarget(clientOptions)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer native.Close()
 	httpClient, url := cluster.GetAdmin().GetHTTPClient(), "https://"+status.FindMember(status.Primary).Address
 
@@ -92,7 +93,7 @@ func BenchmarkBatchedAppends(b *testing.B) {
 
 func measureTarget(b *testing.B, options bench.Options, target bench.Target) {
 	report, err := bench.Run(b.Context(), options, target)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	if !report.Verified || report.Refused+report.Unknown+report.Mismatched > 0 {
 		b.Fatalf("verified: %t, refused: %d, unknown: %d, mismatched: %d: %s", report.Verified, report.Refused, report.Unknown, report.Mismatched, report.FirstError)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 func TestRetryIsStoredOnceAcrossFailover(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRetryIsStoredOnceAcrossFailover(t *testing.T) {
 		return "/v1/records?producer=" + callProcess(t, cluster, "main-1", http.MethodPost, "/v1/producers", "").Producer
 	}
 	acknowledgedPath, pendingPath := newProducerPath(), newProducerPath()
-	requireNoError(t, expectStatus("first append", callProcess(t, cluster, "main-1", http.MethodPost, acknowledgedPath+"&sequence=1", "acknowledged"), http.StatusOK))
+	require.NoError(t, expectStatus("first append", callProcess(t, cluster, "main-1", http.MethodPost, acknowledgedPath+"&sequence=1", "acknowledged"), http.StatusOK))
 
 	// With every candidate frozen, nothing can be saved. The long sync_timeout
 	// keeps the primary from refusing the append before it is sequenced.

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/linkemulator"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 )
 
@@ -27,10 +28,10 @@ func startHAProxy(t *testing.T, program string, cluster *clustertest.Cluster) (p
 		var content []byte
 		for _, source := range sources {
 			part, err := os.ReadFile(source)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content = append(content, part...)
 		}
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
 	primaryAddress, standbyAddress = findFreeAddress(t), findFreeAddress(t)
 	replacements := []string{"/etc/haproxy/epochlog", directory, "bind :7400", "bind " + primaryAddress, "bind :7401", "bind " + standbyAddress}
@@ -42,7 +43,7 @@ func startHAProxy(t *testing.T, program string, cluster *clustertest.Cluster) (p
 		t.Fatalf("the configuration has an address that is not on loopback:\n%s", configuration)
 	}
 	path := filepath.Join(directory, "haproxy.cfg")
-	requireNoError(t, os.WriteFile(path, []byte("global\n    nbthread 1\n    maxconn 100\n"+configuration), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("global\n    nbthread 1\n    maxconn 100\n"+configuration), 0o600))
 	startProgram(t, newProgram(t.Context(), t, program, "-db", "-f", path))
 	return primaryAddress, standbyAddress
 }
@@ -61,11 +62,11 @@ func TestHAProxyFollowsFailover(t *testing.T) {
 	appendThroughProxy := func(content string) {
 		t.Helper()
 		actual, err := sendRequest(cluster.NewContext(), client, http.MethodPost, "https://"+primaryAddress+"/v1/records", "application/octet-stream", strings.NewReader(content))
-		requireNoError(t, errors.Join(err, expectStatus("append "+content, actual, http.StatusOK)))
+		require.NoError(t, errors.Join(err, expectStatus("append "+content, actual, http.StatusOK)))
 	}
 	probeFirstPrimary := func(expected int) {
 		t.Helper()
-		requireNoError(t, expectStatus("/primary of main-1", callProcess(t, cluster, "main-1", http.MethodGet, "/primary", ""), expected))
+		require.NoError(t, expectStatus("/primary of main-1", callProcess(t, cluster, "main-1", http.MethodGet, "/primary", ""), expected))
 	}
 	listOthers := func(excluded ...string) []string {
 		return slices.DeleteFunc([]string{"east-1", "main-1", "main-2", "main-3"}, func(name string) bool { return slices.Contains(excluded, name) })

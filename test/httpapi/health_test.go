@@ -8,6 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 func TestHealthListener(t *testing.T) {
@@ -16,10 +17,10 @@ func TestHealthListener(t *testing.T) {
 	addresses := map[string]string{"east-1": findFreeAddress(t), "witness-3": findFreeAddress(t)}
 	for name, address := range addresses {
 		process, err := config.LoadProcess(cluster.GetConfigPath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		process.HealthAddress = address
-		requireNoError(t, provision.WriteProcess(cluster.GetConfigPath(name), process))
-		requireNoError(t, errors.Join(cluster.Terminate(name), cluster.Start(name)))
+		require.NoError(t, provision.WriteProcess(cluster.GetConfigPath(name), process))
+		require.NoError(t, errors.Join(cluster.Terminate(name), cluster.Start(name)))
 	}
 	awaitStatus := func(name, path string, expected int) {
 		t.Helper()

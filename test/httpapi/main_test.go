@@ -22,23 +22,17 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 const repositoryRoot = "../.."
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(repositoryRoot, path))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -46,13 +40,13 @@ func readRepositoryFile(t *testing.T, path string) string {
 func issueContext(t *testing.T, cluster *clustertest.Cluster, role pki.Role) (string, *config.Context) {
 	t.Helper()
 	adminContext, err := config.LoadContext(cluster.GetContextPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issuer, err := provision.OpenIssuer(adminContext)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bundle, err := issuer.AddClient(role, "test-"+string(role), t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issued, err := config.LoadContext(bundle.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return bundle.Path, issued
 }
 
@@ -91,7 +85,7 @@ func callProcess(t testing.TB, cluster *clustertest.Cluster, name, method, path,
 	t.Helper()
 	result, err := sendRequest(cluster.NewContext(), cluster.GetAdmin().GetHTTPClient(), method,
 		"https://"+cluster.FindProcess(name).Address+path, "application/octet-stream", strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return result
 }
 
@@ -114,7 +108,7 @@ func awaitSuccessor(cluster *clustertest.Cluster, deposed string) string {
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.2:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -131,8 +125,8 @@ func newProgram(ctx context.Context, t *testing.T, path string, arguments ...str
 func startProgram(t *testing.T, command *exec.Cmd) *bufio.Scanner {
 	t.Helper()
 	stdout, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	return bufio.NewScanner(stdout)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 )
 
@@ -41,7 +42,7 @@ func TestMetrics(t *testing.T) {
 		for _, name := range []string{"main-1", "witness-1"} {
 			command := newProgram(t.Context(), t, testenv.FindProgram(t, "promtool"), "check", "metrics")
 			command.Stdin = strings.NewReader(scrape(name))
-			requireNoError(t, command.Run())
+			require.NoError(t, command.Run())
 		}
 	})
 	t.Run("a stopped standby holds log until its removal ends its series", func(t *testing.T) {
@@ -63,7 +64,7 @@ func formatReference(t *testing.T, primary, standby, witness string) string {
 	parseFamilies := func(text string) map[string]*dto.MetricFamily {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(text))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		maps.DeleteFunc(families, func(name string, _ *dto.MetricFamily) bool { return !strings.HasPrefix(name, "epochlog_") })
 		return families
 	}
@@ -89,7 +90,7 @@ func checkReference(t *testing.T, expected string) {
 	const path, heading = "docs/monitoring.md", "## Metrics reference\n\n"
 	before, actual, _ := strings.Cut(readRepositoryFile(t, path), heading)
 	if *updateReference {
-		requireNoError(t, os.WriteFile(repositoryRoot+"/"+path, []byte(before+heading+expected), 0o600))
+		require.NoError(t, os.WriteFile(repositoryRoot+"/"+path, []byte(before+heading+expected), 0o600))
 	} else if actual != expected {
 		t.Errorf("%s is out of date; run: go test ./test/httpapi -run TestMetrics -update", path)
 	}
@@ -100,7 +101,7 @@ func TestAlertRules(t *testing.T) {
 	for _, arguments := range [][]string{{"test", "rules", "alerts_test.yml"}, {"check", "config", "--syntax-only", "prometheus.yml"}} {
 		command := newProgram(t.Context(), t, testenv.FindProgram(t, "promtool"), arguments...)
 		command.Dir = repositoryRoot + "/packaging/prometheus"
-		requireNoError(t, command.Run())
+		require.NoError(t, command.Run())
 	}
 	scenarios, manual := readRepositoryFile(t, "packaging/prometheus/alerts_test.yml"), readRepositoryFile(t, "docs/monitoring.md")
 	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "packaging/prometheus/alerts.yml"), -1) {

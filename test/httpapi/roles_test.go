@@ -17,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -75,7 +76,7 @@ func (a access) listTargets() map[string][]pki.Role {
 // Package httpapi tests that openapi.yaml has every route.
 func TestAccessTableHasEveryRoute(t *testing.T) {
 	var document struct{ Paths map[string]map[string]any }
-	requireNoError(t, yaml.Unmarshal([]byte(readRepositoryFile(t, "internal/httpapi/openapi.yaml")), &document))
+	require.NoError(t, yaml.Unmarshal([]byte(readRepositoryFile(t, "internal/httpapi/openapi.yaml")), &document))
 	var expected []string
 	for path, operations := range document.Paths {
 		for method := range operations {
@@ -92,14 +93,14 @@ func newDialer(t *testing.T, cluster *clustertest.Cluster, role pki.Role) *trans
 	var files pki.Files
 	if name, isServer := map[pki.Role]string{pki.RoleNode: "east-1", pki.RoleWitness: "witness-3"}[role]; isServer {
 		process, err := config.LoadProcess(cluster.GetConfigPath(name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		files = process.TLS
 	} else {
 		_, issued := issueContext(t, cluster, role)
 		files = issued.TLS
 	}
 	credentials, err := pki.Load(files)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &transport.Dialer{Credentials: credentials, Cluster: credentials.GetIdentity().Cluster}
 }
 
@@ -137,7 +138,7 @@ func checkRoutes(t *testing.T, cluster *clustertest.Cluster, client *http.Client
 		method, path, _ := strings.Cut(strings.ReplaceAll(endpoint, "{offset}", "0"), " ")
 		for name, roles := range expected.listTargets() {
 			actual, err := sendRequest(cluster.NewContext(), client, method, "https://"+cluster.FindProcess(name).Address+path, "application/json", nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			isMissing, isForbidden := actual.status == http.StatusNotFound, actual.status == http.StatusForbidden
 			if isMissing != (roles == nil) || isForbidden != (roles != nil && !slices.Contains(roles, role)) || actual.status == http.StatusInternalServerError {
 				t.Errorf("%s on %s: response is %d %.200s, expected access for %v only", endpoint, name, actual.status, actual.body, roles)
@@ -152,11 +153,11 @@ func isServiceAdmitted(t *testing.T, dialer *transport.Dialer, address string, s
 	configuration := dialer.Credentials.NewClientTLS("")
 	configuration.NextProtos = []string{"epochlog"}
 	connection, err := tls.Dial("tcp", address, configuration)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
-	requireNoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	requireNoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: dialer.Cluster, Service: service}))
-	requireNoError(t, connection.CloseWrite())
+	require.NoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	require.NoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: dialer.Cluster, Service: service}))
+	require.NoError(t, connection.CloseWrite())
 	_, _, err = wire.NewReader(connection).ReadFrame(wire.MaxFrameBytes)
 	refusal, found := errors.AsType[*wire.Error](err)
 	return !found || refusal.Code != wire.CodeForbidden
@@ -164,19 +165,19 @@ func isServiceAdmitted(t *testing.T, dialer *transport.Dialer, address string, s
 
 func checkNativeAppend(t *testing.T, cluster *clustertest.Cluster, dialer *transport.Dialer, isPermitted bool) {
 	conn, err := dialer.Dial(cluster.NewContext(), wire.Endpoint{Address: cluster.FindProcess(cluster.AwaitHealthy().Primary).Address}, wire.ServiceClient)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
-	requireNoError(t, conn.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(clustertest.Timeout)))
 	payload := record.Payload(nil).AppendRecord([]byte("native"))
-	requireNoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}))
+	require.NoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}))
 	for {
 		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if frameType != wire.TypeAppendResult {
 			continue
 		}
 		result, err := wire.ParseAppendResult(body)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected := map[bool]wire.Code{true: wire.CodeOK, false: wire.CodeForbidden}[isPermitted]; result.Code != expected {
 			t.Errorf("result of a native append is %s, expected %s", result.Code, expected)
 		}
@@ -187,7 +188,7 @@ func checkNativeAppend(t *testing.T, cluster *clustertest.Cluster, dialer *trans
 func checkInvalidCertificates(t *testing.T, cluster *clustertest.Cluster) {
 	bundle := pkitest.NewAuthority(t).IssueBundle(pki.RoleAdmin, "admin")
 	foreign, err := tls.X509KeyPair(bundle.Certificate, bundle.Key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, certificate := range []*tls.Certificate{{}, &foreign} {
 		configuration := newDialer(t, cluster, pki.RoleMonitor).Credentials.NewClientTLS("")
 		configuration.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
@@ -196,7 +197,7 @@ func checkInvalidCertificates(t *testing.T, cluster *clustertest.Cluster) {
 				configuration.NextProtos = []string{protocol}
 				// In TLS 1.3, the server's verdict arrives after the client's handshake.
 				connection, err := tls.Dial("tcp", cluster.FindProcess(name).Address, configuration)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if _, err := connection.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "remote error: tls") {
 					t.Errorf("%s on %s: first read returned %v, expected a TLS alert", protocol, name, err)
 				}
@@ -217,9 +218,9 @@ func checkRevokedCertificate(t *testing.T, cluster *clustertest.Cluster) {
 		}
 		return problem
 	}
-	requireNoError(t, findProblem(http.StatusOK))
+	require.NoError(t, findProblem(http.StatusOK))
 	revocation := topology.Revocation{Serial: dialer.Credentials.GetIdentity().Serial}
-	requireNoError(t, cluster.ApplyChange(cluster.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: revocation}))
+	require.NoError(t, cluster.ApplyChange(cluster.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: revocation}))
 	clustertest.WaitUntil(t, func() error { return findProblem(http.StatusForbidden) })
 	if isServiceAdmitted(t, dialer, cluster.FindProcess("main-1").Address, wire.ServiceRead) {
 		t.Error("a revoked certificate may still read")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
@@ -60,7 +61,7 @@ func TestPgbenchComparison(t *testing.T) {
 			}
 		}
 	}
-	require(t, table.Flush())
+	require.NoError(t, table.Flush())
 	compareRestoreWithReplay(bridged.primary, contextPath)
 }
 
@@ -69,15 +70,15 @@ func TestPgbenchComparison(t *testing.T) {
 func compareRestoreWithReplay(source *server, contextPath string) {
 	i := source.installation
 	label, err := os.ReadFile(i.getPath("backup", "backup_label"))
-	require(i.t, err)
+	require.NoError(i.t, err)
 	startLSN := strings.Fields(string(label))[3]
 	names, err := query[string](source, fmt.Sprintf(`SELECT DISTINCT pg_walfile_name('%[1]s'::pg_lsn + distance)
 		FROM generate_series(0, pg_switch_wal() - '%[1]s' - 1, 8192) AS distance`, startLSN))
-	require(i.t, err)
+	require.NoError(i.t, err)
 	source.execute("CREATE TABLE flushed ()")
 	source.stop(syscall.SIGQUIT)
 
-	require(i.t, os.Mkdir(i.getPath("wal"), 0o700))
+	require.NoError(i.t, os.Mkdir(i.getPath("wal"), 0o700))
 	start := time.Now()
 	for _, name := range names {
 		if result := clustertest.RunBinary(i.t, i.directory, "", "--context", contextPath, "postgres", "restore-wal", name, i.getPath("wal", name)); result.Status != 0 {
@@ -112,7 +113,7 @@ func startWithReceiver(i *installation) (bridged contender, contextPath string) 
 	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
 	layout.Policy.History = topology.HistoryWindow{UntilTrim: true}
 	cluster, err := devcluster.Open(devcluster.Options{Directory: i.t.TempDir(), Executable: clustertest.GetBinary(i.t), DirectLocal: true, Topology: layout})
-	require(i.t, err)
+	require.NoError(i.t, err)
 	i.t.Cleanup(cluster.Close)
 	i.copyDirectory("template", "bridged")
 	primary := startTuned(i, "bridged", synchronousSetting).awaitWritable()
@@ -143,17 +144,17 @@ func runPgbench(target *server, clientCount string) string {
 // readLatencies consumes pgbench's logs, and returns sorted milliseconds.
 func readLatencies(i *installation) []float64 {
 	paths, err := filepath.Glob(i.getPath("transactions.*"))
-	require(i.t, err)
+	require.NoError(i.t, err)
 	var latencies []float64
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		require(i.t, err)
+		require.NoError(i.t, err)
 		for line := range strings.Lines(string(content)) {
 			microseconds, err := strconv.ParseFloat(strings.Fields(line)[2], 64)
-			require(i.t, err)
+			require.NoError(i.t, err)
 			latencies = append(latencies, microseconds/1000)
 		}
-		require(i.t, os.Remove(path))
+		require.NoError(i.t, os.Remove(path))
 	}
 	slices.Sort(latencies)
 	return latencies
@@ -162,14 +163,14 @@ func readLatencies(i *installation) []float64 {
 // measureFlush returns the median time to overwrite and flush one WAL page.
 func measureFlush(i *installation) time.Duration {
 	file, err := os.Create(i.getPath("flush"))
-	require(i.t, err)
+	require.NoError(i.t, err)
 	defer file.Close()
 	page, durations := make([]byte, 8192), make([]time.Duration, 200)
 	for index := range durations {
 		start := time.Now()
 		_, err := file.WriteAt(page, 0)
-		require(i.t, err)
-		require(i.t, syscall.Fdatasync(int(file.Fd())))
+		require.NoError(i.t, err)
+		require.NoError(i.t, syscall.Fdatasync(int(file.Fd())))
 		durations[index] = time.Since(start)
 	}
 	slices.Sort(durations)

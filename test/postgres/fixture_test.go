@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 const (
@@ -38,8 +39,8 @@ func newFixture(t *testing.T, topology *config.Topology) *fixture {
 	f := &fixture{installation: newInstallation(t), cluster: clustertest.Start(t, topology)}
 	// restore_command runs as PostgreSQL's user, with only the reader role.
 	binary, err := os.ReadFile(clustertest.GetBinary(t))
-	require(t, err)
-	require(t, os.WriteFile(f.getPath("epochlog"), binary, 0o700))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(f.getPath("epochlog"), binary, 0o700))
 	f.cluster.MustRun("", "cert", "issue", "--role", "reader", "--output", f.getPath("reader"), "restore")
 	f.grantAccess(f.directory)
 	return f
@@ -75,7 +76,7 @@ func (f *fixture) startRecovery(backup, name, flags string, settings ...string) 
 func expectCommits(restored *server, expected ...int64) {
 	restored.t.Helper()
 	actual, err := query[int64](restored, "SELECT id FROM commits ORDER BY id")
-	require(restored.t, err)
+	require.NoError(restored.t, err)
 	for _, id := range expected {
 		if _, isFound := slices.BinarySearch(actual, id); !isFound {
 			restored.t.Fatalf("transaction %d committed but was not restored; %d of %d were", id, len(actual), len(expected))
@@ -116,7 +117,7 @@ func (l *load) startWorkers(target *server, connectionCount int) {
 	ctx := l.t.Context()
 	for range connectionCount {
 		conn, err := pgx.Connect(ctx, target.dsn)
-		require(l.t, err)
+		require.NoError(l.t, err)
 		l.workers.Go(func() {
 			defer conn.PgConn().Conn().Close()
 			for {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 // TestPostgresRestore is the bridge's promise: whatever happens to the log and
@@ -57,7 +58,7 @@ func TestPostgresRestore(t *testing.T) {
 	transactions.workers.Wait()
 	cluster.Must(cluster.Kill(logPrimary))
 	cluster.Must(cluster.Start(logPrimary))
-	require(t, os.RemoveAll(f.getPath("primary")))
+	require.NoError(t, os.RemoveAll(f.getPath("primary")))
 
 	restored := f.startRecovery("backup", "restored", "--node east-3").awaitWritable()
 	expectCommits(restored, transactions.committed...)
@@ -68,9 +69,9 @@ func TestPostgresRestore(t *testing.T) {
 
 // checkWithWaldump rebuilds every segment from the first to where recovery ended.
 func checkWithWaldump(f *fixture, minCommitCount int) {
-	require(f.t, os.Mkdir(f.getPath("wal"), 0o700))
+	require.NoError(f.t, os.Mkdir(f.getPath("wal"), 0o700))
 	history, err := os.ReadFile(f.getPath("restored", "pg_wal", "00000002.history"))
-	require(f.t, err)
+	require.NoError(f.t, err)
 	endLSN := strings.Fields(string(history))[1]
 	segment := 1
 	for ; ; segment++ {
@@ -85,7 +86,7 @@ func checkWithWaldump(f *fixture, minCommitCount int) {
 	}
 	f.grantAccess(f.getPath("wal"))
 	entries, err := os.ReadDir(f.getPath("wal"))
-	require(f.t, err)
+	require.NoError(f.t, err)
 	startLSN := fmt.Sprintf("0/%X", (segment-len(entries))<<20)
 	dump := f.run("pg_waldump", "--path", "wal", "--start", startLSN, "--end", endLSN, "--rmgr", "Transaction")
 	if commitCount := strings.Count(dump, "desc: COMMIT"); commitCount < minCommitCount {
@@ -111,7 +112,7 @@ func TestPostgresTimelines(t *testing.T) {
 
 	// The receiver follows a standby through its promotion. The standby has
 	// seen an unrelated timeline 3, so it skips that number.
-	require(t, os.WriteFile(f.getPath("third", "pg_wal", "00000003.history"), []byte("1\t0/100000\tunrelated\n"), 0o600))
+	require.NoError(t, os.WriteFile(f.getPath("third", "pg_wal", "00000003.history"), []byte("1\t0/100000\tunrelated\n"), 0o600))
 	f.grantAccess(f.getPath("third"))
 	third := f.startServer("third", synchronousSetting, "recovery_target_timeline=current", "wal_keep_size=64MB")
 	receiver = f.startReceiver(third)

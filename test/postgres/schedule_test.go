@@ -14,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/faults"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 var (
@@ -56,7 +57,7 @@ func TestPostgresSeededSchedule(t *testing.T) {
 	r.database, r.receiver = r.startPrimary()
 	r.run("pgbench", "--initialize", "--quiet", r.database.dsn)
 	session, err := faults.StartSession(t.Context(), faults.Options{ContextPath: r.cluster.GetContextPath(), ExternalWriter: true})
-	require(t, err)
+	require.NoError(t, err)
 	r.injector = faults.NewInjector(session, r.cluster.Cluster)
 
 	roundCount := 0
@@ -64,7 +65,7 @@ func TestPostgresSeededSchedule(t *testing.T) {
 		name = r.runRound(name, roundCount+1)
 	}
 	report, err := session.Finish(t.Context())
-	require(t, err)
+	require.NoError(t, err)
 	if !report.IsPassing() {
 		t.Fatalf("a promise was violated: %+v", report.Verdicts)
 	}
@@ -80,11 +81,11 @@ func (r *scheduleRun) runRound(name string, number int) string {
 	r.transactions.awaitProgress() // pg_basebackup does not wait for its WAL to be saved, but a later commit does.
 	r.cluster.MustRun("", "postgres", "trim", r.getPath(backup))
 	r.destroyDatabaseDuringFaults()
-	require(r.t, os.RemoveAll(r.getPath(name)))
+	require.NoError(r.t, os.RemoveAll(r.getPath(name)))
 
 	name = fmt.Sprint("restored-", number)
 	r.database = r.startRecovery(backup, name, "--site east", synchronousSetting).awaitWritable()
-	require(r.t, os.RemoveAll(r.getPath(backup)))
+	require.NoError(r.t, os.RemoveAll(r.getPath(backup)))
 	expectCommits(r.database, r.transactions.committed...)
 	r.database.awaitCondition(balancesAgree)
 	r.t.Logf("round %d: restored all %d commits", number, len(r.transactions.committed))
@@ -120,9 +121,9 @@ func (r *scheduleRun) disturbReceiver() {
 		r.receiver.stop(syscall.SIGKILL)
 		r.receiver = r.startReceiver(r.database)
 	case 1:
-		require(r.t, r.receiver.command.Process.Signal(syscall.SIGSTOP))
+		require.NoError(r.t, r.receiver.command.Process.Signal(syscall.SIGSTOP))
 		time.Sleep(r.pickDuration(time.Second))
-		require(r.t, r.receiver.command.Process.Signal(syscall.SIGCONT))
+		require.NoError(r.t, r.receiver.command.Process.Signal(syscall.SIGCONT))
 	case 2:
 		r.database.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
 	default:

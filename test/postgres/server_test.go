@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/testenv"
 )
 
@@ -32,19 +33,12 @@ type installation struct {
 func newInstallation(t testing.TB) *installation {
 	t.Helper()
 	postgres, err := filepath.EvalSymlinks(testenv.FindProgram(t, "postgres", "/usr/lib/postgresql/*/bin"))
-	require(t, err)
+	require.NoError(t, err)
 	i := &installation{t: t, binaryDirectory: filepath.Dir(postgres), directory: t.TempDir()}
-	require(t, os.Chmod(filepath.Dir(i.directory), 0o711))
+	require.NoError(t, os.Chmod(filepath.Dir(i.directory), 0o711))
 	i.grantAccess(i.directory)
 	t.Log(strings.TrimSpace(i.run("postgres", "--version")))
 	return i
-}
-
-func require(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (i *installation) getPath(names ...string) string {
@@ -54,7 +48,7 @@ func (i *installation) getPath(names ...string) string {
 // grantAccess gives a tree to the user that runs PostgreSQL.
 func (i *installation) grantAccess(root string) {
 	if os.Geteuid() == 0 {
-		require(i.t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, nobodyID, nobodyID) }))
+		require.NoError(i.t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, nobodyID, nobodyID) }))
 	}
 }
 
@@ -83,10 +77,10 @@ func (i *installation) initDatabase(name string, arguments ...string) {
 
 // copyDirectory copies a data directory, and adds the given empty files.
 func (i *installation) copyDirectory(from, to string, signalFiles ...string) {
-	require(i.t, os.CopyFS(i.getPath(to), os.DirFS(i.getPath(from))))
-	require(i.t, os.Chmod(i.getPath(to), 0o700))
+	require.NoError(i.t, os.CopyFS(i.getPath(to), os.DirFS(i.getPath(from))))
+	require.NoError(i.t, os.Chmod(i.getPath(to), 0o700))
 	for _, name := range signalFiles {
-		require(i.t, os.WriteFile(i.getPath(to, name), nil, 0o600))
+		require.NoError(i.t, os.WriteFile(i.getPath(to, name), nil, 0o600))
 	}
 	i.grantAccess(i.getPath(to))
 }
@@ -102,10 +96,10 @@ type process struct {
 func startProcess(t testing.TB, command *exec.Cmd, stopSignal syscall.Signal) *process {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
-	require(t, err)
+	require.NoError(t, err)
 	defer output.Close()
 	command.Stdout, command.Stderr = output, output
-	require(t, command.Start())
+	require.NoError(t, command.Start())
 	p := &process{t: t, command: command, logPath: output.Name(), exited: make(chan struct{})}
 	go func() {
 		_ = command.Wait() // Tests read ProcessState.
@@ -122,7 +116,7 @@ func startProcess(t testing.TB, command *exec.Cmd, stopSignal syscall.Signal) *p
 
 func (p *process) readLog() string {
 	content, err := os.ReadFile(p.logPath)
-	require(p.t, err)
+	require.NoError(p.t, err)
 	return string(content)
 }
 
@@ -169,9 +163,9 @@ type server struct {
 // startServer does not wait for the server to accept connections.
 func (i *installation) startServer(name string, settings ...string) *server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require(i.t, err)
+	require.NoError(i.t, err)
 	port := listener.Addr().(*net.TCPAddr).Port
-	require(i.t, listener.Close())
+	require.NoError(i.t, listener.Close())
 	arguments := []string{"-D", name, "-p", strconv.Itoa(port), "-h", "127.0.0.1", "-k", ""}
 	for _, setting := range settings {
 		arguments = append(arguments, "-c", setting)
@@ -200,7 +194,7 @@ func (s *server) execute(statements ...string) {
 	s.t.Helper()
 	for _, statement := range statements {
 		_, err := query[any](s, statement)
-		require(s.t, err)
+		require.NoError(s.t, err)
 	}
 }
 
