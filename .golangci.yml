@@ -45,6 +45,7 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+        - github.com/epochlog/epochlog/internal/wait.Sleep # returns only ctx.Err()
         - (io.Closer).Close
         - (io.ReadCloser).Close
         - (net.Conn).Close

@@ -14,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/experiment"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // A phase of the birchmoor scenario is stored as a trial's Scenario, and its workload as the Mode.
@@ -62,7 +63,7 @@ func (s *suite) measureBirchmoor(ctx context.Context, directory string, current 
 	return devcluster.RunTemporary(ctx, options, func(cluster *devcluster.Cluster) error {
 		b := &birchmoor{suite: s, name: current.name, cluster: cluster, newestStandby: 3}
 		// Filling the history window first makes the run without changes recycle segments, as the later ones do.
-		fill := func(ctx context.Context) error { return experiment.SleepFor(ctx, 3*s.duration) }
+		fill := func(ctx context.Context) error { return wait.Sleep(ctx, 3*s.duration) }
 		if _, err := newExperiment(cluster, b.getLoad(workloadFixed)).RunUnderLoad(ctx, fill); err != nil {
 			return fmt.Errorf("fill the history window: %w", err)
 		}
@@ -146,7 +147,7 @@ func (b *birchmoor) measureResources(ctx context.Context, current *phase) error 
 
 func (b *birchmoor) measureIdle(ctx context.Context) {
 	// The pause lets the standbys flush and the connections close.
-	err := experiment.SleepFor(ctx, b.duration)
+	err := wait.Sleep(ctx, b.duration)
 	cores, measureErr := b.measureCores(ctx, b.duration)
 	measured := values{}
 	for _, used := range cores {
@@ -159,7 +160,7 @@ func (b *birchmoor) measureIdle(ctx context.Context) {
 func (b *birchmoor) measureCores(ctx context.Context, duration time.Duration) (map[string]float64, error) {
 	start := time.Now()
 	before, beforeErr := b.readCPUSeconds()
-	sleepErr := experiment.SleepFor(ctx, duration)
+	sleepErr := wait.Sleep(ctx, duration)
 	cores, afterErr := b.readCPUSeconds()
 	elapsed := time.Since(start).Seconds()
 	for name := range cores {
@@ -192,7 +193,7 @@ func (b *birchmoor) replaceStandby(ctx context.Context, current *phase) error {
 	if err := b.cluster.RemoveStandby(ctx, retired); err != nil {
 		return err
 	}
-	if err := errors.Join(b.cluster.Terminate(retired), experiment.SleepFor(ctx, b.duration/2)); err != nil {
+	if err := errors.Join(b.cluster.Terminate(retired), wait.Sleep(ctx, b.duration/2)); err != nil {
 		return err
 	}
 	current.markEvent("add")
@@ -200,7 +201,7 @@ func (b *birchmoor) replaceStandby(ctx context.Context, current *phase) error {
 		return err
 	}
 	current.markEvent("joined")
-	if err := experiment.SleepFor(ctx, b.duration/2); err != nil {
+	if err := wait.Sleep(ctx, b.duration/2); err != nil {
 		return err
 	}
 	usage, err := b.cluster.MeasureUsage(current.status.Primary)
@@ -217,7 +218,7 @@ func (b *birchmoor) killPrimary(ctx context.Context, current *phase) error {
 	if err != nil {
 		return err
 	}
-	return experiment.SleepFor(ctx, 3*b.duration/2)
+	return wait.Sleep(ctx, 3*b.duration/2)
 }
 
 func (b *birchmoor) restartMembers() error {

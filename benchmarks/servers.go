@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/experiment"
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/portset"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -126,7 +126,7 @@ func retryUntilReady(ctx context.Context, attempt func(context.Context) error) e
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
 		err := attempt(attemptContext)
 		cancelAttempt()
-		if err == nil || experiment.SleepFor(ctx, retryDelay) != nil {
+		if err == nil || wait.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}

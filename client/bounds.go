@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (c *Client) GetBounds(ctx context.Context) (Bounds, error) {
 			return Bounds{}, call.err
 		case call.err != nil:
 			refusal = call.err
-			sleep(ctx, minRedialDelay)
+			wait.Sleep(ctx, minRedialDelay)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 		if attempt.refusal != nil && (!attempt.hasTransientFailure || errors.Is(attempt.refusal, ErrReleased)) {
 			return attempt.refusal
 		}
-		sleep(ctx, readRetryDelay)
+		wait.Sleep(ctx, readRetryDelay)
 	}
 	attempt.roundCount++
 	attempt.refusal, attempt.hasTransientFailure = nil, false

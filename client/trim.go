@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 				lastErr = err
 			}
 		}
-		sleep(ctx, trimRetryDelay)
+		wait.Sleep(ctx, trimRetryDelay)
 	}
 	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, context.Cause(ctx), lastErr)
 }
@@ -104,12 +105,4 @@ func exchangeJSON(ctx context.Context, httpClient *http.Client, method, url stri
 	}
 	defer response.Body.Close()
 	return response.StatusCode, json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply)
-}
-
-// sleep returns after duration, or sooner if ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outc
 		if attempt == 0 {
 			deadline = time.Now().Add(submitRetryPeriod)
 		}
-		if !result.isFinal && time.Now().Before(deadline) && sleepFor(ctx, pollInterval) == nil {
+		if !result.isFinal && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
 			continue
 		}
 		if mayBeCommitted {
@@ -143,13 +144,4 @@ func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, atte
 		return nil, attemptResult{err: fmt.Errorf("witness %s: %w", witness.Name, err), isUnknown: isConnected.Load()}
 	}
 	return outcome, attemptResult{}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

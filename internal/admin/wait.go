@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // WaitUntil polls the status until isDone accepts one, and returns that one. It
@@ -36,7 +37,7 @@ func (c *Client) pollStatus(ctx context.Context, isDone func(*Status) bool, obse
 		case ctx.Err() == nil:
 			problem = err.Error()
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
 			if problem == "" {
 				return last, err
 			}

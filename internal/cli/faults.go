@@ -18,6 +18,7 @@ import (
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // harnessFlags describe the load and the temporary cluster of a `faults` command.
@@ -121,10 +122,7 @@ func newFaultsObserveCommand() *cobra.Command {
 			defer cancel()
 			for ctx.Err() == nil {
 				log("%s", session.DescribeProgress())
-				select {
-				case <-ctx.Done():
-				case <-time.After(10 * time.Second):
-				}
+				wait.Sleep(ctx, 10*time.Second)
 			}
 			return finishSession(command, session)
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/faults"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -81,19 +82,19 @@ func (r *DemoReport) CheckPauses() error {
 }
 
 func (e *Experiment) replaceStandby(ctx context.Context, phase time.Duration, report *DemoReport) (err error) {
-	if err := SleepFor(ctx, 2*phase); err != nil {
+	if err := wait.Sleep(ctx, 2*phase); err != nil {
 		return err
 	}
 	e.Log("Retiring the async standby %s.", demoRetiredStandby)
 	report.RetirePauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.Cluster.RemoveStandby(ctx, demoRetiredStandby), SleepFor(ctx, phase))
+		return errors.Join(e.Cluster.RemoveStandby(ctx, demoRetiredStandby), wait.Sleep(ctx, phase))
 	})
 	if err != nil {
 		return err
 	}
 	e.Log("Adding the async standby %s.", demoAddedStandby)
 	report.AddPauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.Cluster.AddStandby(ctx, demoAddedStandby, "west"), SleepFor(ctx, phase))
+		return errors.Join(e.Cluster.AddStandby(ctx, demoAddedStandby, "west"), wait.Sleep(ctx, phase))
 	})
 	return err
 }
@@ -106,7 +107,7 @@ func (e *Experiment) killPrimary(ctx context.Context, phase time.Duration, repor
 	report.PrimaryPeakBytes = usage.PeakResidentBytes
 	e.Log("Killing the primary %s.", report.OldPrimary)
 	report.FailoverMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
-		return errors.Join(e.runSteps(ctx, report.OldPrimary, killProcess, waitForReplacement), SleepFor(ctx, phase))
+		return errors.Join(e.runSteps(ctx, report.OldPrimary, killProcess, waitForReplacement), wait.Sleep(ctx, phase))
 	})
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/bench"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func (e *Experiment) RunUnderLoad(ctx context.Context, run func(context.Context)
 	load.OnStart = func() {
 		runner.Go(func() {
 			defer stopLoad()
-			if runErr = SleepFor(loading, warmupDuration); runErr == nil {
+			if runErr = wait.Sleep(loading, warmupDuration); runErr == nil {
 				runErr = run(loading)
 			}
 		})
@@ -105,7 +106,7 @@ func (e *Experiment) measureWindow(ctx context.Context, event func(context.Conte
 	window := e.takeWindow()
 	// A stalled append shows only once it completes.
 	for isSettled := false; !isSettled; {
-		if err := SleepFor(ctx, settleDuration); err != nil {
+		if err := wait.Sleep(ctx, settleDuration); err != nil {
 			return 0, err
 		}
 		latest := e.takeWindow()
@@ -155,13 +156,4 @@ func findLastWithRole(status *admin.Status, role topology.Role) (string, error) 
 		}
 	}
 	return "", fmt.Errorf("the cluster has no member with the role %s", role)
-}
-
-// SleepFor returns after duration, or with an error as soon as ctx ends.
-func SleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }

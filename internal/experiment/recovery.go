@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/linkemulator"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // asyncFaultDuration is how long an async standby stays paused or dead.
@@ -102,7 +103,7 @@ func (e *Experiment) runTrial(ctx context.Context, event Event) (float64, error)
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), SleepFor(ctx, settleDuration)); err != nil {
+	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), wait.Sleep(ctx, settleDuration)); err != nil {
 		return 0, err
 	}
 	waitMs, err := e.measureWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
@@ -156,7 +157,7 @@ func switchOver(ctx context.Context, e *Experiment, _ string) error {
 }
 
 func waitBriefly(ctx context.Context, _ *Experiment, _ string) error {
-	return SleepFor(ctx, asyncFaultDuration)
+	return wait.Sleep(ctx, asyncFaultDuration)
 }
 
 func waitForCatchUp(ctx context.Context, e *Experiment, _ string) error {

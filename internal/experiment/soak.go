@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // A resource is flat if its peak in the last quarter of a run is at most
@@ -53,7 +54,7 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	report.Load, err = e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for start := time.Now(); len(report.Samples) < changeCount; {
 			due := start.Add(duration * time.Duration(len(report.Samples)+1) / time.Duration(changeCount))
-			if err := errors.Join(e.runSteps(ctx, name, removeMember, wipeProcess, addMember), SleepFor(ctx, time.Until(due))); err != nil {
+			if err := errors.Join(e.runSteps(ctx, name, removeMember, wipeProcess, addMember), wait.Sleep(ctx, time.Until(due))); err != nil {
 				return err
 			}
 			sample, err := e.sampleUsage(start)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/bench"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // CommitSetLatency is the latency of appends with one commit set.
@@ -30,7 +31,7 @@ func (e *Experiment) MeasureStandIn(ctx context.Context, duration time.Duration)
 		if err := e.runSteps(ctx, name, steps...); err != nil {
 			return results, err
 		}
-		report, err := e.RunUnderLoad(ctx, func(ctx context.Context) error { return SleepFor(ctx, duration) })
+		report, err := e.RunUnderLoad(ctx, func(ctx context.Context) error { return wait.Sleep(ctx, duration) })
 		if err != nil {
 			return results, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/linkemulator"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (e *episode) overlapFaults(ctx context.Context) error {
 		if err := pickElement(e.random, steps)(ctx); err != nil {
 			return err
 		}
-		sleepFor(ctx, e.pickDelay())
+		wait.Sleep(ctx, e.pickDelay())
 	}
 	e.Log("  end every fault")
 	return e.RestoreAll()

@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // checkFinalState checks a healthy cluster without writers, and returns the
@@ -64,7 +65,7 @@ func (s *Session) readWholeLog(ctx context.Context, node string, endOffset ids.O
 	for cursor.next < endOffset {
 		attempt, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		var err error
-		for start := cursor.next; cursor.next == start && attempt.Err() == nil; sleepFor(attempt, retryDelay) {
+		for start := cursor.next; cursor.next == start && attempt.Err() == nil; wait.Sleep(attempt, retryDelay) {
 			err = s.readRecords(attempt, &cursor, client.ReadOptions{Node: node})
 		}
 		stalled := attempt.Err() != nil && cursor.recordCount == 0

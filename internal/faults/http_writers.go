@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -45,7 +46,7 @@ func (w *httpWriter) connect(ctx context.Context) error {
 	for w.producer == "" && ctx.Err() == nil {
 		_, reply := w.sendAttempt(ctx, httpRequest{path: "/v1/producers", contentType: "application/json"})
 		if w.producer = reply.Producer; w.producer == "" {
-			sleepFor(ctx, retryDelay)
+			wait.Sleep(ctx, retryDelay)
 		}
 	}
 	return ctx.Err()
@@ -131,7 +132,7 @@ func (w *httpWriter) sendUntilSettled(ctx context.Context, call history.AppendCa
 	_ = w.connect(ctx) // If ctx has ended, nothing is sent.
 	w.sequence++
 	request.query["producer"], request.query["sequence"] = formatParameter(w.producer), formatParameter(w.sequence)
-	for ; ctx.Err() == nil; sleepFor(ctx, rand.N(retryDelay)) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, rand.N(retryDelay)) {
 		status, reply := w.sendAttempt(ctx, request)
 		if status == http.StatusOK || status == http.StatusConflict {
 			w.recordOutcome(call, status, reply)

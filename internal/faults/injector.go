@@ -13,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/linkemulator"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // Injector injects faults into a local cluster and tells a Session's checker
@@ -164,7 +165,7 @@ func (i *Injector) waitUntilCalm(ctx context.Context) error {
 // is a failed append, which the checker cannot tell from a pause.
 func (i *Injector) endShortTimeouts(ctx context.Context) {
 	if i.session.isDisturbed.Swap(false) {
-		sleepFor(ctx, minAppendTimeout+maxAppendTimeout)
+		wait.Sleep(ctx, minAppendTimeout+maxAppendTimeout)
 	}
 }
 
@@ -174,7 +175,7 @@ func (i *Injector) ApplyAsyncChange(ctx context.Context, change topology.Change)
 	i.endShortTimeouts(ctx)
 	start := time.Now()
 	err := i.cluster.ApplyChange(ctx, change)
-	sleepFor(ctx, PromisedMaxPause) // Releasing the log outlasts the change.
+	wait.Sleep(ctx, PromisedMaxPause) // Releasing the log outlasts the change.
 	description := fmt.Sprintf("%s %s%s", change.Kind, change.Name, change.Member.Name)
 	i.session.checker.RecordAsyncChange(description, history.Interval{Start: start, End: time.Now()})
 	return err

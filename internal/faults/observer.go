@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -119,7 +120,7 @@ func (o *observer) sampleRepeatedly(ctx context.Context) {
 				sample.Nodes = append(sample.Nodes, *process.Node)
 			}
 		}
-		sleepFor(ctx, sampleInterval-time.Since(start))
+		wait.Sleep(ctx, sampleInterval-time.Since(start))
 		o.checker.CloseSample(sample)
 		sample.HaltedNodes = o.listHaltedSince(start)
 		sample.Stable = o.isNewestEpoch(ctx, sample.Configuration.Epoch)

@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *Session) startReaders(ctx context.Context) {
 
 func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration, probe func(ctx context.Context, node, address string)) {
 	s.readers.Go(func() {
-		for sleepFor(ctx, retryDelay) {
+		for wait.Sleep(ctx, retryDelay) == nil {
 			node, address := s.observer.pickNode()
 			probing, cancel := context.WithTimeout(ctx, timeout)
 			probe(probing, node, address)
@@ -51,7 +52,7 @@ func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration
 }
 
 func (s *Session) querySavedOffsetRepeatedly(ctx context.Context) {
-	for sleepFor(ctx, queryInterval) {
+	for wait.Sleep(ctx, queryInterval) == nil {
 		call := s.checker.BeginCall()
 		if bounds, err := s.client.GetBounds(ctx); err == nil {
 			s.checker.RecordSavedOffset(call, bounds.SavedOffset)
@@ -60,7 +61,7 @@ func (s *Session) querySavedOffsetRepeatedly(ctx context.Context) {
 }
 
 func (s *Session) followEveryNode(ctx context.Context) {
-	for isFollowed := map[string]bool{}; ctx.Err() == nil; sleepFor(ctx, time.Second) {
+	for isFollowed := map[string]bool{}; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 		for _, node := range s.observer.listNodeNames() {
 			if !isFollowed[node] {
 				isFollowed[node] = true
@@ -72,7 +73,7 @@ func (s *Session) followEveryNode(ctx context.Context) {
 
 // followLog follows node, or moves between nodes if node is empty.
 func (s *Session) followLog(ctx context.Context, node string) {
-	for cursor := (readCursor{next: s.startOffset}); ctx.Err() == nil; sleepFor(ctx, retryDelay) {
+	for cursor := (readCursor{next: s.startOffset}); ctx.Err() == nil; wait.Sleep(ctx, retryDelay) {
 		_ = s.readRecords(ctx, &cursor, client.ReadOptions{Node: node, Follow: true}) // Faults may cost time.
 	}
 }

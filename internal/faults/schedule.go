@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // Schedule describes a series of episodes. Each starts from a healthy cluster,
@@ -121,7 +122,7 @@ func (e *episode) replaceAsyncStandby(ctx context.Context) error {
 	if err := errors.Join(e.cluster.Kill(name), e.cluster.Start(name)); err != nil {
 		return err
 	}
-	sleepFor(ctx, 2*time.Second)
+	wait.Sleep(ctx, 2*time.Second)
 	return e.ApplyAsyncChange(ctx, e.cluster.FindProcess(name).NewAddChange())
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -153,7 +154,7 @@ func (s *Session) DescribeProgress() string {
 // WaitForProgress waits until recordCount more records are saved.
 func (s *Session) WaitForProgress(ctx context.Context, recordCount int) error {
 	for target := s.checker.GetFloor() + ids.Offset(recordCount); s.checker.GetFloor() < target; {
-		if !sleepFor(ctx, retryDelay) {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("the saved offset is %d, expected %d: %w", s.checker.GetFloor(), target, ctx.Err())
 		}
 	}
@@ -195,15 +196,4 @@ func describeFailure(description string, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", description, err)
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/history"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -112,7 +113,7 @@ func (s *Session) startWriters(ctx context.Context, connections []connection) {
 				repeatPaced(ctx, interval*time.Duration(c.recordCount), func() { c.step(calling) })
 				return
 			}
-			for sleepFor(ctx, conditionalInterval) {
+			for wait.Sleep(ctx, conditionalInterval) == nil {
 				c.step(calling)
 			}
 		})
@@ -140,7 +141,7 @@ func extendContext(ctx context.Context) (context.Context, context.CancelFunc) {
 // repeatPaced calls step once in each interval, outside the quiet periods. It
 // does not make up for the calls that a stall displaced.
 func repeatPaced(ctx context.Context, interval time.Duration, step func()) {
-	for due := time.Now().Add(rand.N(interval + 1)); sleepFor(ctx, time.Until(due)); {
+	for due := time.Now().Add(rand.N(interval + 1)); wait.Sleep(ctx, time.Until(due)) == nil; {
 		if time.Duration(time.Now().Nanosecond()) >= quietDuration {
 			step()
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -45,10 +46,7 @@ func (p *digestPacer) newPaceFunction(ctx context.Context, bytesPerSecond float6
 		if p.observeLog() {
 			stepBytes = busyStepBytes
 			period := time.Duration(float64(readBytes) / bytesPerSecond * float64(time.Second))
-			select {
-			case <-time.After(period - time.Since(previousStart)):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, period-time.Since(previousStart))
 		}
 		previousStart = time.Now()
 		return stepBytes, ctx.Err()

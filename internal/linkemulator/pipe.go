@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -75,10 +77,7 @@ func (p *pipe) receiveSegments(ctx context.Context, reportClosed func()) {
 			return
 		}
 		if backlog := time.Until(sent) - bandwidthQuantum; backlog > 0 {
-			select {
-			case <-time.After(backlog):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, backlog)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func (s *Server) runConfigurationUpdates() {
 			s.sessions.sendToAll(&location)
 		}
 		previous = location
-		if !waitFor(s.lifetime, changed) {
+		if !wait.Receive(s.lifetime, changed) {
 			return
 		}
 	}
@@ -77,7 +78,7 @@ func findSuccessor(location *wire.Location) wire.Endpoint {
 }
 
 func (s *Server) runLogMaintenance() {
-	for pause := time.Duration(0); sleep(s.lifetime, pause); {
+	for pause := time.Duration(0); wait.Sleep(s.lifetime, pause) == nil; {
 		more, err := s.log.Maintain()
 		switch {
 		case err != nil:
@@ -96,7 +97,7 @@ func (s *Server) runLogMaintenance() {
 func (s *Server) runStateStorage() {
 	var stored replication.Identity
 	for isRunning := true; isRunning; {
-		isRunning = sleep(s.lifetime, stateStorageInterval)
+		isRunning = wait.Sleep(s.lifetime, stateStorageInterval) == nil
 		if err := s.storeSavedPoint(); err != nil {
 			s.logger.Error("cannot store the saved offset", "error", err)
 		}
@@ -124,7 +125,7 @@ func (s *Server) storeSavedPoint() error {
 // runScrub rereads the log, so that damage is found and repaired while the
 // other replicas still have that range.
 func (s *Server) runScrub() {
-	for pause := scrubStepPause; sleep(s.lifetime, pause); {
+	for pause := scrubStepPause; wait.Sleep(s.lifetime, pause) == nil; {
 		passComplete, err := s.log.Scrub(scrubStepBytes)
 		if err != nil {
 			s.logger.Error("scrub failed", "error", err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wal"
 )
 
@@ -12,7 +13,7 @@ import (
 const noSpaceDelay = 100 * time.Millisecond
 
 func (s *Server) runFlushes() {
-	for waitFor(s.lifetime, s.flushRequests) {
+	for wait.Receive(s.lifetime, s.flushRequests) {
 		var hasLog bool
 		s.updateAndSend(func(now time.Time) { hasLog = s.core.BeginFlush(now) })
 		if !hasLog {
@@ -30,7 +31,7 @@ func (s *Server) runFlushes() {
 		s.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 		s.flushed.wakeAll()
 		if err != nil {
-			sleep(s.lifetime, noSpaceDelay)
+			wait.Sleep(s.lifetime, noSpaceDelay)
 		}
 	}
 }

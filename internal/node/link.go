@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -95,7 +96,7 @@ func (c *linkConnection) fail(cause error) {
 }
 
 func (c *linkConnection) runSender(conn *transport.Conn) (err error) {
-	for err == nil && waitFor(c.lifetime, c.wakeup) {
+	for err == nil && wait.Receive(c.lifetime, c.wakeup) {
 		c.sending.Lock()
 		c.conn = conn
 		err = c.sendFrames()
@@ -218,7 +219,7 @@ func (c *linkConnection) waitForDisk() bool {
 		return state.End.Position-state.Durable.Position > maxUnflushedBytes
 	}
 	for isBehind() {
-		if flushed := c.server.flushed.subscribe(); isBehind() && !waitFor(c.lifetime, flushed) {
+		if flushed := c.server.flushed.subscribe(); isBehind() && !wait.Receive(c.lifetime, flushed) {
 			return false
 		}
 	}

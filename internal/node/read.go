@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func newReaderLimits() readerLimits {
 
 // runViewBroadcasts wakes the readers, off the write path.
 func (s *Server) runViewBroadcasts() {
-	for waitFor(s.lifetime, s.savedChanges) {
+	for wait.Receive(s.lifetime, s.savedChanges) {
 		s.viewChanged.wakeAll()
 		time.Sleep(min(time.Duration(s.readers.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
 	}
@@ -62,7 +63,7 @@ func (s *Server) GetBounds(ctx context.Context) (wire.Bounds, error) {
 			close(done)
 		})
 	})
-	if !waitFor(ctx, done) {
+	if !wait.Receive(ctx, done) {
 		return wire.Bounds{}, ctx.Err()
 	}
 	if refusal != nil {
@@ -176,7 +177,7 @@ func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (
 			return view, nil
 		}
 		isEarly := refusal.Code == wire.CodeLagging && request.MinOffset != nil && view.Saved.Offset <= *request.MinOffset
-		if !isEarly || !waitFor(ctx, changed) {
+		if !isEarly || !wait.Receive(ctx, changed) {
 			return view, refusal
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func (s *Server) awaitTerm(ctx context.Context, minTerm ids.Term) *wire.Location
 	defer cancel()
 	for {
 		changed := s.configurationChanged.subscribe()
-		if location := s.GetLocation(); location.Term >= minTerm || !waitFor(ctx, changed) {
+		if location := s.GetLocation(); location.Term >= minTerm || !wait.Receive(ctx, changed) {
 			return &location
 		}
 	}

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"context"
-	"sync"
-	"time"
-)
+import "sync"
 
 // signal wakes one goroutine. Raising it again before that goroutine has
 // received has no further effect.
@@ -17,21 +13,6 @@ func (s signal) raise() {
 	case s <- struct{}{}:
 	default:
 	}
-}
-
-// waitFor waits for a value, and returns false if ctx ends first.
-func waitFor[T any](ctx context.Context, channel <-chan T) bool {
-	select {
-	case <-channel:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	return waitFor(ctx, time.After(duration))
 }
 
 // broadcast wakes any number of goroutines. To miss no event, subscribe first,

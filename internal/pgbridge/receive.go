@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -85,10 +86,7 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 			lastMessage = err.Error()
 			options.Logger.Warn("not streaming; retrying", "error", err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, delay)
 	}
 }
 
