@@ -85,10 +85,6 @@ func (p *primary) advanceSaved(now time.Time) {
 		p.pacer.handleSaved(now, durable.Position)
 	}
 	p.confirmTerm(node.getStampTime(echo))
-	if node.saved == p.sequencer.end && !p.sequencer.isBatchEmpty() {
-		p.sealBatch(now)
-		node.effects.RequestFlush()
-	}
 }
 
 func (p *primary) awaitSaved(request *Request, offset ids.Offset) {

@@ -8,7 +8,7 @@ import "time"
 // On the primary it first seals the open batch. Group commit therefore needs no
 // timer: whatever arrived during one flush goes into the next.
 func (n *Node) BeginFlush(now time.Time) bool {
-	if n.primary != nil && n.saved == n.primary.sequencer.end {
+	if n.primary != nil {
 		n.primary.sealBatch(now)
 	}
 	if n.GetUnflushedBytes() == 0 {

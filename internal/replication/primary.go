@@ -192,7 +192,6 @@ func (p *primary) sequence(now time.Time, request *Request) {
 		})
 		p.awaitSaved(request, nextOffset)
 		if isIdle := p.node.saved == p.sequencer.end; isIdle || p.sequencer.isBatchFull() {
-			p.node.effects.RequestFlush()
 			p.sealBatch(now)
 		}
 	}
