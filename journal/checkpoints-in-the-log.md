@@ -19,7 +19,8 @@ The term history has the same needs.
 With 3 there is nothing to copy, roll back or match: a checkpoint is shipped, flushed, truncated
 and repaired like any other batch. Segment boundaries become identical on all nodes, so a seed
 always starts at a checkpoint. A standby never looks inside a batch. A new primary replays the
-last segment, which is normally in memory.
+last segment, which is normally in memory. (That took 20 ms of each failover, so the likely
+successor, and only it, later got option 2 as well: see write-path.md.)
 
 The cost is log space: about 30 bytes a producer with one append in flight, once a segment. By
 calculation that is 0.14% of a 64 MiB segment for 3,000 producers and 1.4% for 30,000.
