@@ -18,16 +18,27 @@
 //  3. An acknowledgement counts only for the process, member and boot ID, that
 //     sent it (standby.go).
 //  4. A standby accepts only the primary of the newest term that it knows, and
-//     first truncates to the prefix that they share (follower.go).
+//     first truncates to the prefix that they share (attach.go).
 //
 // # The path of an append
 //
-//	Submit       deduplicate, check the condition, assign offsets  primary.go, sequencer.go
-//	BeginFlush   seal the open batch, wake the awaited links       flush.go
-//	TakeOutput   ship it, while the local flush runs               link.go
-//	handleShip   standby: append, flush, acknowledge               follower.go
-//	advanceSaved take the minimum, resolve the waiting appends     commit.go
+//	Submit        deduplicate, check the condition, assign offsets  append.go, sequencer.go
+//	BeginFlush    seal the open batch, wake the awaited links       flush.go
+//	TakeOutput    ship it, while the local flush runs               output.go, shipping.go
+//	handleShip    standby: append, flush, acknowledge               follower.go
+//	advanceSaved  take the minimum, resolve the waiting appends     commit.go
 //
-// Saved log may reach the other standbys compressed (compression.go), or through
-// a standby of their own site (routing.go, relay.go).
+// # The other files
+//
+//	control.go, membership.go  learn configurations, and assume a role
+//	primary.go, standby.go     a term, and its view of each standby
+//	refusal.go                 when and why appends are not sequenced
+//	commitset.go, ranking.go   replace a synchronous standby
+//	barrier.go                 confirm the term for a linearizable answer
+//	producers.go, replay.go    the deduplication table
+//	routing.go, relay.go       feed a site through one of its standbys
+//	compression.go, pacing.go  limit what shipping and catching up cost
+//	maintenance.go             joins, resyncs and switchovers
+//	retention.go, repair.go    release old log, and replace damaged log
+//	read.go, freshness.go      what may be read, and how stale it is
 package replication

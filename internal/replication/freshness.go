@@ -53,3 +53,12 @@ func measureStaleness(freshAt, now time.Time) time.Duration {
 	}
 	return max(0, now.Sub(freshAt))
 }
+
+// getFreshTime returns the latest time at which the node's saved point is known
+// to have been the cluster's, or the zero time.
+func (p *primary) getFreshTime() time.Time {
+	if !p.isSavedKnown() {
+		return p.node.follower.freshness.freshAt
+	}
+	return p.confirmedAt
+}

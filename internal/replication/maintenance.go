@@ -17,6 +17,18 @@ const (
 	rejoinDelay = time.Second
 )
 
+// runMaintenance does the work that can wait for maintenanceInterval.
+func (p *primary) runMaintenance(now time.Time) {
+	p.copyStart = p.findCopyStart()
+	if p.node.GetUnflushedBytes() > 0 {
+		p.node.effects.RequestFlush() // Repeats one that found no space.
+	}
+	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
+		p.proposeChange(change)
+	}
+	p.loadProducers(now)
+}
+
 // findMaintenanceChange returns the most urgent change, other than of the commit
 // set, that the primary should propose. It is derived afresh each time, so a
 // lost or outrun proposal needs no bookkeeping.
@@ -43,7 +55,7 @@ func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind
 		if now.Sub(s.stateChangedAt) >= rejoinDelay {
 			return topology.KindRejoin, "it is reachable"
 		}
-	case s.isStranded && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
+	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
 	case state == topology.StateJoining && p.hasCopiedLog(s):
 		return topology.KindFinishJoin, "it has copied the log"
@@ -55,7 +67,7 @@ func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind
 // the joining standby may be the only one that can complete the commit set.
 func (p *primary) hasCopiedLog(s *standby) bool {
 	if p.node.saved.Position <= p.node.log.GetState().First.Position {
-		return !s.isStranded // No log is known to be saved, so none is shipped to it.
+		return !s.hasLogGap // No log is known to be saved, so none is shipped to it.
 	}
 	return p.isCaughtUp(s) && s.ack.Durable != s.ack.First
 }

@@ -1,87 +1,11 @@
 package replication
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/wire"
 )
-
-const (
-	// pollInterval is the period at which a node asks for a newer epoch.
-	// Witnesses also push each one, so this only covers a lost message.
-	pollInterval = time.Second
-	// confirmInterval is the period at which a linearizable read is repeated.
-	confirmInterval = 100 * time.Millisecond
-)
-
-// HandleControl handles a message from a witness.
-func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Control) {
-	switch {
-	case !from.IsWitness || n.halted:
-	case message.Probe != nil:
-		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
-		n.effects.SendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
-	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
-		// Witnesses whose disks were rolled back recover the configuration this way.
-		n.effects.SendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
-	case message.Announce != nil:
-		n.handleAnnounce(now, message.Announce)
-	}
-}
-
-func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
-	if !n.learnConfiguration(now, announce.Configuration) || announce.Nonce.Boot != n.boot {
-		return
-	}
-	// An answer below startEpoch comes from witnesses that lost their disks.
-	if !n.confirmed && announce.Configuration.Epoch >= n.startEpoch {
-		n.confirmed = true
-		n.assumeRole(now)
-	}
-	if n.primary != nil && announce.Configuration.Term == n.primary.term {
-		n.primary.confirmTerm(n.getStampTime(wire.Stamp(announce.Nonce.Count)))
-	}
-}
-
-func (n *Node) pollWitnesses(now time.Time) {
-	poll := &wire.Poll{Epoch: n.getEpoch()}
-	interval := pollInterval
-	if !n.confirmed || (n.primary != nil && n.primary.needsWitnessConfirmation(now)) {
-		poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
-		interval = confirmInterval
-	}
-	if n.poll.fire(now, interval) {
-		n.sendToWitnesses(&wire.Control{Poll: poll})
-	}
-}
-
-func (n *Node) sendToWitnesses(message *wire.Control) {
-	var endpoints []wire.Endpoint
-	if !n.confirmed {
-		// The stored configuration may be so old that its witnesses are gone.
-		endpoints = slices.Clone(n.seeds)
-	}
-	if configuration := n.GetConfiguration(); configuration != nil {
-		for _, witness := range configuration.Witnesses {
-			if endpoint := (wire.Endpoint{Name: witness.Name, Address: witness.Address}); !slices.Contains(endpoints, endpoint) {
-				endpoints = append(endpoints, endpoint)
-			}
-		}
-	}
-	for _, endpoint := range endpoints {
-		n.effects.SendControl(endpoint, message)
-	}
-}
-
-func (n *Node) getEpoch() ids.Epoch {
-	if configuration := n.GetConfiguration(); configuration != nil {
-		return configuration.Epoch
-	}
-	return 0
-}
 
 // learnConfiguration adopts a committed configuration if it is newer than the
 // current one. It returns false if it is not a configuration of this cluster.
@@ -155,36 +79,11 @@ func (n *Node) mayCopyLog(member *topology.Member) bool {
 	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
 }
 
-// requireCatchUp stops reads until a primary has vouched for the log again.
+// requireCatchUp stops reads until the log has reached a primary's saved position again.
 func (n *Node) requireCatchUp() {
 	n.caughtUp = false
 	n.follower.catchUpTarget = 0
 	n.effects.NotifySaved()
-}
-
-func (n *Node) getReport(now time.Time) topology.Report {
-	state := n.log.GetState()
-	report := topology.Report{
-		Process:   n.getProcess(),
-		Epoch:     n.getEpoch(),
-		Confirmed: n.member != nil,
-		Healthy:   n.isHealthy(now),
-		Damaged:   n.isDamaged(),
-		LastTerm:  state.Terms.LastTerm(),
-		First:     state.First,
-		End:       state.End,
-	}
-	if !n.predatesOverride() {
-		report.Saved = n.saved
-	}
-	return report
-}
-
-func (n *Node) isHealthy(now time.Time) bool {
-	if n.primary != nil && n.primary.isStuckAtDamage() {
-		return false
-	}
-	return n.member == nil || n.getFlushDuration(now) <= n.getPolicy().FailureTimeout
 }
 
 // predatesOverride reports whether an operator forced a new term after this
@@ -192,4 +91,27 @@ func (n *Node) isHealthy(now time.Time) bool {
 func (n *Node) predatesOverride() bool {
 	configuration := n.GetConfiguration()
 	return configuration != nil && n.log.GetState().Terms.LastTerm() < configuration.ForcedTerm
+}
+
+// isRemoved reports whether the newest known configuration excludes this node.
+func (n *Node) isRemoved() bool {
+	configuration := n.GetConfiguration()
+	if n.confirmed || configuration == nil {
+		return n.confirmed && n.member == nil
+	}
+	return configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
+}
+
+func (n *Node) explainNonMembership() string {
+	configuration := n.GetConfiguration()
+	if member := configuration.FindMemberByName(n.self.Name); member != nil {
+		return fmt.Sprintf("this process at %s is not member %d, which epoch %d names %s at %s",
+			n.self.Address, member.ID, configuration.Epoch, member.Name, member.Address)
+	}
+	if tombstone := configuration.FindTombstone(n.self.Name); tombstone != nil {
+		return fmt.Sprintf("%s was removed in epoch %d; to rejoin, run `epochlog standby resync %s`",
+			n.self.Name, tombstone.Removed, n.self.Name)
+	}
+	return fmt.Sprintf("%s is not a member in epoch %d; to join, run `epochlog standby add %s --site SITE --address %s`",
+		n.self.Name, configuration.Epoch, n.self.Name, n.self.Address)
 }

@@ -16,8 +16,8 @@ const (
 	// IdleTickInterval is how often Tick must be called while IsIdle. It is a
 	// multiple of TickInterval between heartbeatInterval and localPauseThreshold.
 	IdleTickInterval = 6 * TickInterval
-	// housekeepingInterval is the period of retention, repair and retries.
-	housekeepingInterval = 100 * time.Millisecond
+	// maintenanceInterval is the period of retention, repair and retries.
+	maintenanceInterval = 100 * time.Millisecond
 	// localPauseThreshold is the gap between ticks, or the duration of a flush,
 	// from which the node attributes a silent peer to its own delay.
 	localPauseThreshold = 100 * time.Millisecond
@@ -94,7 +94,7 @@ type Node struct {
 	resumedAt time.Time
 	// flushStartedAt is zero while no flush is in progress.
 	flushStartedAt time.Time
-	housekeeping   timer
+	maintenance    timer
 	poll           timer
 	repairs        repairState
 }
@@ -130,11 +130,11 @@ func (n *Node) Tick(now time.Time) {
 	} else {
 		n.follower.tick(now)
 	}
-	if n.member != nil && n.housekeeping.fire(now, housekeepingInterval) {
+	if n.member != nil && n.maintenance.fire(now, maintenanceInterval) {
 		n.releaseLog(now)
 		n.requestRepair(now)
 		if n.primary != nil {
-			n.primary.keepHouse(now)
+			n.primary.runMaintenance(now)
 		}
 	}
 }
@@ -166,6 +166,13 @@ func (n *Node) getProcess() topology.Process {
 	return topology.Process{Member: n.identity.Member, Boot: n.boot}
 }
 
+func (n *Node) getEpoch() ids.Epoch {
+	if configuration := n.GetConfiguration(); configuration != nil {
+		return configuration.Epoch
+	}
+	return 0
+}
+
 func (n *Node) getPolicy() *topology.Policy { return &n.identity.Configuration.Policy }
 
 func (n *Node) getStamp(now time.Time) wire.Stamp { return wire.Stamp(now.Sub(n.startedAt)) }
@@ -180,41 +187,10 @@ func (n *Node) raiseSaved(point ids.Point) {
 	}
 }
 
-// halt gives up every role for good, so that nothing more is acknowledged
+// halt gives up every role permanently, so that nothing more is acknowledged
 // while the process ends.
 func (n *Node) halt(now time.Time, err error) {
 	n.halted = true
 	n.effects.Halt(err)
 	n.assumeRole(now)
 }
-
-// timer limits how often something is done.
-type timer struct {
-	firedAt time.Time
-}
-
-// fire reports whether interval has passed since it last returned true.
-func (t *timer) fire(now time.Time, interval time.Duration) bool {
-	if now.Sub(t.firedAt) < interval {
-		return false
-	}
-	t.firedAt = now
-	return true
-}
-
-func findLatest(left, right time.Time) time.Time {
-	if left.After(right) {
-		return left
-	}
-	return right
-}
-
-func findEarliestPoint(left, right ids.Point) ids.Point {
-	if left.Position < right.Position {
-		return left
-	}
-	return right
-}
-
-// measureDistance returns the bytes from one position to a later one, or 0.
-func measureDistance(from, to ids.Position) int64 { return int64(to - min(from, to)) }

@@ -40,9 +40,9 @@ func (t *producerTable) rebuildIndexes() {
 	}
 }
 
-// check classifies an append. With CodeOK it is new, unless isDuplicate says
+// classifyAppend looks up a request. With CodeOK it is new, unless isDuplicate says
 // that it is already stored at offset.
-func (t *producerTable) check(request *wire.Append) (code wire.Code, offset ids.Offset, isDuplicate bool) {
+func (t *producerTable) classifyAppend(request *wire.Append) (code wire.Code, offset ids.Offset, isDuplicate bool) {
 	if request.Producer == (ids.ProducerID{}) {
 		return wire.CodeOK, 0, false
 	}

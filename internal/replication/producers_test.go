@@ -41,7 +41,7 @@ func TestProducerTableKeepsOrderAndRecognizesRetries(t *testing.T) {
 		{4, 0, wire.CodeOK, 2},
 	} {
 		request := &wire.Append{Producer: makeProducerID(0), Sequence: step.sequence, UnresolvedCount: step.unresolvedCount}
-		code, offset, isDuplicate := table.check(request)
+		code, offset, isDuplicate := table.classifyAppend(request)
 		if code == wire.CodeOK && !isDuplicate {
 			offset = nextOffset
 			addAppend(table, request, offset, time.Time{})
@@ -66,7 +66,7 @@ func TestProducerTableNeverStoresASequenceTwice(t *testing.T) {
 		lastSequences := map[ids.ProducerID]ids.Sequence{}
 		var transmissions []wire.Append
 		deliver := func(request *wire.Append) {
-			code, offset, isDuplicate := table.check(request)
+			code, offset, isDuplicate := table.classifyAppend(request)
 			original, isStored := stored[key{request.Producer, request.Sequence}]
 			switch {
 			case isDuplicate && (!isStored || offset != original):
@@ -112,11 +112,11 @@ func TestProducerTableEvictsTheLeastRecentProducers(t *testing.T) {
 	if len(table.producers) > maxProducerCount {
 		t.Errorf("table has %d producers, expected at most %d", len(table.producers), maxProducerCount)
 	}
-	if code, _, _ := table.check(&wire.Append{Producer: makeProducerID(0), Sequence: 1}); code != wire.CodeExpired {
+	if code, _, _ := table.classifyAppend(&wire.Append{Producer: makeProducerID(0), Sequence: 1}); code != wire.CodeExpired {
 		t.Errorf("retry of an evicted producer gives %s, expected %s", code, wire.CodeExpired)
 	}
 	oldestRetained := producerCount - retainedProducerCount
-	_, offset, isDuplicate := table.check(&wire.Append{Producer: makeProducerID(oldestRetained), Sequence: 1})
+	_, offset, isDuplicate := table.classifyAppend(&wire.Append{Producer: makeProducerID(oldestRetained), Sequence: 1})
 	if !isDuplicate || offset != ids.Offset(oldestRetained) {
 		t.Errorf("retry of a retained producer gives offset %d, duplicate %t; expected offset %d", offset, isDuplicate, oldestRetained)
 	}

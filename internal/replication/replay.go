@@ -2,6 +2,8 @@ package replication
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -78,4 +80,16 @@ func replayBatch(table *producerTable, batch record.Batch) (*producerTable, erro
 		offset += ids.Offset(entry.RecordCount)
 	}
 	return table, nil
+}
+
+func (p *primary) loadProducers(now time.Time) {
+	if p.sequencer.producers != nil {
+		return
+	}
+	if err := p.node.replay.advance(p.node.log, math.MaxInt64); err == nil {
+		p.sequencer.producers, p.node.replay = p.node.replay.table, producerReplay{}
+		p.updateRefusal(now)
+	} else if !errors.Is(err, wal.ErrDamaged) {
+		p.node.halt(now, fmt.Errorf("rebuild the deduplication table: %w", err))
+	}
 }

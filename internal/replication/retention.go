@@ -11,8 +11,8 @@ import (
 const diskPressureLead = 2 * time.Second
 
 // releaseLog releases the log that no member needs and that is outside the
-// history window. Every node honours the primary's floor, so a failover strands
-// nobody.
+// history window. Every node keeps the log from the primary's floor, so any new
+// primary can supply every member.
 func (n *Node) releaseLog(now time.Time) {
 	if n.primary != nil {
 		n.floor = n.primary.findFloor()
@@ -65,14 +65,14 @@ func (n *Node) findWindowStart(now time.Time) ids.Position {
 // Time alone never drops a hold.
 func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	policy := p.node.getPolicy()
-	var laggard *standby
+	var slowest *standby
 	for _, s := range p.standbys {
 		isDroppable := s.member.State != topology.StateNeedsResync && !p.node.GetConfiguration().IsInCommitSet(s.member.ID)
-		if isDroppable && !p.isCaughtUp(s) && (laggard == nil || s.getHold() < laggard.getHold()) {
-			laggard = s
+		if isDroppable && !p.isCaughtUp(s) && (slowest == nil || s.getHold() < slowest.getHold()) {
+			slowest = s
 		}
 	}
-	if laggard == nil {
+	if slowest == nil {
 		return nil, ""
 	}
 	// Dropping a hold frees no log that the window or the commit set still needs.
@@ -80,29 +80,29 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	for _, process := range p.node.GetConfiguration().CommitSet[1:] {
 		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
 	}
-	heldBytes := laggard.getHeldBytes()
-	releasableBytes := measureDistance(laggard.getHold(), p.node.log.FindSegmentStart(releaseLimit))
-	if laggard.member.State == topology.StateJoining {
+	heldBytes := slowest.getHeldBytes()
+	releasableBytes := measureDistance(slowest.getHold(), p.node.log.FindSegmentStart(releaseLimit))
+	if slowest.member.State == topology.StateJoining {
 		heldBytes = releasableBytes // It starts out lacking the whole window.
 	}
 	if policy.MaxHoldBytes > 0 && heldBytes > policy.MaxHoldBytes {
-		return laggard, "its hold passed max_hold_bytes"
+		return slowest, "its hold passed max_hold_bytes"
 	}
-	if name, found := p.findFillingDisk(laggard); found && releasableBytes > 0 {
-		return laggard, "its hold would fill the disk of " + name
+	if name, found := p.findFillingDisk(slowest); found && releasableBytes > 0 {
+		return slowest, "its hold would fill the disk of " + name
 	}
 	return nil, ""
 }
 
-// findFillingDisk returns a member, other than laggard, that is about to run
+// findFillingDisk returns a member, other than excluded, that is about to run
 // out of space.
-func (p *primary) findFillingDisk(laggard *standby) (name string, found bool) {
+func (p *primary) findFillingDisk(excluded *standby) (name string, found bool) {
 	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
 	if p.node.log.GetFreeBytes() < minFreeBytes {
 		return p.node.self.Name, true
 	}
 	for _, s := range p.standbys {
-		if s != laggard && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= laggard.getHold() {
+		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= excluded.getHold() {
 			return s.member.Name, true
 		}
 	}

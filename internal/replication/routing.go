@@ -80,7 +80,7 @@ func (p *primary) isRelayKeepingUp(now time.Time, relay *standby) bool {
 	} else if relay.ack.Staleness < relayTimeout {
 		relay.queueDelay = 0
 	}
-	since := findLatest(relay.pace.keptUpAt, relay.electedAt.Add(relay.queueDelay+probation))
+	since := findLatest(relay.pace.keptUpAt, relay.electedAt.Add(relay.queueDelay+stabilizationPeriod))
 	return p.mayRelay(now, relay) && !relay.isOverdue(now, since.Add(relay.queueDelay))
 }
 
@@ -104,17 +104,17 @@ func (p *primary) routeStandby(now time.Time, s, relay *standby) {
 	case s.relayLink == nil:
 		if isPossible && !now.Before(s.directUntil) && p.isCloseTo(relay, s.ack.Received.Position) {
 			s.relayLink, s.assignment = relay.link, p.node.getStamp(now)
-			s.pace = paceMonitor{keptUpAt: now.Add(probation)} // Time for the relay to connect.
+			s.pace = paceMonitor{keptUpAt: now.Add(stabilizationPeriod)} // Time for the relay to connect.
 			relay.link.send(&wire.RelayOrder{Target: s.member.ID, Assignment: s.assignment})
 		}
 	case !isPossible || s.relayLink != relay.link:
 		s.cancelRelayOrder()
 	case relay.ack.Echo < s.assignment && !s.isRelayed():
-		s.pace.keptUpAt = now.Add(probation) // The order is still queued.
+		s.pace.keptUpAt = now.Add(stabilizationPeriod) // The order is still queued.
 	case s.isOverdue(now, s.pace.keptUpAt):
 		p.node.logger.Info("a standby does not keep up with its relay, and is fed directly", "standby", s.member.Name, "relay", relay.member.Name)
 		s.cancelRelayOrder()
-		s.directUntil = now.Add(probation)
+		s.directUntil = now.Add(stabilizationPeriod)
 	case s.isRelayed():
 		s.pace.observe(now, s.ack.Received.Position, relay.ack.Received.Position)
 	}

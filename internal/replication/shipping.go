@@ -22,14 +22,14 @@ const (
 )
 
 // shippingState paces one link. A standby in the wait set is sent each batch as
-// it is sealed. Any other is sent saved log only, in its turn.
+// it is sealed. Any other is sent saved log only, in its slot.
 type shippingState struct {
 	// shipped is the link's cursor as of the last TakeOutput.
 	shipped ids.Position
-	// lastTurn numbers the period of its latest turn, which was at turnAt.
-	lastTurn int64
-	turnAt   time.Time
-	// limit and quotaEnd are set at each turn: shipping never passes limit, and
+	// lastSlot numbers the period of its latest slot, which was at slotStartedAt.
+	lastSlot      int64
+	slotStartedAt time.Time
+	// limit and quotaEnd are set at each slot: shipping never passes limit, and
 	// stops after the frame that passes quotaEnd.
 	limit, quotaEnd ids.Position
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
@@ -45,47 +45,47 @@ func (p *primary) wakeWaitSet() {
 	}
 }
 
-// scheduleShipping gives each standby one turn in every shipInterval. It runs on
-// ticks and on the wait set's acknowledgements, so under load the turns are spread
-// out. Simultaneous turns would queue a burst ahead of the next synchronous batch.
+// scheduleShipping gives each standby one time slot in every shipInterval. It runs on
+// ticks and on the wait set's acknowledgements, so under load the slots are spread
+// out. Simultaneous slots would queue a burst ahead of the next synchronous batch.
 func (p *primary) scheduleShipping(now time.Time) {
 	elapsed, spacing := time.Duration(p.node.getStamp(now)), shipInterval/time.Duration(max(1, len(p.standbys)))
 	if period := int64(elapsed / shipInterval); period != p.period {
 		p.period, p.savedAtPeriod = period, p.node.saved.Position
 	}
 	for index, s := range p.standbys {
-		if turn := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && turn != s.lastTurn {
-			s.lastTurn = turn
-			p.takeTurn(now, s)
+		if slot := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && slot != s.lastSlot {
+			s.lastSlot = slot
+			p.startSlot(now, s)
 		}
 	}
 }
 
-func (p *primary) takeTurn(now time.Time, s *standby) {
+func (p *primary) startSlot(now time.Time, s *standby) {
 	saved := p.node.saved.Position
 	if p.isCompressedFor(s) {
 		saved = p.savedAtPeriod // Senders share a chunk only if they stop at the same positions.
 	}
 	s.quotaEnd = math.MaxUint64
 	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		catchUpBytes := float64(p.pacer.bytesPerSecond) * min(now.Sub(s.turnAt), TickInterval).Seconds()
+		catchUpBytes := float64(p.pacer.bytesPerSecond) * min(now.Sub(s.slotStartedAt), TickInterval).Seconds()
 		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + ids.Position(catchUpBytes)
 	}
-	s.limit, s.turnAt = saved, now
-	isFedInTurns := !s.isAwaited && s.isShippable() && !s.isRelayed()
-	if isFedInTurns && s.quotaEnd < saved {
+	s.limit, s.slotStartedAt = saved, now
+	isFedInSlots := !s.isAwaited && s.isShippable() && !s.isRelayed()
+	if isFedInSlots && s.quotaEnd < saved {
 		p.pacer.hasLaggingStandby = true
 	}
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
-	} else if isFedInTurns && s.shipped < saved {
+	} else if isFedInSlots && s.shipped < saved {
 		s.link.connection.Wake()
 	}
 }
 
 func (s *standby) isShippable() bool {
-	return !s.isStranded && s.member.State != topology.StateNeedsResync
+	return !s.hasLogGap && s.member.State != topology.StateNeedsResync
 }
 
 func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
@@ -123,26 +123,5 @@ func (p *primary) isCaughtUp(s *standby) bool { return p.isCloseTo(s, p.node.sav
 
 func (p *primary) isCloseTo(s *standby, position ids.Position) bool {
 	allowedBytes := caughtUpBytes + int64(float64(p.writeRate.bytesPerSecond)*(caughtUpInterval+s.roundTrip).Seconds())
-	return s.attached && !s.isStranded && measureDistance(s.ack.Received.Position, position) <= allowedBytes
-}
-
-// rateMeterInterval is the period over which a rateMeter averages.
-const rateMeterInterval = 500 * time.Millisecond
-
-// rateMeter measures how fast a position advances.
-type rateMeter struct {
-	bytesPerSecond int64
-	position       ids.Position
-	sampledAt      time.Time
-}
-
-func (m *rateMeter) observe(now time.Time, position ids.Position) {
-	elapsed := now.Sub(m.sampledAt)
-	if elapsed < rateMeterInterval {
-		return
-	}
-	if m.position > 0 {
-		m.bytesPerSecond = int64(float64(measureDistance(m.position, position)) / elapsed.Seconds())
-	}
-	m.position, m.sampledAt = position, now
+	return s.attached && !s.hasLogGap && measureDistance(s.ack.Received.Position, position) <= allowedBytes
 }

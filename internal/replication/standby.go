@@ -40,8 +40,8 @@ type standby struct {
 	ackedAt time.Time
 	// hold is the position from which this member needs the log.
 	hold ids.Position
-	// isStranded is true if its log ends before the primary's begins.
-	isStranded bool
+	// hasLogGap is true if its log ends before the primary's begins.
+	hasLogGap bool
 	// stateChangedAt is when the member's state last changed.
 	stateChangedAt time.Time
 
@@ -130,11 +130,11 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
 		s.link.cursor = first
 	}
-	s.isStranded = s.link.cursor < first
+	s.hasLogGap = s.link.cursor < first
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
-	if s.isStranded && s.node.mayCopyLog(s.member) {
+	if s.hasLogGap && s.node.mayCopyLog(s.member) {
 		s.disconnect(now, errors.New("log was released while the link was being attached"))
 	}
 }
@@ -169,7 +169,7 @@ func (s *standby) measureStall(now time.Time) time.Duration {
 
 // isServing reports whether process is connected and keeping up.
 func (s *standby) isServing(now time.Time, process topology.Process) bool {
-	return s.attached && s.process == process && !s.isStranded && s.measureStall(now) <= s.node.getPolicy().SyncTimeout
+	return s.attached && s.process == process && !s.hasLogGap && s.measureStall(now) <= s.node.getPolicy().SyncTimeout
 }
 
 // isFull reports whether the standby's disk is known to be down to its reserve.

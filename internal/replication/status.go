@@ -5,51 +5,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
-
-// GetLocation tells a client where the primary is.
-func (n *Node) GetLocation() wire.Location {
-	configuration := n.GetConfiguration()
-	if configuration == nil {
-		return wire.Location{}
-	}
-	location := wire.Location{
-		Epoch:          configuration.Epoch,
-		Term:           configuration.Term,
-		IsPrimary:      n.primary != nil,
-		Members:        n.locations,
-		SavedOffset:    n.saved.Offset,
-		MaxRecordBytes: configuration.Policy.MaxRecordBytes,
-		FailureTimeout: configuration.Policy.FailureTimeout,
-	}
-	if target := configuration.FindMember(configuration.SwitchoverTarget); target != nil {
-		location.SwitchoverTarget = target.Name
-	}
-	return location
-}
-
-// listLocations returns the commit set in order, then the other members.
-func listLocations(configuration *topology.Configuration) []wire.MemberLocation {
-	var locations []wire.MemberLocation
-	addMember := func(member *topology.Member) {
-		locations = append(locations, wire.MemberLocation{
-			Endpoint: wire.Endpoint{Name: member.Name, Address: member.Address},
-			Site:     member.Site,
-			Role:     configuration.GetRole(member),
-		})
-	}
-	for _, process := range configuration.CommitSet {
-		addMember(configuration.FindMember(process.Member))
-	}
-	for index := range configuration.Members {
-		if member := &configuration.Members[index]; !configuration.IsInCommitSet(member.ID) {
-			addMember(member)
-		}
-	}
-	return locations
-}
 
 // GetStatus describes the node to an operator.
 func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
@@ -117,39 +74,4 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 func measureLag(local, saved ids.Point, staleness time.Duration) wire.Lag {
 	local = findEarliestPoint(local, saved)
 	return wire.Lag{Records: uint64(saved.Offset - local.Offset), Bytes: uint64(saved.Position - local.Position), Staleness: staleness}
-}
-
-// isRemoved reports whether the newest known configuration excludes this node.
-func (n *Node) isRemoved() bool {
-	configuration := n.GetConfiguration()
-	if n.confirmed || configuration == nil {
-		return n.confirmed && n.member == nil
-	}
-	return configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
-}
-
-func (n *Node) explainNonMembership() string {
-	configuration := n.GetConfiguration()
-	if member := configuration.FindMemberByName(n.self.Name); member != nil {
-		return fmt.Sprintf("this process at %s is not member %d, which epoch %d names %s at %s",
-			n.self.Address, member.ID, configuration.Epoch, member.Name, member.Address)
-	}
-	if tombstone := configuration.FindTombstone(n.self.Name); tombstone != nil {
-		return fmt.Sprintf("%s was removed in epoch %d; to rejoin, run `epochlog standby resync %s`",
-			n.self.Name, tombstone.Removed, n.self.Name)
-	}
-	return fmt.Sprintf("%s is not a member in epoch %d; to join, run `epochlog standby add %s --site SITE --address %s`",
-		n.self.Name, configuration.Epoch, n.self.Name, n.self.Address)
-}
-
-func (n *Node) newNotPrimaryError() *wire.Error {
-	switch {
-	case n.isRemoved():
-		return wire.NewError(wire.CodeRemoved, "%s", n.explainNonMembership())
-	case len(n.locations) == 0 || n.locations[0].Name == n.self.Name:
-		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary, and knows of no running one", n.self.Name)
-	default:
-		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary; in term %d that is %s at %s",
-			n.self.Name, n.GetConfiguration().Term, n.locations[0].Name, n.locations[0].Address)
-	}
 }
