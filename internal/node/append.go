@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxAppendBytes bounds the appends that are admitted and not yet resolved.
-	// Writers beyond it wait their turn in order of arrival.
+	// Writers beyond it wait in order of arrival.
 	maxAppendBytes = 64 << 20
 	// appendOverheadBytes is charged for each append beside its payload.
 	appendOverheadBytes = 128
@@ -25,12 +25,12 @@ func (s *Server) tryAdmit(payloadBytes int) bool {
 	return payloadBytes <= record.MaxPayloadBytes && s.appendBudget.TryAcquire(int64(payloadBytes+appendOverheadBytes))
 }
 
-// isBudgetAwaited reports whether an append waits in admit. The semaphore serves
-// in order, so it then refuses even a request for nothing.
+// isBudgetAwaited reports whether an append waits in admitAppend. The semaphore serves
+// in order, so it then refuses even a request for 0 bytes.
 func (s *Server) isBudgetAwaited() bool { return !s.appendBudget.TryAcquire(0) }
 
-// admit waits for budget for an append.
-func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
+// admitAppend waits for budget for an append.
+func (s *Server) admitAppend(ctx context.Context, payloadBytes int) *wire.Error {
 	if payloadBytes > record.MaxPayloadBytes {
 		return replication.NewPayloadSizeError(payloadBytes)
 	}
@@ -43,9 +43,9 @@ func (s *Server) admit(ctx context.Context, payloadBytes int) *wire.Error {
 	return nil
 }
 
-// submit hands an admitted append to the state machine, which resolves it,
+// submitAppend hands an admitted append to the state machine, which resolves it,
 // unless it is malformed.
-func (s *Server) submit(message wire.Append, writer replication.Writer) *wire.Error {
+func (s *Server) submitAppend(message wire.Append, writer replication.Writer) *wire.Error {
 	request, refusal := replication.NewRequest(message, writer)
 	if refusal != nil {
 		s.returnBudget(1, len(message.Payload))
@@ -73,11 +73,11 @@ func (s *Server) Append(ctx context.Context, message wire.Append) wire.AppendRes
 }
 
 func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.AppendResult {
-	if refusal := s.admit(ctx, len(message.Payload)); refusal != nil {
+	if refusal := s.admitAppend(ctx, len(message.Payload)); refusal != nil {
 		return makeRefusal(message, refusal)
 	}
 	call := &appendCall{server: s, results: make(chan wire.AppendResult, 1)}
-	if refusal := s.submit(message, call); refusal != nil {
+	if refusal := s.submitAppend(message, call); refusal != nil {
 		return makeRefusal(message, refusal)
 	}
 	select {

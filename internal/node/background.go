@@ -17,7 +17,7 @@ const (
 	// stateStorageInterval is the period at which the identity and the saved
 	// point are stored, if they have changed.
 	stateStorageInterval = time.Second
-	// The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and rests
+	// The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and pauses
 	// between passes.
 	scrubStepBytes = 256 << 10
 	scrubStepPause = 100 * time.Millisecond

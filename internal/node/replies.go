@@ -100,8 +100,8 @@ func (c *session) claimWrite(requestCount, requestBytes int) bool {
 	return !wasWriting
 }
 
-// post sends message from another goroutine. It answers requestCount requests.
-func (c *session) post(message wire.Message, requestCount int) {
+// postMessage sends message from another goroutine. It answers requestCount requests.
+func (c *session) postMessage(message wire.Message, requestCount int) {
 	if c.queueMessage(message, requestCount) {
 		go c.writeReplies()
 	}
@@ -141,28 +141,3 @@ func (c *session) finishWrite(written outbox, err error) {
 		c.outbox.frames = written.frames[:0]
 	}
 }
-
-// sessionSet holds the open sessions.
-type sessionSet struct {
-	sessions sync.Map
-}
-
-func (s *sessionSet) add(c *session) { s.sessions.Store(c, c) }
-
-func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }
-
-func (s *sessionSet) sendToAll(message wire.Message) {
-	frame := encodedFrame(message.AppendFrame(nil))
-	var writers []*session
-	for _, value := range s.sessions.Range {
-		if c, _ := value.(*session); c.queueMessage(frame, 0) {
-			writers = append(writers, c)
-		}
-	}
-	fanOutReplies(writers)
-}
-
-// encodedFrame is a message that is encoded once and sent many times.
-type encodedFrame []byte
-
-func (f encodedFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...) }

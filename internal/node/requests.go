@@ -69,8 +69,8 @@ func (in *inbox) releaseBody() {
 
 func (in *inbox) getPayloadBytes() int { return in.bodyLength - wire.AppendFixedBytes }
 
-// advance finishes the current stage, or returns transport.ErrWouldBlock.
-func (c *session) advance() error {
+// advanceStage finishes the current stage, or returns transport.ErrWouldBlock.
+func (c *session) advanceStage() error {
 	in := &c.inbox
 	if in.stage == stageQueued || (in.stage == stageHeader && c.pauseIfFull()) {
 		return transport.ErrWouldBlock
@@ -137,7 +137,7 @@ func (c *session) finishHead() error {
 }
 
 func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
-	refusal := c.server.admit(c.lifetime, payloadBytes)
+	refusal := c.server.admitAppend(c.lifetime, payloadBytes)
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	switch {
@@ -201,7 +201,7 @@ func (c *session) watchBody(deadline time.Time) {
 
 func (c *session) finishAppend() {
 	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
-	if refusal := c.server.submit(message, c); refusal != nil {
+	if refusal := c.server.submitAppend(message, c); refusal != nil {
 		c.refuseAppend(message, refusal)
 	} else {
 		c.inbox.awaitHeader()

@@ -6,9 +6,9 @@ import (
 	"runtime/debug"
 )
 
-// garbagePercent replaces Go's default of 100. Most of the heap is the tail of
+// gcPercent replaces Go's default of 100. Most of the heap is the tail of
 // the log, which has no pointers and so costs the collector nothing to keep.
-const garbagePercent = 40
+const gcPercent = 40
 
 var (
 	coreCount = runtime.GOMAXPROCS(0)
@@ -23,6 +23,6 @@ func TuneRuntime() {
 	// 10 ms. The pollers and the flusher mostly do, so they get their own.
 	runtime.GOMAXPROCS(max(coreCount, pollerCount+1+min(coreCount, 4)))
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbagePercent)
+		debug.SetGCPercent(gcPercent)
 	}
 }

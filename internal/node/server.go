@@ -1,9 +1,3 @@
-// Package node runs a data node: it gives the state machine of package
-// replication its sockets, goroutines, disk and clock, and bounds the memory
-// that clients can make it use. It decides nothing about the log.
-//
-// One mutex guards the state machine. Nothing on the write path waits for the
-// disk or the network while it is held.
 package node
 
 import (
@@ -206,31 +200,3 @@ func (s *Server) GetCredentials() *pki.Credentials { return s.credentials }
 
 // GetCollector returns the metrics of the write and read paths.
 func (s *Server) GetCollector() prometheus.Collector { return s.metrics }
-
-// effects is the Server as the state machine sees it. Its methods are called
-// with the mutex held.
-type effects Server
-
-func (e *effects) SendControl(to wire.Endpoint, message *wire.Control) { e.mesh.Send(to, message) }
-
-func (e *effects) Dial(link *replication.Link) replication.Connection {
-	return (*Server)(e).dialLink(link)
-}
-
-func (e *effects) RequestFlush() {
-	if e.inline.isCollecting {
-		e.inline.hasFlushRequest = true
-	} else {
-		e.flushRequests.raise()
-	}
-}
-
-func (e *effects) NotifySaved() {
-	if e.readers.streamCount.Load() > 0 {
-		e.savedChanges.raise()
-	}
-}
-
-func (e *effects) NotifyConfiguration() { e.configurationChanged.wakeAll() }
-
-func (e *effects) Halt(err error) { e.stop(err) }

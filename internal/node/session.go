@@ -73,7 +73,7 @@ func (c *session) readRequests() {
 	defer c.reading.Unlock()
 	err := c.lifetime.Err()
 	for err == nil {
-		err = c.advance()
+		err = c.advanceStage()
 	}
 	if errors.Is(err, transport.ErrWouldBlock) {
 		return
@@ -81,7 +81,7 @@ func (c *session) readRequests() {
 	isHalfClosed := errors.Is(err, io.EOF) && c.inbox.stage != stageRest
 	c.abandonRequest()
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
-		c.post(refusal, 0)
+		c.postMessage(refusal, 0)
 		c.conn.RequestPoll()
 		time.AfterFunc(refusalLinger, c.close)
 	} else if !isHalfClosed || !c.deferClose() {
@@ -129,16 +129,16 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 	}
 	locate, err := wire.ParseJSON[wire.Locate](body)
 	if err == nil {
-		go func() { c.post(c.server.awaitTerm(c.lifetime, locate.MinTerm), 1) }()
+		go func() { c.postMessage(c.server.awaitTerm(c.lifetime, locate.MinTerm), 1) }()
 	}
 	return err
 }
 
 func (c *session) answerBounds(bounds wire.Bounds, refusal *wire.Error) {
 	if refusal != nil {
-		c.post(refusal, 1)
+		c.postMessage(refusal, 1)
 	} else {
-		c.post(&bounds, 1)
+		c.postMessage(&bounds, 1)
 	}
 }
 
@@ -154,3 +154,28 @@ func (s *Server) awaitTerm(ctx context.Context, minTerm ids.Term) *wire.Location
 		}
 	}
 }
+
+// sessionSet holds the open sessions.
+type sessionSet struct {
+	sessions sync.Map
+}
+
+func (s *sessionSet) add(c *session) { s.sessions.Store(c, c) }
+
+func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }
+
+func (s *sessionSet) sendToAll(message wire.Message) {
+	frame := encodedFrame(message.AppendFrame(nil))
+	var writers []*session
+	for _, value := range s.sessions.Range {
+		if c, _ := value.(*session); c.queueMessage(frame, 0) {
+			writers = append(writers, c)
+		}
+	}
+	fanOutReplies(writers)
+}
+
+// encodedFrame is a message that is encoded once and sent many times.
+type encodedFrame []byte
+
+func (f encodedFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...) }
