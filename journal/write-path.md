@@ -10,7 +10,7 @@ load generator on that one machine. On them:
 | Slowest of three simultaneous 16 KiB flushes, recycled blocks | p50 0.36–0.38 ms, p99 0.56–0.61 ms |
 | The same beside six writers of 40 MB/s, as the asynchronous standbys are | p50 0.49–0.53 ms, p99 2.1–2.5 ms |
 | A small loopback `write`, which runs the receiver's TCP stack and wakes it | 12–16 µs |
-| Reading, decrypting and sequencing one 1 KiB request | about 10–17 µs, mostly cache misses and the kernel |
+| Reading, decrypting and sequencing one 1 KiB request | 13–24 µs, mostly in the kernel |
 | Starting a goroutine on another thread, under load | 60–90 µs at the median, 0.55–0.65 ms at p99 |
 
 So one client needs about 0.6 ms (a flush and two round trips). At 40,000 requests a second the
