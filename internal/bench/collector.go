@@ -33,16 +33,18 @@ type collector struct {
 	options Options
 	report  Report
 	ledgers []ledger
+	// lastSavedTimes holds, for each connection, when an append was last saved.
+	lastSavedTimes []time.Duration
 
 	latencies, intervalLatencies, delays histogram
 	measuredRecords, measuredBytes       int64
-	lastEnd, worstPause                  time.Duration
+	lastEnd, worstPause, intervalStall   time.Duration
 	firstErr                             error
 }
 
 func newCollector(options Options) *collector {
 	return &collector{
-		options: options, ledgers: make([]ledger, options.Connections),
+		options: options, ledgers: make([]ledger, options.Connections), lastSavedTimes: make([]time.Duration, options.Connections),
 		latencies: newHistogram(), intervalLatencies: newHistogram(), delays: newHistogram(),
 	}
 }
@@ -58,6 +60,7 @@ func (c *collector) add(outcome sample) {
 func (c *collector) collect(now time.Duration) Interval {
 	before := c.report
 	c.intervalLatencies.reset()
+	c.intervalStall = 0
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
@@ -71,6 +74,7 @@ func (c *collector) collect(now time.Duration) Interval {
 		EndSeconds: now.Round(time.Millisecond).Seconds(),
 		Saved:      c.report.Saved - before.Saved,
 		Failed:     c.report.Refused + c.report.Unknown - before.Refused - before.Unknown,
+		MaxStallMs: toMilliseconds(c.intervalStall),
 		Latency:    c.intervalLatencies.summarize(),
 	}
 	c.report.Timeline = append(c.report.Timeline, interval)
@@ -87,6 +91,8 @@ func (c *collector) count(outcome *sample) {
 	case outcome.err == nil:
 		c.report.Saved += recordCount
 		c.intervalLatencies.record(latency)
+		lastSaved := &c.lastSavedTimes[outcome.first.connection]
+		c.intervalStall, *lastSaved = max(c.intervalStall, outcome.end-max(outcome.due, *lastSaved)), outcome.end
 		ledger.addSaved(outcome.first, uint64(recordCount), outcome.offset)
 	case errors.Is(outcome.err, client.ErrRefused):
 		c.report.Refused += recordCount

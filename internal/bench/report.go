@@ -48,6 +48,10 @@ type Interval struct {
 	EndSeconds float64 `json:"end_seconds"`
 	Saved      int64   `json:"saved"`
 	Failed     int64   `json:"failed"`
+	// MaxStallMs is the longest that one connection went from its oldest
+	// unanswered append to its next saved one. Unlike MaxMs, it does not grow
+	// while a backlog drains.
+	MaxStallMs float64 `json:"max_stall_ms"`
 	Latency
 }
 

@@ -75,13 +75,12 @@ func newFaultsRecoveryCommand() *cobra.Command {
 
 func measureRecoveries(m *measurement, events []experiment.Event, trialCount int) (err error) {
 	var recoveries []experiment.Recovery
-	rows := [][]string{{"EVENT", "TRIALS", "LONGEST WAIT, MEDIAN", "WORST"}}
+	rows := [][]string{{"EVENT", "TRIALS", "TO NEXT SAVED APPEND (MEDIAN / WORST)", "LONGEST WAIT (MEDIAN / WORST)"}}
 	for _, event := range events {
 		err = m.runExperiment(!event.NeedsEmulatedSite(), func(e *experiment.Experiment) error {
 			recovery, err := e.MeasureRecovery(m.command.Context(), event, trialCount)
 			recoveries = append(recoveries, recovery)
-			rows = append(rows, []string{event.Name, strconv.Itoa(len(recovery.TrialsMs)),
-				fmt.Sprintf("%.1f ms", recovery.MedianMs), fmt.Sprintf("%.1f ms", recovery.WorstMs)})
+			rows = append(rows, []string{event.Name, strconv.Itoa(len(recovery.Wait.TrialsMs)), recovery.Stall.String(), recovery.Wait.String()})
 			return err
 		})
 		if err != nil {

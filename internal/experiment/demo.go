@@ -86,14 +86,14 @@ func (e *Experiment) replaceStandby(ctx context.Context, phase time.Duration, re
 		return err
 	}
 	e.Log("Retiring the async standby %s.", demoRetiredStandby)
-	report.RetirePauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
+	report.RetirePauseMs, _, err = e.measureWindow(ctx, func(ctx context.Context) error {
 		return errors.Join(e.Cluster.RemoveStandby(ctx, demoRetiredStandby), wait.Sleep(ctx, phase))
 	})
 	if err != nil {
 		return err
 	}
 	e.Log("Adding the async standby %s.", demoAddedStandby)
-	report.AddPauseMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
+	report.AddPauseMs, _, err = e.measureWindow(ctx, func(ctx context.Context) error {
 		return errors.Join(e.Cluster.AddStandby(ctx, demoAddedStandby, "west"), wait.Sleep(ctx, phase))
 	})
 	return err
@@ -106,7 +106,7 @@ func (e *Experiment) killPrimary(ctx context.Context, phase time.Duration, repor
 	}
 	report.PrimaryPeakBytes = usage.PeakResidentBytes
 	e.Log("Killing the primary %s.", report.OldPrimary)
-	report.FailoverMs, err = e.measureWindow(ctx, func(ctx context.Context) error {
+	report.FailoverMs, _, err = e.measureWindow(ctx, func(ctx context.Context) error {
 		return errors.Join(e.runSteps(ctx, report.OldPrimary, killProcess, waitForReplacement), wait.Sleep(ctx, phase))
 	})
 	return err

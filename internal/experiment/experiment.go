@@ -3,7 +3,6 @@
 package experiment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,27 +92,30 @@ func (e *Experiment) checkOutcome(report *bench.Report) error {
 	return nil
 }
 
-// measureWindow runs event and returns the longest wait, in milliseconds, of
-// any append that completed meanwhile or just afterwards. Waits count from the
-// time at which the append was due.
-func (e *Experiment) measureWindow(ctx context.Context, event func(context.Context) error) (float64, error) {
+// measureWindow runs event and returns the longest wait of any append that
+// completed meanwhile or just afterwards, and the longest stall of any
+// connection. Both count from the time at which an append was due.
+func (e *Experiment) measureWindow(ctx context.Context, event func(context.Context) error) (waitMs, stallMs float64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	e.takeWindow()
 	if err := event(ctx); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	window := e.takeWindow()
 	// A stalled append shows only once it completes.
 	for isSettled := false; !isSettled; {
 		if err := wait.Sleep(ctx, settleDuration); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		latest := e.takeWindow()
 		window = append(window, latest...)
 		isSettled = len(latest) > 0 && latest[len(latest)-1].Saved > 0
 	}
-	return slices.MaxFunc(window, func(a, b bench.Interval) int { return cmp.Compare(a.MaxMs, b.MaxMs) }).MaxMs, nil
+	for _, interval := range window {
+		waitMs, stallMs = max(waitMs, interval.MaxMs), max(stallMs, interval.MaxStallMs)
+	}
+	return waitMs, stallMs, nil
 }
 
 func (e *Experiment) takeWindow() []bench.Interval {

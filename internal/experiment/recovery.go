@@ -65,55 +65,69 @@ func FindEvent(name string) (Event, error) {
 // devcluster.Options.DirectLocal rules out.
 func (v Event) NeedsEmulatedSite() bool { return strings.HasSuffix(v.Name, "cut-off") }
 
-// Recovery holds, for each trial of an event, the longest wait of any append.
-// It covers detection, the change of roles, every client's move and the backlog.
+// Recovery holds what the trials of one event cost the writers.
 type Recovery struct {
-	Event    string    `json:"event"`
+	Event string `json:"event"`
+	// Stall is the time to the next saved append, on the slowest connection. It
+	// covers detection, the change of roles and every client's move.
+	Stall Trials `json:"stall"`
+	// Wait is the longest wait of any append, so it covers the backlog too.
+	Wait Trials `json:"wait"`
+}
+
+// Trials holds one duration for each trial.
+type Trials struct {
 	MedianMs float64   `json:"median_ms"`
 	WorstMs  float64   `json:"worst_ms"`
 	TrialsMs []float64 `json:"trials_ms"`
 }
+
+func (t *Trials) add(durationMs float64) {
+	t.TrialsMs = append(t.TrialsMs, durationMs)
+	sorted := slices.Sorted(slices.Values(t.TrialsMs))
+	t.MedianMs, t.WorstMs = (sorted[len(sorted)/2]+sorted[(len(sorted)-1)/2])/2, sorted[len(sorted)-1]
+}
+
+func (t Trials) String() string { return fmt.Sprintf("%.1f / %.1f ms", t.MedianMs, t.WorstMs) }
 
 // MeasureRecovery measures trialCount occurrences of event under load.
 func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCount int) (Recovery, error) {
 	recovery := Recovery{Event: event.Name}
 	_, err := e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for trial := range trialCount {
-			waitMs, err := e.runTrial(ctx, event)
+			waitMs, stallMs, err := e.runTrial(ctx, event)
 			if err != nil {
 				return fmt.Errorf("%s, trial %d: %w", event.Name, trial+1, err)
 			}
-			e.Log("%s, trial %d: %.1f ms", event.Name, trial+1, waitMs)
-			recovery.TrialsMs = append(recovery.TrialsMs, waitMs)
+			e.Log("%s, trial %d: stall %.1f ms, longest wait %.1f ms", event.Name, trial+1, stallMs, waitMs)
+			recovery.Stall.add(stallMs)
+			recovery.Wait.add(waitMs)
 		}
 		return nil
 	})
-	if sorted := slices.Sorted(slices.Values(recovery.TrialsMs)); len(sorted) > 0 {
-		recovery.MedianMs, recovery.WorstMs = (sorted[len(sorted)/2]+sorted[(len(sorted)-1)/2])/2, sorted[len(sorted)-1]
-	}
 	return recovery, err
 }
 
-func (e *Experiment) runTrial(ctx context.Context, event Event) (float64, error) {
+func (e *Experiment) runTrial(ctx context.Context, event Event) (waitMs, stallMs float64, err error) {
 	before, err := e.WaitUntilNormal(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	name, err := findLastWithRole(before, event.role)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), wait.Sleep(ctx, settleDuration)); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	waitMs, err := e.measureWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
+	waitMs, stallMs, err = e.measureWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	if after := e.Cluster.GetAdmin().LearnConfiguration(nil); event.role != topology.RolePrimary && after.Term != before.Term {
-		return 0, fmt.Errorf("a false failover began term %d", after.Term)
+		return 0, 0, fmt.Errorf("a false failover began term %d", after.Term)
 	}
-	return waitMs, e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
+	return waitMs, stallMs, e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
 }
 
 func (e *Experiment) runSteps(ctx context.Context, name string, steps ...step) error {

@@ -79,7 +79,7 @@ func TestRecoveryIncludesTheTimeout(t *testing.T) {
 	t.Parallel()
 	output := newShell(t).run("", "faults recovery --trials 1 --events primary-frozen"+lightLoad)
 	// The witnesses cannot act before failure_timeout, so a lower figure is wrong.
-	if result := decodeJSON[struct{ Result []experiment.Recovery }](t, output).Result; len(result) != 1 || result[0].WorstMs < 1500 {
+	if result := decodeJSON[struct{ Result []experiment.Recovery }](t, output).Result; len(result) != 1 || result[0].Wait.WorstMs < 1500 {
 		t.Fatalf("the result is %+v, expected one wait of about 2 s", result)
 	}
 }
