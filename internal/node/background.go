@@ -17,11 +17,6 @@ const (
 	// stateStorageInterval is the period at which the identity and the saved
 	// point are stored, if they have changed.
 	stateStorageInterval = time.Second
-	// The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and pauses
-	// between passes.
-	scrubStepBytes = 256 << 10
-	scrubStepPause = 100 * time.Millisecond
-	scrubPassPause = time.Hour
 )
 
 // runTicks skips ticks while the state machine is idle. Those that follow keep
@@ -120,18 +115,4 @@ func (s *Server) storeSavedPoint() error {
 		return s.log.RecordSaved(saved)
 	}
 	return nil
-}
-
-// runScrub rereads the log, so that damage is found and repaired while the
-// other replicas still have that range.
-func (s *Server) runScrub() {
-	for pause := scrubStepPause; wait.Sleep(s.lifetime, pause) == nil; {
-		passComplete, err := s.log.Scrub(scrubStepBytes)
-		if err != nil {
-			s.logger.Error("scrub failed", "error", err)
-		}
-		if pause = scrubStepPause; passComplete {
-			pause = scrubPassPause
-		}
-	}
 }

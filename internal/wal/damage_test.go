@@ -270,3 +270,35 @@ func TestScrubOnTheRealFileSystem(t *testing.T) {
 	scrubWholeLog(t, log)
 	requireContent(t, log, source)
 }
+
+func TestKnownDamageIsFoundAgainAfterARestart(t *testing.T) {
+	t.Parallel()
+	log := newSavedLog(t, 4)
+	log.flipBit(t, 5, 60)
+	scrubWholeLog(t, log.Log)
+	require.NoError(t, log.StoreScrubState())
+	log.crashAndOpen(t)
+	require.NoError(t, log.ResumeScrub())
+	log.requireDamage(t, 5, 6)
+	log.repairAll(t)
+	require.NoError(t, log.ResumeScrub())
+	_, _, found := log.GetDamage()
+	require.Equal(t, "damage after the repair", found, false)
+}
+
+func TestScrubCompletesAPassAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 6
+	log := newSavedLog(t, segmentCount)
+	for range segmentCount {
+		require.NoError(t, log.ResumeScrub())
+		passComplete, err := log.Scrub(2 * blockSize)
+		require.NoError(t, err)
+		if passComplete {
+			return
+		}
+		require.NoError(t, log.StoreScrubState())
+		log.crashAndOpen(t)
+	}
+	t.Fatalf("no pass is complete after %d restarts", segmentCount)
+}

@@ -98,6 +98,7 @@ type Log struct {
 	scrubMutex      sync.Mutex
 	scrubPosition   ids.Position
 	scrubGeneration uint64
+	storedScrub     scrubState
 
 	// flushMutex serializes the writers of log bytes.
 	flushMutex sync.Mutex
