@@ -24,7 +24,8 @@ const (
 
 // Trim lets go of the records before offset, which must not exceed the saved
 // offset. They stop being readable, and nodes delete them once every standby
-// has them. Repeating a trim is safe.
+// has them. Repeating a trim is safe. It requires the admin role or, if the
+// cluster's policy is history_until_trim, the writer role.
 //
 // Trim blocks until the witnesses have committed the change or ctx ends. An
 // error matches [ErrRefused] or [ErrUnknown].

@@ -18,7 +18,8 @@ func newTrimCommand() *cobra.Command {
 a whole segment at a time, once no standby needs them. OFFSET may not exceed the
 saved offset.
 
-It needs the writer role, and asks for confirmation only at a terminal.`,
+It needs the admin role or, if the policy is history_until_trim, the writer role.
+It asks for confirmation only at a terminal.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return defineChange(command, func(arguments []string) (topology.Change, error) {

@@ -94,7 +94,7 @@ func (a *witnessAdminAPI) handleTrim(writer http.ResponseWriter, request *http.R
 
 func (a *witnessAdminAPI) executeChange(writer http.ResponseWriter, request *http.Request, change admin.ChangeRequest) error {
 	identity := getIdentity(request)
-	change.Actor, change.Certificate = identity.Name, identity.Serial
+	change.Actor, change.Certificate, change.ByWriter = identity.Name, identity.Serial, !identity.Role.Permits(pki.RoleAdmin)
 	change.Proposer, change.Successor, change.CommitSet = topology.Process{}, topology.Process{}, nil
 
 	ctx, cancel := context.WithTimeout(request.Context(), changeTimeout)

@@ -110,6 +110,8 @@ type Change struct {
 	Certificate string    `json:"certificate,omitempty"`
 	Time        time.Time `json:"time,omitzero"`
 	Reason      string    `json:"reason,omitempty"`
+	// ByWriter is set, likewise, if the certificate's role is below admin.
+	ByWriter bool `json:"by_writer,omitempty"`
 
 	Name       string     `json:"name,omitempty"`
 	Member     Member     `json:"member,omitzero"`

@@ -155,6 +155,10 @@ func trimHistory(c *Configuration, change Change) error {
 	if change.Offset <= c.TrimOffset {
 		return ErrAlreadyDone
 	}
+	// Under any other window, the operator has promised that history to its readers.
+	if change.ByWriter && !c.Policy.History.UntilTrim {
+		return Refuse("trim requires role admin, because history_until_trim is not set; with it, role writer may trim too")
+	}
 	c.TrimOffset = change.Offset
 	return nil
 }
