@@ -14,8 +14,9 @@ cut is a batch boundary on every intact replica, so a shorter replica is compare
 Comparing whole segments only would have left the newest segment unchecked, which in a small cluster is
 the whole log. The majority's checksum is taken as right, so the primary can be the node that differs.
 
-A node that does not answer is listed as not checked, and the exit status stays 0, since 1 means a
-difference. It is 4 if fewer than two replicas were read, or with `--require-all`.
+A node that does not answer is listed as not checked. The exit status first stayed 0 then, since 1 means a
+difference, but a scheduled job would have passed for ever beside a dead node. It is now 4, unless
+`--allow-unread` is given and at least two replicas were read.
 
 ## Pacing
 

@@ -15,7 +15,7 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	busyRate := units.Bytes(admin.DefaultBusyRate)
-	var requireAll bool
+	var allowUnread bool
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Reread every replica from disk and compare checksums",
@@ -24,8 +24,8 @@ compare the checksums. Writes and release go on meanwhile: a node reads at full
 speed while its log is idle, and otherwise at --busy-rate, newest log first.
 A node that finds damage repairs it from a peer.
 
-Exit status: 0 if the replicas that were read are identical, 1 if one is damaged
-or differs, 4 if too few could be read to tell.`,
+Exit status: 0 if every replica was read and all are identical, 1 if one is
+damaged or differs, and otherwise 4.`,
 		Args: cobra.NoArgs,
 		RunE: runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			line := newProgressLine(command.ErrOrStderr())
@@ -40,11 +40,11 @@ or differs, 4 if too few could be read to tell.`,
 			if err := printReport(command, report, func(output io.Writer) { writeVerifyReport(output, report) }); err != nil {
 				return err
 			}
-			return judgeVerifyReport(report, requireAll)
+			return judgeVerifyReport(report, allowUnread)
 		}),
 	}
 	command.Flags().Var(&busyRate, "busy-rate", "bytes that each node reads in a second while its log is being written")
-	command.Flags().BoolVar(&requireAll, "require-all", false, "exit with 4 unless every data node was read")
+	command.Flags().BoolVar(&allowUnread, "allow-unread", false, "exit with 0 although some replicas could not be read, if at least two were")
 	addJSONFlag(command)
 	return command
 }
@@ -65,12 +65,12 @@ func listUnreadReplicas(report *admin.VerifyReport) []string {
 	return names
 }
 
-func judgeVerifyReport(report *admin.VerifyReport, requireAll bool) error {
+func judgeVerifyReport(report *admin.VerifyReport, allowUnread bool) error {
 	unread := listUnreadReplicas(report)
 	switch {
 	case !report.Identical:
 		return errors.New("the replicas are not identical")
-	case len(unread) > 0 && (requireAll || len(report.Replicas)-len(unread) < 2):
+	case len(unread) > 0 && (!allowUnread || len(report.Replicas)-len(unread) < 2):
 		return withExitStatus(exitUnknown, fmt.Errorf("could not read %s", strings.Join(unread, ", ")))
 	default:
 		return nil
