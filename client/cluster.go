@@ -47,6 +47,7 @@ func newCluster(options Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	credentials.SetRevocations(options.Revocations)
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
 	shared := &cluster{options: options, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}

@@ -6,6 +6,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type (
 	Endpoint = wire.Endpoint
 	// TLSFiles holds the paths of the Authority, Certificate and Key files.
 	TLSFiles = pki.Files
+	// Revocation names a certificate by Serial, or by Name and IssuedBefore.
+	Revocation = topology.Revocation
 )
 
 // Options configures a Client. Most programs start from [LoadOptions].
@@ -29,6 +32,8 @@ type Options struct {
 	Nodes []Endpoint
 	// Witnesses is used only by Trim.
 	Witnesses []Endpoint
+	// Revocations are certificates that no server may present.
+	Revocations []Revocation
 	// BufferBytes bounds the memory of appends that await their outcome. At
 	// the bound, new appends block. One append may exceed it, if it is alone.
 	BufferBytes int
@@ -55,5 +60,5 @@ func LoadOptions(path string) (Options, error) {
 	if err != nil {
 		return Options{}, err
 	}
-	return Options{Cluster: loaded.Cluster, TLS: loaded.TLS, Nodes: loaded.Nodes, Witnesses: loaded.Witnesses}, nil
+	return Options{Cluster: loaded.Cluster, TLS: loaded.TLS, Nodes: loaded.Nodes, Witnesses: loaded.Witnesses, Revocations: loaded.Revocations}, nil
 }

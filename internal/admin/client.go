@@ -66,6 +66,7 @@ func NewClient(clientContext *config.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	credentials.SetRevocations(clientContext.Revocations)
 	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
 	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes)), nil
 }

@@ -22,8 +22,9 @@ func newContextCommand() *cobra.Command {
 	command := &cobra.Command{Use: "context", Short: "Maintain your context file"}
 	command.AddCommand(&cobra.Command{
 		Use:   "refresh",
-		Short: "Rewrite the context file with the cluster's current addresses",
-		Long: `Replace the addresses in the context file with those of the current configuration.
+		Short: "Rewrite the context file with the cluster's current addresses and revocations",
+		Long: `Replace the addresses in the context file with those of the current configuration,
+and store its revocations, so that a server with a revoked certificate is refused.
 Commands need only one listed process to be alive, and learn the rest from it;
 'check' warns once most have left the cluster. Comments in the file are not kept.`,
 		Args: cobra.NoArgs,
@@ -42,6 +43,7 @@ func refreshContext(command *cobra.Command, client *admin.Client, _ []string) er
 		return err
 	}
 	clientContext.Nodes, clientContext.Witnesses = admin.ListNodeEndpoints(configuration), admin.ListWitnessEndpoints(configuration)
+	clientContext.Revocations = configuration.Revocations
 	path := findContextPath(command)
 	if err := provision.WriteContext(path, clientContext); err != nil {
 		return err

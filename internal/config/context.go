@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -30,6 +31,8 @@ type Context struct {
 	// Nodes and Witnesses are starting points: the cluster supplies the current members.
 	Nodes     []wire.Endpoint `toml:"nodes,omitempty"`
 	Witnesses []wire.Endpoint `toml:"witnesses,omitempty"`
+	// Revocations are certificates that no server may present.
+	Revocations []topology.Revocation `toml:"revocations,omitempty"`
 }
 
 type contextFile struct {

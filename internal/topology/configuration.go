@@ -104,9 +104,9 @@ type Tombstone struct {
 // Revocation refuses one certificate by serial number, or all certificates of
 // a name that were issued before a time.
 type Revocation struct {
-	Serial       string    `json:"serial,omitempty"`
-	Name         string    `json:"name,omitempty"`
-	IssuedBefore time.Time `json:"issued_before,omitzero"`
+	Serial       string    `json:"serial,omitempty" toml:"serial,omitempty"`
+	Name         string    `json:"name,omitempty" toml:"name,omitempty"`
+	IssuedBefore time.Time `json:"issued_before,omitzero" toml:"issued_before"`
 }
 
 // Primary returns the process that leads the current term.

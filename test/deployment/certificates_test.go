@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -100,4 +101,25 @@ func TestEveryCertificateIsReplacedWithoutARestart(t *testing.T) {
 	}
 	cluster.MustRun("after\n", "append")
 	requireResult(t, cluster.Run("", "read"), 0, "before\nafter\n")
+}
+
+func TestClientRefusesAServerThatItsContextRevokes(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
+	contextPath := strings.TrimSpace(cluster.MustRun("", "cert", "issue", "--role", "reader", "app"))
+	cluster.MustRun("", "standby", "remove", "east-1", "--yes")
+	cluster.MustRun("", "cert", "revoke", "east-1", "--yes", "--wait")
+	_, stale := newDialer(t, contextPath)
+	cluster.MustRun("", "context", "refresh", "--context", contextPath)
+
+	// The revoked node still runs, and is the only server that the context lists.
+	_, refreshed := newDialer(t, contextPath)
+	refreshed.Witnesses = nil
+	refreshed.Nodes = slices.DeleteFunc(stale.Nodes, func(node wire.Endpoint) bool { return node.Name != "east-1" })
+	requireNoError(t, provision.WriteContext(contextPath, refreshed))
+	for _, command := range []string{"read", "history"} {
+		if result := cluster.Run("", command, "--context", contextPath); !strings.Contains(result.Stderr, "the certificate of node east-1") {
+			t.Errorf("%s did not refuse the revoked server: %v", command, result)
+		}
+	}
 }
