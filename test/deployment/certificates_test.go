@@ -116,7 +116,7 @@ func TestClientRefusesAServerThatItsContextRevokes(t *testing.T) {
 	_, refreshed := newDialer(t, contextPath)
 	refreshed.Witnesses = nil
 	refreshed.Nodes = slices.DeleteFunc(stale.Nodes, func(node wire.Endpoint) bool { return node.Name != "east-1" })
-	requireNoError(t, provision.WriteContext(contextPath, refreshed))
+	require.NoError(t, provision.WriteContext(contextPath, refreshed))
 	for _, command := range []string{"read", "history"} {
 		if result := cluster.Run("", command, "--context", contextPath); !strings.Contains(result.Stderr, "the certificate of node east-1") {
 			t.Errorf("%s did not refuse the revoked server: %v", command, result)

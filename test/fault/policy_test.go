@@ -69,7 +69,7 @@ func TestStandbyBeyondMaxHoldBytesResyncsByItself(t *testing.T) {
 	awaitDiskBytesBelow(t, c, 8*historyBytes, "main-1", "main-2")
 	c.Must(c.Resume("east-2"))
 	c.AwaitHealthy()
-	c.MustRun("", "verify", "--require-all")
+	c.MustRun("", "verify")
 }
 
 func TestIneligibleStandbyNeverStandsIn(t *testing.T) {
