@@ -80,7 +80,7 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 	if fillBytes <= 0 || space.volumeFreeBytes-fillBytes < l.reserveBytes {
 		return false, nil
 	}
-	// The sync may have consumed the report of an error in a concurrent flush.
+	// A failed sync is final, as in a flush.
 	return true, l.fail(file.extend(fillBytes))
 }
 

@@ -148,3 +148,38 @@ func TestLargeFileIsDeletedInSteps(t *testing.T) {
 	}
 	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
 }
+
+// syncRecorder notes the open files that are synced.
+type syncRecorder struct {
+	vfs.FS
+	synced map[vfs.File]bool
+}
+
+type recordedFile struct {
+	vfs.File
+	recorder *syncRecorder
+}
+
+func (r *syncRecorder) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := r.FS.Open(path, mode)
+	return &recordedFile{file, r}, err
+}
+
+func (f *recordedFile) Sync() error {
+	f.recorder.synced[f] = true
+	return f.File.Sync()
+}
+
+func TestMaintenanceCannotTakeTheErrorReportOfAFlush(t *testing.T) {
+	t.Parallel()
+	source := newTestLog(t, 0, 0, 0)
+	require.NoError(t, source.Close())
+	recorder := &syncRecorder{FS: source.memory, synced: map[vfs.File]bool{}}
+	log := openLog(t, recorder)
+	appendAndFlush(t, log, source.addSegments(1, 8, 16<<10))
+	size := log.writer.file.size.Load()
+	clear(recorder.synced)
+	maintainUntilIdle(t, log)
+	require.Equal(t, "the segment was extended", log.writer.file.size.Load() > size, true)
+	require.Equal(t, "the flush's open file was synced", recorder.synced[log.writer.file.File], false)
+}

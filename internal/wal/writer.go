@@ -32,6 +32,10 @@ func allocateAligned(size int64) []byte {
 // while Flush writes to it.
 type writableFile struct {
 	vfs.File
+	// filler is the same file, opened again for extend. Linux reports a failed
+	// writeback once to each open file, so a sync through File could take the
+	// report that a concurrent flush needs.
+	filler vfs.File
 	// path is where the file was opened, before any rename.
 	path string
 	// growthMutex is held by every write that goes past size, and by Close.
@@ -49,7 +53,11 @@ func (l *Log) openWritable(path string) (*writableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &writableFile{File: file, path: path}
+	filler, err := l.fs.Open(path, vfs.ReadWrite|vfs.Direct)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	opened := &writableFile{File: file, filler: filler, path: path}
 	opened.size.Store(size)
 	return opened, nil
 }
@@ -76,10 +84,10 @@ func (f *writableFile) extend(byteCount int64) error {
 		return nil
 	}
 	from := roundUpToBlock(f.size.Load())
-	if err := writeZeros(f.File, from, from+byteCount); err != nil {
+	if err := writeZeros(f.filler, from, from+byteCount); err != nil {
 		return err
 	}
-	if err := f.Sync(); err != nil {
+	if err := f.filler.Sync(); err != nil {
 		return err
 	}
 	f.size.Store(from + byteCount)
@@ -90,7 +98,7 @@ func (f *writableFile) Close() error {
 	f.growthMutex.Lock()
 	defer f.growthMutex.Unlock()
 	f.closed = true
-	return f.File.Close()
+	return errors.Join(f.File.Close(), f.filler.Close())
 }
 
 // segmentWriter appends to the last segment on disk. flushMutex guards it.
