@@ -69,6 +69,10 @@ func (l *findingList) diagnoseWrites(status *Status) {
 	case status.primary.FreeBytes <= 0:
 		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status),
 			"writes wait for free space on the primary %s", status.Primary)
+	case isPrimaryIsolated(status):
+		l.add(SeverityCritical, "primary_isolated", "sudo systemctl restart epochlog-node@"+status.Primary,
+			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
+				"so that a synchronous standby takes over without loss", status.Primary)
 	case countSpareMembers(status, status.Configuration) < 0:
 		usable := listUsableMembers(status, status.Configuration)
 		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_standbys %d", max(len(usable)-1, 0)),
@@ -80,6 +84,28 @@ func (l *findingList) diagnoseWrites(status *Status) {
 	default:
 		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
 	}
+}
+
+// isPrimaryIsolated reports whether the primary has no synchronous standby, but
+// one of those could meet the synchronous set with the other running standbys.
+// The witnesses still reach such a primary, so they do not replace it.
+func isPrimaryIsolated(status *Status) bool {
+	configuration := status.Configuration
+	runningCount, hasSuccessor := 0, false
+	for _, member := range configuration.Members {
+		found := status.FindMember(member.Name)
+		if found == nil || found.node == nil || member.Name == status.Primary || !member.SyncEligible || member.State != topology.StateActive {
+			continue
+		}
+		runningCount++
+		if slices.Contains(configuration.CommitSet, found.node.Report.Process) {
+			if found.Connected {
+				return false
+			}
+			hasSuccessor = true
+		}
+	}
+	return hasSuccessor && runningCount > configuration.Policy.SyncStandbys && status.WitnessMajority && countSpareMembers(status, configuration) < 0
 }
 
 // diagnoseSuspicion reports a working primary that is cut off from witnesses.

@@ -78,6 +78,18 @@ func TestWithoutWitnessMajorityWritesContinueAndFailoverWaits(t *testing.T) {
 	}
 }
 
+func TestPrimaryThatOnlyWitnessesReachWaitsForARestart(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, newTwoSiteTopology())
+	before := c.GetStatus()
+	c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-1"}, To: []string{"main-2", "main-3", "east-1", "east-2"}}))
+	awaitFinding(c.Cluster, "primary_isolated", "restart epochlog-node@main-1")
+	expectEqual(t, "the term before the restart", c.GetStatus().Term, before.Term)
+	c.Must(errors.Join(c.inject.Terminate("main-1"), c.inject.Restore("main-1")))
+	c.awaitReplacement("main-1")
+	c.awaitRecords(windowRecords)
+}
+
 func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
 	t.Parallel()
 	// The primary prefers main-4, because it is in the same site.
