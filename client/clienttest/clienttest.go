@@ -65,9 +65,7 @@ func NewCluster(t testing.TB) *Cluster {
 	}
 	_, err := provision.Init(description, c.directory)
 	c.check(err)
-	clientContext, err := config.LoadContext(c.GetContextPath())
-	c.check(err)
-	c.admin, err = admin.NewClient(clientContext)
+	c.admin, err = admin.OpenClient(c.GetContextPath())
 	c.check(err)
 	t.Cleanup(c.admin.Close)
 

@@ -59,6 +59,15 @@ type Client struct {
 	configuration *topology.Configuration
 }
 
+// OpenClient is NewClient for the context file at contextPath.
+func OpenClient(contextPath string) (*Client, error) {
+	clientContext, err := config.LoadContext(contextPath)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(clientContext)
+}
+
 // NewClient returns a client for the cluster of a context file. It opens no
 // connection.
 func NewClient(clientContext *config.Context) (*Client, error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 type offsetRange struct{ from, to client.Offset }
@@ -65,10 +66,7 @@ func (r *appendResults) addRange(saved offsetRange) {
 		return
 	}
 	r.unprinted = append(r.unprinted, saved)
-	select {
-	case r.ready <- struct{}{}:
-	default:
-	}
+	wait.Notify(r.ready)
 }
 
 // close ends printOffsets. No callback may run afterwards.

@@ -98,18 +98,18 @@ func runBench(command *cobra.Command, options bench.Options, verifyNode string, 
 
 func writeBenchReport(output io.Writer, report *bench.Report) {
 	for _, interval := range report.Timeline {
-		_, _ = fmt.Fprintf(output, "%8.1f s  %7d saved  %s\n", interval.EndSeconds, interval.Saved, describeLatency(interval.Latency))
+		fmt.Fprintf(output, "%8.1f s  %7d saved  %s\n", interval.EndSeconds, interval.Saved, describeLatency(interval.Latency))
 	}
-	_, _ = fmt.Fprintf(output, "Throughput  %.0f records/s, %.1f MB/s, over %.1f s\n", report.RecordsPerSecond, report.MegabytesPerSecond, report.Seconds)
-	_, _ = fmt.Fprintf(output, "Latency     %s\n", describeLatency(report.Latency))
+	fmt.Fprintf(output, "Throughput  %.0f records/s, %.1f MB/s, over %.1f s\n", report.RecordsPerSecond, report.MegabytesPerSecond, report.Seconds)
+	fmt.Fprintf(output, "Latency     %s\n", describeLatency(report.Latency))
 	if report.ScheduleDelay.MaxMs > 0 {
-		_, _ = fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))
+		fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))
 	}
-	_, _ = fmt.Fprintf(output, "Records     %d saved, %d refused, %d unknown\n", report.Saved, report.Refused, report.Unknown)
+	fmt.Fprintf(output, "Records     %d saved, %d refused, %d unknown\n", report.Saved, report.Refused, report.Unknown)
 	if report.Verified {
-		_, _ = fmt.Fprintf(output, "Read back   %d mismatched\n", report.Mismatched)
+		fmt.Fprintf(output, "Read back   %d mismatched\n", report.Mismatched)
 	} else {
-		_, _ = fmt.Fprintln(output, "Read back   not verified")
+		fmt.Fprintln(output, "Read back   not verified")
 	}
 }
 

@@ -40,8 +40,8 @@ The probes stay in the log, so don't run this against an application's log.`,
 				return withOutcomeStatus(err)
 			}
 			return printReport(command, report, func(output io.Writer) {
-				_, _ = fmt.Fprintf(output, "Readers     %d, each of which received %d probes; %.1f MB/s in all\n", report.Readers, report.Probes, report.MegabytesPerSecond)
-				_, _ = fmt.Fprintf(output, "Delay       %s\n", describeLatency(report.Latency))
+				fmt.Fprintf(output, "Readers     %d, each of which received %d probes; %.1f MB/s in all\n", report.Readers, report.Probes, report.MegabytesPerSecond)
+				fmt.Fprintf(output, "Delay       %s\n", describeLatency(report.Latency))
 			})
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -49,4 +50,27 @@ func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provis
 	}
 	report.Bundle = &bundle
 	return printText(command, func(output io.Writer) { writeBundleInstructions(output, bundle) })
+}
+
+func writeBundleTable(output io.Writer, bundles []provision.Bundle) {
+	rows := [][]string{{"NAME", "ROLE", "SERIAL", "EXPIRES", "BUNDLE"}}
+	for _, bundle := range bundles {
+		serial, expiry := "-", "-"
+		if bundle.Serial != "" {
+			serial, expiry = bundle.Serial, bundle.NotAfter.Format(time.DateOnly)
+		}
+		rows = append(rows, []string{bundle.Name, string(bundle.Role), serial, expiry, bundle.Directory})
+	}
+	writeTable(output, rows)
+}
+
+// writeBundleInstructions says what remains to be done with a new bundle.
+func writeBundleInstructions(output io.Writer, bundle provision.Bundle) {
+	fmt.Fprintf(output, "Wrote the bundle %s\n", bundle.Directory)
+	if bundle.SigningRequest != "" {
+		fmt.Fprintf(output, "Have your authority sign %s, and save the result beside it as certificate.pem.\n", bundle.SigningRequest)
+	}
+	if bundle.Role.IsServer() {
+		fmt.Fprintf(output, "Copy it to the new host, and there run `sudo epochlog install %[1]s` or `epochlog %[2]s --config %[1]s/config.toml`.\n", bundle.Name, bundle.Role)
+	}
 }

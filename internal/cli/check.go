@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"io"
 	"strings"
 	"time"
@@ -47,7 +46,7 @@ Exit status: 0 OK, 1 warning, 2 critical, 3 unknown (no process answered).`,
 		if err != nil || report.Severity == admin.SeverityOK {
 			return err
 		}
-		return withExitStatus(checkExitStatuses[report.Severity], errors.New(""))
+		return withExitStatus(checkExitStatuses[report.Severity], errReported)
 	}
 	return command
 }

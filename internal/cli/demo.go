@@ -53,12 +53,6 @@ func addTemporaryDirectoryFlag(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "directory", "", "where to put temporary files (default $TMPDIR, or /var/tmp if that is memory-backed)")
 }
 
-func newProgressLog(command *cobra.Command) func(string, ...any) {
-	return func(format string, values ...any) {
-		printProgress(command, "%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, values...))
-	}
-}
-
 func runDemo(command *cobra.Command, directory string, phase time.Duration, result *demoResult) (err error) {
 	log := newProgressLog(command)
 	if result.Machine, err = experiment.MeasureMachine(directory); err != nil {

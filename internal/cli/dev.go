@@ -128,7 +128,7 @@ func addDevProcess(command *cobra.Command, added devcluster.Definition) error {
 		"--context", devcluster.GetContextPath(directory), fmt.Sprintf("--json=%t", isJSONRequested(command)),
 	}, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
 	if status != exitSuccess {
-		return withExitStatus(status, errors.New(""))
+		return withExitStatus(status, errReported)
 	}
 	return nil
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/internal/admin"
-	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/units"
@@ -97,7 +96,7 @@ func superviseInBackground(command *cobra.Command, options devcluster.Options) e
 		err = cluster.Serve(command.Context(), func() { _ = os.Stdout.Close() })
 	}
 	if err != nil {
-		_, _ = fmt.Fprint(os.Stdout, err)
+		fmt.Fprint(os.Stdout, err)
 	}
 	return err
 }
@@ -145,11 +144,7 @@ func reportDevStart(command *cobra.Command, directory string) error {
 }
 
 func waitForDevStart(ctx context.Context, contextPath string) error {
-	clientContext, err := config.LoadContext(contextPath)
-	if err != nil {
-		return err
-	}
-	client, err := admin.NewClient(clientContext)
+	client, err := admin.OpenClient(contextPath)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,9 @@ const (
 	exitUnknown = 4 // the request may or may not have taken effect
 )
 
+// errReported stands for an error that the command has already printed.
+var errReported = errors.New("")
+
 // statusError is an error with the exit status that it causes.
 type statusError struct {
 	status int
@@ -24,7 +27,6 @@ func (e *statusError) Error() string { return e.cause.Error() }
 func (e *statusError) Unwrap() error { return e.cause }
 
 // withExitStatus attaches status to err. It returns nil if err is nil.
-// An error with an empty message sets the status and prints nothing.
 func withExitStatus(status int, err error) error {
 	if err == nil {
 		return nil

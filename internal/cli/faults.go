@@ -143,10 +143,10 @@ func finishSession(command *cobra.Command, session *faults.Session) error {
 }
 
 func writeVerdicts(output io.Writer, report *history.Report) {
-	_, _ = fmt.Fprintf(output, "Appends: %d saved, %d refused, %d unknown, %d conflicts. Records read: %d (%d were released unread).\n",
+	fmt.Fprintf(output, "Appends: %d saved, %d refused, %d unknown, %d conflicts. Records read: %d (%d were released unread).\n",
 		report.Saved, report.Refused, report.Unknown, report.Conflicts, report.RecordsRead, report.ReleasedUnread)
-	_, _ = fmt.Fprintf(output, "Of these, over HTTP: %d appends with %d retries, and %d records read.\n", report.HTTPAppends, report.HTTPRetries, report.HTTPRecordsRead)
-	_, _ = fmt.Fprintf(output, "Queries of the saved offset: %d. Process faults: %d. Epochs: %d. Failovers: %d.\n\n",
+	fmt.Fprintf(output, "Of these, over HTTP: %d appends with %d retries, and %d records read.\n", report.HTTPAppends, report.HTTPRetries, report.HTTPRecordsRead)
+	fmt.Fprintf(output, "Queries of the saved offset: %d. Process faults: %d. Epochs: %d. Failovers: %d.\n\n",
 		report.SavedOffsetQueries, report.Faults, report.Epochs, report.Failovers)
 	rows := [][]string{{"", "PROMISE", "CHECKS", "RESULT"}}
 	for _, verdict := range report.Verdicts {
@@ -161,7 +161,7 @@ func writeVerdicts(output io.Writer, report *history.Report) {
 	writeTable(output, rows)
 	for _, verdict := range report.Verdicts {
 		for _, example := range verdict.Examples {
-			_, _ = fmt.Fprintf(output, "Promise %d: %s\n", verdict.Promise, example)
+			fmt.Fprintf(output, "Promise %d: %s\n", verdict.Promise, example)
 		}
 	}
 }

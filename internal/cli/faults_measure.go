@@ -49,7 +49,7 @@ func (m *measurement) runExperiment(directLocal bool, run func(*experiment.Exper
 func (m *measurement) printResult(result any, rows [][]string) error {
 	report := map[string]any{"machine": m.machine, "rate": m.rate, "connections": m.connections, "result": result}
 	return printReport(m.command, report, func(output io.Writer) {
-		_, _ = fmt.Fprintf(output, "%d records/s from %d connections, on %v.\n\n", m.rate, m.connections, m.machine)
+		fmt.Fprintf(output, "%d records/s from %d connections, on %v.\n\n", m.rate, m.connections, m.machine)
 		writeTable(output, rows)
 	})
 }

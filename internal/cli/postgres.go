@@ -130,7 +130,7 @@ BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
 				verb = "Trimmed"
 			}
 			return printReport(command, plan, func(output io.Writer) {
-				_, _ = fmt.Fprintf(output, "%s %d records before offset %d, which is WAL at %s on timeline %d.\n", verb, plan.RecordCount, plan.Offset, plan.LSN, plan.Timeline)
+				fmt.Fprintf(output, "%s %d records before offset %d, which is WAL at %s on timeline %d.\n", verb, plan.RecordCount, plan.Offset, plan.LSN, plan.Timeline)
 			})
 		},
 	}

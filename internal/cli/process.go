@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -109,7 +108,7 @@ func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
 	logger.Info("starting", "role", r.role, "cluster", process.Cluster, "version", describeBuild().Version, "pid", os.Getpid())
 	if err := r.runProcess(command.Context(), process, logger); err != nil {
 		logger.Error("stopped by an error", "error", err)
-		return withExitStatus(exitError, errors.New("")) // Logged already.
+		return withExitStatus(exitError, errReported)
 	}
 	logger.Info("stopped")
 	return nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
@@ -74,5 +75,11 @@ func (p *progressLine) finish() {
 	defer p.mutex.Unlock()
 	if p.stage != "" && isTerminal(p.output) {
 		fmt.Fprint(p.output, eraseLine)
+	}
+}
+
+func newProgressLog(command *cobra.Command) func(string, ...any) {
+	return func(format string, values ...any) {
+		printProgress(command, "%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, values...))
 	}
 }

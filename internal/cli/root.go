@@ -38,10 +38,10 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	// cobra's validation of flags and arguments.
 	status := getExitStatus(err, exitUsage)
 	if message := err.Error(); message != "" {
-		_, _ = fmt.Fprintln(stderr, "epochlog:", message)
+		fmt.Fprintln(stderr, "epochlog:", message)
 	}
 	if status == exitUsage {
-		_, _ = fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return status
 }
@@ -115,5 +115,11 @@ func classifyErrors(command *cobra.Command) {
 	} else if command.HasParent() && command.HasSubCommands() {
 		command.Args = cobra.NoArgs
 		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		_ = command.MarkFlagRequired(name) // It fails only for a flag that is not defined.
 	}
 }

@@ -54,12 +54,6 @@ command returns. Repeating the command is safe.`,
 	return command
 }
 
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		_ = command.MarkFlagRequired(name) // It fails only for a flag that is not defined.
-	}
-}
-
 func newStandbyRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 const (
@@ -48,7 +50,7 @@ func printJSON(command *cobra.Command, value any) error {
 
 // printProgress writes one line to stderr.
 func printProgress(command *cobra.Command, format string, values ...any) {
-	_, _ = fmt.Fprintf(command.ErrOrStderr(), format+"\n", values...)
+	fmt.Fprintf(command.ErrOrStderr(), format+"\n", values...)
 }
 
 // addYesFlag adds --yes, which confirmAction reads.
@@ -62,7 +64,7 @@ func confirmAction(command *cobra.Command, question string) error {
 	if confirmed, _ := command.Flags().GetBool(yesFlag); confirmed {
 		return nil
 	}
-	_, _ = fmt.Fprintf(command.ErrOrStderr(), "%s [y/N] ", question)
+	fmt.Fprintf(command.ErrOrStderr(), "%s [y/N] ", question)
 	answers := make(chan string, 1)
 	go func() { // a read of stdin cannot be cancelled
 		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
@@ -76,4 +78,10 @@ func confirmAction(command *cobra.Command, question string) error {
 	case <-command.Context().Done():
 	}
 	return withExitStatus(exitRefused, errors.New("not confirmed, so nothing was changed; pass --yes to skip the question"))
+}
+
+// isTerminal reports whether a standard stream is attached to a terminal.
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }

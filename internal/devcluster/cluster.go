@@ -116,11 +116,7 @@ func (c *Cluster) startAll() error {
 			return err
 		}
 	}
-	clientContext, err := config.LoadContext(c.GetContextPath())
-	if err != nil {
-		return err
-	}
-	if c.admin, err = admin.NewClient(clientContext); err != nil {
+	if c.admin, err = admin.OpenClient(c.GetContextPath()); err != nil {
 		return err
 	}
 	c.ResetLinks()

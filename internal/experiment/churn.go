@@ -30,11 +30,7 @@ type ChurnReport struct {
 // is an error.
 func (e *Experiment) RunChurn(ctx context.Context, changeCount int, maxDelay time.Duration) (*ChurnReport, error) {
 	report := &ChurnReport{}
-	before, err := e.WaitUntilNormal(ctx)
-	if err != nil {
-		return report, err
-	}
-	name, err := findLastWithRole(before, topology.RoleAsync)
+	before, name, err := e.selectMember(ctx, topology.RoleAsync)
 	if err != nil {
 		return report, err
 	}

@@ -150,12 +150,16 @@ func (e *Experiment) WaitUntilNormal(ctx context.Context) (*admin.Status, error)
 	})
 }
 
-// findLastWithRole returns the name of the last member that has role.
-func findLastWithRole(status *admin.Status, role topology.Role) (string, error) {
+// selectMember is WaitUntilNormal, and also names the last member that has role.
+func (e *Experiment) selectMember(ctx context.Context, role topology.Role) (*admin.Status, string, error) {
+	status, err := e.WaitUntilNormal(ctx)
+	if err != nil {
+		return nil, "", err
+	}
 	for _, member := range slices.Backward(status.Members) {
 		if member.Role == role {
-			return member.Name, nil
+			return status, member.Name, nil
 		}
 	}
-	return "", fmt.Errorf("the cluster has no member with the role %s", role)
+	return nil, "", fmt.Errorf("the cluster has no member with the role %s", role)
 }

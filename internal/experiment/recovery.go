@@ -109,11 +109,7 @@ func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCoun
 }
 
 func (e *Experiment) runTrial(ctx context.Context, event Event) (waitMs, stallMs float64, err error) {
-	before, err := e.WaitUntilNormal(ctx)
-	if err != nil {
-		return 0, 0, err
-	}
-	name, err := findLastWithRole(before, event.role)
+	before, name, err := e.selectMember(ctx, event.role)
 	if err != nil {
 		return 0, 0, err
 	}

@@ -43,11 +43,7 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	if changeCount < minSoakChangeCount {
 		return report, fmt.Errorf("a trend needs at least %d changes, not %d", minSoakChangeCount, changeCount)
 	}
-	before, err := e.WaitUntilNormal(ctx)
-	if err != nil {
-		return report, err
-	}
-	name, err := findLastWithRole(before, topology.RoleAsync)
+	before, name, err := e.selectMember(ctx, topology.RoleAsync)
 	if err != nil {
 		return report, err
 	}

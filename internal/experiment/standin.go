@@ -18,11 +18,7 @@ type CommitSetLatency struct {
 // MeasureStandIn measures the latency with a local commit set, and then with
 // the member that stands in for a dead synchronous standby.
 func (e *Experiment) MeasureStandIn(ctx context.Context, duration time.Duration) ([]CommitSetLatency, error) {
-	status, err := e.WaitUntilNormal(ctx)
-	if err != nil {
-		return nil, err
-	}
-	name, err := findLastWithRole(status, topology.RoleSync)
+	_, name, err := e.selectMember(ctx, topology.RoleSync)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/admin"
-	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/history"
 	"github.com/epochlog/epochlog/internal/ids"
@@ -110,11 +109,8 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 }
 
 func (s *Session) connect(ctx context.Context) (*topology.Configuration, error) {
-	clientContext, err := config.LoadContext(s.options.ContextPath)
-	if err != nil {
-		return nil, err
-	}
-	if s.admin, err = admin.NewClient(clientContext); err != nil {
+	var err error
+	if s.admin, err = admin.OpenClient(s.options.ContextPath); err != nil {
 		return nil, err
 	}
 	clientOptions, err := client.LoadOptions(s.options.ContextPath)

@@ -1,6 +1,10 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/epochlog/epochlog/internal/wait"
+)
 
 // signal wakes one goroutine. Raising it again before that goroutine has
 // received has no further effect.
@@ -8,12 +12,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) raise() { wait.Notify(s) }
 
 // broadcast wakes any number of goroutines. To miss no event, subscribe first,
 // then check the condition, then wait.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/pki"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -110,10 +111,7 @@ func (m *Mesh) wakeLink(endpoint wire.Endpoint) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if outbound := m.links[endpoint]; outbound != nil {
-		select {
-		case outbound.wake <- struct{}{}:
-		default:
-		}
+		wait.Notify(outbound.wake)
 	}
 }
 

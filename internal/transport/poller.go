@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -171,10 +173,7 @@ func (s *polledStream) handleEvents(events uint32) {
 }
 
 func (s *polledStream) signalWritable() {
-	select {
-	case s.writable <- struct{}{}:
-	default:
-	}
+	wait.Notify(s.writable)
 }
 
 func (s *polledStream) Read(buffer []byte) (int, error) {

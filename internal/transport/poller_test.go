@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/pki/pkitest"
 	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -71,10 +72,7 @@ func (c *polledConn) readInput() {
 	c.mutex.Lock()
 	c.input, c.err = append(c.input, input...), err
 	c.mutex.Unlock()
-	select {
-	case c.visits <- struct{}{}:
-	default:
-	}
+	wait.Notify(c.visits)
 }
 
 func (c *polledConn) awaitVisit(t *testing.T) {

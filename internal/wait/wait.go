@@ -1,4 +1,5 @@
-// Package wait has the blocking calls that end early with their context.
+// Package wait has waits that end early with their context, and the wake-up
+// that never blocks.
 package wait
 
 import (
@@ -21,5 +22,14 @@ func Receive[T any](ctx context.Context, channel <-chan T) bool {
 		return true
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// Notify wakes the receiver of channel, which must have a capacity of 1. It has
+// no effect while an earlier wake-up is pending.
+func Notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
 }

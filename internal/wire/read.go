@@ -63,9 +63,6 @@ type ReadData struct {
 	Batches []byte
 }
 
-// ReadDataPrefixBytes is the size of a ReadData frame before its batches.
-const ReadDataPrefixBytes = FrameHeaderSize + readDataFixedBytes
-
 const readDataFixedBytes = 6 * 8
 
 // AppendFrame implements Message.

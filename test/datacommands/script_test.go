@@ -4,8 +4,6 @@ package datacommands
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -17,30 +15,12 @@ import (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestScripts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.txtar")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("no scripts in testdata (error: %v)", err)
-	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			cluster := clustertest.Start(t, clustertest.NewStableTopology())
-			testscript.Run(t, testscript.Params{
-				Files: []string{path},
-				Setup: func(environment *testscript.Env) error {
-					environment.Setenv("EPOCHLOG_CONTEXT", cluster.GetContextPath())
-					environment.Setenv("PRIMARY_PID", strconv.Itoa(cluster.FindProcess("main-1").PID))
-					environment.Setenv("PATH", filepath.Dir(clustertest.GetBinary(t))+":"+os.Getenv("PATH"))
-					return nil
-				},
-				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"expect-status": clustertest.ExpectStatus,
-					"kill-node":     func(script *testscript.TestScript, _ bool, names []string) { script.Check(cluster.Kill(names...)) },
-					"await-refusal": func(*testscript.TestScript, bool, []string) { awaitRefusal(t, cluster) },
-				},
-			})
-		})
-	}
+	clustertest.RunScripts(t, func(t *testing.T, cluster *clustertest.Cluster) ([]string, map[string]clustertest.ScriptCommand) {
+		return []string{"PRIMARY_PID=" + strconv.Itoa(cluster.FindProcess("main-1").PID)}, map[string]clustertest.ScriptCommand{
+			"kill-node":     func(script *testscript.TestScript, _ bool, names []string) { script.Check(cluster.Kill(names...)) },
+			"await-refusal": func(*testscript.TestScript, bool, []string) { awaitRefusal(t, cluster) },
+		}
+	})
 }
 
 func awaitRefusal(t *testing.T, cluster *clustertest.Cluster) {

@@ -3,8 +3,6 @@
 package operations
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
@@ -35,12 +33,4 @@ func provisionHost(cluster *clustertest.Cluster, name, site string, isWitness bo
 	cluster.Must(err)
 	cluster.Must(cluster.Kill(name))
 	cluster.Must(cluster.Wipe(name))
-}
-
-func listEnvironment(t *testing.T, cluster *clustertest.Cluster) []string {
-	t.Helper()
-	return []string{
-		"EPOCHLOG_CONTEXT=" + cluster.GetContextPath(),
-		"PATH=" + filepath.Dir(clustertest.GetBinary(t)) + ":" + os.Getenv("PATH"),
-	}
 }

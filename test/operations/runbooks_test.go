@@ -79,7 +79,7 @@ func awaitReplication(cluster *clustertest.Cluster) {
 func runShellScript(t *testing.T, cluster *clustertest.Cluster, script string) {
 	t.Helper()
 	command := exec.CommandContext(cluster.NewContext(), "bash", "-euxc", script)
-	command.Dir, command.Env, command.WaitDelay = cluster.GetDirectory(), append(os.Environ(), listEnvironment(t, cluster)...), time.Second
+	command.Dir, command.Env, command.WaitDelay = cluster.GetDirectory(), append(os.Environ(), cluster.ListEnvironment()...), time.Second
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output[max(len(output)-8000, 0):])
 	}

@@ -14,42 +14,25 @@ import (
 	"github.com/epochlog/epochlog/internal/clustertest"
 )
 
-// TestScripts gives each script in testdata a small cluster of its own, with a
-// stopped spare node east-2 and a stopped spare witness witness-4.
+// TestScripts gives each cluster a stopped spare node east-2 and a stopped spare
+// witness witness-4.
 func TestScripts(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("testdata/*.txtar")
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("no scripts in testdata (error: %v)", err)
-	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			cluster := clustertest.Start(t, clustertest.NewStableTopology())
-			provisionHost(cluster, "east-2", "east", false)
-			provisionHost(cluster, "witness-4", "west", true)
-			testscript.Run(t, testscript.Params{
-				Files: []string{path},
-				Setup: func(environment *testscript.Env) error {
-					environment.Vars = append(environment.Vars, listEnvironment(t, cluster)...)
-					environment.Setenv("NODE_ADDRESS", cluster.FindProcess("east-2").Address)
-					environment.Setenv("WITNESS_ADDRESS", cluster.FindProcess("witness-4").Address)
-					return nil
-				},
-				Cmds: listScriptCommands(t, cluster),
-			})
-		})
-	}
+	clustertest.RunScripts(t, func(t *testing.T, cluster *clustertest.Cluster) ([]string, map[string]clustertest.ScriptCommand) {
+		provisionHost(cluster, "east-2", "east", false)
+		provisionHost(cluster, "witness-4", "west", true)
+		return []string{
+			"NODE_ADDRESS=" + cluster.FindProcess("east-2").Address,
+			"WITNESS_ADDRESS=" + cluster.FindProcess("witness-4").Address,
+		}, listScriptCommands(t, cluster)
+	})
 }
 
-type scriptCommand = func(script *testscript.TestScript, isNegated bool, arguments []string)
-
-func listScriptCommands(t *testing.T, cluster *clustertest.Cluster) map[string]scriptCommand {
-	adapt := func(action func(...string) error) scriptCommand {
+func listScriptCommands(t *testing.T, cluster *clustertest.Cluster) map[string]clustertest.ScriptCommand {
+	adapt := func(action func(...string) error) clustertest.ScriptCommand {
 		return func(script *testscript.TestScript, _ bool, names []string) { script.Check(action(names...)) }
 	}
-	return map[string]scriptCommand{
-		"expect-status":  clustertest.ExpectStatus,
+	return map[string]clustertest.ScriptCommand{
 		"kill-process":   adapt(cluster.Kill),
 		"start-process":  adapt(cluster.Start),
 		"pause-process":  adapt(cluster.Pause),

@@ -32,7 +32,7 @@ func (s *simulation) trace(h *host, format string, arguments ...any) {
 	if h != nil {
 		label = h.label
 	}
-	_, _ = fmt.Fprintf(s.output, "%10.6f %-5s %s\n", s.now.Seconds(), label, fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(s.output, "%10.6f %-5s %s\n", s.now.Seconds(), label, fmt.Sprintf(format, arguments...))
 }
 
 func (s *simulation) traceParameters() {
