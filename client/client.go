@@ -165,16 +165,16 @@ func (c *Client) hasDemand() bool { return !c.producer.IsIdle() || c.waiterCount
 
 // explain returns why ctx ended, together with what kept the Client waiting.
 func (c *Client) explain(ctx context.Context) error {
-	obstacle := c.producer.GetLastRefusal()
+	cause := c.producer.GetLastRefusal()
 	switch {
 	case c.active == nil && c.search.lastErr != nil:
-		obstacle = fmt.Errorf("no primary is reachable: %w", c.search.lastErr)
+		cause = fmt.Errorf("no primary is reachable: %w", c.search.lastErr)
 	case c.active == nil:
-		obstacle = errors.New("no primary is reachable")
-	case obstacle == nil:
-		obstacle = fmt.Errorf("no answer from primary %s", c.active.endpoint.Name)
+		cause = errors.New("no primary is reachable")
+	case cause == nil:
+		cause = fmt.Errorf("no answer from primary %s", c.active.endpoint.Name)
 	}
-	return fmt.Errorf("%w: %w", context.Cause(ctx), obstacle)
+	return fmt.Errorf("%w: %w", context.Cause(ctx), cause)
 }
 
 // unlock releases the mutex and sends what the producer has ready. Callbacks

@@ -30,7 +30,7 @@ func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
 //
 // If it returns nil, done is called exactly once with the outcome, as
 // [Client.Append] would return it. Calls of done are serial and in order of
-// submission. They hold up all of the Client's results, so done must not block
+// submission. They delay all of the Client's results, so done must not block
 // or wait for the Client; it may append while the buffer has room.
 //
 // If it returns an error, which matches [ErrRefused], done is not called and

@@ -22,7 +22,7 @@ const (
 	trimRetryDelay = 200 * time.Millisecond
 )
 
-// Trim lets go of the records before offset, which must not exceed the saved
+// Trim discards the records before offset, which must not exceed the saved
 // offset. They stop being readable, and nodes delete them once every standby
 // has them. Repeating a trim is safe. It requires the admin role or, if the
 // cluster's policy is history_until_trim, the writer role.

@@ -54,7 +54,7 @@ simulator, and to `faults observe` on machines that lose power.
 
 - The first run at full load reported a pause of 0.9 s during a removal. It came in the first second,
   while 3,000 writers were making their first connections. They now connect before the load starts.
-- Conditional appends can hardly win against 40,000 records/s, so the other writers rest for 40 ms in
+- Conditional appends can hardly win against 40,000 records/s, so the other writers pause for 40 ms in
   each second.
 - Two tests assumed that a record which an async standby has served is on its disk. It flushes up to 200 ms
   later, so a killed standby can return with less than it served. No promise is broken, but a forced

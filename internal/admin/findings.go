@@ -14,7 +14,7 @@ import (
 type Severity string
 
 // SeverityOK marks work in progress that needs no action. SeverityUnknown grades
-// a check that got no status.
+// a check that received no status.
 const (
 	SeverityOK       Severity = "ok"
 	SeverityWarning  Severity = "warning"

@@ -41,7 +41,7 @@ func (s *Status) isBehind(member *MemberStatus) bool {
 }
 
 // findHoldLimit returns the size at which the hold of member is dropped, and
-// what sets it. Every node honours every hold, so the smallest disk counts.
+// what sets it. Every node applies every hold, so the smallest disk counts.
 func (s *Status) findHoldLimit(member *MemberStatus) (limitBytes int64, limit string) {
 	limitBytes = math.MaxInt64
 	if maxHoldBytes := s.Configuration.Policy.MaxHoldBytes; maxHoldBytes > 0 {

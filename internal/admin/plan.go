@@ -223,7 +223,7 @@ func (p planner) describeTrim() {
 	if primary == nil || p.change.Offset <= primary.Report.First.Offset {
 		return
 	}
-	// The index of another process is not at hand, so assume records of equal size.
+	// The index of another process is not available, so assume records of equal size.
 	first, end := primary.Report.First.Offset, max(primary.Report.End.Offset, p.change.Offset)
 	p.FreeBytes = new(int64(float64(getRetainedBytes(primary)) * float64(p.change.Offset-first) / float64(end-first)))
 }

@@ -31,7 +31,7 @@ type ProcessStatus struct {
 	Witness *witness.Status `json:"witness,omitempty"`
 }
 
-// Status is the cluster at a glance. A nil number is unknown.
+// Status summarizes the cluster. A nil number is unknown.
 type Status struct {
 	Cluster ids.ClusterID `json:"cluster"`
 	// Time is when the status was collected, on the collector's clock.

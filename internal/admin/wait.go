@@ -63,7 +63,7 @@ type Progress struct {
 // WaitForChange waits until a change that Submit returned outcome for has taken
 // full effect, or was abandoned. It calls report, which may be nil, after each
 // poll. When ctx ends it returns the last progress with an error; the change
-// carries on.
+// continues.
 func (c *Client) WaitForChange(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
 	c.LearnConfiguration(outcome.Configuration)
 	progress := Progress{Message: "waiting for the status of the cluster"}

@@ -143,7 +143,7 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			}
 		}
 		if change.Kind.IsOverride() {
-			// The operator judged the evidence of this epoch.
+			// The operator confirmed the evidence of this epoch.
 			change.IfEpoch, isShown = outcome.PreviousEpoch, false
 		}
 	}
@@ -189,7 +189,7 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 	case progress.Abandoned:
 		return errors.New(progress.Message)
 	case err != nil && (f.wait || !progress.OnlyPropagating):
-		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but epoch %d is committed and the change carries on: %s", report.Epoch, progress.Message))
+		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but epoch %d is committed and the change continues: %s", report.Epoch, progress.Message))
 	}
 	return printText(command, func(output io.Writer) {
 		label := "Done"

@@ -25,7 +25,7 @@ func newContextCommand() *cobra.Command {
 		Short: "Rewrite the context file with the cluster's current addresses and revocations",
 		Long: `Replace the addresses in the context file with those of the current configuration,
 and store its revocations, so that a server with a revoked certificate is refused.
-Commands need only one listed process to be alive, and learn the rest from it;
+Commands need only one listed process to be running, and learn the rest from it;
 'check' warns once most have left the cluster. Comments in the file are not kept.`,
 		Args: cobra.NoArgs,
 		RunE: runWithAdminClient(refreshContext),

@@ -24,7 +24,7 @@ import (
 const (
 	devStartTimeout = time.Minute
 	// devSettleTimeout is how long a writable cluster is given to bring up its
-	// remaining members, which may be down for good.
+	// remaining members, which may be down permanently.
 	devSettleTimeout = 10 * time.Second
 	// supervisedFlag marks the background process that --detach starts.
 	supervisedFlag = "supervise"

@@ -57,7 +57,7 @@ func (m *measurement) printResult(result any, rows [][]string) error {
 func newFaultsRecoveryCommand() *cobra.Command {
 	var names []string
 	var trialCount int
-	m := newMeasurement("recovery", "Measure how long each kind of event holds up the writers", func(m *measurement) error {
+	m := newMeasurement("recovery", "Measure how long each kind of event delays the writers", func(m *measurement) error {
 		var events []experiment.Event
 		for _, name := range names {
 			event, err := experiment.FindEvent(name)

@@ -104,8 +104,8 @@ func newPostgresTrimCommand() *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "trim BACKUP_DIRECTORY",
-		Short: "Let go of the WAL before a base backup",
-		Long: `Let go of the WAL before the base backup that pg_basebackup wrote to
+		Short: "Discard the WAL before a base backup",
+		Long: `Discard the WAL before the base backup that pg_basebackup wrote to
 BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

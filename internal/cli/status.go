@@ -21,7 +21,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether writes are accepted, and every node's role, lag and held log",
-		Long: `Show the cluster at a glance. It asks every process directly, so it works
+		Long: `Summarize the cluster. It asks every process directly, so it works
 without a primary or a witness majority; "?" (null in JSON) is unknown.
 
 BEHIND is the saved log that a node lacks, and LAG bounds how stale its reads are.

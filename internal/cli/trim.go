@@ -13,7 +13,7 @@ import (
 func newTrimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trim OFFSET",
-		Short: "Let go of the records before OFFSET",
+		Short: "Discard the records before OFFSET",
 		Long: `Make the records before OFFSET unreadable on every node. Their disk space returns,
 a whole segment at a time, once no standby needs them. OFFSET may not exceed the
 saved offset.

@@ -40,7 +40,7 @@ damaged or differs, and otherwise 4.`,
 			if err := printReport(command, report, func(output io.Writer) { writeVerifyReport(output, report) }); err != nil {
 				return err
 			}
-			return judgeVerifyReport(report, allowUnread)
+			return checkVerifyReport(report, allowUnread)
 		}),
 	}
 	command.Flags().Var(&busyRate, "busy-rate", "bytes that each node reads in a second while its log is being written")
@@ -65,7 +65,7 @@ func listUnreadReplicas(report *admin.VerifyReport) []string {
 	return names
 }
 
-func judgeVerifyReport(report *admin.VerifyReport, allowUnread bool) error {
+func checkVerifyReport(report *admin.VerifyReport, allowUnread bool) error {
 	unread := listUnreadReplicas(report)
 	switch {
 	case !report.Identical:

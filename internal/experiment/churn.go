@@ -67,7 +67,7 @@ func (r *ChurnReport) recordWitnessLag(status *admin.Status) {
 
 // delayWitnesses delays the Raft traffic of a minority that depends on round:
 // the first by maxDelay, the second by half of it. Their probes of the primary
-// keep their speed, so they go on judging it from an old epoch.
+// keep their speed, so they keep voting on it from an old epoch.
 func (e *Experiment) delayWitnesses(ctx context.Context, round int, maxDelay time.Duration) error {
 	e.Cluster.ResetLinks()
 	status, err := e.WaitUntilNormal(ctx)

@@ -72,7 +72,7 @@ func (e *Experiment) RunDemo(ctx context.Context, phase time.Duration) (*DemoRep
 	return report, e.compareReplicas(ctx, report)
 }
 
-// CheckPauses returns an error if a standby change held up an append for longer
+// CheckPauses returns an error if a standby change delayed an append for longer
 // than promised.
 func (r *DemoReport) CheckPauses() error {
 	if pause := max(r.RetirePauseMs, r.AddPauseMs); pause > float64(faults.PromisedMaxPause.Milliseconds()) {

@@ -32,7 +32,7 @@ func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
 	var reads sync.WaitGroup
 	for _, member := range status.Members {
 		reads.Go(func() {
-			s.checker.RecordCheck(history.PromiseNeverStranded,
+			s.checker.RecordCheck(history.PromiseNoResyncAfterPause,
 				describeFailure("read the whole log of "+member.Name, s.readWholeLog(ctx, member.Name, bounds.SavedOffset)))
 		})
 	}

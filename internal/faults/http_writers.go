@@ -56,7 +56,7 @@ func (w *httpWriter) connect(ctx context.Context) error {
 // client must, so it also reaches deposed ones, and it often gives up early.
 func (w *httpWriter) sendAttempt(ctx context.Context, request httpRequest) (status int, reply httpReply) {
 	timeout := httpAttemptTimeout
-	if w.session.isDisturbed.Load() {
+	if w.session.isFaultActive.Load() {
 		timeout = maxAppendTimeout >> rand.N(12)
 	} else {
 		w.address = w.session.getPrimaryAddress()
@@ -154,7 +154,7 @@ func (w *httpWriter) replayAppend(ctx context.Context, request httpRequest, expe
 	}
 	var err error
 	if status != http.StatusOK || reply.Offset != expectedOffset {
-		err = fmt.Errorf("the retry of an HTTP append at offset %d got status %d, offset %d %s", expectedOffset, status, reply.Offset, reply.Message)
+		err = fmt.Errorf("the retry of an HTTP append at offset %d received status %d, offset %d %s", expectedOffset, status, reply.Offset, reply.Message)
 	}
 	w.session.checker.RecordCheck(history.PromiseStoredOnce, err)
 }
@@ -175,6 +175,6 @@ func (w *httpWriter) recordOutcome(call history.AppendCall, status int, reply ht
 	switch reply.Code {
 	case "", "conflict", "not_primary", "overloaded", "unavailable", "removed", "disk_full", "timeout", "deposed":
 	default:
-		checker.RecordCheck(history.PromiseRightAnswers, fmt.Errorf("a valid HTTP append got the code %s: %s", reply.Code, reply.Message))
+		checker.RecordCheck(history.PromiseRightAnswers, fmt.Errorf("a valid HTTP append received the code %s: %s", reply.Code, reply.Message))
 	}
 }

@@ -48,7 +48,7 @@ func (i *Injector) Pause(names ...string) error {
 }
 
 func (i *Injector) haltProcesses(names []string, effect history.Effect, halt func(...string) error) error {
-	i.session.isDisturbed.Store(true)
+	i.session.isFaultActive.Store(true)
 	for _, name := range names {
 		i.processFaults[name] = append(i.processFaults[name], i.session.checker.RecordFault(name, effect))
 	}
@@ -110,7 +110,7 @@ func (i *Injector) DegradeLink(link linkemulator.Link) error {
 }
 
 func (i *Injector) recordNetworkFault(affects func(source, target linkemulator.Host) bool) {
-	i.session.isDisturbed.Store(true)
+	i.session.isFaultActive.Store(true)
 	processes := i.cluster.ListProcesses()
 	for _, process := range processes {
 		if slices.ContainsFunc(processes, func(other devcluster.Process) bool {
@@ -152,8 +152,8 @@ func (i *Injector) waitForRecovery(ctx context.Context) (*admin.Status, error) {
 	return status, err
 }
 
-// waitUntilCalm waits until the cluster is healthy and the writers have seen it.
-func (i *Injector) waitUntilCalm(ctx context.Context) error {
+// waitUntilStable waits until the cluster is healthy and the writers have seen it.
+func (i *Injector) waitUntilStable(ctx context.Context) error {
 	if _, err := i.cluster.WaitUntilHealthy(ctx); err != nil {
 		return err
 	}
@@ -164,12 +164,12 @@ func (i *Injector) waitUntilCalm(ctx context.Context) error {
 // endShortTimeouts returns once no append has a short timeout. One that expires
 // is a failed append, which the checker cannot tell from a pause.
 func (i *Injector) endShortTimeouts(ctx context.Context) {
-	if i.session.isDisturbed.Swap(false) {
+	if i.session.isFaultActive.Swap(false) {
 		wait.Sleep(ctx, minAppendTimeout+maxAppendTimeout)
 	}
 }
 
-// ApplyAsyncChange adds or removes an async standby of a calm cluster, and has
+// ApplyAsyncChange adds or removes an async standby of a stable cluster, and has
 // the checker look for a pause or a failover meanwhile.
 func (i *Injector) ApplyAsyncChange(ctx context.Context, change topology.Change) error {
 	i.endShortTimeouts(ctx)

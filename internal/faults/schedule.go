@@ -98,10 +98,10 @@ func (s *scheduler) restoreMembership(ctx context.Context) error {
 	return nil
 }
 
-// replaceAsyncStandby removes a standby, restarts it as a zombie and adds it
+// replaceAsyncStandby removes a standby, restarts it as a non-member and adds it
 // again, with no other fault, so that any pause is due to the changes.
 func (e *episode) replaceAsyncStandby(ctx context.Context) error {
-	if err := e.waitUntilCalm(ctx); err != nil {
+	if err := e.waitUntilStable(ctx); err != nil {
 		return err
 	}
 	configuration, err := e.cluster.GetAdmin().GetConfiguration(ctx)

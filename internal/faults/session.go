@@ -66,9 +66,9 @@ type Session struct {
 	admin       *admin.Client
 	observer    *observer
 	startOffset ids.Offset
-	// isDisturbed lets some writers use timeouts that are short enough to
+	// isFaultActive lets some writers use timeouts that are short enough to
 	// produce refused and unknown outcomes.
-	isDisturbed atomic.Bool
+	isFaultActive atomic.Bool
 
 	httpAppendCount, httpRetryCount, httpRecordCount atomic.Uint64
 
@@ -94,7 +94,7 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 		s.closeClients()
 		return nil, err
 	}
-	s.isDisturbed.Store(options.ExternalFaults)
+	s.isFaultActive.Store(options.ExternalFaults)
 	s.observer = newObserver(s.admin, s.checker, configuration)
 	writing, stopWriters := context.WithCancel(context.WithoutCancel(ctx))
 	reading, stopReaders := context.WithCancel(context.WithoutCancel(ctx))

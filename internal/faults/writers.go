@@ -23,9 +23,9 @@ const (
 	minAppendTimeout = 50 * time.Millisecond
 	maxAppendTimeout = 2 * time.Second
 
-	// The writers rest for quietDuration in each second. Otherwise the log would
+	// The writers pause for idleDuration in each second. Otherwise the log would
 	// never stand still for long enough for a conditional append to succeed.
-	quietDuration       = 40 * time.Millisecond
+	idleDuration        = 40 * time.Millisecond
 	conditionalInterval = 10 * time.Millisecond
 
 	connectConcurrency = 32
@@ -102,7 +102,7 @@ func (s *Session) connectWriters(ctx context.Context) []connection {
 }
 
 func (s *Session) startWriters(ctx context.Context, connections []connection) {
-	activeShare := 1 - quietDuration.Seconds()
+	activeShare := 1 - idleDuration.Seconds()
 	interval := time.Duration(activeShare * float64(time.Second) * float64(s.options.Connections) / float64(s.options.Rate))
 	for _, c := range connections {
 		s.writers.Go(func() {
@@ -138,11 +138,11 @@ func extendContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	return extended, cancel
 }
 
-// repeatPaced calls step once in each interval, outside the quiet periods. It
+// repeatPaced calls step once in each interval, outside the idle periods. It
 // does not make up for the calls that a stall displaced.
 func repeatPaced(ctx context.Context, interval time.Duration, step func()) {
 	for due := time.Now().Add(rand.N(interval + 1)); wait.Sleep(ctx, time.Until(due)) == nil; {
-		if time.Duration(time.Now().Nanosecond()) >= quietDuration {
+		if time.Duration(time.Now().Nanosecond()) >= idleDuration {
 			step()
 		}
 		if due = due.Add(interval); time.Since(due) > time.Second {
@@ -159,7 +159,7 @@ func (w *writer) appendRecords(ctx context.Context, recordCount int) {
 
 // shortenTimeout has no effect while the cluster has no fault.
 func (s *Session) shortenTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if !s.isDisturbed.Load() {
+	if !s.isFaultActive.Load() {
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, minAppendTimeout+rand.N(maxAppendTimeout))
@@ -194,7 +194,7 @@ func (w *writer) appendPipelined(ctx context.Context) {
 			w.recordOutcome(ctx, call, offset, err)
 			if err == nil && offset < nextOffset {
 				w.session.checker.RecordCheck(history.PromiseRightAnswers,
-					fmt.Errorf("a pipelined append got offset %d, before its predecessor at %d", offset, nextOffset-1))
+					fmt.Errorf("a pipelined append received offset %d, before its predecessor at %d", offset, nextOffset-1))
 			}
 			nextOffset = offset + 1
 		}

@@ -57,10 +57,10 @@ func (c *Checker) RecordSaved(call AppendCall, offset ids.Offset) {
 	c.report.Saved++
 	c.recordWait(call, false)
 	if c.report.countCheck(PromiseRightAnswers, offset >= call.floor) {
-		c.report.describeViolation(PromiseRightAnswers, "append %d got offset %d, but offset %d was saved before it began", call.number, offset, call.floor)
+		c.report.describeViolation(PromiseRightAnswers, "append %d received offset %d, but offset %d was saved before it began", call.number, offset, call.floor)
 	}
 	if expected := call.ExpectedOffset; expected != nil {
-		c.report.check(PromiseRightAnswers, offset == *expected, "conditional append %d got offset %d, expected %d", call.number, offset, *expected)
+		c.report.check(PromiseRightAnswers, offset == *expected, "conditional append %d received offset %d, expected %d", call.number, offset, *expected)
 	}
 	if offset >= c.options.StartOffset {
 		c.locateAppend(call.number, call.count, offset, flagAcknowledged, "its acknowledgement")
@@ -84,7 +84,7 @@ func (c *Checker) RecordConflict(call AppendCall, endOffset ids.Offset) {
 	defer c.mutex.Unlock()
 	c.report.Conflicts++
 	c.report.check(PromiseRightAnswers, call.ExpectedOffset != nil && endOffset != *call.ExpectedOffset,
-		"append %d got a conflict although the log's end, offset %d, met its condition", call.number, endOffset)
+		"append %d received a conflict although the log's end, offset %d, met its condition", call.number, endOffset)
 	c.observeEnd(call.Call, endOffset, "a conflict")
 	c.markRefused(call)
 }

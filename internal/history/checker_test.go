@@ -251,7 +251,7 @@ var violations = []struct {
 	{"policy weakened by the primary", 8, "sync_standbys = 1", func(s *script) {
 		s.commitChange(topology.Change{Kind: topology.KindSetCommitSet}, func(c *topology.Configuration) { c.Policy.SyncStandbys = 1 })
 	}},
-	{"paused standby stranded", 9, "disk is intact", func(s *script) {
+	{"paused standby needs a resync", 9, "disk is intact", func(s *script) {
 		s.RecordFault("d", EffectDiskReplaced)()
 		s.RecordFault("d", EffectPaused)
 		s.dropHold()
@@ -267,7 +267,7 @@ var violations = []struct {
 		s.readAppend(sent, 0)
 		s.RecordRefused(sent.AppendCall)
 	}},
-	{"append ordered before an earlier one", 11, "got offset 0", func(s *script) {
+	{"append ordered before an earlier one", 11, "received offset 0", func(s *script) {
 		s.RecordSaved(s.sendAppend(1).AppendCall, 1)
 		s.RecordSaved(s.sendAppend(1).AppendCall, 0)
 	}},

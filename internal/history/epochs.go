@@ -111,9 +111,9 @@ func (c *Checker) checkResyncs(epoch Epoch) {
 	}
 	for _, member := range epoch.Current.Members {
 		before := epoch.Previous.FindMember(member.ID)
-		stranded := before != nil && before.State == topology.StateActive && member.State != topology.StateActive
-		c.report.check(PromiseNeverStranded,
-			!stranded || c.timeline.hasFault(member.Name, Interval{Start: epoch.Change.Time, End: epoch.Change.Time}, EffectDiskReplaced),
+		isDeactivated := before != nil && before.State == topology.StateActive && member.State != topology.StateActive
+		c.report.check(PromiseNoResyncAfterPause,
+			!isDeactivated || c.timeline.hasFault(member.Name, Interval{Start: epoch.Change.Time, End: epoch.Change.Time}, EffectDiskReplaced),
 			"epoch %d makes %s resync although its disk is intact", epoch.Current.Epoch, member.Name)
 	}
 }

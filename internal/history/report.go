@@ -19,7 +19,7 @@ const (
 	PromiseRemovedNodeRefused
 	PromiseReadsArePrefix
 	PromiseNeverWeakened
-	PromiseNeverStranded
+	PromiseNoResyncAfterPause
 	PromiseStoredOnce
 	PromiseRightAnswers
 )
@@ -33,7 +33,7 @@ var promiseDescriptions = [...]string{
 	"a removed node is refused",
 	"reads are a prefix of the log and report their lag",
 	"writes are refused while the synchronous set is not met",
-	"a paused standby is never stranded",
+	"a paused standby never needs a resync",
 	"a retry is stored once, and a refused append never",
 	"faults cost time, never a right answer",
 }
@@ -60,7 +60,7 @@ type Counts struct {
 	RecordsRead        uint64 `json:"records_read"`
 	SavedOffsetQueries uint64 `json:"saved_offset_queries"`
 	// ReleasedUnread counts saved records that left the history window before
-	// any reader got to them. Their offsets were checked, their bytes were not.
+	// any reader reached them. Their offsets were checked, their bytes were not.
 	ReleasedUnread uint64 `json:"released_unread"`
 	Failovers      uint64 `json:"failovers"`
 	Epochs         uint64 `json:"epochs"`

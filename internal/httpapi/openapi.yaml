@@ -165,7 +165,7 @@ paths:
   /v1/trim:
     post:
       operationId: trimLog
-      summary: Let go of the history before an offset
+      summary: Discard the history before an offset
       description: A data node answers 421 with the addresses of the witnesses.
       tags: [data]
       x-role: writer

@@ -10,7 +10,7 @@ import (
 )
 
 // serveRead answers a connection's requests in turn. It keeps reading during
-// each, to notice when the client goes away.
+// each, to notice when the client disconnects.
 func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -31,7 +31,7 @@ func (p *primary) runMaintenance(now time.Time) {
 
 // findMaintenanceChange returns the most urgent change, other than of the commit
 // set, that the primary should propose. It is derived afresh each time, so a
-// lost or outrun proposal needs no bookkeeping.
+// lost or superseded proposal needs no bookkeeping.
 func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if s, reason := p.findExcessiveHold(now); s != nil {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: reason}, true

@@ -27,7 +27,7 @@ const (
 	KindSetPolicy Kind = "set_policy"
 	// KindSetMember sets Key (sync_eligible or history) of member Name to Value.
 	KindSetMember Kind = "set_member"
-	// KindTrim lets go of the history before Offset.
+	// KindTrim discards the history before Offset.
 	KindTrim Kind = "trim"
 	// KindRequestSwitchover asks the primary to hand over to Name, or to its
 	// first synchronous standby if Name is empty.

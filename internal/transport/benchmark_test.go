@@ -25,13 +25,13 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// helperVariable makes the test binary a server or many clients, so that neither shares a
-// heap or a scheduler with what measures it. Its value is a helperTask as JSON.
-const helperVariable = "TRANSPORT_BENCHMARK_HELPER"
+// subprocessVariable makes the test binary a server or many clients, so that neither shares a
+// heap or a scheduler with what measures it. Its value is a subprocessTask as JSON.
+const subprocessVariable = "TRANSPORT_BENCHMARK_TASK"
 
 var serverProcessors = flag.Int("server-processors", 4, "GOMAXPROCS of the server in benchmarks")
 
-type helperTask struct {
+type subprocessTask struct {
 	Bundle pki.Bundle
 	// Server, ClientCount and RecordBytes are set for clients.
 	Server                   wire.Endpoint
@@ -44,10 +44,10 @@ type resourceUsage struct {
 	PeakResidentBytes     int64
 }
 
-// runHelper prints one word when it is ready, and runs until its stdin is closed.
-func runHelper() {
-	var task helperTask
-	panicOnError(json.Unmarshal([]byte(os.Getenv(helperVariable)), &task))
+// runSubprocess prints one word when it is ready, and runs until its stdin is closed.
+func runSubprocess() {
+	var task subprocessTask
+	panicOnError(json.Unmarshal([]byte(os.Getenv(subprocessVariable)), &task))
 	credentials, err := pki.NewCredentials(task.Bundle)
 	panicOnError(err)
 	cluster := credentials.GetIdentity().Cluster
@@ -71,7 +71,7 @@ func runHelper() {
 }
 
 // connectClients opens all connections at once, and sends one record on each.
-func (task *helperTask) connectClients(dialer *Dialer) []*Conn {
+func (task *subprocessTask) connectClients(dialer *Dialer) []*Conn {
 	conns, message := make([]*Conn, task.ClientCount), &wire.Append{Payload: make([]byte, task.RecordBytes)}
 	var clients sync.WaitGroup
 	for index := range conns {
@@ -104,12 +104,12 @@ func writeResourceUsage(writer http.ResponseWriter, _ *http.Request) {
 	}))
 }
 
-func startHelper(b *testing.B, task helperTask, processorCount int) (output string, stop func()) {
+func startSubprocess(b *testing.B, task subprocessTask, processorCount int) (output string, stop func()) {
 	b.Helper()
 	encoded, err := json.Marshal(task)
 	require.NoError(b, err)
 	command := exec.Command(os.Args[0])
-	command.Env = append(os.Environ(), helperVariable+"="+string(encoded), fmt.Sprint("GOMAXPROCS=", processorCount))
+	command.Env = append(os.Environ(), subprocessVariable+"="+string(encoded), fmt.Sprint("GOMAXPROCS=", processorCount))
 	stdin, err := command.StdinPipe()
 	require.NoError(b, err)
 	stdout, err := command.StdoutPipe()
@@ -123,7 +123,7 @@ func startHelper(b *testing.B, task helperTask, processorCount int) (output stri
 func startServerProcess(b *testing.B) *testServer {
 	b.Helper()
 	server := newTestServer(b, pkitest.NewAuthority(b))
-	server.endpoint.Address, server.stop = startHelper(b, helperTask{Bundle: server.authority.IssueBundle(pki.RoleNode, "main-1")}, *serverProcessors)
+	server.endpoint.Address, server.stop = startSubprocess(b, subprocessTask{Bundle: server.authority.IssueBundle(pki.RoleNode, "main-1")}, *serverProcessors)
 	return server
 }
 
@@ -137,8 +137,8 @@ func (s *testServer) getResourceUsage(b *testing.B) (usage resourceUsage) {
 // startClientProcess returns once every client has had its first answer.
 func (s *testServer) startClientProcess(b *testing.B, clientCount, recordBytes int) (elapsed time.Duration, stop func()) {
 	b.Helper()
-	task := helperTask{Bundle: s.authority.IssueBundle(pki.RoleWriter, "app"), Server: s.endpoint, ClientCount: clientCount, RecordBytes: recordBytes}
-	output, stop := startHelper(b, task, runtime.GOMAXPROCS(0))
+	task := subprocessTask{Bundle: s.authority.IssueBundle(pki.RoleWriter, "app"), Server: s.endpoint, ClientCount: clientCount, RecordBytes: recordBytes}
+	output, stop := startSubprocess(b, task, runtime.GOMAXPROCS(0))
 	elapsed, err := time.ParseDuration(output)
 	require.NoError(b, err)
 	return elapsed, stop

@@ -25,8 +25,8 @@ import (
 const testTimeout = 20 * time.Second
 
 func TestMain(m *testing.M) {
-	if os.Getenv(helperVariable) != "" {
-		runHelper()
+	if os.Getenv(subprocessVariable) != "" {
+		runSubprocess()
 		return
 	}
 	goleak.VerifyTestMain(m)

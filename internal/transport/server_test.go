@@ -103,7 +103,7 @@ func TestClientCertificateAndTLS13AreRequired(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), "https://") {
-		t.Errorf("plain HTTP got %d %s, expected 400 and advice", response.StatusCode, body)
+		t.Errorf("plain HTTP received %d %s, expected 400 and advice", response.StatusCode, body)
 	}
 }
 

@@ -225,7 +225,7 @@ func TestCrashAtEveryCallOfRecovery(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// After a failed sync, the page cache still shows what the device never got.
+// After a failed sync, the page cache still shows what the device never received.
 func TestErrorAtEveryCall(t *testing.T) {
 	t.Parallel()
 	for _, injected := range []error{syscall.EIO, syscall.ENOSPC} {

@@ -44,7 +44,7 @@ func (l *Log) recoverSegmentList() error {
 	if err != nil {
 		return err
 	}
-	// A spare may hold the start of a segment that never got its name.
+	// A spare may hold the start of a segment that was never renamed.
 	for _, number := range spareNumbers {
 		l.addGarbage(l.getSparePath(number), 0)
 		l.space.nextSpareNumber = max(l.space.nextSpareNumber, number+1)

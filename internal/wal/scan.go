@@ -137,7 +137,7 @@ func (s *scanner) scan(durableEnd, limit ids.Position, visit func(record.Batch))
 }
 
 // scanTail is scan for the last segment, whose end is unknown. Its first batch
-// was durable before the file got its name, so if that batch is invalid and
+// was durable before the file was renamed, so if that batch is invalid and
 // valid ones follow, it is damaged whatever the hint says.
 func (s *scanner) scanTail(saved, limit ids.Position, visit func(record.Batch)) (end ids.Position, damage []Range) {
 	if first := s.findBatch(s.start.Position, limit); first < limit {

@@ -172,7 +172,7 @@ func TestConcurrentRequestsAllCommit(t *testing.T) {
 		c.startRequest(c.witnesses[index%5], newPolicyRequest(index+1), func(result Result, err error) {
 			require.NoError(t, err)
 			if result.Current.Policy.MaxHoldBytes != int64(index+1) || result.Current.Epoch != result.Previous.Epoch+1 {
-				t.Errorf("request %d got the result of another change: %+v", index, result)
+				t.Errorf("request %d received the result of another change: %+v", index, result)
 			}
 			epochs = append(epochs, result.Current.Epoch)
 		})
@@ -255,7 +255,7 @@ func TestOversizedRequestIsRefused(t *testing.T) {
 	request.Change.Member.Name = strings.Repeat("x", maxChangeBytes)
 	_, err := c.submitRequest("w1", request)
 	if _, isRefusal := errors.AsType[*topology.RefusalError](err); !isRefusal {
-		t.Errorf("expected a refusal, got %v", err)
+		t.Errorf("expected a refusal, actual %v", err)
 	}
 }
 

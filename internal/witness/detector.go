@@ -102,7 +102,7 @@ func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint) {
 	}
 }
 
-// handlePrimaryReply judges the process alone. A new primary that does not know
+// handlePrimaryReply evaluates the process alone. A new primary that does not know
 // its appointment yet is reachable.
 func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
 	d, report := &c.detector, reply.Report

@@ -16,8 +16,8 @@ const (
 	successorTimeout = 100 * time.Millisecond
 )
 
-// obstacle is something that the cluster waits for, and the command that would end the wait.
-type obstacle struct {
+// blocker is something that the cluster waits for, and the command that would end the wait.
+type blocker struct {
 	description string
 	command     string
 }
@@ -37,7 +37,7 @@ func (c *Core) isPrimarySuspected() bool {
 func (c *Core) mustYieldToRound(change topology.Change) bool {
 	active := c.leadership.round
 	return change.Kind.GetOrigin() == topology.OriginOperator && !change.Kind.IsOverride() && c.isPrimarySuspected() &&
-		(active == nil || !c.isRoundMature(active))
+		(active == nil || !c.isRoundComplete(active))
 }
 
 // advanceFailover keeps a round going while any witness suspects the primary,
@@ -45,7 +45,7 @@ func (c *Core) mustYieldToRound(change topology.Change) bool {
 func (c *Core) advanceFailover() {
 	leading := c.leadership
 	if !c.isPrimarySuspected() || c.replica.Halt != nil {
-		leading.round, leading.obstacle = nil, obstacle{}
+		leading.round, leading.blocker = nil, blocker{}
 		return
 	}
 	if !c.canProposeChange() {
@@ -55,21 +55,21 @@ func (c *Core) advanceFailover() {
 		leading.round = c.startRound()
 	}
 	found := c.attemptAppointment(leading.round)
-	if c.hasElapsed(leading.round.since, maturityTimeout) && found != leading.obstacle {
-		if leading.obstacle = found; found.description != "" {
+	if c.hasElapsed(leading.round.since, roundTimeout) && found != leading.blocker {
+		if leading.blocker = found; found.description != "" {
 			c.logger.Warn("cannot appoint a primary", "reason", found.description, "command", found.command)
 		}
 	}
 }
 
-func (c *Core) attemptAppointment(active *round) obstacle {
+func (c *Core) attemptAppointment(active *round) blocker {
 	current, evidence := c.getConfiguration(), c.collectEvidence(active)
 	if current.CountVotes(evidence.Votes) < current.GetMajority() {
-		return obstacle{}
+		return blocker{}
 	}
 	if current.IsFailoverPaused(c.now) {
 		until := current.FailoverPausedUntil.Format(time.RFC3339)
-		return obstacle{fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until), commandResumeFailover}
+		return blocker{fmt.Sprintf("primary %s is unreachable, but failover is paused until %s", c.getPrimaryMember().Name, until), commandResumeFailover}
 	}
 	change := c.newOwnChange(topology.KindFailover)
 	if change.Evidence = evidence; current.Term != 0 {
@@ -77,13 +77,13 @@ func (c *Core) attemptAppointment(active *round) obstacle {
 	}
 	successor, isDecided := c.chooseSuccessor(active)
 	if !isDecided {
-		return obstacle{}
+		return blocker{}
 	}
 	if change.Successor = successor; successor == (topology.Process{}) {
 		return c.attemptRecovery(active, change)
 	}
 	c.proposeChange(change)
-	return obstacle{}
+	return blocker{}
 }
 
 // chooseSuccessor returns the first synchronous standby whose process still runs
@@ -106,12 +106,12 @@ func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDec
 
 // attemptRecovery compares the disks of the whole commit set. It first gives the
 // other members time to report the saved offsets that they know.
-func (c *Core) attemptRecovery(active *round, change topology.Change) obstacle {
+func (c *Core) attemptRecovery(active *round, change topology.Change) blocker {
 	current := c.getConfiguration()
 	c.widenRound(active)
 	change.Kind = topology.KindRecover
 	if _, err := current.ChooseBestLog(change.Kind, change.Evidence); err != nil {
-		found := obstacle{description: "no primary can be appointed: " + err.Error()}
+		found := blocker{description: "no primary can be appointed: " + err.Error()}
 		if _, err := current.ChooseBestLog(topology.KindTrustDisks, change.Evidence); err == nil {
 			found.command = commandTrustDisks
 		} else if _, err := current.ChooseBestLog(topology.KindAllowDataLoss, change.Evidence); err == nil {
@@ -119,8 +119,8 @@ func (c *Core) attemptRecovery(active *round, change topology.Change) obstacle {
 		}
 		return found
 	}
-	if c.hasAllReports(active) || c.hasElapsed(active.widenedAt, stragglerTimeout) {
+	if c.hasAllReports(active) || c.hasElapsed(active.widenedAt, lateReplyTimeout) {
 		c.proposeChange(change)
 	}
-	return obstacle{}
+	return blocker{}
 }

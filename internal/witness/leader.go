@@ -37,13 +37,13 @@ type leadership struct {
 	// suspectedAt is when a witness last suspected the primary of suspectedTerm.
 	suspectedAt   time.Time
 	suspectedTerm ids.Term
-	// obstacle is why the last mature round appointed nobody.
-	obstacle obstacle
+	// blocker is why the last complete round appointed nobody.
+	blocker blocker
 }
 
 func (l *leadership) beginEpoch() {
 	l.changeInFlight, l.haltInFlight = false, false
-	l.round, l.obstacle = nil, obstacle{}
+	l.round, l.blocker = nil, blocker{}
 }
 
 // canProposeChange reports whether the applied configuration is the last one in the log.
@@ -94,7 +94,7 @@ func (c *Core) proposeCommand(proposed command) bool {
 
 func (c *Core) tickLeadership() {
 	if c.leadership.round != nil {
-		c.solicitRound(c.leadership.round)
+		c.sendRoundRequests(c.leadership.round)
 	}
 	c.recordSavedOffset()
 	c.promoteLearner()

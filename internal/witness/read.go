@@ -92,7 +92,7 @@ func (c *Core) completeReads() {
 }
 
 func (c *Core) newUnavailableError() error {
-	if found := c.findObstacle(); found.description != "" {
+	if found := c.findBlocker(); found.description != "" {
 		return fmt.Errorf("%w: %s", ErrUnavailable, found.description)
 	}
 	return ErrUnavailable

@@ -11,10 +11,10 @@ import (
 const (
 	// roundLifetime bounds the age of the votes and reports behind a decision.
 	roundLifetime = 2 * time.Second
-	// stragglerTimeout is how long a decision waits for replies that it can do without.
-	stragglerTimeout = 250 * time.Millisecond
-	// maturityTimeout is the age at which a round takes silence for absence.
-	maturityTimeout = 2 * stragglerTimeout
+	// lateReplyTimeout is how long a decision waits for replies that it can do without.
+	lateReplyTimeout = 250 * time.Millisecond
+	// roundTimeout is the age at which a round treats a silent process as unreachable.
+	roundTimeout = 2 * lateReplyTimeout
 )
 
 // round collects votes from the witnesses and reports from the data nodes. Its
@@ -46,7 +46,7 @@ func (c *Core) startRound() *round {
 		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now,
 		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{},
 	}
-	c.solicitRound(started)
+	c.sendRoundRequests(started)
 	return started
 }
 
@@ -57,11 +57,11 @@ func (c *Core) isRoundCurrent(candidate *round) bool {
 func (c *Core) widenRound(active *round) {
 	if active.widenedAt.IsZero() {
 		active.widenedAt = c.now
-		c.solicitRound(active)
+		c.sendRoundRequests(active)
 	}
 }
 
-func (c *Core) solicitRound(active *round) {
+func (c *Core) sendRoundRequests(active *round) {
 	for _, witness := range c.getConfiguration().Witnesses {
 		if witness.ID != c.group.id && !witness.Learner {
 			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: &voteRequest{Nonce: active.nonce, Epoch: active.epoch}})
@@ -143,9 +143,9 @@ func (c *Core) collectEvidence(active *round) *topology.Evidence {
 	return evidence
 }
 
-// isRoundMature reports whether no further reply is to be expected.
-func (c *Core) isRoundMature(active *round) bool {
-	return c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.since, maturityTimeout)
+// isRoundComplete reports whether no further reply is to be expected.
+func (c *Core) isRoundComplete(active *round) bool {
+	return c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.since, roundTimeout)
 }
 
 // hasAllReports reports whether every probed member replied or is known to be down.

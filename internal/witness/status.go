@@ -56,7 +56,7 @@ func (s Status) IsVoting() bool {
 
 // GetStatus returns this witness's view as of its last event.
 func (c *Core) GetStatus() Status {
-	found := c.findObstacle()
+	found := c.findBlocker()
 	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks(), WaitingFor: found.description, Command: found.command}
 	if c.replica != nil {
 		status.Epoch, status.Term = c.getConfiguration().Epoch, c.getConfiguration().Term
@@ -90,29 +90,29 @@ func (c *Core) getState() State {
 	}
 }
 
-func (c *Core) findObstacle() obstacle {
+func (c *Core) findBlocker() blocker {
 	self := c.options.Self
 	switch state := c.getState(); {
 	case state == StateNotMember:
-		return obstacle{fmt.Sprintf("%s at %s is not a witness of this cluster", self.Name, self.Address), "epochlog witness add " + self.Name}
+		return blocker{fmt.Sprintf("%s at %s is not a witness of this cluster", self.Name, self.Address), "epochlog witness add " + self.Name}
 	case state == StateRestarting:
 		return c.describeRestart()
 	case c.findLeader() == nil:
 		current := c.getConfiguration()
-		return obstacle{description: fmt.Sprintf("changes and failover wait until %d of the %d voting witnesses are running and can reach each other",
+		return blocker{description: fmt.Sprintf("changes and failover wait until %d of the %d voting witnesses are running and can reach each other",
 			current.GetMajority(), current.CountVoters())}
 	case c.replica.Halt != nil:
-		return obstacle{c.describeHalt(*c.replica.Halt), commandTrustDisks}
+		return blocker{c.describeHalt(*c.replica.Halt), commandTrustDisks}
 	case state == StateLeader:
-		return c.leadership.obstacle
+		return c.leadership.blocker
 	default:
-		return obstacle{}
+		return blocker{}
 	}
 }
 
-func (c *Core) describeRestart() obstacle {
+func (c *Core) describeRestart() blocker {
 	name := c.options.Self.Name
-	found := obstacle{description: name + " restarted, and waits to be admitted by the other witnesses"}
+	found := blocker{description: name + " restarted, and waits to be admitted by the other witnesses"}
 	if c.isAdmissionExpected() {
 		return found
 	}

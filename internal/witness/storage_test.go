@@ -99,7 +99,7 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 		"already exists":                        Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
 	} {
 		if actual == nil || !strings.Contains(actual.Error(), expected) {
-			t.Errorf("expected an error with %q, got %v", expected, actual)
+			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
 }

@@ -140,7 +140,7 @@ func (c *Core) tickSubmissions() {
 		if pending.forwarded != nil {
 			c.sendToLeader(message{Forward: pending.forwarded})
 		} else if pending.round != nil {
-			c.solicitRound(pending.round)
+			c.sendRoundRequests(pending.round)
 		}
 	}
 }

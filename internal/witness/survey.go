@@ -5,7 +5,7 @@ import (
 	"github.com/epochlog/epochlog/internal/topology"
 )
 
-// Evidence is what an operator needs to judge an override.
+// Evidence is what an operator needs to assess an override.
 type Evidence struct {
 	// Votes maps each witness that finds the primary unreachable to its reason.
 	Votes map[string]string `json:"votes"`
@@ -43,7 +43,7 @@ func (c *Core) surveyCluster(pending *submission) bool {
 	if change.Kind.IsOverride() {
 		c.widenRound(active)
 	}
-	return c.isRoundMature(active)
+	return c.isRoundComplete(active)
 }
 
 func (c *Core) getKnownSavedOffset() ids.Offset {

@@ -52,7 +52,7 @@ func sendBytes(c *clustertest.Cluster, cluster ids.ClusterID, service wire.Servi
 	}
 }
 
-func TestBadInputIsRefusedAndDisturbsNobody(t *testing.T) {
+func TestBadInputIsRefusedAndAffectsNoOtherClient(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, nil)
 	options, err := client.LoadOptions(c.GetContextPath())
@@ -62,13 +62,13 @@ func TestBadInputIsRefusedAndDisturbsNobody(t *testing.T) {
 	c.Must(err)
 	defer bystander.Close()
 	var appendCount client.Offset
-	expectUndisturbed := func() {
+	expectAppendSucceeds := func() {
 		t.Helper()
 		_, err := bystander.AppendAt(c.NewContext(), appendCount, []byte("good"))
 		c.Must(err)
 		appendCount++
 	}
-	expectUndisturbed()
+	expectAppendSucceeds()
 
 	newAppend := func(payload []byte) []byte {
 		return (&wire.Append{Sequence: 1, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}).AppendFrame(nil)
@@ -91,7 +91,7 @@ func TestBadInputIsRefusedAndDisturbsNobody(t *testing.T) {
 		if failure, _ := errors.AsType[*wire.Error](sendBytes(c, input.cluster, input.service, input.frames)); failure == nil || failure.Code != input.expected || failure.Message == "" {
 			t.Errorf("%s gave %+v, expected the code %v with a message", input.name, failure, input.expected)
 		}
-		expectUndisturbed()
+		expectAppendSucceeds()
 	}
 
 	c.MustRun("", "cert", "issue", "--role", "reader", "reporter")
@@ -111,7 +111,7 @@ func TestBadInputIsRefusedAndDisturbsNobody(t *testing.T) {
 		{1, "lock", "", "node --config main-1/config.toml"},
 	} {
 		s.expectStatus(input.status, input.text, input.stdin, input.commandLine)
-		expectUndisturbed()
+		expectAppendSucceeds()
 	}
 	if actual, expected := c.MustRun("", "read"), strings.Repeat("good\n", int(appendCount)); actual != expected {
 		t.Fatalf("the log is %.200q, expected %q", actual, expected)
@@ -147,9 +147,9 @@ func TestBusyWriterMeetsBackpressureAndStarvesNobody(t *testing.T) {
 		return nil
 	})
 	// The busy writer does not stop before these are saved.
-	quiet := c.NewClient()
+	lightWriter := c.NewClient()
 	for range 5 {
-		_, err := quiet.Append(c.NewContext(), []byte("quiet"))
+		_, err := lightWriter.Append(c.NewContext(), []byte("light"))
 		c.Must(err)
 	}
 	isStopping.Store(true)

@@ -1,5 +1,5 @@
 // Package fault tests the promises on real processes. Most tests run under the
-// load of package faults, whose checker judges every call and every epoch; the
+// load of package faults, whose checker verifies every call and every epoch; the
 // test itself asserts only what is particular to its scenario.
 package fault
 

@@ -28,7 +28,7 @@ func TestRetryIsStoredOnceAcrossFailover(t *testing.T) {
 	cluster.Must(cluster.Pause("main-3", "east-1"))
 	pending := callProcess(t, cluster, "main-1", http.MethodPost, pendingPath+"&sequence=1&timeout=300ms", "pending")
 	if pending.Outcome != "unknown" {
-		t.Fatalf("an append that cannot be saved got %s, expected outcome unknown", pending.body)
+		t.Fatalf("an append that cannot be saved received %s, expected outcome unknown", pending.body)
 	}
 	cluster.Must(cluster.Kill("main-1"))
 	cluster.Must(cluster.Resume("main-3", "east-1"))
@@ -38,12 +38,12 @@ func TestRetryIsStoredOnceAcrossFailover(t *testing.T) {
 		for range 2 {
 			actual := callProcess(t, cluster, successor, http.MethodPost, retry.path+"&sequence=1", retry.body)
 			if actual.Outcome != "saved" || actual.Offset != uint64(expectedOffset) {
-				t.Errorf("retry of %q got %s, expected offset %d", retry.body, actual.body, expectedOffset)
+				t.Errorf("retry of %q received %s, expected offset %d", retry.body, actual.body, expectedOffset)
 			}
 		}
 	}
 	if conflict := callProcess(t, cluster, successor, http.MethodPost, "/v1/records?expected_offset=1", "refused"); !strings.Contains(conflict.body, `"saved_offset":2`) {
-		t.Errorf("a conditional append got %s, expected a conflict at saved offset 2", conflict.body)
+		t.Errorf("a conditional append received %s, expected a conflict at saved offset 2", conflict.body)
 	}
 	if actual := cluster.MustRun("", "read"); actual != "acknowledged\npending\n" {
 		t.Errorf("log is %q, expected each record once", actual)

@@ -27,8 +27,8 @@ var (
 
 const pgbenchScale = "30"
 
-// contender is a database with one way to replicate its commits.
-type contender struct {
+// setup is a database with one way to replicate its commits.
+type setup struct {
 	name    string
 	primary *server
 }
@@ -48,14 +48,14 @@ func TestPgbenchComparison(t *testing.T) {
 	template.stop(syscall.SIGINT)
 	bridged, contextPath := startWithReceiver(i)
 	bridged.primary.takeBackup("backup")
-	contenders := []contender{startWithStandbys(i), bridged}
+	setups := []setup{startWithStandbys(i), bridged}
 	syscall.Sync()
 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "clients\treplication\ttransactions/s\tp50 ms\tp99 ms\tmean COMMIT ms\tflush p50 ms")
 	for clientCount := range strings.SplitSeq(*pgbenchClients, ",") {
 		for range *pgbenchRounds {
-			for _, current := range contenders {
+			for _, current := range setups {
 				flushLatency := measureFlush(i)
 				fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\n", clientCount, current.name, runPgbench(current.primary, clientCount), flushLatency.Seconds()*1000)
 			}
@@ -98,7 +98,7 @@ func startTuned(i *installation, name string, settings ...string) *server {
 	return i.startServer(name, append(settings, "shared_buffers=1GB", "max_wal_size=8GB", "checkpoint_timeout=1h", "wal_keep_size=1GB", "max_connections=300")...)
 }
 
-func startWithStandbys(i *installation) contender {
+func startWithStandbys(i *installation) setup {
 	i.copyDirectory("template", "native")
 	primary := startTuned(i, "native", "synchronous_standby_names=FIRST 2 (standby1, standby2)").awaitWritable()
 	for _, name := range []string{"standby1", "standby2"} {
@@ -106,10 +106,10 @@ func startWithStandbys(i *installation) contender {
 		startTuned(i, name, "primary_conninfo="+primary.dsn+" application_name="+name)
 	}
 	primary.awaitSynchronousStandbys(2)
-	return contender{name: "two native standbys", primary: primary}
+	return setup{name: "two native standbys", primary: primary}
 }
 
-func startWithReceiver(i *installation) (bridged contender, contextPath string) {
+func startWithReceiver(i *installation) (bridged setup, contextPath string) {
 	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
 	layout.Policy.History = topology.HistoryWindow{UntilTrim: true}
 	cluster, err := devcluster.Open(devcluster.Options{Directory: i.t.TempDir(), Executable: clustertest.GetBinary(i.t), DirectLocal: true, Topology: layout})
@@ -119,7 +119,7 @@ func startWithReceiver(i *installation) (bridged contender, contextPath string) 
 	primary := startTuned(i, "bridged", synchronousSetting).awaitWritable()
 	startReceiver(i.t, cluster.GetContextPath(), primary)
 	primary.awaitSynchronousStandbys(1)
-	return contender{name: "epochlog", primary: primary}, cluster.GetContextPath()
+	return setup{name: "epochlog", primary: primary}, cluster.GetContextPath()
 }
 
 // runPgbench returns the table cells of one measurement.

@@ -27,7 +27,7 @@ func TestPostgresRestore(t *testing.T) {
 	transactions := startLoad(primary, 4)
 	primary.takeBackup("backup")
 
-	for _, disturb := range []func(){
+	for _, injectFault := range []func(){
 		func() { cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-2")) },
 		func() { cluster.Must(cluster.AddStandby(cluster.NewContext(), "east-3", "east")) },
 		func() { cluster.Must(cluster.Kill(cluster.GetStatus().Primary)) },
@@ -44,7 +44,7 @@ func TestPostgresRestore(t *testing.T) {
 		},
 	} {
 		transactions.awaitProgress()
-		disturb()
+		injectFault()
 	}
 	transactions.awaitProgress()
 

@@ -104,7 +104,7 @@ func (r *scheduleRun) destroyDatabaseDuringFaults() {
 	defer cancel()
 	scheduling.Go(func() { r.injector.RunSchedule(ctx, schedule) })
 	for end := time.Now().Add(duration); time.Until(end) > 0; time.Sleep(min(time.Until(end), r.pickDuration(maxReceiverFaultInterval))) {
-		r.disturbReceiver()
+		r.injectReceiverFault()
 	}
 	r.receiver.stop(syscall.SIGKILL)
 	r.database.stop(syscall.SIGQUIT)
@@ -112,7 +112,7 @@ func (r *scheduleRun) destroyDatabaseDuringFaults() {
 	scheduling.Wait()
 }
 
-func (r *scheduleRun) disturbReceiver() {
+func (r *scheduleRun) injectReceiverFault() {
 	if r.receiver.hasExited() {
 		r.t.Fatalf("the receiver exited with %v", r.receiver.command.ProcessState)
 	}

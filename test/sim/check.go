@@ -21,7 +21,7 @@ const (
 	checkOperators    check = "operator results"
 	checkFailover     check = "failover"
 	checkHolds        check = "holds"
-	checkZombies      check = "zombies"
+	checkNonMembers   check = "non-members"
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"
 	checkProgress     check = "progress"

@@ -79,7 +79,7 @@ func (s *simulation) checkCompletion(completed *call, offset ids.Offset, err err
 // offsetQuery is a request whose answer states the end of the saved log.
 type offsetQuery struct {
 	timeline *timeline
-	// lowest is the saved offset at the moment when the node got the request.
+	// lowest is the saved offset at the moment when the node received the request.
 	lowest ids.Offset
 }
 

@@ -114,7 +114,7 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 	isAdmission := change.Kind == topology.KindAddStandby || change.Kind == topology.KindResyncStandby
 	for _, member := range next.Members {
 		if previous.FindMember(member.ID) == nil && (!isAdmission || uint64(member.ID) < previous.NextID || member.State != topology.StateJoining) {
-			s.fail(checkZombies, "%s admits %s as member %d in state %s", change.Kind, member.Name, member.ID, member.State)
+			s.fail(checkNonMembers, "%s admits %s as member %d in state %s", change.Kind, member.Name, member.ID, member.State)
 		}
 	}
 	if count := len(next.CommitSet); count != len(previous.CommitSet) && count != next.Policy.SyncStandbys+1 {
@@ -137,7 +137,7 @@ func (s *simulation) checkDroppedHold(previous *topology.Configuration, change t
 	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
 	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
 	if s.isProtected(member) && !isLimited && !isFilling {
-		s.fail(checkHolds, "%s was stranded with an intact disk: %s", member.Name, change.Reason)
+		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
 	}
 	if isLimited || isFilling {
 		s.count("hold was dropped for lack of space")

@@ -155,10 +155,10 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 // is no older than its process.
 func (n *nodeShell) checkMembership(action string) {
 	if n.configuration == nil || n.configuration.Epoch < n.epochAtStart {
-		n.sim.fail(checkZombies, "%s %s before it knew epoch %d, in which it started", n.boot, action, n.epochAtStart)
+		n.sim.fail(checkNonMembers, "%s %s before it knew epoch %d, in which it started", n.boot, action, n.epochAtStart)
 	}
 	if member := n.configuration.FindMember(n.core.GetIdentity().Member); member == nil || member.Address != n.host.Address {
-		n.sim.fail(checkZombies, "%s %s, and is not a member in epoch %d", n.boot, action, n.configuration.Epoch)
+		n.sim.fail(checkNonMembers, "%s %s, and is not a member in epoch %d", n.boot, action, n.configuration.Epoch)
 	}
 }
 
@@ -181,7 +181,7 @@ func (n *nodeShell) checkReadable(view *replication.ReadView) {
 func (n *nodeShell) checkShipTarget(end *linkEnd) {
 	if address := end.link.Peer.Address; address != "" {
 		if member := n.core.GetConfiguration().FindMemberByName(end.link.Peer.Name); member == nil || member.Address != address {
-			n.sim.fail(checkZombies, "%s sends to %s, which is not a member in its epoch", n.boot, address)
+			n.sim.fail(checkNonMembers, "%s sends to %s, which is not a member in its epoch", n.boot, address)
 		}
 	}
 }

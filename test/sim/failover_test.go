@@ -113,10 +113,10 @@ func TestLogsConvergeAfterQuickFailoversWithUnsavedTails(t *testing.T) {
 
 func TestOnlyALongFreezeOfThePrimaryCausesFailover(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
-		freeze := func(duration time.Duration, victims ...*host) {
-			applyToEach(victims, (*host).pauseProcess)
+		freeze := func(duration time.Duration, faultTargets ...*host) {
+			applyToEach(faultTargets, (*host).pauseProcess)
 			c.runFor(duration)
-			applyToEach(victims, (*host).resumeProcess)
+			applyToEach(faultTargets, (*host).resumeProcess)
 		}
 		term := c.getNewest().Term
 		freeze(1500*time.Millisecond, c.n1)

@@ -19,9 +19,9 @@ func (s *simulation) recordProposal(change *topology.Change) {
 	}
 }
 
-func (s *simulation) recordDataLoss(victim *host) {
-	victim.disk.hasRegressed = true
-	if victim.kind == kindNode {
+func (s *simulation) recordDataLoss(faultTarget *host) {
+	faultTarget.disk.hasRegressed = true
+	if faultTarget.kind == kindNode {
 		s.hasLostDisk = true
 		return
 	}
@@ -34,10 +34,10 @@ func (s *simulation) recordDataLoss(victim *host) {
 	}
 }
 
-// mayDestroyData reports whether the fault model lets victim lose data now.
-func (s *simulation) mayDestroyData(victim *host) bool {
-	if victim.kind == kindWitness {
-		return s.mayDestroyWitnessData(victim)
+// mayDestroyData reports whether the fault model lets faultTarget lose data now.
+func (s *simulation) mayDestroyData(faultTarget *host) bool {
+	if faultTarget.kind == kindWitness {
+		return s.mayDestroyWitnessData(faultTarget)
 	}
 	if s.mayHaveSingleCopy {
 		return false // Any node may yet be the whole commit set.
@@ -48,7 +48,7 @@ func (s *simulation) mayDestroyData(victim *host) bool {
 	for _, commitSet := range append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...) {
 		if !slices.ContainsFunc(commitSet, func(entry topology.Process) bool {
 			other := s.getMemberHost(entry.Member)
-			return other != victim && s.isDiskIntact(other)
+			return other != faultTarget && s.isDiskIntact(other)
 		}) {
 			return false
 		}
@@ -58,9 +58,9 @@ func (s *simulation) mayDestroyData(victim *host) bool {
 
 // mayFlipBit keeps one segment from being damaged on two nodes. Nobody knows of
 // such damage, so a swap could make those two the whole commit set.
-func (s *simulation) mayFlipBit(victim *host, path string) bool {
-	return s.mayDestroyData(victim) && !slices.ContainsFunc(s.listHosts(kindNode), func(other *host) bool {
-		return other != victim && other.hasFlippedBit() && slices.ContainsFunc(other.disk.flips, func(flip bitFlip) bool { return flip.path == path })
+func (s *simulation) mayFlipBit(faultTarget *host, path string) bool {
+	return s.mayDestroyData(faultTarget) && !slices.ContainsFunc(s.listHosts(kindNode), func(other *host) bool {
+		return other != faultTarget && other.hasFlippedBit() && slices.ContainsFunc(other.disk.flips, func(flip bitFlip) bool { return flip.path == path })
 	})
 }
 
@@ -71,16 +71,16 @@ func (s *simulation) isDiskIntact(h *host) bool {
 // mayDestroyWitnessData leaves a majority of the voters with intact disks. A
 // witness that was ever the only voter would, with a disk from that time, have
 // nobody to ask.
-func (s *simulation) mayDestroyWitnessData(victim *host) bool {
+func (s *simulation) mayDestroyWitnessData(faultTarget *host) bool {
 	for _, past := range s.epochs {
-		if self := past.configuration.FindWitnessByName(victim.Name); self != nil && !self.Learner && past.configuration.CountVoters() == 1 {
+		if self := past.configuration.FindWitnessByName(faultTarget.Name); self != nil && !self.Learner && past.configuration.CountVoters() == 1 {
 			return false
 		}
 	}
 	newest := s.getNewest()
 	regressedCount := 0
 	for _, witness := range newest.Witnesses {
-		if h := s.hostsByAddress[witness.Address]; h == victim || h.disk.hasRegressed {
+		if h := s.hostsByAddress[witness.Address]; h == faultTarget || h.disk.hasRegressed {
 			regressedCount++
 		}
 	}

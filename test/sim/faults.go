@@ -118,20 +118,20 @@ func (s *simulation) scheduleRestart(h *host) {
 	}
 }
 
-func (s *simulation) crashHost(victim *host, crash func(*host)) {
-	crash(victim)
-	s.scheduleRestart(victim)
+func (s *simulation) crashHost(faultTarget *host, crash func(*host)) {
+	crash(faultTarget)
+	s.scheduleRestart(faultTarget)
 }
 
 // cutPower may bring a host back with an old or empty disk, if the seed has
 // that fault too.
-func (s *simulation) cutPower(victims []*host) {
-	for _, victim := range victims {
-		s.crashHost(victim, (*host).cutPower)
+func (s *simulation) cutPower(faultTargets []*host) {
+	for _, faultTarget := range faultTargets {
+		s.crashHost(faultTarget, (*host).cutPower)
 	}
 	if s.isEnabled("old node disk") || s.isEnabled("old witness disk") {
 		for range s.random.IntN(3) {
-			s.loseDisk(drawElement(s.random, victims...), s.drawChance(0.7))
+			s.loseDisk(drawElement(s.random, faultTargets...), s.drawChance(0.7))
 		}
 	}
 }
@@ -158,18 +158,18 @@ func (s *simulation) injectIOError() {
 
 // scheduleLatePowerCut reveals whether a process that restarted after a failed
 // sync has trusted what the kernel had only cached.
-func (s *simulation) scheduleLatePowerCut(victim *host) {
+func (s *simulation) scheduleLatePowerCut(faultTarget *host) {
 	s.schedule(s.drawFaultDuration()+s.drawDuration(0, time.Second), func() {
 		if !s.isHealed && s.restartsProcesses {
-			s.crashHost(victim, (*host).cutPower)
+			s.crashHost(faultTarget, (*host).cutPower)
 		}
 	})
 }
 
 func (s *simulation) injectPause() {
-	victim := s.drawServer()
-	victim.pauseProcess()
-	s.scheduleUndo(victim.resumeProcess)
+	faultTarget := s.drawServer()
+	faultTarget.pauseProcess()
+	s.scheduleUndo(faultTarget.resumeProcess)
 }
 
 func (s *simulation) injectPartition() {
@@ -233,36 +233,36 @@ func (s *simulation) drawSocket() *socket {
 }
 
 func (s *simulation) breakConnection() {
-	if victim := s.drawSocket(); victim != nil {
-		victim.breakConnection(s.drawChance(0.5))
+	if faultTarget := s.drawSocket(); faultTarget != nil {
+		faultTarget.breakConnection(s.drawChance(0.5))
 	}
 }
 
 func (s *simulation) stallConnection() {
-	if victim := s.drawSocket(); victim != nil {
-		victim.stalledUntil = min(s.now+s.drawFaultDuration(), s.faultsEndAt)
+	if faultTarget := s.drawSocket(); faultTarget != nil {
+		faultTarget.stalledUntil = min(s.now+s.drawFaultDuration(), s.faultsEndAt)
 	}
 }
 
 func (s *simulation) injectSlowLink() {
-	victim := s.drawNode()
-	victim.bytesPerSecond = s.maxRecordBytes * drawElement(s.random, 10, 100)
-	s.scheduleUndo(func() { victim.bytesPerSecond = 0 })
+	faultTarget := s.drawNode()
+	faultTarget.bytesPerSecond = s.maxRecordBytes * drawElement(s.random, 10, 100)
+	s.scheduleUndo(func() { faultTarget.bytesPerSecond = 0 })
 }
 
 func (s *simulation) injectSlowDisk() {
-	victim := s.drawNode().disk
-	victim.syncFactor = drawElement(s.random, 10, 100, 500)
-	s.scheduleUndo(func() { victim.syncFactor = 1 })
+	faultTarget := s.drawNode().disk
+	faultTarget.syncFactor = drawElement(s.random, 10, 100, 500)
+	s.scheduleUndo(func() { faultTarget.syncFactor = 1 })
 }
 
 // fillDisk is another program that takes the space above the reserve, or all of it.
 func (s *simulation) fillDisk() {
-	victim := s.drawNode()
-	filled := victim.disk
+	faultTarget := s.drawNode()
+	filled := faultTarget.disk
 	freeBytes := drawElement(s.random, s.reserveBytes, s.reserveBytes+8<<10, 4<<10, 0)
 	s.hasSmallDisk, filled.isOvercommitted = true, filled.isOvercommitted || freeBytes < s.reserveBytes
-	s.trace(victim, "disk has %d bytes free", freeBytes)
+	s.trace(faultTarget, "disk has %d bytes free", freeBytes)
 	filled.memory.SetCapacity(filled.memory.GetUsedBytes() + freeBytes)
 	s.scheduleUndo(func() {
 		filled.memory.SetCapacity(s.diskBytes)
@@ -277,73 +277,73 @@ func (s *simulation) saveImageAfterCrash(h *host) {
 	}
 }
 
-func (s *simulation) loseDisk(victim *host, restoresImage bool) {
+func (s *simulation) loseDisk(faultTarget *host, restoresImage bool) {
 	switch {
-	case !s.mayDestroyData(victim):
+	case !s.mayDestroyData(faultTarget):
 		s.count("fault was outside the fault model")
 		return
-	case restoresImage && len(victim.images) > 0:
+	case restoresImage && len(faultTarget.images) > 0:
 		s.count("disk was rolled back")
-		victim.restoreImage(s.random.IntN(len(victim.images)))
+		faultTarget.restoreImage(s.random.IntN(len(faultTarget.images)))
 	case restoresImage:
-		victim.saveImage()
+		faultTarget.saveImage()
 		s.schedule(s.drawFaultDuration(), func() {
-			if !s.isHealed && len(victim.images) > 0 {
-				s.loseDisk(victim, true)
+			if !s.isHealed && len(faultTarget.images) > 0 {
+				s.loseDisk(faultTarget, true)
 			}
 		})
 		return
 	default:
 		s.count("disk was wiped")
-		victim.wipeDisk()
+		faultTarget.wipeDisk()
 	}
-	s.scheduleRestart(victim)
+	s.scheduleRestart(faultTarget)
 }
 
-// destroyNode loses a machine for good. An operator replaces it once the faults end.
+// destroyNode loses a machine permanently. An operator replaces it once the faults end.
 func (s *simulation) destroyNode() {
 	isAnyDestroyed := slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDestroyed })
-	if victim := s.drawNode(); !isAnyDestroyed && s.mayDestroyData(victim) {
+	if faultTarget := s.drawNode(); !isAnyDestroyed && s.mayDestroyData(faultTarget) {
 		s.count("node was destroyed")
-		victim.cutPower()
-		victim.wipeDisk()
-		victim.isDestroyed = true
+		faultTarget.cutPower()
+		faultTarget.wipeDisk()
+		faultTarget.isDestroyed = true
 	}
 }
 
 // injectBitFlip aims at the bytes in use, and at the last segment above all.
 func (s *simulation) injectBitFlip() {
-	victim := s.drawServer()
-	paths := victim.disk.listSegmentFiles()
+	faultTarget := s.drawServer()
+	paths := faultTarget.disk.listSegmentFiles()
 	if len(paths) > 0 && s.drawChance(0.5) {
 		paths = paths[len(paths)-1:]
 	}
-	if victim.kind == kindWitness {
+	if faultTarget.kind == kindWitness {
 		// A witness reads its file only when it starts.
 		paths = []string{filepath.Join(dataDirectory, "raft.log")}
 	}
 	path := drawElement(s.random, paths...)
-	usedBytes := victim.disk.measureUsedBytes(path)
-	if usedBytes == 0 || !s.mayFlipBit(victim, path) {
+	usedBytes := faultTarget.disk.measureUsedBytes(path)
+	if usedBytes == 0 || !s.mayFlipBit(faultTarget, path) {
 		return
 	}
-	if victim.kind == kindWitness {
-		s.crashHost(victim, (*host).killProcess)
+	if faultTarget.kind == kindWitness {
+		s.crashHost(faultTarget, (*host).killProcess)
 	}
 	s.count("bit was flipped")
-	victim.flipBit(path, s.random.Int64N(8*usedBytes))
+	faultTarget.flipBit(path, s.random.Int64N(8*usedBytes))
 }
 
 // loseSite takes the primary's site away, and has an operator force a failover.
 func (s *simulation) loseSite() {
-	victims := selectElements(s.listSite(s.getPrimaryHost().site), func(h *host) bool { return h.kind == kindNode || s.drawChance(0.3) })
+	faultTargets := selectElements(s.listSite(s.getPrimaryHost().site), func(h *host) bool { return h.kind == kindNode || s.drawChance(0.3) })
 	duration := s.getNewest().Policy.FailureTimeout + s.drawDuration(0, 4*time.Second)
 	if s.drawChance(0.5) {
-		s.scheduleUndoAfter(duration, s.partitionHosts(victims, selectElements(s.listOthers(victims...), func(h *host) bool { return h.kind != kindClient })))
+		s.scheduleUndoAfter(duration, s.partitionHosts(faultTargets, selectElements(s.listOthers(faultTargets...), func(h *host) bool { return h.kind != kindClient })))
 	} else {
-		for _, victim := range victims {
-			victim.cutPower()
-			s.scheduleUndoAfter(drawElement(s.random, duration, duration, 0), victim.startProcess)
+		for _, faultTarget := range faultTargets {
+			faultTarget.cutPower()
+			s.scheduleUndoAfter(drawElement(s.random, duration, duration, 0), faultTarget.startProcess)
 		}
 	}
 	s.overrideFailover(drawElement(s.random, topology.KindTrustDisks, topology.KindAllowDataLoss))

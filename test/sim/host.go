@@ -39,7 +39,7 @@ type host struct {
 	// isPoweredOff makes the host silent. Otherwise a connection to a host
 	// without a running process is refused.
 	isPoweredOff bool
-	// isDestroyed keeps the host off for good.
+	// isDestroyed keeps the host off permanently.
 	isDestroyed bool
 	// bytesPerSecond, if positive, limits each stream toward the host.
 	bytesPerSecond int

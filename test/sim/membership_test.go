@@ -122,22 +122,22 @@ func TestStandbyThatStopsReadingCostsNothing(t *testing.T) {
 
 func TestRemovedNodeStaysOutAfterRestartsAndNameReuse(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
-		zombie, oldID := c.n4, c.findMember(c.n4).ID
-		zombie.saveImage()
-		c.removeStandby(zombie)
+		removedHost, oldID := c.n4, c.findMember(c.n4).ID
+		removedHost.saveImage()
+		c.removeStandby(removedHost)
 		applyToEach(c.listServers(), (*host).cutPower)
-		zombie.restoreImage(0)
+		removedHost.restoreImage(0)
 		applyToEach(c.listServers(), (*host).startProcess)
-		oldTip := zombie.getNode().tip
+		oldTip := removedHost.getNode().tip
 		c.waitForWrites()
 
-		successor := c.addHost(kindNode, zombie.Name, 1)
+		successor := c.addHost(kindNode, removedHost.Name, 1)
 		successor.startProcess()
 		c.addStandby(successor)
 		c.waitForCatchUp(successor)
 		c.require(c.findMember(successor).ID != oldID, "member ID %d was reused", oldID)
 		c.runFor(3 * time.Second)
-		c.require(zombie.getNode().getStatus().Removed && zombie.getNode().tip == oldTip, "the removed node got log, or does not know of its removal")
+		c.require(removedHost.getNode().getStatus().Removed && removedHost.getNode().tip == oldTip, "the removed node received log, or does not know of its removal")
 		c.require(c.getPrimaryHost().getNode().first > oldTip.End().Position, "log is held for the removed node")
 	})
 }

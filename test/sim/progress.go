@@ -16,7 +16,7 @@ import (
 const progressTimeout = 45 * time.Second
 
 // healCluster ends every fault, and starts every member and witness. Removed
-// processes keep running, or stay dead for good.
+// processes keep running, or stay dead permanently.
 func (s *simulation) healCluster() {
 	s.trace(nil, "faults end")
 	s.isHealed, s.control, s.diskBytes = true, controlFaults{}, vfs.DefaultMemoryCapacity
@@ -33,17 +33,17 @@ func (s *simulation) healCluster() {
 	}
 }
 
-// waitUntil runs until findObstacle returns "", and fails with its last result
+// waitUntil runs until findProblem returns "", and fails with its last result
 // if that takes longer than timeout.
-func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, findObstacle func() string) {
+func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, findProblem func() string) {
 	for deadline := s.now + timeout; ; s.runFor(interval) {
-		obstacle := findObstacle()
-		if obstacle == "" {
+		problem := findProblem()
+		if problem == "" {
 			return
 		}
 		if s.now >= deadline {
 			s.traceStatus()
-			s.fail(failed, "after %v, %s", timeout, obstacle)
+			s.fail(failed, "after %v, %s", timeout, problem)
 		}
 	}
 }
@@ -153,8 +153,8 @@ func (s *simulation) findUnfinishedWork() string {
 		}
 	}
 	for _, member := range newest.Members {
-		if obstacle := s.findUnfinishedMemberWork(&member); obstacle != "" {
-			return member.Name + " " + obstacle
+		if problem := s.findUnfinishedMemberWork(&member); problem != "" {
+			return member.Name + " " + problem
 		}
 	}
 	var sharedStart ids.Position
@@ -162,8 +162,8 @@ func (s *simulation) findUnfinishedWork() string {
 		sharedStart = max(sharedStart, s.getMemberHost(member.ID).getNode().first)
 	}
 	for _, member := range newest.Members {
-		if obstacle := s.getMemberHost(member.ID).getNode().verifyDisk(sharedStart); obstacle != "" {
-			return member.Name + " " + obstacle
+		if problem := s.getMemberHost(member.ID).getNode().verifyDisk(sharedStart); problem != "" {
+			return member.Name + " " + problem
 		}
 	}
 	return ""

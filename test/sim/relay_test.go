@@ -60,7 +60,7 @@ func TestTargetsStayFreshWhenTheirRelayFails(t *testing.T) {
 			runScenario(t, enableRelay, func(c *scenario) {
 				relay, targets := c.waitForRelay(c.n4, c.n5, c.n6)
 				c.requireFreshFor(time.Second, 200*time.Millisecond, targets...)
-				c.waitFor("the relay is past its probation", func() bool { return c.now > 4*time.Second })
+				c.waitFor("the relay is past its stabilization period", func() bool { return c.now > 4*time.Second })
 				injectFault(c, relay)
 				c.requireFreshFor(7*time.Second, maxRelayFaultStaleness, targets...)
 				c.requireCount("epoch: drop_hold", 0)
@@ -106,7 +106,7 @@ func TestRelayEngagesBehindLongQueues(t *testing.T) {
 	})
 }
 
-func TestRelayedStandbysStandInForSynchronousOnes(t *testing.T) {
+func TestRelayedStandbysReplaceSynchronousOnes(t *testing.T) {
 	runScenario(t, enableRelay, func(c *scenario) {
 		c.waitForRelay(c.n4, c.n5, c.n6)
 		since := c.now

@@ -13,7 +13,7 @@ import (
 // tracer records what happens. Tracing draws no random number, so a run is the
 // same with it and without.
 type tracer struct {
-	// output is nil unless a trace is wanted.
+	// output is nil unless a trace is requested.
 	output io.Writer
 	// tracesMessages adds every message between servers.
 	tracesMessages bool

@@ -73,7 +73,7 @@ func TestWipedWitnessDoesNotHelpToReuseAnEpoch(t *testing.T) {
 		c.runFor(3 * time.Second)
 		second := c.submitChange(uninformed[0], topology.Change{Kind: topology.KindRemoveStandby, Name: "n5"})
 		c.waitFor("the second removal is answered", func() bool { return second.isAnswered })
-		c.require(second.err != nil && c.getNewest().Epoch == epoch, "the second removal got %v", second.err)
+		c.require(second.err != nil && c.getNewest().Epoch == epoch, "the second removal received %v", second.err)
 		c.require(wiped.getWitness().core.GetStatus().State == witness.StateRestarting, "the wiped witness has joined the group")
 	})
 }
@@ -88,7 +88,7 @@ func TestWritesContinueWithoutAMajorityOfWitnesses(t *testing.T) {
 		c.n1.killProcess()
 		c.runFor(5 * time.Second)
 		status := survivor.getWitness().core.GetStatus()
-		c.require(removal.err != nil && c.getNewest().Epoch == epoch, "the removal got %v, and the epoch is %d", removal.err, c.getNewest().Epoch)
+		c.require(removal.err != nil && c.getNewest().Epoch == epoch, "the removal received %v, and the epoch is %d", removal.err, c.getNewest().Epoch)
 		c.require(!status.Quorum && strings.Contains(status.WaitingFor, "changes and failover wait"), "the status is %+v", status)
 	})
 }
