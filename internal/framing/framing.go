@@ -167,8 +167,8 @@ func newBase64Splitter() bufio.SplitFunc {
 		if line == nil {
 			return advance, nil, err
 		}
-		// The decoder skips "\r". An editor may have added a byte order mark.
-		decoded, err = base64.StdEncoding.AppendDecode(decoded[:0], bytes.TrimPrefix(line, []byte("\ufeff")))
+		// An editor may have added a byte order mark or white space.
+		decoded, err = base64.StdEncoding.AppendDecode(decoded[:0], bytes.Trim(line, "\ufeff \t\r"))
 		return advance, decoded, err
 	}
 }

@@ -34,6 +34,7 @@ func TestRecords(t *testing.T) {
 		{Lines, "a\n" + strings.Repeat("x", 100), []string{"a"}, "the limit is 8 bytes"},
 		{NUL, "a\nb\x00c\x00", []string{"a\nb", "c"}, ""},
 		{Base64, "\ufeffYQ==\r\n\r\nMTIzNDU2Nzg=", []string{"a", "", "12345678"}, ""},
+		{Base64, "YQ== \n\t\n Yg==\n", []string{"a", "", "b"}, ""},
 		{Base64, "YQ==\n!\n", []string{"a"}, "illegal base64"},
 		{Length, "\x00\x00\x00\x00\x00\x00\x00\x0812345678", []string{"", "12345678"}, ""},
 		{Length, "\x00\x00\x00\x02a", nil, "ends inside a record"},
