@@ -4,6 +4,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // Names become directory names, certificate names and metric labels.
@@ -68,11 +69,25 @@ func (c *Configuration) checkNewProcess(name, site, address string) error {
 		if member.Name == name || member.Address == address {
 			return Refuse("data node %s (site %s, address %s) already has that name or address", member.Name, member.Site, member.Address)
 		}
+		if err := checkSiteCase(site, member.Name, member.Site); err != nil {
+			return err
+		}
 	}
 	for _, witness := range c.Witnesses {
 		if witness.Name == name || witness.Address == address {
 			return Refuse("witness %s (site %s, address %s) already has that name or address", witness.Name, witness.Site, witness.Address)
 		}
+		if err := checkSiteCase(site, witness.Name, witness.Site); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSiteCase refuses a misspelling that would make a local process count as remote.
+func checkSiteCase(site, otherName, otherSite string) error {
+	if site != otherSite && strings.EqualFold(site, otherSite) {
+		return Refuse("site %q differs only in letter case from site %q of %s; use one spelling", site, otherSite, otherName)
 	}
 	return nil
 }
