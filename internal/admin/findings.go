@@ -69,6 +69,9 @@ func (l *findingList) diagnoseWrites(status *Status) {
 	case status.primary.FreeBytes <= 0:
 		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status),
 			"writes wait for free space on the primary %s", status.Primary)
+	case isPrimaryIsolated(status) && hasRecentStandby(status):
+		l.add(SeverityCritical, "not_writable", "",
+			"writes wait for the primary %s to connect to its standbys, which takes a moment after a failover", status.Primary)
 	case isPrimaryIsolated(status):
 		l.add(SeverityCritical, "primary_isolated", "sudo systemctl restart epochlog-node@"+status.Primary,
 			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
@@ -106,6 +109,15 @@ func isPrimaryIsolated(status *Status) bool {
 		}
 	}
 	return hasSuccessor && runningCount > configuration.Policy.SyncStandbys && status.WitnessMajority && countSpareMembers(status, configuration) < 0
+}
+
+// hasRecentStandby reports whether a standby has heard from a primary so recently
+// that a failover may still be finishing.
+func hasRecentStandby(status *Status) bool {
+	return slices.ContainsFunc(status.Members, func(member MemberStatus) bool {
+		return member.node != nil && member.Name != status.Primary && member.Role == topology.RoleSync &&
+			member.node.Lag.Staleness < status.Configuration.Policy.FailureTimeout+time.Second
+	})
 }
 
 // diagnoseSuspicion reports a working primary that is cut off from witnesses.

@@ -199,3 +199,14 @@ func TestCheckFindsLatentRisks(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartIsAdvisedOnlyOnceAFailoverWouldHaveFinished(t *testing.T) {
+	for staleness, expected := range map[time.Duration]string{100 * time.Millisecond: "not_writable", time.Minute: "primary_isolated"} {
+		cluster := newFakeCluster(t)
+		cluster.processes["main-1"].Node.Primary.Writable = false
+		for _, name := range []string{"main-2", "main-3", "east-1", "east-2"} {
+			cluster.getView(name).Connected, cluster.processes[name].Node.Lag.Staleness = false, staleness
+		}
+		expectEqual(t, "the first finding", expected, cluster.getStatus().Findings[0].Code)
+	}
+}
