@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -54,6 +55,8 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		if staleness != wire.UnknownStaleness {
 			staleness += now.Sub(s.ackedAt)
 		}
+		// An empty standby, or one not heard from in this term, lacks at most the retained log.
+		received := cmp.Or(s.ack.Received, p.node.log.GetState().First)
 		status.Standbys = append(status.Standbys, wire.StandbyStatus{
 			Name:                  s.member.Name,
 			Member:                s.member.ID,
@@ -62,7 +65,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			InWaitSet:             s.isAwaited,
 			First:                 s.ack.First,
 			Durable:               s.ack.Durable,
-			Lag:                   measureLag(s.ack.Received, p.node.saved, staleness),
+			Lag:                   measureLag(received, p.node.saved, staleness),
 			HeldBytes:             s.getHeldBytes(),
 			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
 			RoundTrip:             s.roundTrip,
