@@ -9,7 +9,7 @@ The term history has the same needs.
 
 ## Options
 
-1. **A checkpoint file beside the log**, the starting plan. Each node writes its own, seeding
+1. **A checkpoint file beside the log**, the first idea. Each node writes its own, seeding
    copies it, truncation rolls it back, and recovery has to match it to the log after a crash.
    That is a second replication protocol and a second crash-consistency problem. Not built.
 2. **Every standby keeps the table up to date.** Promotion is instant, but every standby parses

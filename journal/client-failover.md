@@ -16,7 +16,7 @@ the clients' TLS handshakes included. One handshake cost the client 0.55 ms of C
 3. **Keep a spare.** As 2, but the second connection is opened ahead of time and stays idle.
 
 Worst pause in ms of `epochlog bench --rate 40000 --connections 3000 --size 100`, in alternating runs. The machine's load
-average was 60 to 320 from other work and the data was in memory, so only the comparison counts. No append failed or
+average was 60 to 320 and the data was in memory, so only the comparison counts. No append failed or
 mismatched in any run.
 
 | Event | Watch on suspicion | With a spare |

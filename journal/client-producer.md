@@ -42,7 +42,7 @@ and the client resends at once, so a request is often in flight when a deadline 
 
 ## Measurements
 
-On a 32-core machine with a load average of 145 to 205 from other work, so these are lower bounds. Four data nodes on one
+On a 32-core machine with a load average of 145 to 205, so these are lower bounds. Four data nodes on one
 disk, TLS, every record read back, two runs of 4 s. The flush latency was not measured in these runs; it was 0.1 to 0.35 ms for 8 KiB
 a few minutes earlier.
 

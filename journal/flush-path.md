@@ -6,8 +6,8 @@ A saved write waits for the slowest of three flushes, so the flush is most of th
 share a disk with six asynchronous standbys, with the preparation and deletion of segments, and with readers of old log.
 
 All figures come from one 32-vCPU virtual machine with one virtio disk (ext4 without a journal, mounted with `discard`, 8 MiB of
-readahead). Each lists three alternating runs, as p50/p99 in ms of the slowest of three simultaneous flushes. The machine was
-also compiling and testing, so each experiment gives its load average. Compare within an experiment only.
+readahead). Each lists three alternating runs, as p50/p99 in ms of the slowest of three simultaneous flushes. The machine had
+background load, so each experiment gives its load average. Compare within an experiment only.
 
 ## System calls and file preparation
 

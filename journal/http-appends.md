@@ -21,7 +21,7 @@ producer, which duplicates an earlier attempt. A retry's body is not compared wi
 ## No redirects
 
 A 307 to the primary looks convenient, but `curl --fail` exits with 0 on a redirect that it does not follow, and a script then drops
-the record. Standbys answer 421 with the primary's address in the body. Trying the finished API by hand showed that the rule was
+the record. Standbys answer 421 with the primary's address in the body. Trying the finished API showed that the rule was
 already broken: `http.ServeMux` redirected `//v1/records`, the result of a base URL that ends in a slash. It is now a 404.
 
 ## Bodies
@@ -37,7 +37,7 @@ that differ from those sent. `jsontext`, the tokenizer of `encoding/json/v2`, re
 | Length prefixes, converted in place | 21,800 | 0 |
 
 End to end: three data nodes on one disk (64 KiB synchronous writes: 0.35 ms on average), TLS, 32 connections with one batch of 256
-in flight on each, idempotent producers, every record read back. Other jobs kept the load average near 60 on 32 cores, which explains
+in flight on each, idempotent producers, every record read back. The load average was near 60 on 32 cores, which explains
 the spread. Thousands of records/s in three alternating rounds of 3 s:
 
     go test ./test/httpapi -run '^$' -bench BatchedAppends -benchtime 1x

@@ -9,7 +9,7 @@ record, for half an hour or at millions a second, without keeping what it wrote.
 
 Go's timers can fire up to a millisecond late in an idle process. Each scheduler therefore has its own thread, sets the
 kernel's timer slack to 1 ns, and calls `nanosleep`. There is one for each 10,000 appends a second, since it also encrypts and
-writes. Spinning was not tried: it would take cores from the nodes on a shared machine.
+writes. Spinning was not tried: it would take cores from nodes on the same machine.
 
 The report gives the lateness of each start as `schedule_delay`, and counts it as latency. At 2,000 appends a second the
 median was 44 µs and the p99 0.4 to 0.6 ms; at 40,000, 0.2 ms and 11 to 15 ms. The machine's load average was above 145 on

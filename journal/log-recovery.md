@@ -95,8 +95,7 @@ We then broke 25 rules, one at a time. Five went unnoticed, and got the tests ma
 | Seek in a segment outside the page cache, p50/p99 | 0.54/1.6, 0.34/0.8, 0.38/1.0 ms |
 | Truncate 256 KiB | 1.0, 0.6, 0.6 ms |
 
-## Known limits
+## Limits of the first version
 
-- Damage that a read or the scrub found in an earlier segment is kept in memory. After a restart it is unknown, though never
-  served, until one of them reaches it again.
-- The scrub's position is kept in memory too, so each start begins a new pass.
+Known damage and the scrub's position were kept only in memory, so each start forgot the first and began a new pass. Both are
+now stored; see [dependency-audit.md](dependency-audit.md#defaults).

@@ -5,8 +5,8 @@
 "Twice as fast as its peers" means nothing if the peers are driven badly, or measured on another day. Our first peer figures were
 in plaintext, with one record in each request. We needed the floor, epochlog and the peers in one run, under one load generator.
 
-The figures here guided the design and are not results. They are single trials of 2 s on a 32-vCPU virtual machine that was also
-compiling and testing (load average 40 to 210), with a 64 KiB flush of about 0.3 ms at p50. Those marked tmpfs had no disk at all.
+The figures here guided the design and are not results. They are single trials of 2 s on a 32-vCPU virtual machine under
+background load (load average 40 to 210), with a 64 KiB flush of about 0.3 ms at p50. Those marked tmpfs had no disk at all.
 
 ## One generator, one check
 
@@ -35,7 +35,7 @@ The surprise was PostgreSQL. It is slow with one record in each commit, but with
 about 1.2 GB/s of a disk that had just measured 1.64 GB/s. No system with three copies can be twice as fast as that on this disk.
 
 The server settings come from each peer's documentation and source. Their separate gains were not measured, and the search over
-shapes was short, so an expert may find more.
+shapes was short, so better ones may exist.
 
 ## Packed batches
 

@@ -38,7 +38,7 @@ while the log was frozen. The tests pass on PostgreSQL 15.18 and 18.6.
 ## Commit speed: target missed
 
 `go test ./test/postgres -run TestPgbenchComparison -v -pgbench 4s` with PostgreSQL 15.18, three alternating rounds, everything
-on one disk whose 8 KiB flush took 0.13 to 0.35 ms. The load average was 35 to 39 on 32 cores, much of it from other work.
+on one disk whose 8 KiB flush took 0.13 to 0.35 ms. The load average was 35 to 39 on 32 cores, much of it background load.
 
 | Clients | Two native standbys, transactions/s | Mean COMMIT, ms | epochlog, transactions/s | Mean COMMIT, ms |
 |---|---|---|---|---|

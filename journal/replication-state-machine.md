@@ -37,7 +37,7 @@ These were found by reasoning through delayed messages, before the code ran.
 
 ## Operator requests as intent
 
-Only the primary may propose the commit set. The plan was to send it the operator's request. Then
+Only the primary may propose the commit set. The first idea was to send it the operator's request. Then
 an interrupted command, or a failover half way, loses the request. Instead the witnesses commit
 the intent (`Retiring`, `SwitchoverTarget`, a new `sync_standbys`), and whoever is primary works
 toward it. There is one administrative path, and the primary keeps no request state.
@@ -55,6 +55,6 @@ writes stay blocked either way, and it costs an epoch.
 
 ## Member IDs come from a counter
 
-The plan was to use the epoch of the addition. The first configuration adds fourteen processes at
+The first idea was to use the epoch of the addition. The first configuration adds fourteen processes at
 once, so that would have needed fourteen invented epochs. A counter in the configuration is just
 as unique.

@@ -1,4 +1,4 @@
-# Do the simulator's checks have teeth?
+# Do the simulator's checks detect broken rules?
 
 A sweep without failures proves little if the checks cannot fail or the faults miss. So 46 safety rules were
 broken, one at a time, in a copy of the source (`go test -overlay`). None of these edits is in the repository. Each
@@ -34,7 +34,7 @@ number of seeds needed.
 | Skip the segment's sync | recovery | 1 | 6 |
 | Skip the directory sync of a new segment | recovery | 1 | 8 |
 | Trust the cached tail after a failed sync | recovery | 98 | 0 |
-| Skip the witness's sync | zombies | 3 | 0 |
+| Skip the witness's sync | non-members | 3 | 0 |
 | Count a vote of another epoch | failover | 42 | 0 |
 | Fail over with one vote less than a majority | failover | 1 | 12 |
 | Vote after half of `failure_timeout` | failover | 3 | 2 |
@@ -51,9 +51,9 @@ number of seeds needed.
 | Hold from what a standby received, not what it flushed | holds | 1 | 30 |
 | Keep a removed member's hold | holds | 1 | 11 |
 | Ignore a member's longer history | holds | 11 | 0 |
-| Readmit a tombstone | zombies | 1 | 9 |
-| Let a removed node take the ID of its namesake | zombies | 1 | 1 |
-| Confirm membership without a linearizable read | zombies | 21 | 0 |
+| Readmit a tombstone | non-members | 1 | 9 |
+| Let a removed node take the ID of its namesake | non-members | 1 | 1 |
+| Confirm membership without a linearizable read | non-members | 21 | 0 |
 | Serve unsaved records | reads | 3 | 33 |
 | Serve reads before catching up | reads | 1 | 19 |
 | Serve from disk without verifying checksums | reads | 3 | 1 |

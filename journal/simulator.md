@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design's safety rules had been tried only on an abstract model, which left out retention, joining, removal,
+The safety rules had been tried only on an abstract model, which left out retention, joining, removal,
 deduplication, timing and the witness restart rule. Tests on real processes run one schedule in seconds and cannot
 repeat it. We needed the shipped code, under millions of faults, with any failure replayable.
 

@@ -16,7 +16,7 @@ A dead process refuses at once, but a frozen one costs the whole timeout of 1 s.
 replies so far, was rejected: after quick local replies it would report a distant site as down. Callers
 that need less than a full status pass a predicate instead, and return as soon as it holds.
 
-Wall time of the command, on loopback, with other jobs holding the 32-core machine's load average near 50 in the large case:
+Wall time of the command, on loopback, with the 32-core machine's load average near 50 in the large case:
 
 | Cluster | Command | Time |
 |---|---|---|

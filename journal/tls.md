@@ -12,7 +12,7 @@ new primary must keep answering probes and shipping log. And 30,000 connections 
 The server, the clients and the measuring witness are three processes. The first version ran the witness inside the
 clients' process, and reported dials of 180 to 400 ms with the limiter on: it was measuring the clients' run queue.
 
-Every figure is from a 32-core AMD EPYC virtual machine that other work kept at a load average of 24 to 37, so wall
+Every figure is from a 32-core AMD EPYC virtual machine at a load average of 24 to 37, so wall
 times are high and vary by a third between runs. Variants ran alternately, as temporary patches. Nothing here touches a disk.
 
 ## Where a handshake's time goes

@@ -24,7 +24,7 @@ The first version read at full speed, with an optional limit enforced by the cli
 requests. The guess was that reads would hardly disturb small direct writes. They did.
 
 Four nodes on one virtual disk, 526 MiB each, `bench --rate 10000 --connections 50 --duration 3s`,
-three alternating runs. Other jobs kept the 32-core machine's load average between 28 and 77, and the
+three alternating runs. The 32-core machine's load average was between 28 and 77, and the
 disk's flush latency was not measured in these runs, so only the large differences mean anything.
 
 | Version | Verification | p99 of appends, ms |
@@ -39,8 +39,8 @@ disk's flush latency was not measured in these runs, so only the large differenc
 An average limit does not help a p99: the bursts between the pauses do the harm. The node now reads
 256 KiB at a time, without the page cache and its read-ahead, whenever its log grew within the last
 second. An idle log is still read at full speed: 2.1 GiB took 0.85 to 1.03 s in the first series and
-1.3 to 3.1 s in the second, with the same read path. The default is the lower rate, because the
-other machines that we test on have disks of 150 to 180 MB/s.
+1.3 to 3.1 s in the second, with the same read path. The default is the lower rate, because our
+other test machines have disks of 150 to 180 MB/s.
 
 A reader at 32 MiB/s that starts at the oldest segment would never catch up with a release of 40 MB/s,
 so the client asks for the newest log first. At 40,000 records/s with a 512 MiB window, it compared

@@ -38,7 +38,7 @@ Both S2 and Zstandard were then built; commit c057326 has Zstandard.
 
 `dev up --direct-local` (9 data nodes), 41 MB/s of 1 KiB records, `wan_compression` switched alternately, three rounds of 4 s.
 Bytes are the primary's `epochlog_replication_bytes_total`, less two copies for the local standbys. CPU is in cores, from `/proc`;
-the standby's is the median of the three in west. Flushes took 0.5 to 1.6 ms. Other work kept the 32-core machine at a load
+the standby's is the median of the three in west. Flushes took 0.5 to 1.6 ms. The 32-core machine was at a load
 average of 35 to 240, so differences under 0.1 core on the primary are noise.
 
 One writer (`append --format length`, paced, the last 156 MiB of the WAL):

@@ -33,7 +33,7 @@ the detector on every epoch). Now a suspicion lasts for the term, and operators'
 ## Timing
 
 14 processes on one machine, with round trips of 10 ms to east and 40 ms to west, no client load, and a flush of 0.40 ms (median; 4.6 ms
-at worst). Other work kept the load average near 80 on 32 cores. Times are from the signal to the first witness's log line for the commit.
+at worst). The load average was near 80 on 32 cores. Times are from the signal to the first witness's log line for the commit.
 
 | Fault | Trials | Failover committed | Old primary swapped out |
 |---|---|---|---|

@@ -1,0 +1,44 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, their numbers and the wrong guesses. An entry
+describes the code as it was then, and many of its figures come from a machine under background load, so compare
+them only within a table. [docs/](../docs) describes the current product, and [performance](../docs/performance.md)
+has the current figures.
+
+| Entry | Question |
+|---|---|
+| **Replication** | |
+| [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine under one mutex? |
+| [write-path](write-path.md) | What did pollers, inline sends and spinning each gain, and where does the time still go? |
+| [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
+| [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
+| [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
+| [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |
+| [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
+| **Storage** | |
+| [flush-path](flush-path.md) | Which system calls, write sizes and file preparation give the fastest flush? |
+| [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
+| [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
+| **Witnesses** | |
+| [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
+| [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
+| **Connections** | |
+| [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
+| [certificates](certificates.md) | Where does an identity live, and how is it renewed and revoked? |
+| [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
+| **Clients** | |
+| [client-producer](client-producer.md) | How does the Go client pipeline, retry, and tell refused from unknown? |
+| [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
+| [http-appends](http-appends.md) | How is a retry made safe without a client library? |
+| [postgres-bridge](postgres-bridge.md) | How is PostgreSQL's WAL stored and restored, and at what cost? |
+| **Operations** | |
+| [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |
+| [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
+| **Testing and measurement** | |
+| [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
+| [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
+| [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
+| [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
+| [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
+| [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
+| [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
