@@ -39,21 +39,21 @@ var waiterPool = sync.Pool{New: func() any {
 // [ErrRefused] or [ErrUnknown]. If the primary is refusing writes at that
 // moment, Append waits up to 1.5 s longer for the answer that proves a refusal.
 func (c *Client) Append(ctx context.Context, records ...[]byte) (Offset, error) {
-	return c.append(ctx, wire.AnyOffset, records)
+	return c.appendAndWait(ctx, wire.AnyOffset, records)
 }
 
 // AppendAt is like Append, but stores the records only if the first one gets
 // expectedOffset. Otherwise the error matches [ErrConflict].
 func (c *Client) AppendAt(ctx context.Context, expectedOffset Offset, records ...[]byte) (Offset, error) {
-	return c.append(ctx, makeConditional(expectedOffset), records)
+	return c.appendAndWait(ctx, makeConditional(expectedOffset), records)
 }
 
 // makeConditional keeps an offset from reading as wire.AnyOffset.
 func makeConditional(expectedOffset Offset) Offset { return min(expectedOffset, wire.AnyOffset-1) }
 
-func (c *Client) append(ctx context.Context, expectedOffset Offset, records [][]byte) (Offset, error) {
+func (c *Client) appendAndWait(ctx context.Context, expectedOffset Offset, records [][]byte) (Offset, error) {
 	w, _ := waiterPool.Get().(*waiter)
-	err := c.submit(ctx, &w.stream, expectedOffset, records, w.complete)
+	err := c.submitAppend(ctx, &w.stream, expectedOffset, records, w.complete)
 	if err != nil {
 		return 0, err
 	}
@@ -71,9 +71,9 @@ func (c *Client) append(ctx context.Context, expectedOffset Offset, records [][]
 	return offset, err
 }
 
-// submit queues an append once the buffer has room. If it returns an error,
+// submitAppend queues an append once the buffer has room. If it returns an error,
 // the append is refused and done is never called.
-func (c *Client) submit(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) error {
+func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) error {
 	if ctx.Err() != nil {
 		return producer.Refuse(context.Cause(ctx))
 	}
@@ -86,7 +86,7 @@ func (c *Client) submit(ctx context.Context, stream *producer.Stream, expectedOf
 	err := c.producer.Submit(stream, expectedOffset, records, done)
 	if wasIdle && err == nil {
 		c.search.beginDemand()
-		c.reconcile()
+		c.reconcileLinks()
 	}
 	return err
 }
@@ -121,7 +121,7 @@ func (c *Client) waitForRoom(ctx context.Context, stream *producer.Stream, recor
 func (c *Client) cancelStream(ctx context.Context, stream *producer.Stream) {
 	c.mutex.Lock()
 	defer c.unlock()
-	cause := c.explain(ctx)
+	cause := c.explainCancellation(ctx)
 	if c.producer.GetLastRefusal() == nil || c.producer.GetInFlightCount() == 0 {
 		c.producer.Cancel(stream, cause)
 	} else if c.producer.Stop(stream, cause); c.producer.IsStopping() {
@@ -129,8 +129,8 @@ func (c *Client) cancelStream(ctx context.Context, stream *producer.Stream) {
 			c.mutex.Lock()
 			defer c.unlock()
 			c.producer.Cancel(stream, cause)
-			c.reconcile()
+			c.reconcileLinks()
 		})
 	}
-	c.reconcile()
+	c.reconcileLinks()
 }

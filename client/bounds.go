@@ -79,8 +79,8 @@ func (c *Client) handleBounds(l *link, body []byte, nodeErr error) error {
 		return call.err
 	}
 	if l == c.active && hasCode(nodeErr, wire.CodeNotPrimary, wire.CodeRemoved) {
-		c.deactivate()
-		c.reconcile()
+		c.deactivateLink()
+		c.reconcileLinks()
 	}
 	return nil
 }

@@ -114,7 +114,7 @@ func (c *Client) Connect(ctx context.Context) error {
 		return err
 	}
 	c.spare.dialTime = time.Now()
-	c.reconcile()
+	c.reconcileLinks()
 	return nil
 }
 
@@ -132,12 +132,12 @@ func (c *Client) waitUntil(ctx context.Context, isDone func() bool) error {
 		case isDone():
 			return nil
 		case ctx.Err() != nil:
-			return c.explain(ctx)
+			return c.explainCancellation(ctx)
 		case c.search.rejectionCount != rejectionCount:
 			return c.search.lastErr
 		}
 		c.search.beginDemand()
-		c.reconcile()
+		c.reconcileLinks()
 		if c.changed == nil {
 			c.changed = make(chan struct{})
 		}
@@ -163,8 +163,8 @@ func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
 
 func (c *Client) hasDemand() bool { return !c.producer.IsIdle() || c.waiterCount > 0 }
 
-// explain returns why ctx ended, together with what kept the Client waiting.
-func (c *Client) explain(ctx context.Context) error {
+// explainCancellation returns why ctx ended, together with what kept the Client waiting.
+func (c *Client) explainCancellation(ctx context.Context) error {
 	cause := c.producer.GetLastRefusal()
 	switch {
 	case c.active == nil && c.search.lastErr != nil:
@@ -177,53 +177,7 @@ func (c *Client) explain(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", context.Cause(ctx), cause)
 }
 
-// unlock releases the mutex and sends what the producer has ready. Callbacks
-// that are due run on another goroutine, since the caller may hold a lock that
-// they need.
-func (c *Client) unlock() {
-	if c.claimDelivery() {
-		go func() {
-			c.mutex.Lock()
-			c.deliver()
-			c.transmit()
-		}()
-	}
-	c.transmit()
-}
-
-// claimDelivery reports whether the caller must run deliver. Only one goroutine
-// delivers at a time, and it takes over what others make due.
-func (c *Client) claimDelivery() bool {
-	if c.isDelivering || !c.hasDeliveries() {
-		return false
-	}
-	c.isDelivering = true
-	return true
-}
-
-func (c *Client) hasDeliveries() bool { return c.producer.HasCompletions() || len(c.hookCalls) > 0 }
-
-// deliver runs callbacks and hooks in order, and releases the mutex meanwhile.
-func (c *Client) deliver() {
-	for c.hasDeliveries() {
-		completions, hookCalls := c.producer.TakeCompletions(c.spareCompletions), c.hookCalls
-		c.hookCalls = nil
-		c.notifyWaiters()
-		c.mutex.Unlock()
-		for _, hookCall := range hookCalls {
-			hookCall()
-		}
-		for _, completion := range completions {
-			completion.Done(completion.Offset, completion.Err)
-		}
-		clear(completions)
-		c.mutex.Lock()
-		c.spareCompletions = completions
-	}
-	c.isDelivering = false
-}
-
-// wakeAt makes reconcile run no later than deadline.
+// wakeAt makes reconcileLinks run no later than deadline.
 func (c *Client) wakeAt(deadline time.Time) {
 	if !c.wakeTime.IsZero() && !deadline.Before(c.wakeTime) {
 		return
@@ -240,5 +194,5 @@ func (c *Client) handleTimer() {
 	c.mutex.Lock()
 	defer c.unlock()
 	c.wakeTime = time.Time{}
-	c.reconcile()
+	c.reconcileLinks()
 }

@@ -55,8 +55,8 @@ func newCluster(options Options) (*cluster, error) {
 	return shared, nil
 }
 
-// learn adopts location if it is from a newer epoch.
-func (c *cluster) learn(location *wire.Location) {
+// learnLocation adopts location if it is from a newer epoch.
+func (c *cluster) learnLocation(location *wire.Location) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.view.Load()

@@ -4,9 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 
 	"github.com/epochlog/epochlog/internal/producer"
+	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -65,10 +65,7 @@ func isRejection(err error) bool {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return true
 	}
-	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "remote error" {
-		return true // A TLS alert.
-	}
-	return hasCode(err, wire.CodeForbidden, wire.CodeWrongCluster, wire.CodeIncompatible)
+	return transport.IsAlert(err) || hasCode(err, wire.CodeForbidden, wire.CodeWrongCluster, wire.CodeIncompatible)
 }
 
 // describeEOF keeps a closed connection from matching io.EOF, which callers

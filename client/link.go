@@ -48,7 +48,7 @@ func (l *link) expectAnswers(count int) {
 	l.unansweredCount += count
 }
 
-func (c *Client) dial(endpoint Endpoint, now time.Time) {
+func (c *Client) dialLink(endpoint Endpoint, now time.Time) {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	l := &link{endpoint: endpoint, cancel: cancel, locateTime: now}
 	c.search.links = append(c.search.links, l)
@@ -83,9 +83,9 @@ func (c *Client) runLink(ctx context.Context, l *link) error {
 			err = c.handleFrame(l, frameType, body, readErr)
 		}
 		if c.claimDelivery() {
-			c.deliver()
+			c.deliverCallbacks()
 		}
-		c.transmit()
+		c.transmitRequests()
 	}
 	return err
 }
@@ -126,26 +126,26 @@ func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, readErr 
 }
 
 func (c *Client) handleLocation(l *link, location *wire.Location) {
-	c.cluster.learn(location)
+	c.cluster.learnLocation(location)
 	l.term, l.hasAnswered, l.locateTime = max(l.term, location.Term), true, time.Time{}
 	delete(c.search.failures, l.endpoint.Name)
 	isLeading := location.IsPrimary && location.Term >= c.cluster.view.Load().Term
 	switch {
 	case l == c.active && !isLeading:
-		c.deactivate()
+		c.deactivateLink()
 	case l != c.active && isLeading && l.unansweredCount > 0:
 		// A result for an earlier transmission could be taken for a new one's.
 		c.closeLinks(func(other *link) bool { return other == l })
 	case l != c.active && isLeading:
-		c.activate(l, location)
+		c.activateLink(l, location)
 	}
 	c.notifyWaiters()
-	c.reconcile()
+	c.reconcileLinks()
 }
 
-// activate moves appends to l. Other open links are closed later, when that
+// activateLink moves appends to l. Other open links are closed later, when that
 // no longer delays the appends that waited.
-func (c *Client) activate(l *link, location *wire.Location) {
+func (c *Client) activateLink(l *link, location *wire.Location) {
 	c.closeLinks(func(other *link) bool { return !other.hasAnswered })
 	c.active = l
 	c.acquireSpare()
@@ -157,15 +157,15 @@ func (c *Client) activate(l *link, location *wire.Location) {
 	}
 }
 
-// deactivate stops appending on the active link, which remains as a watcher.
-func (c *Client) deactivate() {
+// deactivateLink stops appending on the active link, which remains as a watcher.
+func (c *Client) deactivateLink() {
 	c.active = nil
 	c.producer.Disconnect()
 	c.notifyWaiters()
 }
 
-// locate makes l wait for a term after the one that its node has reported.
-func (c *Client) locate(l *link, now time.Time) {
+// requestNextTerm makes l wait for a term after the one that its node has reported.
+func (c *Client) requestNextTerm(l *link, now time.Time) {
 	if l.locateTime.IsZero() {
 		l.locateTime = now
 		c.wakeAt(now.Add(c.search.silenceTimeout))
@@ -187,7 +187,7 @@ func (c *Client) handleLinkError(l *link, err error) {
 	defer c.unlock()
 	if !l.isClosed && !c.isClosed() {
 		c.failLink(l, err)
-		c.reconcile()
+		c.reconcileLinks()
 	}
 }
 
@@ -210,7 +210,7 @@ func (c *Client) closeLinks(matches func(*link) bool) {
 			return false
 		}
 		if l == c.active {
-			c.deactivate()
+			c.deactivateLink()
 		}
 		l.isClosed = true
 		l.cancel()

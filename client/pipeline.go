@@ -45,7 +45,7 @@ func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), rec
 }
 
 func (p *Pipeline) submit(expectedOffset Offset, done producer.Callback, records [][]byte) error {
-	err := p.client.submit(p.ctx, &p.stream, expectedOffset, records, done)
+	err := p.client.submitAppend(p.ctx, &p.stream, expectedOffset, records, done)
 	if err != nil {
 		p.client.mutex.Lock()
 		defer p.client.mutex.Unlock()

@@ -214,7 +214,7 @@ func (r *Reader) sendRequest(ctx context.Context, timeout time.Duration) error {
 	if request.MinOffset != nil {
 		timeout += minOffsetWait
 	}
-	return r.receive(ctx, timeout)
+	return r.receiveMessage(ctx, timeout)
 }
 
 func (r *Reader) buildRequest() *wire.ReadRequest {

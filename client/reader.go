@@ -103,7 +103,7 @@ func (c *Client) NewReader(options ReadOptions) *Reader {
 // and resumes at the same record.
 func (r *Reader) Next(ctx context.Context) (Record, error) {
 	if r.Buffered() == 0 {
-		if err := r.fetch(ctx); err != nil {
+		if err := r.fetchRecords(ctx); err != nil {
 			return Record{}, err
 		}
 	}
@@ -144,8 +144,8 @@ func (r *Reader) closeStream() {
 	r.stream = nil
 }
 
-// fetch blocks until at least one record is buffered.
-func (r *Reader) fetch(ctx context.Context) error {
+// fetchRecords blocks until at least one record is buffered.
+func (r *Reader) fetchRecords(ctx context.Context) error {
 	for attempt := (readAttempt{}); r.bufferedCount == 0; {
 		switch {
 		case r.isClosed || r.client.isClosed():
@@ -158,7 +158,7 @@ func (r *Reader) fetch(ctx context.Context) error {
 				return err
 			}
 		default:
-			err := r.receive(ctx, wire.ReadHeartbeatInterval+minReadTimeout)
+			err := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+minReadTimeout)
 			if err == nil {
 				attempt = readAttempt{}
 			} else if ctx.Err() != nil {
@@ -171,15 +171,15 @@ func (r *Reader) fetch(ctx context.Context) error {
 	return nil
 }
 
-// receive applies one message of the stream, and closes the stream on failure.
-func (r *Reader) receive(ctx context.Context, timeout time.Duration) error {
+// receiveMessage applies one message of the stream, and closes the stream on failure.
+func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) error {
 	data, err := r.stream.receive(ctx, timeout)
 	if err == nil {
 		if !r.hasStarted {
-			r.start(data)
+			r.setRange(data)
 		}
 		r.node, r.lag, r.savedOffset = r.stream.node, data.Lag, data.SavedOffset
-		err = r.decode(data)
+		err = r.decodeMessage(data)
 	}
 	if err != nil {
 		r.stream.close()
@@ -188,8 +188,8 @@ func (r *Reader) receive(ctx context.Context, timeout time.Duration) error {
 	return err
 }
 
-// start fixes the range of the read from the first message.
-func (r *Reader) start(first wire.ReadData) {
+// setRange fixes the range of the read from the first message.
+func (r *Reader) setRange(first wire.ReadData) {
 	r.hasStarted, r.next = true, first.From
 	if r.options.From != nil {
 		r.next = *r.options.From
@@ -202,9 +202,9 @@ func (r *Reader) start(first wire.ReadData) {
 	}
 }
 
-// decode verifies a message and buffers its records. It advances the Reader
+// decodeMessage verifies a message and buffers its records. It advances the Reader
 // only if the whole message is valid.
-func (r *Reader) decode(data wire.ReadData) error {
+func (r *Reader) decodeMessage(data wire.ReadData) error {
 	if data.From != r.next {
 		return fmt.Errorf("%w: the stream continues at offset %d, expected %d", record.ErrCorrupt, data.From, r.next)
 	}

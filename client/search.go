@@ -98,15 +98,15 @@ func (s *search) beginDemand() {
 
 func (s *search) recordProgress(now time.Time) { s.progressTime, s.awaitsProgress = now, false }
 
-// reconcile opens, uses and closes links as the Client's state requires, and
+// reconcileLinks opens, uses and closes links as the Client's state requires, and
 // sets the timer for the next deadline. It may run at any time.
-func (c *Client) reconcile() {
+func (c *Client) reconcileLinks() {
 	if c.isClosed() {
 		return
 	}
 	now, current := time.Now(), c.cluster.view.Load()
 	if c.active != nil && c.active.term < current.Term && !current.isPrimary(c.active.endpoint.Name) {
-		c.deactivate()
+		c.deactivateLink()
 	}
 	c.resumeProducer(now)
 	c.expireLinks(now)
@@ -156,14 +156,14 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 	// When a new term is known, a watcher at its primary is about to report it.
 	// Any other work now, by thousands of Clients, would delay that report.
 	if appointee := c.search.findLink(current.candidates[0].Name); appointee != nil && appointee != c.active && appointee.term < current.Term {
-		c.locate(appointee, now)
+		c.requestNextTerm(appointee, now)
 		if !c.hasPassed(now, current.termTime.Add(c.search.getStallTimeout(current))) {
 			return
 		}
 	}
 	for _, l := range c.search.links {
 		if l != c.active {
-			c.locate(l, now)
+			c.requestNextTerm(l, now)
 		}
 	}
 	for _, candidate := range current.candidates {
@@ -171,7 +171,7 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 		switch {
 		case existing == nil:
 			if c.hasPassed(now, c.search.failures[candidate.Name].redialTime) {
-				c.dial(candidate, now)
+				c.dialLink(candidate, now)
 				c.wakeAt(now.Add(c.search.getStallTimeout(current)))
 				return
 			}

@@ -44,7 +44,7 @@ func (c *Client) maintainLinks(now time.Time, current *view) {
 		c.spare.dialTime = now.Add(minSpareDelay + time.Duration(c.search.jitter*float64(spareSpread)))
 	case !now.Before(c.spare.dialTime): // No timer: an idle Client stays idle.
 		c.spare.dialTime = time.Time{}
-		c.dial(successor, now)
+		c.dialLink(successor, now)
 	}
 }
 

@@ -26,8 +26,8 @@ const (
 
 var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// transmit sends the requests that are ready, and releases the mutex.
-func (c *Client) transmit() {
+// transmitRequests sends the requests that are ready, and releases the mutex.
+func (c *Client) transmitRequests() {
 	l := c.active
 	if l == nil || l.isWriting || !c.producer.HasNext() {
 		c.mutex.Unlock()
@@ -96,12 +96,12 @@ func (c *Client) handleResult(l *link, result wire.AppendResult) {
 	}
 	cause := c.producer.GetLastRefusal()
 	if hasCode(cause, wire.CodeNotPrimary, wire.CodeDeposed, wire.CodeRemoved) {
-		c.deactivate()
+		c.deactivateLink()
 		c.search.lastErr = cause
 	} else if cause != nil && !hasCode(cause, wire.CodeExpired) {
 		c.scheduleResend(l.silenceTime, cause)
 	}
-	c.reconcile()
+	c.reconcileLinks()
 }
 
 func (c *Client) recordProgress(l *link) {

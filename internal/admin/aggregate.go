@@ -152,14 +152,7 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 }
 
 func (m *MemberStatus) setLag(lag wire.Lag) {
-	m.LagRecords, m.LagBytes, m.LagSeconds = new(lag.Records), new(lag.Bytes), convertStaleness(lag)
-}
-
-func convertStaleness(lag wire.Lag) *float64 {
-	if lag.Staleness == wire.UnknownStaleness {
-		return nil
-	}
-	return new(lag.Staleness.Seconds())
+	m.LagRecords, m.LagBytes, m.LagSeconds = new(lag.Records), new(lag.Bytes), lag.GetSeconds()
 }
 
 // setOwnReport adds what only the member knows. Its lag in records and bytes is
@@ -168,5 +161,5 @@ func (m *MemberStatus) setOwnReport(node *wire.NodeStatus) {
 	m.node, m.Reachable, m.Readable, m.Detail = node, true, node.Readable, node.Reason
 	m.FirstOffset, m.FreeBytes = new(node.FirstOffset), new(max(node.FreeBytes, 0))
 	m.RetainedBytes = new(getRetainedBytes(node))
-	m.LagSeconds = convertStaleness(node.Lag)
+	m.LagSeconds = node.Lag.GetSeconds()
 }

@@ -23,11 +23,6 @@ import (
 // so within admin.DefaultReplyTimeout.
 const confirmationTimeout = 500 * time.Millisecond
 
-// NodeAdmin is the part of a data node that the administration routes use.
-type NodeAdmin interface {
-	GetLog() *wal.Log
-}
-
 type nodeAdminAPI struct {
 	node    Node
 	process *config.Process

@@ -18,14 +18,6 @@ import (
 // whether anything was proposed.
 const changeTimeout = 8 * time.Second
 
-// WitnessAdmin is the part of a witness that the administration routes use.
-type WitnessAdmin interface {
-	admin.Committer
-	GetStatus() witness.Status
-	GetHistory() []topology.HistoryEntry
-	TrustDisks() (wasWaiting bool, err error)
-}
-
 type witnessAdminAPI struct {
 	server Witness
 	client *admin.Client

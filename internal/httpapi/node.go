@@ -12,12 +12,12 @@ import (
 	"github.com/epochlog/epochlog/internal/metrics"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wal"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // Node is the part of node.Server that the HTTP interface uses.
 type Node interface {
-	NodeAdmin
 	Append(context.Context, wire.Append) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error
 	GetBounds(context.Context) (wire.Bounds, error)
@@ -25,6 +25,7 @@ type Node interface {
 	GetStatus() wire.NodeStatus
 	GetConfiguration() *topology.Configuration
 	GetCredentials() *pki.Credentials
+	GetLog() *wal.Log
 	GetCollector() prometheus.Collector
 }
 

@@ -18,11 +18,7 @@ type lagReport struct {
 }
 
 func newLagReport(lag wire.Lag) lagReport {
-	report := lagReport{Records: lag.Records, Bytes: lag.Bytes}
-	if lag.Staleness != wire.UnknownStaleness {
-		report.Seconds = new(lag.Staleness.Seconds())
-	}
-	return report
+	return lagReport{Records: lag.Records, Bytes: lag.Bytes, Seconds: lag.GetSeconds()}
 }
 
 // handleReadStream streams records as JSON lines. The last line has the type
@@ -81,7 +77,7 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 			header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
 			header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
 			header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
-			if seconds := newLagReport(data.Lag).Seconds; seconds != nil {
+			if seconds := data.Lag.GetSeconds(); seconds != nil {
 				header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(*seconds, 'f', -1, 64))
 			}
 			writeBody(writer, http.StatusOK, mediaTypeRecord, content)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/metrics"
 	"github.com/epochlog/epochlog/internal/pki"
@@ -13,7 +14,10 @@ import (
 
 // Witness is the part of witness.Server that the HTTP interface uses.
 type Witness interface {
-	WitnessAdmin
+	admin.Committer
+	TrustDisks() (wasWaiting bool, err error)
+	GetStatus() witness.Status
+	GetHistory() []topology.HistoryEntry
 	GetConfiguration() *topology.Configuration
 	GetCredentials() *pki.Credentials
 }

@@ -35,7 +35,7 @@ func (s *Server) runTicks() {
 		interval = replication.TickInterval
 		select {
 		case <-timer.C:
-			s.update(tick)
+			s.updateCore(tick)
 		case <-s.idleEnded:
 		case <-s.lifetime.Done():
 			return
@@ -96,7 +96,7 @@ func (s *Server) runStateStorage() {
 		if err := s.storeSavedPoint(); err != nil {
 			s.logger.Error("cannot store the saved offset", "error", err)
 		}
-		identity := query(s, func(time.Time) replication.Identity { return s.core.GetIdentity() })
+		identity := queryCore(s, func(time.Time) replication.Identity { return s.core.GetIdentity() })
 		if identity == stored {
 			continue
 		}
@@ -111,7 +111,7 @@ func (s *Server) runStateStorage() {
 func (s *Server) storeSavedPoint() error {
 	s.truncation.RLock()
 	defer s.truncation.RUnlock()
-	if saved := query(s, s.core.GetReadView).Saved; saved != s.log.GetSaved() {
+	if saved := queryCore(s, s.core.GetReadView).Saved; saved != s.log.GetSaved() {
 		return s.log.RecordSaved(saved)
 	}
 	return nil

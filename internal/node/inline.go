@@ -26,7 +26,7 @@ func (w *inlineWork) addLink(link *linkConnection) bool {
 // because it has a round trip to spare. The caller must not hold truncation.
 func (s *Server) updateAndSend(event func(now time.Time)) {
 	var work inlineWork
-	s.update(func(now time.Time) {
+	s.updateCore(func(now time.Time) {
 		s.inline.isCollecting = true
 		event(now)
 		work, s.inline = s.inline, inlineWork{}

@@ -74,7 +74,7 @@ func (s *Server) dialLink(link *replication.Link) *linkConnection {
 func (s *Server) serveLink(_ context.Context, conn *transport.Conn) {
 	conn.BufferInput()
 	c := s.newLinkConnection()
-	s.update(func(time.Time) { c.link = s.core.Accept(conn.Peer.Name, c) })
+	s.updateCore(func(time.Time) { c.link = s.core.Accept(conn.Peer.Name, c) })
 	c.run(conn)
 }
 
@@ -91,7 +91,7 @@ func (c *linkConnection) run(conn *transport.Conn) {
 
 func (c *linkConnection) fail(cause error) {
 	if c.server.lifetime.Err() == nil {
-		c.server.update(func(now time.Time) { c.server.core.HandleClosed(now, c.link, cause) })
+		c.server.updateCore(func(now time.Time) { c.server.core.HandleClosed(now, c.link, cause) })
 	}
 }
 
@@ -167,7 +167,7 @@ func (c *linkConnection) takeOutput() (output replication.Output, found bool) {
 		c.handedOver = nil
 		return *handedOver, true
 	}
-	c.server.update(func(now time.Time) { output, found = c.server.core.TakeOutput(now, c.link) })
+	c.server.updateCore(func(now time.Time) { output, found = c.server.core.TakeOutput(now, c.link) })
 	return output, found
 }
 
@@ -192,20 +192,20 @@ func (c *linkConnection) receiveFrames(conn *transport.Conn) error {
 		if err != nil {
 			return err
 		}
-		c.deliver(message)
+		c.deliverMessage(message)
 		if _, isShip := message.(*wire.Ship); isShip && !c.waitForDisk() {
 			return c.lifetime.Err()
 		}
 	}
 }
 
-func (c *linkConnection) deliver(message wire.Message) {
+func (c *linkConnection) deliverMessage(message wire.Message) {
 	server := c.server
 	handle := func(now time.Time) { server.core.HandleMessage(now, c.link, message) }
 	if _, mayTruncate := message.(*wire.Attach); mayTruncate {
 		server.truncation.Lock()
 		defer server.truncation.Unlock()
-		server.update(handle)
+		server.updateCore(handle)
 	} else {
 		server.updateAndSend(handle)
 	}

@@ -56,7 +56,7 @@ func (s *Server) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	var bounds wire.Bounds
 	var refusal *wire.Error
 	done := make(chan struct{})
-	s.update(func(now time.Time) {
+	s.updateCore(func(now time.Time) {
 		s.core.ConfirmBounds(now, func(result wire.Bounds, failure *wire.Error) {
 			bounds, refusal = result, failure
 			close(done)
@@ -101,7 +101,7 @@ func (s *Server) Read(ctx context.Context, request wire.ReadRequest, deliver fun
 
 // awaitReadable returns the view at which a read starts.
 func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (replication.ReadView, error) {
-	if !request.Follow && !request.AllowUnconfirmed && query(s, s.core.GetReadView).IsPrimary {
+	if !request.Follow && !request.AllowUnconfirmed && queryCore(s, s.core.GetReadView).IsPrimary {
 		if _, err := s.GetBounds(ctx); err != nil {
 			return replication.ReadView{}, err
 		}
@@ -110,7 +110,7 @@ func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (
 	defer cancel()
 	for {
 		changed := s.viewChanged.subscribe()
-		view := query(s, s.core.GetReadView)
+		view := queryCore(s, s.core.GetReadView)
 		refusal := view.CheckRequest(request)
 		if refusal == nil {
 			return view, nil
@@ -139,7 +139,7 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	err := r.sendHeartbeat(&view)
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.server.viewChanged.subscribe()
-		if view = query(r.server, r.server.core.GetReadView); r.cursor.HasRecords(&view) {
+		if view = queryCore(r.server, r.server.core.GetReadView); r.cursor.HasRecords(&view) {
 			time.Sleep(time.Until(r.dueAt))
 			err = r.sendRecords(ctx, view.IsPrimary)
 			continue
@@ -147,7 +147,7 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 		select {
 		case <-changed:
 		case <-heartbeat.C:
-			view = query(r.server, r.server.core.GetReadView)
+			view = queryCore(r.server, r.server.core.GetReadView)
 			err = r.sendHeartbeat(&view)
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -185,7 +185,7 @@ func (r *readStream) sendRecords(ctx context.Context, isPrimary bool) error {
 }
 
 func (r *readStream) scheduleNextMessage(byteCount int) {
-	r.server.update(func(now time.Time) {
+	r.server.updateCore(func(now time.Time) {
 		// One tick of credit makes up for sleeps that end late.
 		if earliest := now.Add(-replication.TickInterval); r.dueAt.Before(earliest) {
 			r.dueAt = earliest
@@ -203,7 +203,7 @@ func (r *readStream) readLog(ctx context.Context, buffer []byte) (data wire.Read
 	defer server.readers.reads.Release(1)
 	server.truncation.RLock()
 	defer server.truncation.RUnlock()
-	view := query(server, server.core.GetReadView)
+	view := queryCore(server, server.core.GetReadView)
 	data, requiredBytes, refusal := r.cursor.Read(buffer, &view, readChunkBytes)
 	if refusal != nil {
 		return data, 0, refusal

@@ -47,7 +47,7 @@ func (s *Server) runScrub() {
 }
 
 func (s *Server) isServing() bool {
-	view := query(s, s.core.GetReadView)
+	view := queryCore(s, s.core.GetReadView)
 	return view.CheckRequest(&wire.ReadRequest{}) == nil
 }
 

@@ -153,8 +153,8 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	return s.log.Close()
 }
 
-// update runs one event on the state machine.
-func (s *Server) update(event func(now time.Time)) {
+// updateCore runs one event on the state machine.
+func (s *Server) updateCore(event func(now time.Time)) {
 	s.mutex.Lock()
 	event(time.Now())
 	if s.isSkippingTicks && !s.core.IsIdle() {
@@ -169,27 +169,27 @@ func (s *Server) update(event func(now time.Time)) {
 	}
 }
 
-// query returns the result of a function of the state machine.
-func query[T any](s *Server, get func(now time.Time) T) (result T) {
-	s.update(func(now time.Time) { result = get(now) })
+// queryCore returns the result of a function of the state machine.
+func queryCore[T any](s *Server, get func(now time.Time) T) (result T) {
+	s.updateCore(func(now time.Time) { result = get(now) })
 	return result
 }
 
 func (s *Server) handleControl(from wire.Peer, message *wire.Control) {
-	s.update(func(now time.Time) { s.core.HandleControl(now, from, message) })
+	s.updateCore(func(now time.Time) { s.core.HandleControl(now, from, message) })
 }
 
 // GetStatus describes the node to an operator.
-func (s *Server) GetStatus() wire.NodeStatus { return query(s, s.core.GetStatus) }
+func (s *Server) GetStatus() wire.NodeStatus { return queryCore(s, s.core.GetStatus) }
 
 // GetLocation says where the primary is.
 func (s *Server) GetLocation() wire.Location {
-	return query(s, func(time.Time) wire.Location { return s.core.GetLocation() })
+	return queryCore(s, func(time.Time) wire.Location { return s.core.GetLocation() })
 }
 
 // GetConfiguration returns the newest configuration that the node knows, or nil.
 func (s *Server) GetConfiguration() *topology.Configuration {
-	return query(s, func(time.Time) *topology.Configuration { return s.core.GetConfiguration() })
+	return queryCore(s, func(time.Time) *topology.Configuration { return s.core.GetConfiguration() })
 }
 
 // GetLog returns the node's log, for reading.

@@ -80,7 +80,7 @@ func (l *link) run(ctx context.Context) {
 		if wasAnswered {
 			delay, lastFailure = 0, ""
 		}
-		if _, isRefusal := errors.AsType[*wire.Error](err); (isRefusal || isAlert(err)) && err.Error() != lastFailure {
+		if _, isRefusal := errors.AsType[*wire.Error](err); (isRefusal || IsAlert(err)) && err.Error() != lastFailure {
 			lastFailure = err.Error()
 			l.mesh.handlers.Logger.Warn("cannot open a control connection", "peer", l.endpoint.Name, "error", err)
 		}

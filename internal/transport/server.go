@@ -254,7 +254,7 @@ func (a *acceptor) logRefusal(accepted *socket, err error) {
 			return
 		}
 	}
-	if isAlert(err) {
+	if IsAlert(err) {
 		err = fmt.Errorf("the peer rejected this process's certificate; it may expect another cluster, name or authority: %w", err)
 	}
 	a.logLimiter.Do(func() {
@@ -262,8 +262,8 @@ func (a *acceptor) logRefusal(accepted *socket, err error) {
 	})
 }
 
-// isAlert reports whether err is a TLS alert from the peer, which crypto/tls marks in this way.
-func isAlert(err error) bool {
+// IsAlert reports whether err is a TLS alert from the peer, which crypto/tls marks in this way.
+func IsAlert(err error) bool {
 	operation, found := errors.AsType[*net.OpError](err)
 	return found && operation.Op == "remote error"
 }

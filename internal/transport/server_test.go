@@ -114,7 +114,7 @@ func requireAlert(t *testing.T, server *testServer, config *tls.Config, text str
 		defer connection.Close()
 		_, err = connection.Read(make([]byte, 1))
 	}
-	if !isAlert(err) || !strings.Contains(err.Error(), text) {
+	if !IsAlert(err) || !strings.Contains(err.Error(), text) {
 		t.Fatalf("error is %v, expected the alert %q", err, text)
 	}
 }

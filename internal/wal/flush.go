@@ -29,7 +29,7 @@ func (l *Log) flushLocked() error {
 	for durable := view.Durable; durable != view.End; {
 		target := view.findExtent(durable.Position)
 		if err := l.flushSegment(target, target.end != view.End); err != nil {
-			return l.fail(fmt.Errorf("flush the log at position %d: %w", durable.Position, err))
+			return l.recordFailure(fmt.Errorf("flush the log at position %d: %w", durable.Position, err))
 		}
 		if err := l.advanceDurable(target.end); err != nil {
 			return err

@@ -217,9 +217,9 @@ func (l *Log) getSnapshot() snapshot {
 	return snapshot{l.state, l.segments, l.cache.start, l.generation, l.failure}
 }
 
-// fail makes err the result of every later write, unless it is nil or
+// recordFailure makes err the result of every later write, unless it is nil or
 // ErrNoSpace. The content of a file is unknown after a failed write or sync.
-func (l *Log) fail(err error) error {
+func (l *Log) recordFailure(err error) error {
 	if err == nil || errors.Is(err, ErrNoSpace) {
 		return err
 	}

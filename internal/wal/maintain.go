@@ -81,7 +81,7 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 		return false, nil
 	}
 	// A failed sync is final, as in a flush.
-	return true, l.fail(file.extend(fillBytes))
+	return true, l.recordFailure(file.extend(fillBytes))
 }
 
 // countMissingHeadroom returns how far to extend the file being written. A

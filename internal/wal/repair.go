@@ -33,7 +33,7 @@ func (l *Log) Repair(batches []byte) error {
 			count++
 		}
 		if err := l.rewriteBatches(selected[:count]); err != nil {
-			return l.fail(fmt.Errorf("repair the log: %w", err))
+			return l.recordFailure(fmt.Errorf("repair the log: %w", err))
 		}
 		selected = selected[count:]
 	}

@@ -65,7 +65,7 @@ func (l *Log) failTruncation(err error) error {
 	if err == nil {
 		return nil
 	}
-	return l.fail(errors.New("truncate the log: " + err.Error()))
+	return l.recordFailure(errors.New("truncate the log: " + err.Error()))
 }
 
 // truncateMemory runs before the files change, so that no reader sees them

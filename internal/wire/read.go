@@ -51,6 +51,14 @@ type Lag struct {
 	Staleness time.Duration `json:"staleness_ns"`
 }
 
+// GetSeconds returns Staleness in seconds, or nil if it is unknown.
+func (l Lag) GetSeconds() *float64 {
+	if l.Staleness == UnknownStaleness {
+		return nil
+	}
+	return new(l.Staleness.Seconds())
+}
+
 // ReadData delivers the records in [From, To). The first message of a stream,
 // and each heartbeat, has From equal to To and no batches.
 type ReadData struct {

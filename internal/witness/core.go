@@ -174,7 +174,7 @@ func (c *Core) runEvent(now time.Time, handle func()) error {
 	handle()
 	for c.fatalError == nil {
 		if !c.hasReady() {
-			if c.react(); !c.hasReady() {
+			if c.runDecisions(); !c.hasReady() {
 				break
 			}
 		}
@@ -183,9 +183,9 @@ func (c *Core) runEvent(now time.Time, handle func()) error {
 	return c.fatalError
 }
 
-// react takes every step that the current state allows. It runs only when Raft
+// runDecisions takes every step that the current state allows. It runs only when Raft
 // has no pending work, so the applied state is the committed state.
-func (c *Core) react() {
+func (c *Core) runDecisions() {
 	if c.group != nil {
 		c.reactToLeader()
 		c.reactToConfiguration()
