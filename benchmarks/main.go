@@ -83,7 +83,7 @@ func parseSettings(arguments []string, output io.Writer) (*settings, error) {
 	flags.IntVar(&s.rate, "rate", experiment.FullRate, "records/s of the birchmoor scenario")
 	flags.IntVar(&s.connectionCount, "connections", experiment.FullConnections, "connections of the concurrent and birchmoor scenarios, and the most that any trial opens")
 	flags.IntSliceVar(&s.sweepRates, "sweep-rates", []int{2500, 5000, 10_000, 20_000, 40_000, 80_000, 160_000, 320_000}, "records/s of the sweep, which ends at the first that is not sustained")
-	flags.BoolVar(&s.allowsMemoryBacked, "allow-memory-backed", false, "run on tmpfs, to test this program; no target is judged")
+	flags.BoolVar(&s.allowsMemoryBacked, "allow-memory-backed", false, "run on tmpfs, to test this program; no target is evaluated")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ func formatReport(r *results) string {
 
 func formatTargets(r *results) string {
 	if r.MemoryBacked || r.Rate != experiment.FullRate || r.Connections != experiment.FullConnections {
-		return "\nNo target is judged: they apply to a real disk, at the default --rate and --connections.\n"
+		return "\nNo target is evaluated: they apply to a real disk, at the default --rate and --connections.\n"
 	}
 	var rows [][]string
 	for _, current := range listTargets(r) {

@@ -85,7 +85,7 @@ func (s *Status) addWitnesses(replies replySet) {
 }
 
 // addPrimary decides whether the cluster is writable. Only the process that the
-// newest configuration appoints is believed, and only after it has confirmed
+// newest configuration appoints is trusted, and only after it has confirmed
 // its term: a deposed primary that has just resumed still claims to be writable.
 func (s *Status) addPrimary(replies replySet) {
 	if s.Term == 0 {

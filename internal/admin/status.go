@@ -3,7 +3,7 @@
 // take effect, and compares replicas.
 //
 // The command line and the HTTP API share this code. The Client runs at the
-// operator's desk, and inside every process that serves the cluster status.
+// operator's machine, and inside every process that serves the cluster status.
 package admin
 
 import (

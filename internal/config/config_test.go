@@ -84,16 +84,16 @@ func TestEncodedFilesFollowTheirDirectory(t *testing.T) {
 			DataDirectory: directory + "/data", TLS: files, Witnesses: endpoints, CacheBytes: 1025, ReserveBytes: units.GiB, MaxConnections: 7,
 		}, &Context{Cluster: "C", AuthorityDirectory: directory + "/authority", TLS: files, Witnesses: endpoints}
 	}
-	process, context := makeFiles("/desk")
+	process, context := makeFiles("/cluster")
 
-	content, err := process.Encode("/desk/config.toml")
+	content, err := process.Encode("/cluster/config.toml")
 	requireEqual(t, nil, err, nil)
 	path := writeTestFile(t, string(content))
 	expectedProcess, _ := makeFiles(filepath.Dir(path))
 	process, err = LoadProcess(path)
 	requireEqual(t, process, err, expectedProcess)
 
-	content, err = context.Encode("/desk/context.toml")
+	content, err = context.Encode("/cluster/context.toml")
 	requireEqual(t, nil, err, nil)
 	path = writeTestFile(t, string(content))
 	_, expectedContext := makeFiles(filepath.Dir(path))

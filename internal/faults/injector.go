@@ -142,7 +142,7 @@ func (i *Injector) RestoreAll() error {
 }
 
 // waitForRecovery waits until the cluster is healthy. From then on a replaced
-// disk no longer excuses a resync.
+// disk no longer justifies a resync.
 func (i *Injector) waitForRecovery(ctx context.Context) (*admin.Status, error) {
 	status, err := i.cluster.WaitUntilHealthy(ctx)
 	if err == nil {

@@ -157,7 +157,7 @@ func (c *Checker) observeEnd(call Call, endOffset ids.Offset, source string) {
 }
 
 // raiseFloor ignores an offset that the appends sent so far cannot reach, so
-// that one wild answer neither fills the disk nor fails every later check.
+// that one invalid offset neither fills the disk nor fails every later check.
 func (c *Checker) raiseFloor(endOffset ids.Offset, source string) (plausible bool) {
 	if !c.options.ExternalWriter && endOffset > c.options.StartOffset+ids.Offset(c.lastNumber*MaxRecordCount) {
 		c.report.check(PromiseRightAnswers, false, "%s reported offset %d after only %d appends", source, endOffset, c.lastNumber)

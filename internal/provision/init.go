@@ -1,6 +1,6 @@
 // Package provision writes the files from which a cluster's processes and clients start.
 //
-// A cluster directory stays at the operator's desk. Each NAME in it is a bundle, which is
+// A cluster directory stays on the operator's machine. Each NAME in it is a bundle, which is
 // copied to the host that uses it:
 //
 //	authority/            certificate.pem, and key.pem unless the authority is external

@@ -17,7 +17,7 @@
 //	50  reserved           u16  zero
 //
 // The position keeps stale bytes in a recycled file from parsing as log. The
-// previous checksum chains the batches, so one checksum vouches for a prefix.
+// previous checksum chains the batches, so one checksum identifies a prefix.
 package record
 
 import (

@@ -61,7 +61,7 @@ func TestRecoveryAppointsTheBestLog(t *testing.T) {
 			evidence.Reports = append(evidence.Reports, report)
 		}
 
-		// The oracle takes the first log that no other usable log beats.
+		// The oracle takes the first log that no other usable log exceeds.
 		commitSet, saved := evidence.Reports[:3], evidence.RecordedSaved
 		for _, report := range evidence.Reports {
 			saved = max(saved, report.Saved.Offset)
@@ -185,17 +185,17 @@ func evaluateInvariants(current, next *Configuration, change Change) map[string]
 	_, repeatError := Apply(next, repeated)
 	commitSetNames := slices.Compact(slices.Sorted(slices.Values(next.ListCommitSetNames())))
 	return map[string]bool{
-		"the epoch grows by one":                  next.Epoch == current.Epoch+1,
-		"only an appointment starts a term":       isAppointment && next.Term == ids.Term(next.Epoch) || !isAppointment && next.Term == current.Term && next.Primary() == current.Primary(),
-		"only the primary changes the commit set": isAppointment || kind == KindSetCommitSet || slices.Equal(next.CommitSet, current.CommitSet),
-		"the commit set never shrinks by itself":  len(next.CommitSet) == len(current.CommitSet) || len(next.CommitSet) == next.Policy.SyncStandbys+1,
-		"commit set members are distinct":         len(commitSetNames) == len(next.CommitSet),
-		"only data loss promotes an outsider":     kind == KindAllowDataLoss || current.IsInCommitSet(next.Primary().Member),
-		"a failover promotes a named process":     kind != KindFailover && kind != KindSwitchover || slices.Contains(current.CommitSet[1:], next.Primary()),
-		"one voter changes at a time":             max(next.CountVoters()-current.CountVoters(), current.CountVoters()-next.CountVoters()) <= 1,
-		"an operator's repeat is already done":    kind.GetOrigin() != OriginOperator || isAppointment || errors.Is(repeatError, ErrAlreadyDone),
-		"the change has a summary":                NewHistoryEntry(current, next, change).Summary != "",
-		"an operator keeps the set satisfiable":   kind.GetOrigin() != OriginOperator || isAppointment || next.countCommitSetCandidates() >= min(current.countCommitSetCandidates(), next.Policy.SyncStandbys+1),
+		"the epoch grows by one":                         next.Epoch == current.Epoch+1,
+		"only an appointment starts a term":              isAppointment && next.Term == ids.Term(next.Epoch) || !isAppointment && next.Term == current.Term && next.Primary() == current.Primary(),
+		"only the primary changes the commit set":        isAppointment || kind == KindSetCommitSet || slices.Equal(next.CommitSet, current.CommitSet),
+		"the commit set never shrinks by itself":         len(next.CommitSet) == len(current.CommitSet) || len(next.CommitSet) == next.Policy.SyncStandbys+1,
+		"commit set members are distinct":                len(commitSetNames) == len(next.CommitSet),
+		"only data loss promotes outside the commit set": kind == KindAllowDataLoss || current.IsInCommitSet(next.Primary().Member),
+		"a failover promotes a named process":            kind != KindFailover && kind != KindSwitchover || slices.Contains(current.CommitSet[1:], next.Primary()),
+		"one voter changes at a time":                    max(next.CountVoters()-current.CountVoters(), current.CountVoters()-next.CountVoters()) <= 1,
+		"an operator's repeat is already done":           kind.GetOrigin() != OriginOperator || isAppointment || errors.Is(repeatError, ErrAlreadyDone),
+		"the change has a summary":                       NewHistoryEntry(current, next, change).Summary != "",
+		"an operator keeps the set satisfiable":          kind.GetOrigin() != OriginOperator || isAppointment || next.countCommitSetCandidates() >= min(current.countCommitSetCandidates(), next.Policy.SyncStandbys+1),
 		"no member ID is reused": !slices.ContainsFunc(next.Members, func(member Member) bool {
 			return current.FindMember(member.ID) == nil && uint64(member.ID) < current.NextID || uint64(member.ID) >= next.NextID
 		}),

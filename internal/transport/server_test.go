@@ -53,7 +53,7 @@ func (f rawFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...
 
 func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 	server := startTestServer(t)
-	bystander, err := server.connect(t, server.newDialer(pki.RoleWriter, "bystander"), wire.ServiceClient)
+	unaffected, err := server.connect(t, server.newDialer(pki.RoleWriter, "unaffected"), wire.ServiceClient)
 	require.NoError(t, err)
 	for _, test := range []struct {
 		hello wire.Message
@@ -76,12 +76,12 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		conn.Close()
 		server.waitForLog(t, test.text)
 	}
-	require.NoError(t, exchangeKeepalive(bystander))
+	require.NoError(t, exchangeKeepalive(unaffected))
 }
 
 func TestOtherClusterIsRefusedOnBothSides(t *testing.T) {
 	server, other := startTestServer(t), pkitest.NewAuthority(t)
-	dialer := &Dialer{Credentials: other.IssueCredentials(pki.RoleAdmin, "stranger"), Cluster: other.Cluster}
+	dialer := &Dialer{Credentials: other.IssueCredentials(pki.RoleAdmin, "foreign"), Cluster: other.Cluster}
 	_, err := server.connect(t, dialer, wire.ServiceClient)
 	requireRefusal(t, err, wire.CodeWrongCluster, string(server.Cluster))
 	server.waitForLog(t, "it may expect another cluster")
@@ -89,7 +89,7 @@ func TestOtherClusterIsRefusedOnBothSides(t *testing.T) {
 	unverifying := dialer.Credentials.NewClientTLS("")
 	unverifying.VerifyConnection = nil
 	requireAlert(t, server, unverifying, "bad certificate")
-	server.waitForLog(t, "admin stranger belongs to cluster")
+	server.waitForLog(t, "admin foreign belongs to cluster")
 }
 
 func TestClientCertificateAndTLS13AreRequired(t *testing.T) {
@@ -264,7 +264,7 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	require.NoError(t, err)
 	_, err = web.Read(make([]byte, 1))
 	require.NoError(t, err)
-	bystander, err := server.connect(t, other, wire.ServiceClient)
+	unaffected, err := server.connect(t, other, wire.ServiceClient)
 	require.NoError(t, err)
 
 	server.SetRevocations([]topology.Revocation{{Name: "app", IssuedBefore: time.Now()}})
@@ -275,7 +275,7 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	if status, body := server.getHTTP(t, revoked.NewHTTPClient()); status != http.StatusForbidden || !strings.Contains(body, "is revoked") {
 		t.Errorf("response is %d %s, expected 403 and the reason", status, body)
 	}
-	require.NoError(t, exchangeKeepalive(bystander))
+	require.NoError(t, exchangeKeepalive(unaffected))
 	_, err = server.connect(t, server.newDialer(pki.RoleWriter, "app"), wire.ServiceClient)
 	require.NoError(t, err) // Issued after the revocation.
 }

@@ -13,7 +13,7 @@ import (
 // primary's process is gone.
 const refusalsAsProof = 2
 
-// detector is this witness's own judgment of the primary's process. It lasts
+// detector is this witness's own assessment of the primary's process. It lasts
 // for one term, so no other change resets or trips it.
 type detector struct {
 	term    ids.Term

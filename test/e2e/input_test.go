@@ -57,14 +57,16 @@ func TestBadInputIsRefusedAndAffectsNoOtherClient(t *testing.T) {
 	c := clustertest.Start(t, nil)
 	options, err := client.LoadOptions(c.GetContextPath())
 	c.Must(err)
-	options.Hooks.OnConnectionError = func(node string, err error) { t.Errorf("the bystander's connection to %s failed: %v", node, err) }
-	bystander, err := client.New(options)
+	options.Hooks.OnConnectionError = func(node string, err error) {
+		t.Errorf("the unaffected client's connection to %s failed: %v", node, err)
+	}
+	unaffected, err := client.New(options)
 	c.Must(err)
-	defer bystander.Close()
+	defer unaffected.Close()
 	var appendCount client.Offset
 	expectAppendSucceeds := func() {
 		t.Helper()
-		_, err := bystander.AppendAt(c.NewContext(), appendCount, []byte("good"))
+		_, err := unaffected.AppendAt(c.NewContext(), appendCount, []byte("good"))
 		c.Must(err)
 		appendCount++
 	}
@@ -178,7 +180,7 @@ func TestOverloadIsRefusedAndLosesNothing(t *testing.T) {
 	c.Must(err)
 	defer root.Close()
 
-	// Nothing is saved, so the appends pile up beyond what the primary admits. The
+	// Nothing is saved, so the appends accumulate beyond what the primary admits. The
 	// standby is slow, not frozen: the primary would close a silent link, and then
 	// refuse appends for that reason instead.
 	const writerCount = 80

@@ -48,7 +48,7 @@ func TestPostgresRestore(t *testing.T) {
 	}
 	transactions.awaitProgress()
 
-	// With the log frozen, WAL piles up unsaved. If the receiver reported any
+	// With the log frozen, WAL accumulates unsaved. If the receiver reported any
 	// of it, commits would return that the restore cannot find.
 	logPrimary := cluster.GetStatus().Primary
 	cluster.Must(cluster.Pause(logPrimary))

@@ -97,7 +97,7 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 	s.onMilestone()
 }
 
-// recordOverride starts a timeline, unless the override has no excuse to lose
+// recordOverride starts a timeline, unless the override has no cause to lose
 // anything: trust_disks is safe while the disks are in fact trustworthy.
 func (s *simulation) recordOverride(kind topology.Kind) {
 	if kind == topology.KindTrustDisks && !s.hasLostDisk {

@@ -112,7 +112,7 @@ func (s *simulation) submitAnywhere(change topology.Change) {
 	}
 }
 
-// operatorActions are the things that an operator may do. Each seed enables some.
+// operatorActions are the actions that an operator may take. Each seed enables some.
 var operatorActions = []action{
 	{"add standby", (*simulation).addStandby},
 	{"remove member", func(s *simulation) { s.changeMember(topology.KindRemoveStandby, s.drawNode()) }},

@@ -71,7 +71,7 @@ func (s *simulation) submitProbeCall() {
 	}
 }
 
-// superviseCluster does the only things that the cluster may wait for: it
+// superviseCluster takes the only actions that the cluster may wait for: it
 // starts processes, resumes failover, replaces members, and gives an override
 // where the fault model says that one is needed.
 func (s *simulation) superviseCluster() {

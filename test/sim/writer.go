@@ -66,7 +66,7 @@ func (s *simulation) addWriter() *writer {
 	return w
 }
 
-// generateLoad appends in bursts for as long as the simulation wants load.
+// generateLoad appends in bursts for as long as the simulation requires load.
 func (w *writer) generateLoad() {
 	s := w.sim
 	w.schedule(s.drawDuration(0, 2*s.appendInterval), w.generateLoad)
