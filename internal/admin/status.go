@@ -2,7 +2,7 @@
 // of every process, plans and guards configuration changes, waits for them to
 // take effect, and compares replicas.
 //
-// The command line and the HTTP API share this code. The Client runs at the
+// The command line and the HTTP API share this code. The Client runs on the
 // operator's machine, and inside every process that serves the cluster status.
 package admin
 
