@@ -40,7 +40,7 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 		return change, true
 	}
 	for _, s := range p.standbys {
-		if kind, reason := p.findStateChange(now, s); kind != "" {
+		if kind, reason := p.findStateChange(s); kind != "" {
 			return topology.Change{Kind: kind, Name: s.member.Name, Reason: reason}, true
 		}
 	}
@@ -48,11 +48,12 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 }
 
 // findStateChange returns the next step in the life cycle of a standby, if any.
-func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind, reason string) {
+func (p *primary) findStateChange(s *standby) (kind topology.Kind, reason string) {
 	switch state := s.member.State; {
 	case !s.attached:
 	case state == topology.StateNeedsResync:
-		if now.Sub(s.stateChangedAt) >= rejoinDelay {
+		// A frozen standby stays attached until linkTimeout, so it must have answered.
+		if s.ackedAt.Sub(s.stateChangedAt) >= rejoinDelay {
 			return topology.KindRejoin, "it is reachable"
 		}
 	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):

@@ -80,3 +80,17 @@ func TestFullSynchronousStandbyWithoutReplacementKeepsItsReserve(t *testing.T) {
 		c.waitForWrites()
 	})
 }
+
+func TestFrozenStandbyGetsNoNewHoldUntilItAnswers(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.MaxHoldBytes = 1 << 20 }, func(c *scenario) {
+		c.maxRecordBytes = 64 << 10
+		c.n6.pauseProcess()
+		c.waitFor("the hold of n6 is dropped", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
+		c.maxRecordBytes = 200
+		c.require(c.findStandbyStatus(c.n6).Connected, "the link to n6 has already timed out")
+		c.runFor(5 * time.Second)
+		c.requireCount("epoch: rejoin", 0)
+		c.n6.resumeProcess()
+		c.waitForCatchUp(c.n6)
+	})
+}
