@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -20,8 +21,8 @@ const (
 	pacingInterval = 100 * time.Millisecond
 	// latencyTolerance keeps jitter from counting as a queue.
 	latencyTolerance = time.Millisecond
-	// maxUnpacedReadBytes is the lag up to which a reader counts as following.
-	maxUnpacedReadBytes = 8 << 20
+	// maxFollowingBytes is the lag up to which a standby or reader is not catching up.
+	maxFollowingBytes = 8 << 20
 )
 
 // catchUpPacer finds the catch-up rate that the primary's disk and network have
@@ -82,12 +83,25 @@ func (c *catchUpPacer) adjustRate(latency time.Duration) {
 	}
 }
 
+// paceStandby returns the catch-up rate of s. A local standby that could relieve
+// a remote one of the wait set is not slowed, because writes gain from its return.
+func (p *primary) paceStandby(s *standby) (bytesPerSecond int64) {
+	site := p.node.member.Site
+	isRemote := func(entry waitEntry) bool { return entry.standby.member.Site != site }
+	if !s.isFedInSlots() || measureDistance(s.shipped, p.node.saved.Position) <= maxFollowingBytes ||
+		(s.member.Site == site && s.member.SyncEligible && slices.ContainsFunc(p.waitSet, isRemote)) {
+		return catchUpBytesPerSecond
+	}
+	p.pacer.hasLaggingStandby = true
+	return min(p.pacer.bytesPerSecond, catchUpBytesPerSecond)
+}
+
 // PaceRead returns the time that a reader must allow for the byteCount bytes
 // that it has just read through cursor. It includes the write rate, or the
 // release of log would overtake a reader that starts at the first offset.
 func (n *Node) PaceRead(cursor *Cursor, byteCount int) time.Duration {
 	p := n.primary
-	if p == nil || p.writeRate.bytesPerSecond == 0 || measureDistance(cursor.position, n.saved.Position) <= maxUnpacedReadBytes {
+	if p == nil || p.writeRate.bytesPerSecond == 0 || measureDistance(cursor.position, n.saved.Position) <= maxFollowingBytes {
 		return 0
 	}
 	p.pacer.hasLaggingReader = true

@@ -68,21 +68,19 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	}
 	s.quotaEnd = math.MaxUint64
 	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		catchUpBytes := float64(p.pacer.bytesPerSecond) * min(now.Sub(s.slotStartedAt), TickInterval).Seconds()
+		catchUpBytes := float64(p.paceStandby(s)) * min(now.Sub(s.slotStartedAt), TickInterval).Seconds()
 		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + ids.Position(catchUpBytes)
 	}
 	s.limit, s.slotStartedAt = saved, now
-	isFedInSlots := !s.isAwaited && s.isShippable() && !s.isRelayed()
-	if isFedInSlots && s.quotaEnd < saved {
-		p.pacer.hasLaggingStandby = true
-	}
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
-	} else if isFedInSlots && s.shipped < saved {
+	} else if s.isFedInSlots() && s.shipped < saved {
 		s.link.connection.Wake()
 	}
 }
+
+func (s *standby) isFedInSlots() bool { return !s.isAwaited && s.isShippable() && !s.isRelayed() }
 
 func (s *standby) isShippable() bool {
 	return !s.hasLogGap && s.member.State != topology.StateNeedsResync
