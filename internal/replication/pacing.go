@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,26 +13,27 @@ import (
 // the measurements.
 const (
 	// minCatchUpBytesPerSecond ends every lag, whatever that costs the writes.
-	minCatchUpBytesPerSecond = 8 << 20
-	// catchUpBytesPerSecond is the initial rate, and the highest for a standby.
+	minCatchUpBytesPerSecond     = 8 << 20
+	initialCatchUpBytesPerSecond = 32 << 20
+	// catchUpBytesPerSecond is the highest rate for a standby.
 	catchUpBytesPerSecond = 64 << 20
 	catchUpBytesPerTick   = catchUpBytesPerSecond / ids.Position(time.Second/TickInterval)
 	maxReadBytesPerSecond = 4 << 30
 
 	pacingInterval = 100 * time.Millisecond
 	// latencyTolerance keeps jitter from counting as a queue.
-	latencyTolerance = time.Millisecond
+	latencyTolerance    = 2 * time.Millisecond
+	baselineSampleCount = 100
 	// maxFollowingBytes is the lag up to which a standby or reader is not catching up.
 	maxFollowingBytes = 8 << 20
 )
 
 // catchUpPacer finds the catch-up rate that the primary's disk and network have
-// to spare: it halves the rate whenever the commit latency is a quarter above
-// its baseline, and otherwise raises it by a tenth.
+// to spare: it halves the rate whenever the commit latency is half above
+// its baseline, and otherwise raises it by a sixteenth.
 type catchUpPacer struct {
 	bytesPerSecond int64
-	// baseline is the commit latency with no catching up, or the least allowed.
-	baseline time.Duration
+	baseline       latencyBaseline
 
 	// One batch at a time is timed: it ends at timedEnd, or that is zero.
 	timedEnd ids.Position
@@ -64,23 +66,35 @@ func (c *catchUpPacer) handleSaved(now time.Time, saved ids.Position) {
 }
 
 func (c *catchUpPacer) adjustRate(latency time.Duration) {
-	isCatchingUp := c.hasLaggingStandby || c.hasLaggingReader
-	if c.baseline == 0 {
-		c.baseline = latency
-	} else if !isCatchingUp || c.bytesPerSecond == minCatchUpBytesPerSecond {
-		// Latency that remains at the lowest rate has another cause.
-		c.baseline += (latency - c.baseline) / 16
+	highestRate := int64(initialCatchUpBytesPerSecond)
+	if c.hasLaggingStandby {
+		highestRate = catchUpBytesPerSecond
+	} else if c.hasLaggingReader {
+		highestRate = maxReadBytesPerSecond
 	}
-	switch {
-	case !isCatchingUp:
-		c.bytesPerSecond = catchUpBytesPerSecond
-	case latency > c.baseline+c.baseline/4+latencyTolerance:
-		c.bytesPerSecond = max(c.bytesPerSecond/2, minCatchUpBytesPerSecond)
-	case c.hasLaggingStandby:
-		c.bytesPerSecond = min(c.bytesPerSecond+c.bytesPerSecond/10, catchUpBytesPerSecond)
-	default:
-		c.bytesPerSecond = min(c.bytesPerSecond+c.bytesPerSecond/10, maxReadBytesPerSecond)
+	if latency > c.baseline.observe(latency)*3/2+latencyTolerance {
+		c.bytesPerSecond /= 2
+	} else {
+		c.bytesPerSecond += c.bytesPerSecond / 16
 	}
+	c.bytesPerSecond = max(minCatchUpBytesPerSecond, min(c.bytesPerSecond, highestRate))
+}
+
+// latencyBaseline is the lowest latency of the last baselineSampleCount samples
+// or more. A mean would take a standing queue for the normal latency.
+type latencyBaseline struct {
+	previous, current time.Duration
+	sampleCount       int
+}
+
+// observe adds a sample and returns the baseline.
+func (b *latencyBaseline) observe(latency time.Duration) time.Duration {
+	if b.sampleCount%baselineSampleCount == 0 {
+		b.previous, b.current = cmp.Or(b.current, latency), latency
+	}
+	b.sampleCount++
+	b.current = min(b.current, latency)
+	return min(b.previous, b.current)
 }
 
 // paceStandby returns the catch-up rate of s. A local standby that could relieve
@@ -88,11 +102,12 @@ func (c *catchUpPacer) adjustRate(latency time.Duration) {
 func (p *primary) paceStandby(s *standby) (bytesPerSecond int64) {
 	site := p.node.member.Site
 	isRemote := func(entry waitEntry) bool { return entry.standby.member.Site != site }
-	if !s.isFedInSlots() || measureDistance(s.shipped, p.node.saved.Position) <= maxFollowingBytes ||
-		(s.member.Site == site && s.member.SyncEligible && slices.ContainsFunc(p.waitSet, isRemote)) {
+	if s.member.Site == site && s.member.SyncEligible && slices.ContainsFunc(p.waitSet, isRemote) {
 		return catchUpBytesPerSecond
 	}
-	p.pacer.hasLaggingStandby = true
+	if s.isFedInSlots() && measureDistance(s.shipped, p.node.saved.Position) > maxFollowingBytes {
+		p.pacer.hasLaggingStandby = true
+	}
 	return min(p.pacer.bytesPerSecond, catchUpBytesPerSecond)
 }
 

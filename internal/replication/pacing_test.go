@@ -19,7 +19,7 @@ type pacedLink struct {
 
 func newPacedLink(spareBytesPerSecond int64) *pacedLink {
 	link := &pacedLink{now: time.Unix(1, 0), latency: 4 * time.Millisecond, spareBytesPerSecond: spareBytesPerSecond}
-	link.pacer.bytesPerSecond = catchUpBytesPerSecond
+	link.pacer.bytesPerSecond = initialCatchUpBytesPerSecond
 	link.commitFor(time.Second, false, false)
 	return link
 }
@@ -63,6 +63,15 @@ func TestCatchUpRateFollowsTheSpareBandwidth(t *testing.T) {
 				t.Errorf("rate is %d with a delay of %s, expected %d to %d and at most 20ms", rate, delay, test.lowest, test.highest)
 			}
 		})
+	}
+}
+
+func TestStallDoesNotHideALaterQueue(t *testing.T) {
+	link := newPacedLink(30 << 20)
+	link.queueDelay = time.Second
+	link.commitFor(15*time.Second, false, false)
+	if _, delay := link.commitFor(time.Minute, true, false); delay > 20*time.Millisecond {
+		t.Errorf("queueing delay is %s, expected at most 20ms", delay)
 	}
 }
 

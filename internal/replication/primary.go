@@ -52,7 +52,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
 	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}}
 	p.copyStart = n.log.GetState().First
-	p.pacer.bytesPerSecond = catchUpBytesPerSecond
+	p.pacer.bytesPerSecond = initialCatchUpBytesPerSecond
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
