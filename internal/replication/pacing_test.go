@@ -86,3 +86,16 @@ func TestCatchUpRateRecoversWhenLatencyHasAnotherCause(t *testing.T) {
 		t.Errorf("rate is %d a minute later, expected %d", actual, catchUpBytesPerSecond)
 	}
 }
+
+func TestQuotasSmallerThanAFrameLimitTheRate(t *testing.T) {
+	const slotCount, quotaBytes = 1000, maxShipBytes / 10
+	var state shippingState
+	for range slotCount {
+		for state.grantQuota(quotaBytes); state.shipped < state.quotaEnd; {
+			state.shipped += maxShipBytes
+		}
+	}
+	if expected := ids.Position(slotCount * quotaBytes); state.shipped < expected || state.shipped > expected+maxShipBytes {
+		t.Errorf("%d bytes were shipped, expected %d and at most one more frame", state.shipped, expected)
+	}
+}

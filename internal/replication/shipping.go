@@ -66,10 +66,11 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	if p.isCompressedFor(s) {
 		saved = p.savedAtPeriod // Senders share a chunk only if they stop at the same positions.
 	}
-	s.quotaEnd = math.MaxUint64
 	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
 		catchUpBytes := float64(p.paceStandby(s)) * min(now.Sub(s.slotStartedAt), TickInterval).Seconds()
-		s.quotaEnd = s.shipped + ids.Position(newlySavedBytes) + ids.Position(catchUpBytes)
+		s.grantQuota(newlySavedBytes + int64(catchUpBytes))
+	} else {
+		s.quotaEnd = math.MaxUint64
 	}
 	s.limit, s.slotStartedAt = saved, now
 	silence := now.Sub(s.shippedAt)
@@ -78,6 +79,13 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	} else if s.isFedInSlots() && s.shipped < saved {
 		s.link.connection.Wake()
 	}
+}
+
+// grantQuota counts the last frame's excess against the new quota. Otherwise the
+// lowest rate would be one frame in every slot.
+func (s *shippingState) grantQuota(byteCount int64) {
+	excess := min(s.shipped-min(s.quotaEnd, s.shipped), maxShipBytes)
+	s.quotaEnd = s.shipped - excess + ids.Position(byteCount)
 }
 
 func (s *standby) isFedInSlots() bool { return !s.isAwaited && s.isShippable() && !s.isRelayed() }
