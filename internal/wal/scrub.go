@@ -51,6 +51,7 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
+	l.clearDamage(view, l.scrubPosition, len(buffer))
 	if l.scrubPosition += ids.Position(len(buffer)); l.scrubPosition == source.end.Position {
 		err = l.restoreIndex(view, source)
 	}
@@ -64,10 +65,17 @@ func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) {
 	valid, err := fetchBatches(nil, span, newReadLimit(digestReadBytes), true, func(destination []byte, position ids.Position) error {
 		return l.readSegmentDirectly(source.segment, destination, position)
 	})
+	if err == nil {
+		l.clearDamage(view, span.From, len(valid))
+	}
+}
+
+// clearDamage records that byteCount bytes at from have verified on the device.
+func (l *Log) clearDamage(view *snapshot, from ids.Position, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err == nil && l.generation == view.generation && !l.termsInferred {
-		l.damage = subtractRange(l.damage, Range{span.From, span.From + ids.Position(len(valid))})
+	if l.generation == view.generation && !l.termsInferred {
+		l.damage = subtractRange(l.damage, Range{from, from + ids.Position(byteCount)})
 	}
 }
 
