@@ -302,3 +302,18 @@ func TestScrubCompletesAPassAcrossRestarts(t *testing.T) {
 	}
 	t.Fatalf("no pass is complete after %d restarts", segmentCount)
 }
+
+func TestScrubClearsDamageThatHasGone(t *testing.T) {
+	for index := range 4 {
+		log := newSavedLog(t, 2)
+		log.flipBit(t, index, 30)
+		scrubWholeLog(t, log.Log)
+		log.requireDamage(t, index, index+1)
+
+		log.flipBit(t, index, 30)
+		scrubWholeLog(t, log.Log)
+		if from, to, found := log.GetDamage(); found {
+			t.Fatalf("batch %d verifies again, and positions %d to %d are still reported as damaged", index, from, to)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/topology"
+)
+
+// Random seeds found these cases. A seed stops replaying when the code changes,
+// so they are scripted.
+
+func TestOnlySynchronousStandbyCopiesTheLogAfterLosingItsDisk(t *testing.T) {
+	runScenario(t, forbidRemoteSync, func(c *scenario) {
+		c.require(c.n1.getNode().first > 0, "no log has been released")
+		c.sync1.wipeDisk()
+		c.sync1.startProcess()
+		c.waitForWrites()
+	})
+}
+
+func TestRetiringStandbyReentersAfterARestart(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		applyToEach([]*host{c.n4, c.n5, c.n6}, (*host).cutPower)
+		c.removeStandby(c.sync1)
+		c.sync1.killProcess()
+		c.sync1.startProcess()
+		c.waitForWrites()
+	})
+}
+
+func TestStandbyJoinsAPrimaryThatCannotSaveItsStartMarker(t *testing.T) {
+	runScenario(t, forbidRemoteSync, func(c *scenario) {
+		c.n1.killProcess()
+		c.waitForNewTerm()
+		added := c.addHost(kindNode, "n7", 0)
+		added.startProcess()
+		c.addStandby(added)
+		c.waitForWrites()
+	})
+}
+
+func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
+	configure := func(p *parameters) {
+		forbidRemoteSync(p)
+		p.cacheBytes, p.scrubInterval, p.policy.SegmentBytes = 1, 100*time.Millisecond, 1<<20
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.isLoadEnabled = false
+		c.runFor(time.Second)
+		heal := c.partitionHosts([]*host{c.n1}, c.listHosts(kindNode))
+		unsaved := c.n1.getNode().tip.End().Position
+		c.writers[0].submitCall(false)
+		c.runFor(100 * time.Millisecond)
+		c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(unsaved))
+		c.runFor(4 * time.Second) // The links time out; the batch that is in flight is then lost.
+		for _, open := range slices.Concat(c.sync1.process.sockets, c.sync2.process.sockets) {
+			open.inbox = nil
+		}
+		heal()
+		c.isLoadEnabled = true
+		c.waitForWrites()
+		c.requireCount("epoch: failover", 1)
+	})
+}
+
+func TestDamageInReleasedHistoryDisablesNoNode(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.cacheBytes, p.scrubInterval = 1, 100*time.Millisecond }, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.sync1.Name, Key: "history", Value: "until_trim"})
+		c.runFor(3 * time.Second)
+		c.sync1.flipBit(c.sync1.disk.listSegmentFiles()[0], 8*100)
+		c.waitFor("the damage is reported", func() bool { return c.sync1.getNode().getStatus().HasDamagedHistory })
+		c.n1.killProcess()
+		c.waitForWrites()
+		c.require(c.getPrimaryHost() == c.sync1, "%s is the primary, expected the first successor", c.getPrimaryHost())
+		added := c.addHost(kindNode, "n7", 0)
+		added.startProcess()
+		c.addStandby(added)
+		c.waitForCatchUp(added)
+	})
+}
