@@ -22,7 +22,7 @@ var (
 	firstSeedFlag         = flag.Uint64("seed", 1, "the first seed to run")
 	seedCountFlag         = flag.Uint64("seeds", 0, "how many seeds to run, instead of the quick set")
 	scenarioSeedCountFlag = flag.Uint64("scenario-seeds", 1, "how many seeds to run each scenario with")
-	traceFlag             = flag.Bool("trace", false, "print the trace of the one seed in -seed, or of each scenario")
+	traceFlag             = flag.Bool("trace-events", false, "print the trace of the one seed in -seed, or of each scenario")
 	traceMessagesFlag     = flag.Bool("trace-messages", false, "add every message between servers to the trace")
 	maxFailuresFlag       = flag.Int("max-failures", 10, "stop after this many failed seeds")
 )
@@ -108,7 +108,7 @@ func runSweep(t *testing.T, firstSeed, seedCount uint64) *sweep {
 				s := newSimulation(seed, newFlagTracer())
 				failure := s.catchViolation(s.runSeed)
 				if failure != nil {
-					t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace -seed %[1]d", seed, failure)
+					t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace-events -seed %[1]d", seed, failure)
 				}
 				if !outcome.recordRun(s, failure) {
 					return
