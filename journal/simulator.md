@@ -16,7 +16,7 @@ a later failover had turned it into lost data. Swapping before the start marker,
 the bad epoch. Linearizability needs no search either: the saved offset only grows, so an answer must lie between
 its values at the request and at the reply.
 
-**An override starts a new timeline.** The alternative was to stop checking after `--allow-data-loss`. Three of the
+**An override starts a new timeline.** The alternative was to stop checking after `--allow-data-loss`. Several of the
 bugs below are in exactly that state.
 
 **A flush is a coroutine.** Calling `Log.Flush` atomically at the end of a delay would make durable whatever had been
@@ -70,11 +70,31 @@ commit before each fix, so they no longer replay; the number says how rare the b
 | 1005695 | The same. | There was no space for the quarantine. | It waits for space. |
 | 20920 | A node stays damaged. | A failed write in a repair is final, but the node had nothing to flush and so never exited. | It exits. |
 | 61, of a mutant | Nobody can be appointed. | A flush had rewritten a damaged block from memory, but the range stayed on record, and no peer was left. | The scrub rechecks known damage. |
+| 102553 | The same, after that fix. | The recheck ran only when a read began inside the range. | Whatever the scrub verifies is cleared. |
 | 19224 | Staleness is unknown for ever. | A claim from before an override could never be met, and blocked the later ones. | Claims are dropped at an override. |
 | 2004171 | Staleness is reported as 0.6 s, and is 3.8 s. | A primary that an override had deposed kept the freshness of its own term. | That is dropped too. |
 | 3166 | A witness is never admitted. | It was removed while its barrier committed, and added again. | Its barrier is forgotten. |
 | 5397 | The commit set stays below `sync_standbys`. | An ineligible primary counted as a candidate until a failover. | Only eligible members count. |
 | A scenario | A removed standby's log is kept. | The new primary assumed the last floor for the dead old one. | A commit set member holds all that is saved. |
+
+## The sweeps
+
+The code kept changing, so each sweep ran on another commit. Shorter ones came before them.
+
+| Seeds | Count | Failed | Code |
+|---|---|---|---|
+| 1 to 10,000 | 10,000 | 2 | When the simulator was added |
+| 10,001 to 35,000 | 25,000 | 6 | |
+| 1,000,001 to 1,035,000 | 35,000 | 10 | |
+| 2,000,001 to 2,030,000 | 30,000 | 2 | With relays and compression |
+| 1 to 50,000 | 50,000 | 0 | "Depose a primary that is stuck at damage while a member is silent" |
+| 100,001 to 135,000 | 35,000 | 1 | Seed 102553 |
+| 200,001 to 240,000 | 40,000 | 0 | "Clear known damage that the scrub reads through", before its rebase onto a change of catch-up pacing |
+
+Every failure is explained on this page. The last sweep had 12,962,062 saved appends, 48,561 failovers,
+82,773 recoveries (first appointments included), 11,379 truncations, 3,230 crashes inside one,
+92,035 wiped and 97,055 rolled-back disks, and 28,184 flipped bits. One seed failed in the last
+three sweeps, so rarer bugs probably remain, most likely where damage meets another fault.
 
 ## Where the simulator was wrong
 
