@@ -42,3 +42,5 @@ has the current figures.
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
+| [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |
+| [scale](scale.md) | How is catching up paced, and how far do standbys, connections and readers scale? |
