@@ -82,10 +82,13 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 }
 
 // grantQuota counts the last frame's excess against the new quota. Otherwise the
-// lowest rate would be one frame in every slot.
+// lowest rate would be one frame in every slot. Unused quota carries over, up to
+// maxFollowingBytes: log is saved in bursts and a sender misses slots, so without
+// that a standby could get less than the write rate, and never catch up.
 func (s *shippingState) grantQuota(byteCount int64) {
 	excess := min(s.shipped-min(s.quotaEnd, s.shipped), maxShipBytes)
-	s.quotaEnd = s.shipped - excess + ids.Position(byteCount)
+	unused := min(s.quotaEnd-min(s.quotaEnd, s.shipped), maxFollowingBytes)
+	s.quotaEnd = s.shipped - excess + unused + ids.Position(byteCount)
 }
 
 func (s *standby) isFedInSlots() bool { return !s.isAwaited && s.isShippable() && !s.isRelayed() }
