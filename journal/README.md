@@ -38,6 +38,7 @@ has the current figures.
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
+| [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |
 | [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
