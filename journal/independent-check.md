@@ -43,8 +43,9 @@ chosen beforehand because of the machine's load; the others allowed the promised
 | 0208d03 | birchmoor, 2,000, 6 | 314,095 | 7,047 | 12,718 | 77,994 | 5,478,739 | 353 | 16 | none |
 | 0208d03 | with relays and short timeouts, 1,000, 13 | 168,236 | 3,257 | 6,935 | 48,011 | 3,538,765 | 596 | 33 | none |
 | c09c0a8 | birchmoor on disk, 40,000 from 3,000 connections, 7 | 3,470,717 | 85,262 | 204,718 | 777,941 | 50,423,036 | 34 | 2 | 4 |
+| 3b693ea | birchmoor, 2,000, 8 | 193,948 | 2,597 | 6,211 | 44,590 | 3,513,585 | 165 | 10 | none |
 
-No run lost, repeated or invented a record.
+No run lost, repeated or invented a record. The last row repeats the check after the last fix.
 
 ## PostgreSQL
 
@@ -54,6 +55,7 @@ No run lost, repeated or invented a record.
 | 7138696 | 15.18, 2 | 92,094 | 16 | 148 | 563 | 45 | 0 |
 | 622dbee | 18.6, 3 | 31,176 | 11 | 87 | 413 | 32 | 0 |
 | 0208d03 | 15.18, 4 | 36,461 | 8 | 67 | 251 | 24 | 0 |
+| 3b693ea | 15.18, 5 | 22,558 | 4 | 41 | 175 | 15 | 0 |
 
 ## The soak
 
@@ -82,7 +84,7 @@ The soak's p99 was 77 ms and its worst pause 460 ms, at a median load average of
    minimum is 8 MiB/s, but each slot discarded what the sender had not used. Missing one slot in six then cancels the gain. The soak's
    build predates fb4d4f6, until which every slot allowed a whole frame. Unused quota now carries over, up to 8 MiB. The cause was found
    by reading, not by measuring. With the fix (c09c0a8), the same seed recovered within 43 s. That is one run, whose
-   timing picked other nodes, so it is weak confirmation.
+   timing put the node behind a 10 ms link, so it is weak confirmation.
 2. **Four times, waits over 200 ms overlapped an async change.** One of 203 ms, and two spans of 2.5 s and 0.6 s of slow appends, came at a load
    average above 100; the first two began before their change was requested. One of 224 ms came during a join at full load, beside three
    other fault runs. Confined to 4, 6 and 8 busy cores, the load of 6,000 records/s had 5, 2 and 3
