@@ -71,6 +71,8 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	case f.diverged:
 		f.diverged = false
 		return f.discardLog(ids.Point{}, "checksum-mismatch")
+	case common != state.End && node.log.HasUncertainTerms() && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):
+		return f.discardLog(ids.Point{}, "damaged") // What seems to diverge may be saved log.
 	case common != state.End && node.predatesOverride():
 		if err := f.discardLog(common, "diverged"); err != nil {
 			return err

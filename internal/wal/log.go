@@ -192,6 +192,14 @@ func (l *Log) GetState() State {
 	return l.state
 }
 
+// HasUncertainTerms reports whether unrepaired damage may hide the start of a
+// term from State.Terms.
+func (l *Log) HasUncertainTerms() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.termsInferred && len(l.damage) > 0
+}
+
 // ListSegments returns the start of every retained segment.
 func (l *Log) ListSegments() []ids.Point {
 	segments := l.getSnapshot().segments
