@@ -89,12 +89,18 @@ The code kept changing, so each sweep ran on another commit. Shorter ones came b
 | 2,000,001 to 2,030,000 | 30,000 | 2 | With relays and compression |
 | 1 to 50,000 | 50,000 | 0 | "Depose a primary that is stuck at damage while a member is silent" |
 | 100,001 to 135,000 | 35,000 | 1 | Seed 102553 |
-| 200,001 to 240,000 | 40,000 | 0 | "Clear known damage that the scrub reads through", before its rebase onto a change of catch-up pacing |
+| 200,001 to 300,000 | 100,000 | 1 | "Clear known damage that the scrub reads through", before its rebase onto a change of catch-up pacing |
+| 400,001 to 405,000 | 5,000 | 0 | "Quarantine a log whose damage hides the start of a term" |
 
-Every failure is explained on this page. The last sweep had 12,962,062 saved appends, 48,561 failovers,
+The one failure in 100,000 was seed 249722. A restarted node outside the commit set had flipped bits at the start of its last
+two segments, which evidently hid the start of a term. It took 13 saved records for a diverged tail and truncated its copy;
+the commit set still had them. Such a node now quarantines its log and copies it again. The seed passes with the fix, and has
+no scripted scenario yet.
+
+Every failure is explained on this page. The first 40,000 seeds of the large sweep had 12,962,062 saved appends, 48,561 failovers,
 82,773 recoveries (first appointments included), 11,379 truncations, 3,230 crashes inside one,
-92,035 wiped and 97,055 rolled-back disks, and 28,184 flipped bits. One seed failed in the last
-three sweeps, so rarer bugs probably remain, most likely where damage meets another fault.
+92,035 wiped and 97,055 rolled-back disks, and 28,184 flipped bits. Two seeds failed in the last
+four sweeps, so rarer bugs probably remain, most likely where damage meets another fault.
 
 ## Where the simulator was wrong
 
