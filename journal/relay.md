@@ -66,3 +66,4 @@ Of seven deliberate bugs, the simulator's quick set found five: feeding a remove
 skipping stored batches, never giving up on a relay, and compressing for the wait set. Relaying unsaved log took 169 seeds.
 Accepting a relay of another term passed about 1,100 seeds, probably because a relay's saved log is also a later term's, except after a failover
 with data loss. A seed then failed for an unrelated, real bug: a truncation that emptied the log left the saved point behind.
+`TestTargetAcceptsOnlyARelayOfItsOwnTerm` now offers a standby relays of an older, a newer and its own term, and fails without the check.

@@ -93,9 +93,10 @@ The code kept changing, so each sweep ran on another commit. Shorter ones came b
 | 400,001 to 405,000 | 5,000 | 0 | "Quarantine a log whose damage hides the start of a term" |
 
 The one failure in 100,000 was seed 249722. A restarted node outside the commit set had flipped bits at the start of its last
-two segments, which evidently hid the start of a term. It took 13 saved records for a diverged tail and truncated its copy;
-the commit set still had them. Such a node now quarantines its log and copies it again. The seed passes with the fix, and has
-no scripted scenario yet.
+two segments, which hid the start of a term. It took 13 saved records for a diverged tail and truncated its copy;
+the commit set still had them. Such a node now quarantines its log and copies it again. The trace showed that it takes three things:
+the stored state predates the term, the term's marker is damaged, and so is every later checkpoint.
+`TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog` scripts that. Without the fix it fails with "truncated saved records".
 
 Every failure is explained on this page. The first 40,000 seeds of the large sweep had 12,962,062 saved appends, 48,561 failovers,
 82,773 recoveries (first appointments included), 11,379 truncations, 3,230 crashes inside one,

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // maxRelayFaultStaleness is what any fault of a relay may cost its targets.
@@ -145,5 +148,35 @@ func TestTargetKeepsItsOwnHold(t *testing.T) {
 		c.waitForRelay(c.n4, c.n5, c.n6)
 		c.waitForCatchUp(targets[0])
 		c.requireCount("log was emptied", 0)
+	})
+}
+
+// recordedConnection is a replication.Connection that carries nothing.
+type recordedConnection struct {
+	isClosed bool
+}
+
+func (*recordedConnection) Wake() {}
+
+func (c *recordedConnection) Close() { c.isClosed = true }
+
+// A relay's dial may be delayed across a failover, in either direction. After
+// one with data loss, the relay's saved log is not a prefix of the target's primary's.
+func TestTargetAcceptsOnlyARelayOfItsOwnTerm(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		oldTerm := c.getNewest().Term
+		c.n1.killProcess()
+		c.waitForNewTerm()
+		c.waitForWrites()
+		c.waitForCatchUp(c.n5)
+		target, term := c.n5.getNode(), c.getNewest().Term
+		for _, relayTerm := range []ids.Term{oldTerm, term + 1, term} {
+			connection := &recordedConnection{}
+			link := target.core.Accept(c.n4.Name, connection)
+			order := wire.RelayOrder{Target: target.core.GetIdentity().Member, Assignment: 1}
+			target.core.HandleMessage(target.readClock(), link, &wire.RelayAttach{Term: relayTerm, RelayOrder: order})
+			c.require(connection.isClosed == (relayTerm != term), "in term %d, a relay of term %d is refused: %t", term, relayTerm, connection.isClosed)
+			target.core.HandleClosed(target.readClock(), link, io.EOF)
+		}
 	})
 }
