@@ -269,3 +269,21 @@ func TestFailoverOfManyClientsNeedsNoHandshake(t *testing.T) {
 		t.Fatalf("the successor accepted %d connections and the third node %d, expected %d and 0", successor, other, clientCount)
 	}
 }
+
+func TestCloseReleasesOnlyAProducerWithEveryResult(t *testing.T) {
+	f := newFakeCluster(t)
+	retrying, answered := f.newClient(), f.newClient()
+	done := startAppend(t.Context(), retrying, "a")
+	receive(t, f.nodes[0].appends).conn.Close()
+	receive(t, f.nodes[0].appends).answer(wire.CodeOK, 0)
+	expectSaved(t, done, 0)
+	retrying.Close()
+
+	done = startAppend(t.Context(), answered, "b")
+	request := receive(t, f.nodes[0].appends)
+	request.answer(wire.CodeOK, 1)
+	expectSaved(t, done, 1)
+	answered.Close()
+	require.Equal(t, "released producer", receive(t, f.nodes[0].releases).Producer, request.Producer)
+	require.Equal(t, "further releases", len(f.nodes[0].releases), 0)
+}

@@ -25,6 +25,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/producer"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // Offset is a record's number in the log. Offsets are dense and start at 0.
@@ -40,7 +41,7 @@ type Client struct {
 	endLifetime context.CancelFunc
 
 	// mutex guards every field below, and the links. It is never held during
-	// I/O, a callback or a hook. Release it with unlock, which starts the work
+	// blocking I/O, a callback or a hook. Release it with unlock, which starts the work
 	// that the critical section made due.
 	mutex    sync.Mutex
 	producer *producer.Producer
@@ -96,8 +97,12 @@ func newClient(shared *cluster) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.unlock()
+	if release, isReleasable := c.producer.Close(ErrClosed); isReleasable {
+		// This cannot block: the primary has read every request. A release that
+		// is lost costs only space in the primary's checkpoints.
+		_ = wire.WriteMessage(c.active.conn, &release)
+	}
 	c.endLifetime()
-	c.producer.Cancel(nil, ErrClosed)
 	c.closeLinks(func(*link) bool { return true })
 	c.releaseSpare()
 	if c.timer != nil {

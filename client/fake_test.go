@@ -40,8 +40,9 @@ type fakeNode struct {
 	// connectionCount counts client connections.
 	connectionCount atomic.Int64
 	// appends receives each request. The test answers it, or not.
-	appends chan fakeAppend
-	reads   chan fakeRead
+	appends  chan fakeAppend
+	reads    chan fakeRead
+	releases chan wire.Release
 }
 
 type fakeAppend struct {
@@ -66,7 +67,7 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 		}
 		node := &fakeNode{
 			cluster: f, endpoint: Endpoint{Name: name, Address: listener.Addr().String()},
-			appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16),
+			appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.Release, 1024),
 		}
 		f.nodes, f.location.Members = append(f.nodes, node), append(f.location.Members, wire.MemberLocation{Endpoint: node.endpoint})
 		server := &transport.Server{
@@ -146,6 +147,9 @@ func (n *fakeNode) serveClient(ctx context.Context, conn *transport.Conn) {
 		if frameType == wire.TypeAppend {
 			request, _ := wire.ParseAppend(append([]byte(nil), body...))
 			n.appends <- fakeAppend{Append: request, conn: conn}
+		} else if frameType == wire.TypeRelease {
+			release, _ := wire.ParseRelease(body)
+			n.releases <- release
 		} else if request, err := wire.ParseJSON[wire.Locate](body); err == nil {
 			go n.answerLocate(ctx, conn, request.MinTerm)
 		}

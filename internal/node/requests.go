@@ -98,7 +98,7 @@ func (c *session) finishHeader() error {
 	in := &c.inbox
 	frameType, bodyLength := wire.ParseFrameHeader(in.header)
 	switch {
-	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds:
+	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds && frameType != wire.TypeRelease:
 		return wire.NewError(wire.CodeMalformed, "frame type %d is not valid on a client connection", frameType)
 	case frameType != wire.TypeAppend && bodyLength > maxHeadBytes:
 		return wire.NewError(wire.CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxHeadBytes)

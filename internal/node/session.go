@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
@@ -122,6 +123,9 @@ func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
 
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
+	if frameType == wire.TypeRelease {
+		return c.releaseProducer(body)
+	}
 	c.countRequest(0, 0)
 	if frameType == wire.TypeGetBounds {
 		c.server.updateAndSend(func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
@@ -130,6 +134,17 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 	locate, err := wire.ParseJSON[wire.Locate](body)
 	if err == nil {
 		go func() { c.postMessage(c.server.awaitTerm(c.lifetime, locate.MinTerm), 1) }()
+	}
+	return err
+}
+
+func (c *session) releaseProducer(body []byte) error {
+	if peer := &c.conn.Peer; !peer.Role.Permits(pki.RoleWriter) {
+		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and releasing a producer needs role %s", peer.Name, peer.Role, pki.RoleWriter)
+	}
+	release, err := wire.ParseRelease(body)
+	if err == nil {
+		c.server.updateCore(func(time.Time) { c.server.core.ReleaseProducer(release.Producer) })
 	}
 	return err
 }

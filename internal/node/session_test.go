@@ -212,6 +212,7 @@ func TestInvalidFrameEndsTheConnectionWithItsCause(t *testing.T) {
 	}{
 		{encodeHeader(wire.TypeShip, 0), wire.CodeMalformed},
 		{encodeHeader(wire.TypeAppend, 0), wire.CodeMalformed},
+		{encodeHeader(wire.TypeRelease, 0), wire.CodeMalformed},
 		{encodeHeader(wire.TypeAppend, wire.MaxFrameBytes+1), wire.CodeTooLarge},
 		{encodeHeader(wire.TypeLocate, maxHeadBytes+1), wire.CodeMalformed},
 		{append(encodeHeader(wire.TypeLocate, 1), '{'), wire.CodeMalformed},
@@ -248,4 +249,16 @@ func TestReaderThatTakesNoDataStopsOnlyItself(t *testing.T) {
 		writer.requireSaved(data)
 	}
 	n.requireLog(expected...)
+}
+
+func TestReleasedProducerIsForgotten(t *testing.T) {
+	n := startNode(t)
+	client := n.connect(wire.ServiceClient)
+	frame := client.encodeAppend([]byte("a"))
+	client.send(slices.Concat(frame, frame))
+	for range 2 {
+		require.Equal(t, "offset", client.requireResult(wire.CodeOK).Offset, 0)
+	}
+	client.send(append((&wire.Release{Producer: client.producer}).AppendFrame(nil), frame...))
+	require.Equal(t, "offset after the release", client.requireResult(wire.CodeOK).Offset, 1)
 }

@@ -45,11 +45,14 @@ type Producer struct {
 	// requests holds the uncompleted requests, oldest first.
 	requests      []*request
 	inFlightCount int
-	bufferedBytes int
-	isConnected   bool
-	isPaused      bool
-	isStalled     bool
-	lastRefusal   error
+	// unansweredCount includes the transmissions of canceled requests and of
+	// abandoned connections, which a primary may yet receive.
+	unansweredCount int
+	bufferedBytes   int
+	isConnected     bool
+	isPaused        bool
+	isStalled       bool
+	lastRefusal     error
 	// stopping holds the streams to cancel once no result is outstanding.
 	stopping    []stop
 	completions []Completion
@@ -109,6 +112,15 @@ func (p *Producer) Disconnect() {
 	}
 	p.inFlightCount, p.isConnected, p.isPaused = 0, false, false
 	p.completeRequests()
+}
+
+// Close fails every uncompleted append with cause, and disconnects for good. If
+// isReleasable, the driver should send release before it closes the connection.
+func (p *Producer) Close(cause error) (release wire.Release, isReleasable bool) {
+	isReleasable = p.isConnected && p.lastSequence > 0 && p.unansweredCount == 0
+	p.Cancel(nil, cause)
+	p.Disconnect()
+	return wire.Release{Producer: p.id}, isReleasable
 }
 
 // Submit queues one atomic append and copies its records. The expectedOffset
@@ -173,6 +185,7 @@ func (p *Producer) Next() (wire.Append, bool) {
 	}
 	next.isClosed, next.isInFlight = true, true
 	p.inFlightCount++
+	p.unansweredCount++
 	return wire.Append{
 		Producer:        p.id,
 		Sequence:        next.sequence,
@@ -215,6 +228,7 @@ func (p *Producer) canExtendWindow(next *request, window []*request) bool {
 
 // HandleResult applies a result from the current connection.
 func (p *Producer) HandleResult(result wire.AppendResult) {
+	p.unansweredCount--
 	index := slices.IndexFunc(p.requests, func(request *request) bool { return request.sequence == result.Sequence })
 	if index < 0 || !p.requests[index].isInFlight {
 		return // Every call of the request was canceled.

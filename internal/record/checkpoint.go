@@ -75,17 +75,36 @@ func ParseCheckpointTerms(body []byte) (TermHistory, error) {
 	return terms, nil
 }
 
-// ParseCheckpoint decodes a checkpoint body. The result does not alias it.
-func ParseCheckpoint(body []byte) (Checkpoint, error) {
-	input := decoder{data: body}
-	checkpoint := Checkpoint{Terms: input.readTerms(), ExpiredBefore: ids.Offset(input.readUvarint())}
-	for count := input.readUvarint(); count > 0 && !input.failed; count-- {
-		checkpoint.Producers = append(checkpoint.Producers, input.readProducer())
+// CheckpointReader decodes the deduplication state of a checkpoint one producer
+// at a time, so that a large one need not be decoded in one step.
+type CheckpointReader struct {
+	ExpiredBefore  ids.Offset
+	remainingCount uint64
+	input          decoder
+}
+
+// NewCheckpointReader returns a reader that aliases body.
+func NewCheckpointReader(body []byte) *CheckpointReader {
+	r := &CheckpointReader{input: decoder{data: body}}
+	r.input.readTerms()
+	r.ExpiredBefore = ids.Offset(r.input.readUvarint())
+	r.remainingCount = r.input.readUvarint()
+	return r
+}
+
+// HasProducer reports whether ReadProducer must be called again, for a producer
+// or for the error of a malformed checkpoint.
+func (r *CheckpointReader) HasProducer() bool {
+	return r.remainingCount > 0 || r.input.failed || len(r.input.data) > 0
+}
+
+// ReadProducer overwrites producer with the next one, reusing its Appends.
+func (r *CheckpointReader) ReadProducer(producer *Producer) error {
+	if r.input.readProducer(producer); r.input.failed || r.remainingCount == 0 {
+		return fmt.Errorf("%w: malformed producer in a checkpoint", ErrCorrupt)
 	}
-	if input.failed || len(input.data) > 0 {
-		return Checkpoint{}, fmt.Errorf("%w: malformed checkpoint of %d bytes", ErrCorrupt, len(body))
-	}
-	return checkpoint, nil
+	r.remainingCount--
+	return nil
 }
 
 func (d *decoder) readTerms() TermHistory {
@@ -99,8 +118,8 @@ func (d *decoder) readTerms() TermHistory {
 	return terms
 }
 
-func (d *decoder) readProducer() Producer {
-	var producer Producer
+func (d *decoder) readProducer(producer *Producer) {
+	producer.Appends = producer.Appends[:0]
 	copy(producer.ID[:], d.readBytes(uint64(len(producer.ID))))
 	producer.LastActive = int64(d.readUvarint())
 	for count := d.readUvarint(); count > 0 && !d.failed; count-- {
@@ -110,5 +129,4 @@ func (d *decoder) readProducer() Producer {
 		})
 	}
 	d.failed = d.failed || len(producer.Appends) == 0
-	return producer
 }

@@ -68,13 +68,27 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 	}
 }
 
+func parseCheckpoint(body []byte) (Checkpoint, error) {
+	terms, _ := ParseCheckpointTerms(body) // The reader must report the same error.
+	reader := NewCheckpointReader(body)
+	parsed := Checkpoint{Terms: terms, ExpiredBefore: reader.ExpiredBefore}
+	for reader.HasProducer() {
+		var producer Producer
+		if err := reader.ReadProducer(&producer); err != nil {
+			return Checkpoint{}, err
+		}
+		parsed.Producers = append(parsed.Producers, producer)
+	}
+	return parsed, nil
+}
+
 func TestCheckpointRoundTrip(t *testing.T) {
 	encoded := sampleCheckpoint.AppendTo(nil)
-	parsed, err := ParseCheckpoint(encoded)
+	parsed, err := parseCheckpoint(encoded)
 	require.Equal(t, "error", err, nil)
 	require.Equal(t, "checkpoint", parsed, sampleCheckpoint)
 	for length := range encoded {
-		if _, err := ParseCheckpoint(encoded[:length]); !errors.Is(err, ErrCorrupt) {
+		if _, err := parseCheckpoint(encoded[:length]); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("error for the first %d bytes is %v, expected %v", length, err, ErrCorrupt)
 		}
 	}
@@ -161,11 +175,11 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(sampleCheckpoint.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		terms, termsError := ParseCheckpointTerms(data)
-		parsed, err := ParseCheckpoint(data)
+		parsed, err := parseCheckpoint(data)
 		if err != nil {
 			return
 		}
-		reparsed, err := ParseCheckpoint(parsed.AppendTo(nil))
+		reparsed, err := parseCheckpoint(parsed.AppendTo(nil))
 		require.Equal(t, "error", errors.Join(err, termsError), nil)
 		require.Equal(t, "checkpoint", reparsed, parsed)
 		require.Equal(t, "terms", terms, parsed.Terms)

@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -11,32 +11,66 @@ import (
 )
 
 const (
-	// A producer is remembered until it has been idle for producerLifetime, or
-	// is no longer among the retainedProducerCount most recent ones.
+	// A producer is remembered until it is released, has been idle for
+	// producerLifetime, or is no longer among the retainedProducerCount most
+	// recent ones.
 	producerLifetime      = time.Hour
 	retainedProducerCount = 1 << 16
-	// maxProducerCount leaves room, so that eviction sorts rarely.
-	maxProducerCount = retainedProducerCount + retainedProducerCount/4
+	// maxProducerCount leaves room, so that eviction scans the table rarely.
+	maxProducerCount = retainedProducerCount + retainedProducerCount/16
 )
 
 // producerTable deduplicates appends. A new primary gets it from a
 // producerReplay.
 type producerTable struct {
+	// producers is in no order. The elements beyond its length keep their
+	// Appends for reuse.
 	producers     []record.Producer
 	indexes       map[ids.ProducerID]int
 	expiredBefore ids.Offset
 }
 
-func newProducerTable(checkpoint record.Checkpoint) *producerTable {
-	table := &producerTable{producers: checkpoint.Producers, expiredBefore: checkpoint.ExpiredBefore}
-	table.rebuildIndexes()
-	return table
+func newProducerTable() *producerTable {
+	return &producerTable{indexes: map[ids.ProducerID]int{}}
 }
 
-func (t *producerTable) rebuildIndexes() {
-	t.indexes = make(map[ids.ProducerID]int, len(t.producers))
-	for index := range t.producers {
-		t.indexes[t.producers[index].ID] = index
+// reset empties the table and keeps its memory.
+func (t *producerTable) reset(expiredBefore ids.Offset) {
+	clear(t.indexes)
+	t.producers, t.expiredBefore = t.producers[:0], expiredBefore
+}
+
+// insert returns the index of a new entry, which has no append yet.
+func (t *producerTable) insert(id ids.ProducerID) int {
+	index := len(t.producers)
+	t.producers = slices.Grow(t.producers, 1)[:index+1]
+	t.producers[index] = record.Producer{ID: id, Appends: t.producers[index].Appends[:0]}
+	t.indexes[id] = index
+	return index
+}
+
+// restore copies a producer of a checkpoint into the table.
+func (t *producerTable) restore(source *record.Producer) {
+	index := t.insert(source.ID)
+	producer := &t.producers[index]
+	producer.LastActive, producer.Appends = source.LastActive, append(producer.Appends, source.Appends...)
+}
+
+// remove puts the last entry at index.
+func (t *producerTable) remove(index int) {
+	lastIndex := len(t.producers) - 1
+	t.producers[index], t.producers[lastIndex] = t.producers[lastIndex], t.producers[index]
+	t.indexes[t.producers[index].ID] = index
+	delete(t.indexes, t.producers[lastIndex].ID)
+	t.producers = t.producers[:lastIndex]
+}
+
+// release forgets a producer of which no transmission can arrive any more.
+// Unlike an expiry it leaves expiredBefore alone, which would make the retries
+// of other producers' first appends end as unknown.
+func (t *producerTable) release(id ids.ProducerID) {
+	if index, isKnown := t.indexes[id]; isKnown {
+		t.remove(index)
 	}
 }
 
@@ -81,9 +115,7 @@ func (t *producerTable) add(entry *record.Entry, offset ids.Offset, unixSeconds 
 		if len(t.producers) >= maxProducerCount {
 			t.keepMostRecent(retainedProducerCount)
 		}
-		index = len(t.producers)
-		t.indexes[entry.Producer] = index
-		t.producers = append(t.producers, record.Producer{ID: entry.Producer})
+		index = t.insert(entry.Producer)
 	}
 	producer := &t.producers[index]
 	producer.LastActive = unixSeconds
@@ -100,31 +132,45 @@ func (t *producerTable) expireIdle(now time.Time) {
 	t.expire(func(producer *record.Producer) bool { return producer.LastActive < cutoff })
 }
 
+// keepMostRecent finds its cutoff by bisection, which is several times faster than sorting.
 func (t *producerTable) keepMostRecent(count int) {
-	slices.SortFunc(t.producers, func(left, right record.Producer) int {
-		return cmp.Compare(getLastAppend(&right).Offset, getLastAppend(&left).Offset)
-	})
-	cutoff := getLastAppend(&t.producers[count]).Offset
+	offsets := make([]ids.Offset, len(t.producers))
+	for index := range t.producers {
+		offsets[index] = getLastAppend(&t.producers[index]).Offset
+	}
+	oldest := slices.Min(offsets)
+	cutoff := oldest + ids.Offset(sort.Search(int(slices.Max(offsets)-oldest), func(distance int) bool {
+		return countOffsetsAbove(offsets, oldest+ids.Offset(distance)) <= count
+	}))
 	t.expire(func(producer *record.Producer) bool { return getLastAppend(producer).Offset <= cutoff })
 }
 
-func (t *producerTable) expire(isExpired func(*record.Producer) bool) {
-	previousCount := len(t.producers)
-	kept := t.producers[:0]
-	for index := range t.producers {
-		if producer := &t.producers[index]; isExpired(producer) {
-			t.expiredBefore = max(t.expiredBefore, getLastAppend(producer).Offset+1)
-		} else {
-			kept = append(kept, *producer)
+func countOffsetsAbove(offsets []ids.Offset, limit ids.Offset) (count int) {
+	for _, offset := range offsets {
+		if offset > limit {
+			count++
 		}
 	}
-	clear(t.producers[len(kept):])
-	t.producers = kept
-	if len(kept) < previousCount {
-		t.rebuildIndexes()
+	return count
+}
+
+func (t *producerTable) expire(isExpired func(*record.Producer) bool) {
+	for index := len(t.producers) - 1; index >= 0; index-- {
+		if producer := &t.producers[index]; isExpired(producer) {
+			t.expiredBefore = max(t.expiredBefore, getLastAppend(producer).Offset+1)
+			t.remove(index)
+		}
 	}
 }
 
 func getLastAppend(producer *record.Producer) record.ProducerAppend {
 	return producer.Appends[len(producer.Appends)-1]
+}
+
+// ReleaseProducer handles a wire.Release. It is not logged: a successor may keep
+// the entry until it expires, which costs only space.
+func (n *Node) ReleaseProducer(id ids.ProducerID) {
+	if n.primary != nil && n.primary.sequencer.producers != nil {
+		n.primary.sequencer.producers.release(id)
+	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -23,7 +25,7 @@ func addAppend(table *producerTable, request *wire.Append, offset ids.Offset, no
 }
 
 func TestProducerTableKeepsOrderAndRecognizesRetries(t *testing.T) {
-	table := newProducerTable(record.Checkpoint{})
+	table := newProducerTable()
 	nextOffset := ids.Offset(0)
 	for index, step := range []struct {
 		sequence        ids.Sequence
@@ -60,7 +62,7 @@ func TestProducerTableNeverStoresASequenceTwice(t *testing.T) {
 			producer ids.ProducerID
 			sequence ids.Sequence
 		}
-		table := newProducerTable(record.Checkpoint{})
+		table := newProducerTable()
 		now := time.Unix(1e9, 0)
 		stored := map[key]ids.Offset{}
 		lastSequences := map[ids.ProducerID]ids.Sequence{}
@@ -104,7 +106,7 @@ func TestProducerTableNeverStoresASequenceTwice(t *testing.T) {
 }
 
 func TestProducerTableEvictsTheLeastRecentProducers(t *testing.T) {
-	table := newProducerTable(record.Checkpoint{})
+	table := newProducerTable()
 	const producerCount = 2 * maxProducerCount
 	for number := range producerCount {
 		addAppend(table, &wire.Append{Producer: makeProducerID(number), Sequence: 1}, ids.Offset(number), time.Time{})
@@ -119,5 +121,54 @@ func TestProducerTableEvictsTheLeastRecentProducers(t *testing.T) {
 	_, offset, isDuplicate := table.classifyAppend(&wire.Append{Producer: makeProducerID(oldestRetained), Sequence: 1})
 	if !isDuplicate || offset != ids.Offset(oldestRetained) {
 		t.Errorf("retry of a retained producer gives offset %d, duplicate %t; expected offset %d", offset, isDuplicate, oldestRetained)
+	}
+}
+
+func TestReleaseAffectsNoOtherProducer(t *testing.T) {
+	table := newProducerTable()
+	for number := range 3 {
+		addAppend(table, &wire.Append{Producer: makeProducerID(number), Sequence: 1}, ids.Offset(number), time.Time{})
+	}
+	table.release(makeProducerID(0))
+	table.release(makeProducerID(9))
+	addAppend(table, &wire.Append{Producer: makeProducerID(3), Sequence: 1}, 3, time.Time{})
+	require.Equal(t, "producer count", len(table.producers), 3)
+	for number := 1; number <= 4; number++ {
+		code, offset, isDuplicate := table.classifyAppend(&wire.Append{Producer: makeProducerID(number), Sequence: 1})
+		if code != wire.CodeOK || isDuplicate != (number < 4) || isDuplicate && offset != ids.Offset(number) {
+			t.Errorf("producer %d: result is %s at offset %d, duplicate %t", number, code, offset, isDuplicate)
+		}
+	}
+}
+
+func TestReplayInStepsRebuildsThePrimarysTable(t *testing.T) {
+	s := startTestSequencer(t)
+	var replay producerReplay
+	for _, producerCount := range []int{500, 100, 900} {
+		addProducers(t, s, producerCount)
+		s.producers.keepMostRecent(producerCount / 2)
+		require.NoError(t, s.writeCheckpoint(time.Now()))
+		addProducers(t, s, producerCount/4)
+		for range 3 { // The next checkpoint arrives while this one is half restored.
+			require.NoError(t, replay.advance(s.log, 10*restoreCostBytes))
+		}
+		require.Equal(t, "checkpoint is unfinished", replay.checkpoint != nil, true)
+	}
+	require.NoError(t, replay.advance(s.log, math.MaxInt64))
+	require.Equal(t, "table", replay.table, s.producers)
+}
+
+func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
+	s := startTestSequencer(t)
+	addProducers(t, s, 1000)
+	entry := record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(make([]byte, 1<<10))}
+	const appendCount = 1000
+	for range appendCount {
+		s.add(time.Now(), &entry)
+		require.NoError(t, s.seal(time.Now(), 1<<10))
+	}
+	checkpointBytes := int64(len(s.log.ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.
+	if checkpointBytes == 0 || checkpointBytes > int64(s.end.Position)/5 {
+		t.Errorf("checkpoints take %d of %d bytes, expected at most a fifth", checkpointBytes, s.end.Position)
 	}
 }

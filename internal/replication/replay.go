@@ -15,36 +15,93 @@ const (
 	replayChunkBytes = 256 << 10
 	// maxReplayBytesPerTick bounds how long a replay delays a standby's flushes.
 	maxReplayBytesPerTick = 1 << 20
+	// restoreCostBytes is the amount of log that takes as long to replay as one
+	// producer of a checkpoint takes to restore.
+	restoreCostBytes = 256
 )
 
 // producerReplay rebuilds the producer table from the last checkpoint and the
 // batches after it. The likely successor keeps one current, so that its term does
 // not begin with the replay of a whole segment.
 type producerReplay struct {
-	// table covers the log before position.
+	// table covers the log before position, once checkpoint is nil.
 	table    *producerTable
 	position ids.Position
 	chunk    []byte
+	// checkpoint, which aliases chunk, holds the producers that table still lacks.
+	checkpoint *record.CheckpointReader
 }
 
 // advance replays about maxBytes more. It fails while the log is damaged there.
-func (r *producerReplay) advance(log *wal.Log, maxBytes int64) error {
+func (r *producerReplay) advance(log *wal.Log, maxBytes int64) (err error) {
 	state := log.GetState()
-	r.position = max(r.position, state.LastCheckpoint.Position)
-	for start := r.position; r.position < state.End.Position && measureDistance(start, r.position) < maxBytes; {
-		var err error
-		if r.chunk, err = log.Read(r.chunk[:0], r.position, state.End.Position, replayChunkBytes); err != nil {
+	if r.position < state.LastCheckpoint.Position {
+		r.position, r.checkpoint = state.LastCheckpoint.Position, nil
+	}
+	for err == nil && maxBytes > 0 && (r.checkpoint != nil || r.position < state.End.Position) {
+		var costBytes int64
+		if r.checkpoint != nil {
+			costBytes, err = r.restoreProducers(maxBytes)
+		} else {
+			costBytes, err = r.replayChunk(log, state.End.Position)
+		}
+		maxBytes -= costBytes
+	}
+	return err
+}
+
+func (r *producerReplay) restoreProducers(maxBytes int64) (costBytes int64, err error) {
+	for producer := new(record.Producer); r.checkpoint.HasProducer(); costBytes += restoreCostBytes {
+		if costBytes >= maxBytes {
+			return costBytes, nil
+		}
+		if err := r.checkpoint.ReadProducer(producer); err != nil {
+			return 0, err
+		}
+		r.table.restore(producer)
+	}
+	r.checkpoint = nil
+	return costBytes, nil
+}
+
+// replayChunk stops at a checkpoint, and leaves it to restoreProducers.
+func (r *producerReplay) replayChunk(log *wal.Log, end ids.Position) (costBytes int64, err error) {
+	if r.chunk, err = log.Read(r.chunk[:0], r.position, end, replayChunkBytes); err != nil {
+		return 0, err
+	}
+	for batch, err := range record.Batches(r.chunk) {
+		if err == nil {
+			err = r.replayBatch(batch)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if r.position = batch.End().Position; r.checkpoint != nil {
+			break
+		}
+	}
+	return int64(len(r.chunk)), nil
+}
+
+func (r *producerReplay) replayBatch(batch record.Batch) error {
+	if batch.Kind == record.KindCheckpoint {
+		if r.table == nil {
+			r.table = newProducerTable()
+		}
+		r.checkpoint = record.NewCheckpointReader(batch.Body())
+		r.table.reset(r.checkpoint.ExpiredBefore)
+		return nil
+	}
+	if r.table == nil {
+		return errors.New("the last segment does not start with a checkpoint")
+	}
+	offset := batch.Start.Offset
+	for entry, err := range batch.Entries() {
+		if err != nil {
 			return err
 		}
-		for batch, err := range record.Batches(r.chunk) {
-			if err == nil {
-				r.table, err = replayBatch(r.table, batch)
-			}
-			if err != nil {
-				return err
-			}
-			r.position = batch.End().Position
-		}
+		r.table.add(&entry, offset, batch.UnixNano/int64(time.Second))
+		offset += ids.Offset(entry.RecordCount)
 	}
 	return nil
 }
@@ -61,25 +118,6 @@ func (f *follower) prepareSuccession() {
 	if !isNext || node.replay.advance(node.log, maxReplayBytesPerTick) != nil {
 		node.replay = producerReplay{} // A new primary meets any error again, and acts on it.
 	}
-}
-
-func replayBatch(table *producerTable, batch record.Batch) (*producerTable, error) {
-	if batch.Kind == record.KindCheckpoint {
-		checkpoint, err := record.ParseCheckpoint(batch.Body())
-		return newProducerTable(checkpoint), err
-	}
-	if table == nil {
-		return nil, errors.New("the last segment does not start with a checkpoint")
-	}
-	offset := batch.Start.Offset
-	for entry, err := range batch.Entries() {
-		if err != nil {
-			return nil, err
-		}
-		table.add(&entry, offset, batch.UnixNano/int64(time.Second))
-		offset += ids.Offset(entry.RecordCount)
-	}
-	return table, nil
 }
 
 func (p *primary) loadProducers(now time.Time) {

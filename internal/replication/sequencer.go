@@ -16,6 +16,9 @@ const (
 	maxRetainedBatchBytes = 8 << 20
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
 	maxCheckpointBytes = 16 << 20
+	// minSegmentCheckpointRatio extends a small segment, so that checkpoints
+	// take at most a fifth of the log.
+	minSegmentCheckpointRatio = 4
 )
 
 // sequencer assigns offsets and turns entries into the batches of one term.
@@ -32,6 +35,8 @@ type sequencer struct {
 	lastChecksum record.Checksum
 	// segmentStart is the position from which the segment's size is counted.
 	segmentStart ids.Position
+	// checkpointBytes is the size of the last checkpoint of this term.
+	checkpointBytes int64
 }
 
 // startSequencer appends the start marker of term.
@@ -46,7 +51,7 @@ func startSequencer(now time.Time, log *wal.Log, term ids.Term) (*sequencer, err
 		segmentStart: state.LastCheckpoint.Position,
 	}
 	if state.End.Position == 0 {
-		s.producers = newProducerTable(record.Checkpoint{})
+		s.producers = newProducerTable()
 		if err := s.writeCheckpoint(now); err != nil {
 			return nil, err
 		}
@@ -74,7 +79,7 @@ func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
 	if err := s.writeBatch(now, record.KindRecords); err != nil {
 		return err
 	}
-	if measureDistance(s.segmentStart, s.end.Position) < segmentBytes {
+	if measureDistance(s.segmentStart, s.end.Position) < max(segmentBytes, minSegmentCheckpointRatio*s.checkpointBytes) {
 		return nil
 	}
 	return s.writeCheckpoint(now)
@@ -90,6 +95,7 @@ func (s *sequencer) writeCheckpoint(now time.Time) error {
 		}
 		table.keepMostRecent(len(table.producers) / 2)
 	}
+	s.checkpointBytes = int64(len(s.open))
 	err := s.writeBatch(now, record.KindCheckpoint)
 	s.segmentStart = s.end.Position
 	return err

@@ -27,8 +27,9 @@ func listRecords(t *testing.T, batches []byte) (records []string) {
 	for batch, err := range record.Batches(batches) {
 		require.NoError(t, err)
 		if batch.Kind == record.KindCheckpoint {
-			_, err := record.ParseCheckpoint(batch.Body())
-			require.NoError(t, err)
+			for reader := record.NewCheckpointReader(batch.Body()); reader.HasProducer(); {
+				require.NoError(t, reader.ReadProducer(new(record.Producer)))
+			}
 		}
 		for offset, data := range batch.Records() {
 			records = append(records, fmt.Sprintf("%d:%x", offset, data))

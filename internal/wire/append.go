@@ -103,3 +103,24 @@ func ParseAppendResult(body []byte) (AppendResult, error) {
 		Message:  string(body[appendResultFixedBytes:]),
 	}, nil
 }
+
+// Release tells the primary to forget a producer, and is not answered. The
+// producer must have had a result for every transmission, on every connection,
+// and must send nothing more: a later arrival would be stored as a new append.
+type Release struct {
+	Producer ids.ProducerID
+}
+
+// AppendFrame implements Message.
+func (r *Release) AppendFrame(buffer []byte) []byte {
+	return append(appendFrameHeader(buffer, TypeRelease, len(r.Producer)), r.Producer[:]...)
+}
+
+// ParseRelease decodes a Release.
+func ParseRelease(body []byte) (Release, error) {
+	var release Release
+	if copy(release.Producer[:], body) < len(release.Producer) {
+		return Release{}, newShortFrameError("release", body, len(release.Producer))
+	}
+	return release, nil
+}

@@ -55,6 +55,8 @@ const (
 	TypeCompressedShip // A Ship whose batches are compressed.
 	TypeRelayOrder
 	TypeRelayAttach
+
+	TypeRelease
 )
 
 // Message is a value that can be sent as a frame.

@@ -31,7 +31,7 @@ func (s *simulation) checkSavedRecords(t *timeline, saved *batch) {
 }
 
 func (s *simulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset) {
-	last := t.lastCalls[saved.writer]
+	last := t.lastCalls[saved.producer]
 	if earlierOffset, isRepeat := t.offsets[saved]; isRepeat {
 		s.fail(checkAppends, "call %d is stored at offset %d and again at %d", saved.index, earlierOffset, offset)
 	}
@@ -47,7 +47,7 @@ func (s *simulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset)
 	case saved.err != nil:
 		s.count("append with an unknown outcome was saved later")
 	}
-	t.offsets[saved], t.lastCalls[saved.writer] = offset, saved
+	t.offsets[saved], t.lastCalls[saved.producer] = offset, saved
 }
 
 // checkCompletion runs when a writer learns the outcome of a call.

@@ -33,6 +33,8 @@ type parameters struct {
 	appendInterval, readInterval time.Duration
 	maxRecordBytes               int
 	conditionalRate, cancelRate  float64
+	// closeRate is the chance that a writer becomes a new producer before a burst.
+	closeRate float64
 
 	faults, operatorActions []action
 	faultGap, operatorGap   time.Duration
@@ -154,6 +156,7 @@ func (p *parameters) drawLoad(random *rand.Rand) {
 	p.maxRecordBytes = drawElement(random, 16, 200, 200, 1000)
 	p.conditionalRate = drawElement(random, 0, 0.1, 0.9)
 	p.cancelRate = drawElement(random, 0, 0.02, 0.2)
+	p.closeRate = drawElement(random, 0, 0, 0.02, 0.2)
 	if random.IntN(40) == 0 {
 		// Some thresholds, such as being caught up, are about a mebibyte.
 		p.maxRecordBytes, p.policy.SegmentBytes, p.windowBytes = 24<<10, 256<<10, 256<<10

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/producer"
 	"github.com/epochlog/epochlog/internal/record"
 )
 
@@ -54,13 +55,13 @@ type timeline struct {
 	savedAt     []time.Duration
 	savingTerms []ids.Term
 	// lastCalls holds the latest saved call of each writer.
-	lastCalls map[*writer]*call
+	lastCalls map[*producer.Producer]*call
 	// offsets holds the offset of each saved call.
 	offsets map[*call]ids.Offset
 }
 
 func (s *simulation) startTimeline(forcedTerm ids.Term) {
-	s.timelines = append(s.timelines, &timeline{forcedTerm: forcedTerm, lastCalls: map[*writer]*call{}, offsets: map[*call]ids.Offset{}})
+	s.timelines = append(s.timelines, &timeline{forcedTerm: forcedTerm, lastCalls: map[*producer.Producer]*call{}, offsets: map[*call]ids.Offset{}})
 }
 
 // findTimeline returns the timeline that the primary of term extends.

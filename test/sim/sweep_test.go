@@ -44,7 +44,7 @@ var requiredStates = []string{
 	"linearizable answer: bounds", "linearizable answer: conflict", "read delivered records", "read refused: removed",
 	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
-	"log was relayed", "log was compressed",
+	"log was relayed", "log was compressed", "producer was released",
 }
 
 func TestMain(m *testing.M) {

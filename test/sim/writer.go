@@ -24,7 +24,7 @@ var errCanceled = errors.New("the caller canceled")
 // call is one atomic append.
 type call struct {
 	index          int
-	writer         *writer
+	producer       *producer.Producer
 	records        [][]byte
 	expectedOffset ids.Offset
 	// predecessor is the previous call of an ordered stream.
@@ -57,13 +57,33 @@ func (s *simulation) addWriter() *writer {
 	h.startProcess()
 	w := &writer{
 		process:  h.process,
-		producer: producer.New(ids.ProducerID{byte(len(s.writers) + 1)}),
+		producer: s.newProducer(),
 		timeout:  s.drawScale(300*time.Millisecond, 3*time.Second),
 		stream:   &producer.Stream{},
 	}
 	s.writers = append(s.writers, w)
 	w.repeat(20*time.Millisecond, w.maintainSession)
 	return w
+}
+
+func (s *simulation) newProducer() *producer.Producer {
+	var id ids.ProducerID
+	s.count("producer was created")
+	binary.LittleEndian.PutUint64(id[:], uint64(s.counts["producer was created"]))
+	return producer.New(id)
+}
+
+// replaceProducer closes the client, and starts another.
+func (w *writer) replaceProducer() (wasReleased bool) {
+	release, isReleasable := w.producer.Close(errCanceled)
+	if isReleasable {
+		w.session.socket.send(release, 0)
+	}
+	if w.advanceProducer(); w.session != nil {
+		w.disconnect()
+	}
+	w.producer, w.stream, w.lastCall = w.sim.newProducer(), &producer.Stream{}, nil
+	return isReleasable
 }
 
 // generateLoad appends in bursts for as long as the simulation requires load.
@@ -75,6 +95,9 @@ func (w *writer) generateLoad() {
 	}
 	if s.drawChance(s.cancelRate) {
 		w.cancelStream()
+	}
+	if s.drawChance(s.closeRate) {
+		w.replaceProducer()
 	}
 	isConditional := s.drawChance(s.conditionalRate)
 	for count := drawElement(s.random, 1, 1, 1, 2, 5); count > 0 && w.pendingCount < maxPendingCalls; count-- {
@@ -96,7 +119,7 @@ func (w *writer) submitCall(isConditional bool) *call {
 	if w.stream.Err != nil || !w.stream.Ordered && s.drawChance(s.cancelRate) {
 		w.stream, w.lastCall = &producer.Stream{Ordered: s.drawChance(0.5)}, nil
 	}
-	added := &call{index: len(s.calls), writer: w, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now}
+	added := &call{index: len(s.calls), producer: w.producer, expectedOffset: wire.AnyOffset, timeline: s.getNewestTimeline(), submittedAt: s.now}
 	for count := drawElement(s.random, 1, 1, 1, 3); count > 0; count-- {
 		added.records = append(added.records, s.drawRecord(added.index))
 	}
@@ -223,6 +246,11 @@ func (c *nodeSession) handleClosed() {}
 
 func (c *nodeSession) handleMessage(message any) bool {
 	n := c.node
+	if release, isRelease := message.(wire.Release); isRelease {
+		n.sim.count("producer was released")
+		n.core.ReleaseProducer(release.Producer)
+		return true
+	}
 	appended, isAppend := message.(wire.Append)
 	if !isAppend {
 		c.socket.send(n.core.GetLocation(), 0)

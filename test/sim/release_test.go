@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/record"
+)
+
+// countCheckpointProducers reads the last checkpoint of the saved log.
+func (c *scenario) countCheckpointProducers() (count int) {
+	checkpoint := c.getNewestTimeline().getTip()
+	for checkpoint.Kind != record.KindCheckpoint {
+		checkpoint = checkpoint.parent
+	}
+	for reader := record.NewCheckpointReader(checkpoint.Body()); reader.HasProducer(); count++ {
+		err := reader.ReadProducer(new(record.Producer))
+		c.require(err == nil, "the checkpoint is malformed: %v", err)
+	}
+	return count
+}
+
+func (c *scenario) stopLoad() {
+	c.isLoadEnabled = false
+	c.runFor(time.Second)
+}
+
+func (c *scenario) waitForOutcome(submitted *call) {
+	c.waitFor("the call has completed", func() bool { return submitted.isComplete })
+	c.require(submitted.err == nil, "call %d failed: %v", submitted.index, submitted.err)
+}
+
+func TestClosedProducersLeaveTheCheckpoints(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		const closedCount = 30
+		c.stopLoad()
+		for range closedCount {
+			c.waitForOutcome(c.writers[0].submitCall(false))
+			c.require(c.writers[0].replaceProducer(), "a producer with every result is not released")
+		}
+		c.isLoadEnabled = true
+		c.runFor(2 * time.Second)
+		// Closing a connection may lose the release.
+		actual, expected := c.countCheckpointProducers(), closedCount+len(c.writers)-c.counts["producer was released"]
+		c.require(actual == expected && actual < closedCount/2, "the checkpoint has %d producers, expected %d", actual, expected)
+		c.requireCount("append result: expired", 0)
+	})
+}
+
+func TestDelayedDuplicateOfAClosedProducerIsNotStored(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.stopLoad()
+		w := c.writers[0]
+		for range 5 { // Closing a connection may lose the duplicate.
+			c.waitForOutcome(w.submitCall(false))
+			w.session.socket.peer.stalledUntil = c.now + 3*time.Second
+			retried := w.submitCall(false)
+			w.disconnect()
+			c.waitForOutcome(retried)
+			w.replaceProducer()
+		}
+		c.runFor(4 * time.Second)
+		c.require(c.counts["retry was deduplicated"] > 0, "no duplicate has arrived")
+		c.isLoadEnabled = true
+	})
+}
