@@ -149,6 +149,11 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 	}
 	if options.Site != "" || options.AnyNode {
 		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		// Among equals, the node of the last read needs no handshake.
+		if idle := c.idleStream.Load(); idle != nil {
+			index := max(0, slices.IndexFunc(members, func(member wire.MemberLocation) bool { return member.Name == idle.node }))
+			members[0], members[index] = members[index], members[0]
+		}
 	}
 	slices.SortStableFunc(members, func(a, b wire.MemberLocation) int { return r.rankMember(a) - r.rankMember(b) })
 	endpoints := make([]Endpoint, len(members))
