@@ -1,5 +1,5 @@
 // Package pgbridge stores a PostgreSQL database's WAL in an epochlog log, and
-// rebuilds WAL files from it. It uses only the public client.
+// rebuilds WAL files from it. It reaches the log only through the public client.
 //
 // The log holds one database's WAL and nothing else, ordered by timeline and
 // LSN. A section is the part of one WAL segment that was written on one

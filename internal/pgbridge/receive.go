@@ -1,18 +1,24 @@
 package pgbridge
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -21,6 +27,8 @@ const (
 	setupTimeout  = 30 * time.Second
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
+	// receiveBufferBytes takes a walsender's largest message, 128 KiB, in one read.
+	receiveBufferBytes = 256 << 10
 )
 
 // SQLSTATE codes and classes.
@@ -28,6 +36,8 @@ const (
 	stateUndefinedFile         = "58P01"
 	classInvalidAuthorization  = "28"
 	stateInsufficientPrivilege = "42501"
+	stateFeatureNotSupported   = "0A000"
+	stateNotInPrerequisite     = "55000"
 	stateSyntaxError           = "42601"
 )
 
@@ -55,6 +65,9 @@ type receiver struct {
 	options ReceiveOptions
 	config  *pgconn.Config
 	client  *client.Client
+	// isSlotInvalidated is true if the last session was refused the slot, as from
+	// PostgreSQL 18 on. It retains nothing, but the server may still have the WAL.
+	isSlotInvalidated bool
 }
 
 // Receive streams a database's WAL into the log until ctx ends, and reports a
@@ -70,6 +83,10 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 		return err
 	}
 	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", options.ApplicationName
+	config.DialFunc = addRawIO(config.DialFunc)
+	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
+	}
 	r := &receiver{options: options, config: config, client: logClient}
 	for delay, lastMessage := minRetryDelay, ""; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
@@ -90,12 +107,26 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 	}
 }
 
-func isPermanent(err error) bool {
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok &&
-		(strings.HasPrefix(failure.Code, classInvalidAuthorization) || failure.Code == stateInsufficientPrivilege || failure.Code == stateSyntaxError) {
-		return true
+// addRawIO spares each read and write the wake-up of the runtime's monitor thread.
+func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return transport.WrapRawIO(conn)
 	}
-	return errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
+}
+
+func isPermanent(err error) bool {
+	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
+		errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
+}
+
+// hasSQLState reports whether err is PostgreSQL's, with one of the codes or classes.
+func hasSQLState(err error, prefixes ...string) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }
 
 // runSession streams on one connection. It returns nil at a timeline's end.
@@ -113,11 +144,11 @@ func (r *receiver) runSession(ctx context.Context) error {
 	}
 	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
-	if err == nil {
+	if r.isSlotInvalidated = hasSQLState(err, stateNotInPrerequisite); err == nil {
 		r.options.Logger.Info("streaming WAL", "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		err = streamWAL(ctx, conn, r.client, start)
 	}
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == stateUndefinedFile && start.hasPrefix {
+	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, start.next, err)
 	}
 	return err
@@ -140,6 +171,12 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 	// A slot would make the wrong database retain WAL forever.
 	if !isEmpty {
 		if err := a.checkSystemID(source.systemID); err != nil {
+			return cursor{}, err
+		}
+	}
+	if r.isSlotInvalidated {
+		r.isSlotInvalidated = false
+		if err := pglogrepl.DropReplicationSlot(ctx, source.conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
 			return cursor{}, err
 		}
 	}

@@ -37,13 +37,23 @@ type fixture struct {
 func newFixture(t *testing.T, topology *config.Topology) *fixture {
 	t.Helper()
 	f := &fixture{installation: newInstallation(t), cluster: clustertest.Start(t, topology)}
-	// restore_command runs as PostgreSQL's user, with only the reader role.
-	binary, err := os.ReadFile(clustertest.GetBinary(t))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(f.getPath("epochlog"), binary, 0o700))
-	f.cluster.MustRun("", "cert", "issue", "--role", "reader", "--output", f.getPath("reader"), "restore")
-	f.grantAccess(f.directory)
+	f.installRestoreCommand(f.cluster.GetContextPath())
 	return f
+}
+
+// installRestoreCommand lets PostgreSQL's user run restore-wal, with only the reader role.
+func (i *installation) installRestoreCommand(contextPath string) {
+	binary, err := os.ReadFile(clustertest.GetBinary(i.t))
+	require.NoError(i.t, err)
+	require.NoError(i.t, os.WriteFile(i.getPath("epochlog"), binary, 0o700))
+	if result := clustertest.RunBinary(i.t, i.directory, "", "--context", contextPath, "cert", "issue", "--role", "reader", "--output", "reader", "restore"); result.Status != 0 {
+		i.t.Fatalf("cert issue: %v", result)
+	}
+	i.grantAccess(i.directory)
+}
+
+func (i *installation) formatRestoreCommand(flags string) string {
+	return fmt.Sprintf("'%s' postgres restore-wal --context '%s' %s %%f %%p", i.getPath("epochlog"), i.getPath("reader", "context.toml"), flags)
 }
 
 func startReceiver(t testing.TB, contextPath string, source *server, arguments ...string) *process {
@@ -56,9 +66,9 @@ func (f *fixture) startReceiver(source *server, arguments ...string) *process {
 }
 
 // startPrimary creates a database whose commits wait for the returned receiver.
-func (f *fixture) startPrimary() (*server, *process) {
+func (f *fixture) startPrimary(settings ...string) (*server, *process) {
 	f.initDatabase("primary", smallSegments)
-	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	primary := f.startServer("primary", append(settings, synchronousSetting)...).awaitWritable()
 	receiver := f.startReceiver(primary)
 	primary.awaitSynchronousStandbys(1)
 	primary.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
@@ -68,9 +78,8 @@ func (f *fixture) startPrimary() (*server, *process) {
 // startRecovery restores a copy of a backup. flags go to restore-wal.
 func (f *fixture) startRecovery(backup, name, flags string, settings ...string) *server {
 	f.copyDirectory(backup, name, "recovery.signal")
-	command := fmt.Sprintf("restore_command='%s' postgres restore-wal --context '%s' %s %%f %%p", f.getPath("epochlog"), f.getPath("reader", "context.toml"), flags)
 	// The restored database's slot is created later, and needs the WAL until then.
-	return f.startServer(name, append(settings, command, "wal_keep_size=64MB")...)
+	return f.startServer(name, append(settings, "restore_command="+f.formatRestoreCommand(flags), "wal_keep_size=64MB")...)
 }
 
 func expectCommits(restored *server, expected ...int64) {

@@ -166,7 +166,7 @@ func TestPostgresRecoveryAbortsInsteadOfEndingEarly(t *testing.T) {
 func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary()
+	primary, receiver := f.startPrimary("wal_level=logical")
 	primary.takeBackup("copy", "--wal-method=stream")
 	primary.execute("INSERT INTO commits SELECT generate_series(1, 100)")
 	receiver.stop(syscall.SIGTERM)
@@ -189,11 +189,18 @@ func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 	f.startReceiver(diverged).expectFailure("a copy that diverged")
 
 	primary.awaitCondition("NOT active FROM pg_replication_slots")
-	primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+	primary.execute("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()")
 	for range 3 {
 		primary.execute("SELECT pg_switch_wal()", "CHECKPOINT")
 	}
+	primary.awaitCondition("wal_status = 'lost' FROM pg_replication_slots")
 	f.startReceiver(primary).expectFailure("there is a gap")
+	primary.awaitCondition("NOT active FROM pg_replication_slots")
+	primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+	f.startReceiver(primary).expectFailure("there is a gap")
+
+	primary.execute("SELECT pg_create_logical_replication_slot('logical', 'pgoutput')")
+	f.startReceiver(primary, "--slot", "logical").expectFailure("logical replication slot")
 
 	f.cluster.MustRun("hello\n", "append")
 	f.startReceiver(primary).expectFailure("is not PostgreSQL WAL")
