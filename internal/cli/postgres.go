@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,11 +13,6 @@ import (
 	"github.com/epochlog/epochlog/internal/pgbridge"
 	"github.com/epochlog/epochlog/internal/units"
 )
-
-// exitAbortRecovery is above 125, so PostgreSQL aborts recovery. It takes any
-// lower status for the end of the WAL, and would open the database without the
-// remaining commits.
-const exitAbortRecovery = 200
 
 func newPostgresCommand() *cobra.Command {
 	command := &cobra.Command{Use: "postgres", Short: "Keep a PostgreSQL database's WAL in the log, and restore from it"}
@@ -54,48 +48,6 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 	flags.StringVar(&options.Slot, "slot", "epochlog", "physical replication slot, created if missing")
 	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
 	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a timeline that abandons transactions in the log, as after point-in-time recovery")
-	return command
-}
-
-func newPostgresRestoreCommand() *cobra.Command {
-	options := pgbridge.RestoreOptions{DataDirectory: ".", Source: pgbridge.Source{Timeout: 30 * time.Second}}
-	abort := func(err error) error { return withExitStatus(exitAbortRecovery, err) }
-	command := &cobra.Command{
-		Use:   "restore-wal FILE PATH",
-		Short: "Rebuild one WAL file; use it as restore_command",
-		Long: `Rebuild the WAL segment or timeline history file named FILE at PATH.
-
-The exit status is 1 only if FILE is beyond the end of the WAL. Every other
-failure gives status 200, on which PostgreSQL aborts recovery instead of opening
-the database without the remaining commits.`,
-		Example: `  restore_command = 'epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
-		Args: func(command *cobra.Command, arguments []string) error {
-			return abort(cobra.ExactArgs(2)(command, arguments))
-		},
-		RunE: func(command *cobra.Command, arguments []string) error {
-			debug.SetTraceback("crash") // A panic would otherwise exit with status 2.
-			if options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "" {
-				return abort(errors.New("--allow-stale needs --node, and --node excludes --site"))
-			}
-			logClient, err := openClient(command)
-			if err != nil {
-				return abort(err)
-			}
-			defer logClient.Close()
-			err = pgbridge.Restore(command.Context(), logClient, options, arguments[0], arguments[1])
-			if errors.Is(err, pgbridge.ErrNotFound) {
-				return fmt.Errorf("%s is %w", arguments[0], err)
-			}
-			return abort(err)
-		},
-	}
-	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return abort(err) })
-	flags := command.Flags()
-	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
-	flags.StringVar(&options.Site, "site", "", "read from any node of the site with this `name`")
-	flags.BoolVar(&options.AllowStale, "allow-stale", false, "end where --node's copy ends, without a primary to confirm it; commits that it lacks are lost")
-	flags.BoolVar(&options.SkipPartial, "skip-partial", false, "serve only complete segments, as a standby that also streams needs")
-	flags.Var((*units.Duration)(&options.Timeout), "timeout", "abort when the cluster does not answer for this long")
 	return command
 }
 

@@ -38,13 +38,14 @@ type archive struct {
 	// history is that of the last chunk's timeline, from which all earlier
 	// timelines in the log descend.
 	history history
+	probes  *probeCache
 }
 
 // openArchive reads both ends of the log. With errEmptyLog, it also returns an
 // archive whose endOffset is set, and with errNoWholeSection one that lacks only
 // its history.
 func openArchive(ctx context.Context, logClient *client.Client, source Source) (*archive, error) {
-	a := &archive{client: logClient, source: source}
+	a := &archive{client: logClient, source: source, probes: &probeCache{}}
 	err := a.findBounds(ctx)
 	if err != nil {
 		return a, err
@@ -55,11 +56,13 @@ func openArchive(ctx context.Context, logClient *client.Client, source Source) (
 	if a.database = a.last.database; a.last.sectionOffset < a.firstOffset {
 		return a, errNoWholeSection
 	}
-	section, err := a.readChunk(ctx, a.last.sectionOffset)
-	if err != nil {
-		return nil, err
+	var section chunk
+	if a.last.Timeline > 1 { // Timeline 1 has no history.
+		if section, err = a.readChunk(ctx, a.last.sectionOffset); err != nil {
+			return nil, err
+		}
 	}
-	a.history, err = parseHistory(section.Timeline, section.data)
+	a.history, err = parseHistory(a.last.Timeline, section.data)
 	return a, err
 }
 
@@ -126,43 +129,6 @@ func parseChunkCopy(record client.Record) (chunk, error) {
 	return parseChunk(record)
 }
 
-// findSection returns the offset of the section that holds position, and false
-// if the log has none. It fails if the section is no longer whole.
-//
-// Probes interpolate, which usually hits the section at once. Every third one
-// bisects, which bounds their number.
-func (a *archive) findSection(ctx context.Context, position Position) (client.Offset, bool, error) {
-	target := Position{Timeline: position.Timeline, LSN: a.getSegmentStart(position.LSN)}
-	if order := target.compare(a.first.getSegment()); order < 0 || order == 0 && a.first.kind != kindSection {
-		return 0, false, fmt.Errorf("WAL at %s was released or never received: the log starts at %s", position, a.first.Position)
-	} else if order == 0 {
-		return a.firstOffset, true, nil
-	}
-	low, high, lowLSN, highLSN := a.firstOffset, a.endOffset, a.first.LSN, a.last.getEnd().LSN
-	for probeCount, offset, probe := 0, a.endOffset-1, a.last; ; probeCount++ {
-		switch probe.getSegment().compare(target) {
-		case 0:
-			return probe.sectionOffset, true, nil
-		case -1:
-			low, lowLSN = offset+1, probe.getEnd().LSN
-		default:
-			high, highLSN = probe.sectionOffset, probe.getSegment().LSN
-		}
-		if low >= high {
-			return 0, false, nil
-		}
-		fraction := 0.5
-		if middle := target.LSN + a.segmentBytes/2; probeCount%3 < 2 && lowLSN < middle && middle < highLSN {
-			fraction = float64(middle-lowLSN) / float64(highLSN-lowLSN)
-		}
-		offset = min(low+client.Offset(fraction*float64(high-low)), high-1)
-		var err error
-		if probe, err = a.readChunk(ctx, offset); err != nil {
-			return 0, false, err
-		}
-	}
-}
-
 // copySpan writes the WAL of part, which lies within one segment, as far as the
 // log has it. It returns the LSN that it reached.
 func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LSN, error) {
@@ -171,7 +137,12 @@ func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LS
 	if !isFound {
 		return next.LSN, err
 	}
-	reader := a.newReader(&offset, uint64(a.endOffset-offset))
+	// A read that ends by itself wastes no bandwidth, and its connection is reused.
+	endOffset, _, err := a.findSection(ctx, Position{Timeline: part.timeline, LSN: part.begin + a.segmentBytes})
+	if err != nil {
+		return 0, err
+	}
+	reader := a.newReader(&offset, uint64(endOffset-offset))
 	defer reader.Close()
 	for next.LSN < part.end {
 		record, err := reader.Next(ctx)
@@ -184,8 +155,6 @@ func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LS
 		switch {
 		case err != nil:
 			return 0, err
-		case current.Timeline > part.timeline:
-			return next.LSN, nil
 		case current.database != a.database || current.Timeline != part.timeline || current.LSN > next.LSN:
 			return 0, fmt.Errorf("%w: the record at offset %d holds WAL at %s, expected %s", ErrMismatch, record.Offset, current.Position, next)
 		case current.getEnd().LSN > next.LSN:

@@ -28,35 +28,89 @@ type RestoreOptions struct {
 	SkipPartial bool
 	// DataDirectory, if it holds a database, must be the one that wrote the WAL.
 	DataDirectory string
+	// Cluster is the ID of the cluster that the client reads.
+	Cluster client.ClusterID
+	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
+	// listener and the arguments of Restore. It must not wait for that process.
+	StartReadAhead func(listener *os.File) error
+}
+
+// fileName is the parsed name of a WAL segment or a timeline history file.
+type fileName struct {
+	text      string
+	timeline  Timeline
+	isSegment bool
+	// high is the upper 32 bits of a segment's LSN, and low its index below them.
+	high, low LSN
+}
+
+func parseFileName(text string) (fileName, error) {
+	match := fileNamePattern.FindStringSubmatch(text)
+	if match == nil {
+		return fileName{}, fmt.Errorf("%q is not the name of a WAL segment or a timeline history file", text)
+	}
+	parseField := func(index int) LSN {
+		value, _ := strconv.ParseUint(match[index], 16, 32) // The pattern admits only valid numbers.
+		return LSN(value)
+	}
+	return fileName{text: text, timeline: Timeline(parseField(1)), isSegment: match[2] != "", high: parseField(2), low: parseField(3)}, nil
+}
+
+func (d database) locateSegment(name fileName) (Position, error) {
+	if name.low >= 1<<32/d.segmentBytes {
+		return Position{}, fmt.Errorf("%q is not the name of a segment of %d bytes", name.text, d.segmentBytes)
+	}
+	return Position{Timeline: name.timeline, LSN: name.high<<32 + name.low*d.segmentBytes}, nil
+}
+
+func (d database) formatSegmentName(start Position) string {
+	return fmt.Sprintf("%08X%08X%08X", start.Timeline, uint64(start.LSN>>32), uint64(start.LSN%(1<<32)/d.segmentBytes))
+}
+
+// skipSegments returns the start of the segment that is count after start.
+func (d database) skipSegments(start Position, count int) Position {
+	return Position{Timeline: start.Timeline, LSN: start.LSN + LSN(count)*d.segmentBytes}
 }
 
 // Restore writes the WAL segment or timeline history file with the given name
 // to path. The unwritten rest of a timeline's last segment is zeros.
 func Restore(ctx context.Context, logClient *client.Client, options RestoreOptions, name, path string) error {
-	match := fileNamePattern.FindStringSubmatch(name)
-	if match == nil {
-		return fmt.Errorf("%q is not the name of a WAL segment or a timeline history file", name)
-	}
-	parseField := func(index int) uint64 {
-		value, _ := strconv.ParseUint(match[index], 16, 32) // The pattern admits only valid numbers.
-		return value
-	}
-	a, err := openArchive(ctx, logClient, options.Source)
-	if err == nil {
-		err = a.checkDataDirectory(options.DataDirectory)
-	}
+	parsed, err := parseFileName(name)
 	if err != nil {
 		return err
 	}
-	timeline := Timeline(parseField(1))
-	if match[2] == "" {
-		return a.restoreHistory(timeline, path)
+	if !parsed.isSegment && parsed.timeline <= 1 {
+		return ErrNotFound // The first timeline has no history.
 	}
-	if parseField(3) >= uint64(1<<32/a.segmentBytes) {
-		return fmt.Errorf("%q is not the name of a segment of %d bytes", name, a.segmentBytes)
+	// Read-ahead only saves time. Whatever it does not supply, for any reason,
+	// is read from the log, which alone decides between the end and an error.
+	if address := findReadAheadAddress(options, path); address != nil && parsed.isSegment {
+		if takeSegment(ctx, address, name, path) == nil {
+			return nil
+		}
+		_ = startReadAhead(address, options.StartReadAhead)
 	}
-	start := Position{Timeline: timeline, LSN: LSN(parseField(2))<<32 + LSN(parseField(3))*a.segmentBytes}
+	a, err := openDatabaseArchive(ctx, logClient, options.Source, options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if !parsed.isSegment {
+		return a.restoreHistory(parsed.timeline, path)
+	}
+	start, err := a.locateSegment(parsed)
+	if err != nil {
+		return err
+	}
 	return a.restoreSegment(ctx, start, options.SkipPartial, path)
+}
+
+// openDatabaseArchive opens the WAL of the database in directory.
+func openDatabaseArchive(ctx context.Context, logClient *client.Client, source Source, directory string) (*archive, error) {
+	a, err := openArchive(ctx, logClient, source)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.checkDataDirectory(directory)
 }
 
 // checkDataDirectory compares system IDs, because PostgreSQL takes another
@@ -75,7 +129,7 @@ func (a *archive) checkDataDirectory(directory string) error {
 }
 
 func (a *archive) restoreHistory(timeline Timeline, path string) error {
-	if timeline <= 1 || timeline > a.last.Timeline {
+	if timeline > a.last.Timeline {
 		return ErrNotFound
 	}
 	// PostgreSQL finds the latest timeline by asking for consecutive numbers.
@@ -88,7 +142,33 @@ func (a *archive) restoreHistory(timeline Timeline, path string) error {
 	return os.WriteFile(path, file, 0o600)
 }
 
-func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartial bool, path string) (err error) {
+// getTimelineEnd returns how far the log must have the WAL of the timeline at index.
+func (a *archive) getTimelineEnd(index int) LSN {
+	if index == len(a.history)-1 {
+		return a.last.getEnd().LSN
+	}
+	return a.history[index].end
+}
+
+// hasCompleteSegment reports whether a timeline reaches the end of a segment,
+// whose content then never changes.
+func (a *archive) hasCompleteSegment(start Position) bool {
+	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
+	return index >= 0 && a.history[index].begin < end && end <= a.getTimelineEnd(index)
+}
+
+func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartial bool, path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(a.writeSegment(ctx, start, skipPartial, file), file.Close()); err != nil {
+		_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
+	}
+	return err
+}
+
+func (a *archive) writeSegment(ctx context.Context, start Position, skipPartial bool, file *os.File) (err error) {
 	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
 	if index < 0 && start.Timeline < a.last.Timeline {
 		return fmt.Errorf("%w: timeline %d is not an ancestor of the log's timeline %d", ErrMismatch, start.Timeline, a.last.Timeline)
@@ -96,22 +176,13 @@ func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartia
 	if index < 0 || a.history[index].begin >= end {
 		return ErrNotFound
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
-			_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
-		}
-	}()
 	output, reached := bufio.NewWriterSize(file, 256<<10), start.LSN
 	for _, part := range a.history.listSpans(index, start.LSN, end) {
 		if reached, err = a.copySpan(ctx, part, output); err != nil {
 			return err
 		}
 		// Only the end of the log, or of an abandoned branch, may cut a span short.
-		if branchLSN := a.history[a.history.find(part.timeline)].end; branchLSN != openEnd && reached < min(part.end, branchLSN) {
+		if reached < min(part.end, a.getTimelineEnd(a.history.find(part.timeline))) {
 			return fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
 		}
 	}

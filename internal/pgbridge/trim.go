@@ -36,10 +36,7 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	if err != nil {
 		return TrimPlan{}, fmt.Errorf("read the base backup in %s: %w", backupDirectory, err)
 	}
-	a, err := openArchive(ctx, logClient, source)
-	if err == nil {
-		err = a.checkDataDirectory(backupDirectory)
-	}
+	a, err := openDatabaseArchive(ctx, logClient, source, backupDirectory)
 	if err != nil {
 		return TrimPlan{}, err
 	}

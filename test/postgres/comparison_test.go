@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/devcluster"
 	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
@@ -22,7 +23,7 @@ import (
 var (
 	pgbenchDuration = flag.Duration("pgbench", 0, "run the pgbench comparison, with this duration for each measurement")
 	pgbenchClients  = flag.String("pgbench-clients", "1,16,64", "client counts of the pgbench comparison")
-	pgbenchRounds   = flag.Int("pgbench-rounds", 3, "alternating rounds of the pgbench comparison")
+	pgbenchRounds   = flag.Int("pgbench-rounds", 3, "alternating rounds of the comparisons")
 )
 
 const pgbenchScale = "30"
@@ -40,77 +41,63 @@ func TestPgbenchComparison(t *testing.T) {
 	if *pgbenchDuration == 0 {
 		t.Skip("a benchmark: pass -pgbench 10s to run it")
 	}
-	t.Setenv("TMPDIR", devcluster.GetDiskTemporaryDirectory())
-	i := newInstallation(t)
-	i.initDatabase("template")
-	template := i.startServer("template").awaitWritable()
-	i.run("pgbench", "--initialize", "--quiet", "--scale", pgbenchScale, template.dsn)
-	template.stop(syscall.SIGINT)
-	bridged, contextPath := startWithReceiver(i)
-	bridged.primary.takeBackup("backup")
-	setups := []setup{startWithStandbys(i), bridged}
-	syscall.Sync()
+	i := newPgbenchInstallation(t)
+	bridged, cluster := startWithReceiver(i, devcluster.Site{Name: "main", NodeCount: 3, WitnessCount: 3})
+	setups := []setup{startWithStandbys(i, cluster), bridged}
 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "clients\treplication\ttransactions/s\tp50 ms\tp99 ms\tmean COMMIT ms\tflush p50 ms")
 	for clientCount := range strings.SplitSeq(*pgbenchClients, ",") {
 		for range *pgbenchRounds {
 			for _, current := range setups {
+				// One side's replay and writeback must not slow the other's turn.
+				setups[0].primary.awaitCondition("bool_and(replay_lsn >= pg_current_wal_flush_lsn()) FROM pg_stat_replication")
+				syscall.Sync()
 				flushLatency := measureFlush(i)
 				fmt.Fprintf(table, "%s\t%s\t%s\t%.2f\n", clientCount, current.name, runPgbench(current.primary, clientCount), flushLatency.Seconds()*1000)
 			}
 		}
 	}
 	require.NoError(t, table.Flush())
-	compareRestoreWithReplay(bridged.primary, contextPath)
 }
 
-// compareRestoreWithReplay times restore-wal for all WAL since the backup, and
-// then PostgreSQL's replay of the same segments from local files.
-func compareRestoreWithReplay(source *server, contextPath string) {
-	i := source.installation
-	label, err := os.ReadFile(i.getPath("backup", "backup_label"))
-	require.NoError(i.t, err)
-	startLSN := strings.Fields(string(label))[3]
-	names, err := query[string](source, fmt.Sprintf(`SELECT DISTINCT pg_walfile_name('%[1]s'::pg_lsn + distance)
-		FROM generate_series(0, pg_switch_wal() - '%[1]s' - 1, 8192) AS distance`, startLSN))
-	require.NoError(i.t, err)
-	source.execute("CREATE TABLE flushed ()")
-	source.stop(syscall.SIGQUIT)
-
-	require.NoError(i.t, os.Mkdir(i.getPath("wal"), 0o700))
-	start := time.Now()
-	for _, name := range names {
-		if result := clustertest.RunBinary(i.t, i.directory, "", "--context", contextPath, "postgres", "restore-wal", name, i.getPath("wal", name)); result.Status != 0 {
-			i.t.Fatalf("restore-wal %s: %v", name, result)
-		}
-	}
-	restoreDuration := time.Since(start)
-	i.grantAccess(i.getPath("wal"))
-	i.copyDirectory("backup", "replay", "recovery.signal")
-	replay := startTuned(i, "replay", "restore_command=ln ../wal/%f %p").awaitWritable()
-	_, summary, _ := strings.Cut(replay.readLog(), "redo done")
-	summary, _, _ = strings.Cut(summary, "\n")
-	fmt.Printf("restore-wal rebuilt %d segments of 16 MiB in %.2f s; PostgreSQL's redo was done%s\n", len(names), restoreDuration.Seconds(), summary)
+// newPgbenchInstallation creates the database "template", on a real disk.
+func newPgbenchInstallation(t *testing.T) *installation {
+	t.Setenv("TMPDIR", devcluster.GetDiskTemporaryDirectory())
+	i := newInstallation(t)
+	i.initDatabase("template")
+	template := i.startServer("template").awaitWritable()
+	i.run("pgbench", "--initialize", "--quiet", "--scale", pgbenchScale, template.dsn)
+	template.stop(syscall.SIGINT)
+	return i
 }
 
 func startTuned(i *installation, name string, settings ...string) *server {
 	return i.startServer(name, append(settings, "shared_buffers=1GB", "max_wal_size=8GB", "checkpoint_timeout=1h", "wal_keep_size=1GB", "max_connections=300")...)
 }
 
-func startWithStandbys(i *installation) setup {
+// startWithStandbys replicates over TLS as the log does, with a certificate of its cluster.
+func startWithStandbys(i *installation, cluster *devcluster.Cluster) setup {
 	i.copyDirectory("template", "native")
-	primary := startTuned(i, "native", "synchronous_standby_names=FIRST 2 (standby1, standby2)").awaitWritable()
+	process, err := config.LoadProcess(cluster.GetConfigPath("main-1"))
+	require.NoError(i.t, err)
+	for name, source := range map[string]string{"server.crt": process.TLS.Certificate, "server.key": process.TLS.Key} {
+		content, err := os.ReadFile(source)
+		require.NoError(i.t, err)
+		require.NoError(i.t, os.WriteFile(i.getPath("native", name), content, 0o600))
+	}
+	i.grantAccess(i.getPath("native"))
+	primary := startTuned(i, "native", "ssl=on", "synchronous_standby_names=FIRST 2 (standby1, standby2)").awaitWritable()
 	for _, name := range []string{"standby1", "standby2"} {
 		i.copyDirectory("template", name, "standby.signal")
-		startTuned(i, name, "primary_conninfo="+primary.dsn+" application_name="+name)
+		startTuned(i, name, "primary_conninfo="+primary.dsn+" sslmode=require application_name="+name)
 	}
 	primary.awaitSynchronousStandbys(2)
 	return setup{name: "two native standbys", primary: primary}
 }
 
-func startWithReceiver(i *installation) (bridged setup, contextPath string) {
-	layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}})
+func startWithReceiver(i *installation, sites ...devcluster.Site) (setup, *devcluster.Cluster) {
+	layout := devcluster.NewTopology(sites)
 	layout.Policy.History = topology.HistoryWindow{UntilTrim: true}
 	cluster, err := devcluster.Open(devcluster.Options{Directory: i.t.TempDir(), Executable: clustertest.GetBinary(i.t), DirectLocal: true, Topology: layout})
 	require.NoError(i.t, err)
@@ -119,7 +106,7 @@ func startWithReceiver(i *installation) (bridged setup, contextPath string) {
 	primary := startTuned(i, "bridged", synchronousSetting).awaitWritable()
 	startReceiver(i.t, cluster.GetContextPath(), primary)
 	primary.awaitSynchronousStandbys(1)
-	return setup{name: "epochlog", primary: primary}, cluster.GetContextPath()
+	return setup{name: "epochlog", primary: primary}, cluster
 }
 
 // runPgbench returns the table cells of one measurement.
