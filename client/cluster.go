@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -24,6 +25,15 @@ type cluster struct {
 	mutex sync.Mutex
 	// spareCount is the number of Clients that may hold a spare link.
 	spareCount atomic.Int64
+	// extraLinkCount is the number of links beyond ownLinkCount for each Client.
+	extraLinkCount atomic.Int64
+	// parsedLocations maps a node's name to its latest *parsedLocation.
+	parsedLocations sync.Map
+}
+
+type parsedLocation struct {
+	body     []byte
+	location *wire.Location
 }
 
 // view is the newest location that any node has reported. It is immutable.
@@ -53,6 +63,21 @@ func newCluster(options Options) (*cluster, error) {
 	shared := &cluster{options: options, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}
 	shared.view.Store(&view{candidates: options.Nodes})
 	return shared, nil
+}
+
+// parseLocation decodes once the frame that a node sends to every clone at a
+// failover. The caller must not modify the result.
+func (c *cluster) parseLocation(nodeName string, body []byte) (*wire.Location, error) {
+	value, _ := c.parsedLocations.Load(nodeName)
+	if latest, isCached := value.(*parsedLocation); isCached && bytes.Equal(latest.body, body) {
+		return latest.location, nil
+	}
+	location, err := wire.ParseJSON[wire.Location](body)
+	if err == nil {
+		c.parsedLocations.Store(nodeName, &parsedLocation{body: bytes.Clone(body), location: location})
+		c.learnLocation(location)
+	}
+	return location, err
 }
 
 // learnLocation adopts location if it is from a newer epoch.

@@ -111,8 +111,8 @@ func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, readErr 
 		}
 		return err
 	case wire.TypeLocation:
-		location, err := wire.ParseJSON[wire.Location](body)
-		if err == nil {
+		location, err := c.cluster.parseLocation(l.endpoint.Name, body)
+		if err == nil && location.Term >= l.term { // An answer can follow a newer announcement.
 			c.handleLocation(l, location)
 		}
 		return err
@@ -126,8 +126,7 @@ func (c *Client) handleFrame(l *link, frameType wire.Type, body []byte, readErr 
 }
 
 func (c *Client) handleLocation(l *link, location *wire.Location) {
-	c.cluster.learnLocation(location)
-	l.term, l.hasAnswered, l.locateTime = max(l.term, location.Term), true, time.Time{}
+	l.term, l.hasAnswered, l.locateTime = location.Term, true, time.Time{}
 	delete(c.search.failures, l.endpoint.Name)
 	isLeading := location.IsPrimary && location.Term >= c.cluster.view.Load().Term
 	switch {

@@ -6,7 +6,6 @@ import (
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
@@ -54,22 +53,12 @@ func (s *Server) runConfigurationUpdates() {
 			s.listener.SetRevocations(configuration.Revocations)
 		}
 		location := s.GetLocation()
-		if location.Term != previous.Term || location.SwitchoverTarget != previous.SwitchoverTarget ||
-			findSuccessor(&location) != findSuccessor(&previous) {
-			s.sessions.sendToAll(&location)
-		}
+		s.announceLocation(&previous, &location)
 		previous = location
 		if !wait.Receive(s.lifetime, changed) {
 			return
 		}
 	}
-}
-
-func findSuccessor(location *wire.Location) wire.Endpoint {
-	if len(location.Members) < 2 {
-		return wire.Endpoint{}
-	}
-	return location.Members[1].Endpoint
 }
 
 func (s *Server) runLogMaintenance() {

@@ -10,7 +10,6 @@ import (
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/pki"
 	"github.com/epochlog/epochlog/internal/transport"
-	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -49,6 +48,8 @@ type session struct {
 	// timedSequence is the append whose latency is being measured since timedAt.
 	timedSequence ids.Sequence
 	timedAt       time.Time
+	// locateTimer runs while a Locate is held.
+	locateTimer *time.Timer
 }
 
 func (s *Server) serveSession(ctx context.Context, conn *transport.Conn) {
@@ -126,14 +127,14 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 	if frameType == wire.TypeRelease {
 		return c.releaseProducer(body)
 	}
-	c.countRequest(0, 0)
 	if frameType == wire.TypeGetBounds {
+		c.countRequest(0, 0)
 		c.server.updateAndSend(func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
 		return nil
 	}
 	locate, err := wire.ParseJSON[wire.Locate](body)
 	if err == nil {
-		go func() { c.postMessage(c.server.awaitTerm(c.lifetime, locate.MinTerm), 1) }()
+		c.serveLocate(locate.MinTerm)
 	}
 	return err
 }
@@ -157,19 +158,6 @@ func (c *session) answerBounds(bounds wire.Bounds, refusal *wire.Error) {
 	}
 }
 
-// awaitTerm returns the location once it has reached minTerm, or after
-// wire.MaxLocateWait.
-func (s *Server) awaitTerm(ctx context.Context, minTerm ids.Term) *wire.Location {
-	ctx, cancel := context.WithTimeout(ctx, wire.MaxLocateWait)
-	defer cancel()
-	for {
-		changed := s.configurationChanged.subscribe()
-		if location := s.GetLocation(); location.Term >= minTerm || !wait.Receive(ctx, changed) {
-			return &location
-		}
-	}
-}
-
 // sessionSet holds the open sessions.
 type sessionSet struct {
 	sessions sync.Map
@@ -178,19 +166,3 @@ type sessionSet struct {
 func (s *sessionSet) add(c *session) { s.sessions.Store(c, c) }
 
 func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }
-
-func (s *sessionSet) sendToAll(message wire.Message) {
-	frame := encodedFrame(message.AppendFrame(nil))
-	var writers []*session
-	for _, value := range s.sessions.Range {
-		if c, _ := value.(*session); c.queueMessage(frame, 0) {
-			writers = append(writers, c)
-		}
-	}
-	fanOutReplies(writers)
-}
-
-// encodedFrame is a message that is encoded once and sent many times.
-type encodedFrame []byte
-
-func (f encodedFrame) AppendFrame(buffer []byte) []byte { return append(buffer, f...) }

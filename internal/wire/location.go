@@ -21,8 +21,9 @@ type Locate struct {
 // AppendFrame implements Message.
 func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocate, l) }
 
-// Location answers Locate. A node also sends one unasked to its writers when
-// the term, the first successor or the switchover target changes.
+// Location answers every outstanding Locate of its connection. It is also sent
+// when the term, the first successor or the switchover target changes: by any
+// node that holds a Locate, and unasked by the old and the new primary.
 type Location struct {
 	Epoch ids.Epoch `json:"epoch"`
 	Term  ids.Term  `json:"term"`
