@@ -287,3 +287,47 @@ func TestCloseReleasesOnlyAProducerWithEveryResult(t *testing.T) {
 	require.Equal(t, "released producer", receive(t, f.nodes[0].releases).Producer, request.Producer)
 	require.Equal(t, "further releases", len(f.nodes[0].releases), 0)
 }
+
+func (c *Client) countLinks() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.search.links)
+}
+
+// The search widens to the third node after two failure timeouts.
+func TestClonesShareALimitOnLinksAndAllFindThePrimary(t *testing.T) {
+	const clientCount, extraLinkLimit = 12, 3
+	f := newFakeCluster(t)
+	root := f.openClient(f.newOptions(f.authority))
+	root.cluster.extraLinkLimit = extraLinkLimit
+	var clones []*Client
+	var outcomes []<-chan outcome
+	for range clientCount {
+		c := root.Clone()
+		t.Cleanup(c.Close)
+		clones, outcomes = append(clones, c), append(outcomes, startAppend(t.Context(), c, "a"))
+		receive(t, f.nodes[0].appends)
+	}
+	require.WaitUntil(t, time.Minute, "the extra links are in use", func() bool { return f.nodes[2].connectionCount.Load() >= extraLinkLimit })
+	time.Sleep(5 * fakeFailureTimeout)
+	linkCount := 0
+	for _, c := range clones {
+		linkCount += c.countLinks()
+	}
+	if expected := ownLinkCount*clientCount + extraLinkLimit; linkCount > expected {
+		t.Fatalf("the clones have %d links, expected at most %d", linkCount, expected)
+	}
+
+	f.change(func(location *wire.Location) {
+		members := location.Members
+		location.Term, location.Members = 2, []wire.MemberLocation{members[2], members[1], members[0]}
+	})
+	for range clientCount {
+		receive(t, f.nodes[2].appends).answer(wire.CodeOK, 0)
+	}
+	for index, done := range outcomes {
+		expectSaved(t, done, 0)
+		clones[index].Close()
+	}
+	require.Equal(t, "extra links after Close", root.cluster.extraLinkCount.Load(), 0)
+}

@@ -27,6 +27,7 @@ type cluster struct {
 	spareCount atomic.Int64
 	// extraLinkCount is the number of links beyond ownLinkCount for each Client.
 	extraLinkCount atomic.Int64
+	extraLinkLimit int64
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
 }
@@ -60,7 +61,7 @@ func newCluster(options Options) (*cluster, error) {
 	credentials.SetRevocations(options.Revocations)
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
-	shared := &cluster{options: options, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}
+	shared := &cluster{options: options, extraLinkLimit: maxExtraLinks, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}
 	shared.view.Store(&view{candidates: options.Nodes})
 	return shared, nil
 }
@@ -113,8 +114,8 @@ func (c *cluster) learnLocation(location *wire.Location) {
 }
 
 func (v *view) findEndpoint(name string) (Endpoint, bool) {
-	index := slices.IndexFunc(v.candidates, func(candidate Endpoint) bool { return candidate.Name == name })
-	if index < 0 {
+	index := v.getRank(name)
+	if index == len(v.candidates) {
 		return Endpoint{}, false
 	}
 	return v.candidates[index], true

@@ -48,12 +48,17 @@ func (l *link) expectAnswers(count int) {
 	l.unansweredCount += count
 }
 
-func (c *Client) dialLink(endpoint Endpoint, now time.Time) {
+// dialLink reports whether the limit on links allowed the dial.
+func (c *Client) dialLink(endpoint Endpoint, now time.Time, current *view) bool {
+	if !c.admitLink(endpoint, current) {
+		return false
+	}
 	ctx, cancel := context.WithCancel(c.lifetime)
 	l := &link{endpoint: endpoint, cancel: cancel, locateTime: now}
 	c.search.links = append(c.search.links, l)
 	c.wakeAt(now.Add(c.search.silenceTimeout))
 	go func() { c.handleLinkError(l, c.runLink(ctx, l)) }()
+	return true
 }
 
 // runLink dials, and then handles the node's frames until the link fails.
@@ -204,6 +209,7 @@ func (c *Client) failLink(l *link, err error) {
 }
 
 func (c *Client) closeLinks(matches func(*link) bool) {
+	defer c.releaseExtraLinks(len(c.search.links))
 	c.search.links = slices.DeleteFunc(c.search.links, func(l *link) bool {
 		if !matches(l) {
 			return false

@@ -170,11 +170,14 @@ func (c *Client) extendSearch(now time.Time, current *view, watcherCount int) {
 		existing := c.search.findLink(candidate.Name)
 		switch {
 		case existing == nil:
-			if c.hasPassed(now, c.search.failures[candidate.Name].redialTime) {
-				c.dialLink(candidate, now)
+			if !c.hasPassed(now, c.search.failures[candidate.Name].redialTime) {
+				continue
+			}
+			if c.dialLink(candidate, now, current) {
 				c.wakeAt(now.Add(c.search.getStallTimeout(current)))
 				return
 			}
+			c.wakeAt(now.Add(linkRetryDelay))
 		case existing == c.active:
 		case !existing.hasAnswered:
 			if !c.hasPassed(now, existing.locateTime.Add(c.search.getStallTimeout(current))) {

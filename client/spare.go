@@ -33,7 +33,7 @@ type spare struct {
 func (c *Client) maintainLinks(now time.Time, current *view) {
 	successor, hasSuccessor := c.findSuccessor(now, current)
 	isSurplus := func(l *link) bool { return l != c.active && (!hasSuccessor || l.endpoint != successor) }
-	expiry := c.search.lastSearchTime.Add(time.Duration((0.5 + c.search.jitter) * float64(watcherLifetime)))
+	expiry := c.search.lastSearchTime.Add(time.Duration((0.5 + c.search.jitter) * float64(c.getSurplusLifetime())))
 	if slices.ContainsFunc(c.search.links, isSurplus) && c.hasPassed(now, expiry) {
 		c.closeLinks(isSurplus)
 	}
@@ -44,7 +44,7 @@ func (c *Client) maintainLinks(now time.Time, current *view) {
 		c.spare.dialTime = now.Add(minSpareDelay + time.Duration(c.search.jitter*float64(spareSpread)))
 	case !now.Before(c.spare.dialTime): // No timer: an idle Client stays idle.
 		c.spare.dialTime = time.Time{}
-		c.dialLink(successor, now)
+		c.dialLink(successor, now, current)
 	}
 }
 
