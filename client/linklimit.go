@@ -11,7 +11,7 @@ const (
 	ownLinkCount = 2
 	// maxExtraLinks bounds all further links of a Client and its clones. What
 	// one of them finds through such a link, the others read from the view.
-	maxExtraLinks = 4096
+	maxExtraLinks = 6144
 	// linkRetryDelay is how often a Client that may not dial reads that view.
 	linkRetryDelay = 50 * time.Millisecond
 	// extraLinkLifetime replaces watcherLifetime while extra links are scarce.

@@ -14,8 +14,8 @@ const (
 	// is dialed too.
 	firstContactDelay = 250 * time.Millisecond
 	// switchoverSpread spreads the handshakes of a switchover's clients over
-	// half the time until the primary hands over.
-	switchoverSpread = 500 * time.Millisecond
+	// most of the second until the primary hands over.
+	switchoverSpread = 800 * time.Millisecond
 	// maxWatchers bounds the nodes at which a Client waits for the next term.
 	maxWatchers = 3
 	// minSilenceTimeout is how long a connection may owe an answer before it
