@@ -77,6 +77,23 @@ func (c *Core) retargetDetector() {
 	c.detector.timeout = current.Policy.FailureTimeout
 }
 
+// GetDetectorDelay reports whether the primary's silence reaches the failure
+// timeout before the next tick, and after what delay. Jitter alone makes that
+// so in half of all failures. The caller should then call TickDetector.
+func (c *Core) GetDetectorDelay() (delay time.Duration, isBeforeTick bool) {
+	delay = c.detector.timeout - c.detector.silence
+	return delay, delay > 0 && delay < TickInterval
+}
+
+// TickDetector is Tick for the failure detector alone.
+func (c *Core) TickDetector(now time.Time) error {
+	return c.runEvent(now, func() {
+		if c.group != nil {
+			c.tickDetector()
+		}
+	})
+}
+
 func (c *Core) tickDetector() {
 	if c.getConfiguration().FindWitness(c.group.id) == nil {
 		return

@@ -17,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
@@ -98,6 +99,12 @@ func (s *Server) runTicks() {
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for s.runEvent(s.core.Tick) == nil {
+		s.mutex.Lock()
+		delay, isBeforeTick := s.core.GetDetectorDelay()
+		s.mutex.Unlock()
+		if isBeforeTick && wait.Sleep(s.lifetime, delay) == nil {
+			_ = s.runEvent(s.core.TickDetector) // The next tick returns the same error.
+		}
 		select {
 		case <-ticker.C:
 		case <-s.lifetime.Done():

@@ -3,6 +3,8 @@ package witness
 import (
 	"testing"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 // The clock is simulated, so these bounds count round trips and timeouts, and
@@ -58,5 +60,25 @@ func TestProtocolLatency(t *testing.T) {
 				t.Errorf("expected at most %v", testCase.limit)
 			}
 		})
+	}
+}
+
+func TestDetectorNeedNotWaitForTheNextTick(t *testing.T) {
+	t.Parallel()
+	c := newHealthyCluster(t, 1)
+	c.hosts["main-1"].frozen = true
+	c.runFor(time.Second)
+	core := c.hosts["w1"].core
+	start, remaining := core.now, core.detector.timeout-core.detector.silence
+	for elapsed := TickInterval; elapsed <= remaining; elapsed += TickInterval {
+		require.NoError(t, core.Tick(core.detector.probedAt.Add(TickInterval-time.Microsecond)))
+	}
+	delay, isBeforeTick := core.GetDetectorDelay()
+	if !isBeforeTick || core.detector.getVerdict() != "" {
+		t.Fatalf("the delay is %v and the verdict %q, expected less than a tick and none", delay, core.detector.getVerdict())
+	}
+	require.NoError(t, core.TickDetector(core.now.Add(delay)))
+	if core.detector.getVerdict() == "" || core.now.Sub(start) > remaining {
+		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.detector.getVerdict(), remaining)
 	}
 }

@@ -48,6 +48,9 @@ func (s *simulation) listSeeds() (seeds []wire.Endpoint) {
 
 func (w *witnessShell) tick() {
 	w.exitOnError(w.core.Tick(w.readClock()))
+	if delay, isBeforeTick := w.core.GetDetectorDelay(); isBeforeTick {
+		w.schedule(delay, func() { w.exitOnError(w.core.TickDetector(w.readClock())) })
+	}
 	if disk := w.host.disk; disk.hasRegressed && !w.hasEnded && w.isAdmitted() {
 		w.sim.count("witness with a lost or old disk was admitted")
 		disk.hasRegressed = false
