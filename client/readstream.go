@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/transport"
@@ -21,6 +22,17 @@ type readStream struct {
 	timeout      time.Duration
 	stopWatching func() bool
 	expiry       *time.Timer
+	deadline     transport.RollingDeadline
+	// watch is for the context of the latest readFrame, or nil.
+	watch *contextWatch
+}
+
+// contextWatch closes a connection if a context ends during a read. It outlasts
+// the read, because registering with a context that many readers share is slow.
+type contextWatch struct {
+	done      <-chan struct{}
+	stop      func() bool
+	isReading atomic.Bool
 }
 
 func newReadStream(lifetime context.Context, node string, conn *transport.Conn) *readStream {
@@ -31,14 +43,27 @@ func newReadStream(lifetime context.Context, node string, conn *transport.Conn) 
 
 // Read times out on silence, however long a large frame takes on a slow link.
 func (s *readStream) Read(buffer []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
+	if err := s.deadline.Extend(s.timeout, s.conn.SetReadDeadline); err != nil {
 		return 0, err
 	}
 	return s.conn.Read(buffer)
 }
 
 func (s *readStream) readFrame(ctx context.Context, timeout time.Duration) (wire.Type, []byte, error) {
-	defer context.AfterFunc(ctx, func() { s.conn.Close() })()
+	if s.watch == nil || s.watch.done != ctx.Done() {
+		s.stopContextWatch()
+		watch := &contextWatch{done: ctx.Done()}
+		s.watch, watch.stop = watch, context.AfterFunc(ctx, func() {
+			if watch.isReading.Load() {
+				s.conn.Close()
+			}
+		})
+	}
+	s.watch.isReading.Store(true)
+	defer s.watch.isReading.Store(false)
+	if err := ctx.Err(); err != nil {
+		return 0, nil, err
+	}
 	s.timeout = timeout
 	return s.frames.ReadFrame(wire.MaxFrameBytes)
 }
@@ -54,7 +79,14 @@ func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.R
 	return wire.ParseReadData(body)
 }
 
+func (s *readStream) stopContextWatch() {
+	if s.watch != nil {
+		s.watch.stop()
+	}
+}
+
 func (s *readStream) close() {
+	s.stopContextWatch()
 	s.stopWatching()
 	s.conn.Close()
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -54,8 +55,14 @@ func (n *fakeNode) listAppends() []wire.Append {
 	return slices.Clone(n.appends)
 }
 
-func (n *fakeNode) Read(ctx context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error {
-	return n.onRead(ctx, request, deliver)
+func (n *fakeNode) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
+	return n.onRead(ctx, request, func(data *wire.ReadData) error {
+		var output bytes.Buffer
+		if err := sink.Encode(data, &output); err != nil || output.Len() == 0 {
+			return err
+		}
+		return sink.Send(output.Bytes())
+	})
 }
 
 func (n *fakeNode) GetBounds(ctx context.Context) (wire.Bounds, error) { return n.onGetBounds(ctx) }

@@ -19,7 +19,7 @@ import (
 // Node is the part of node.Server that the HTTP interface uses.
 type Node interface {
 	Append(context.Context, wire.Append) wire.AppendResult
-	Read(ctx context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error
+	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -41,13 +43,15 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		return parameters.err
 	}
 
-	stream := &recordStream{writer: writer, prefersText: encoding == "text"}
-	err := a.node.Read(request.Context(), message, stream.writeData)
+	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
+	err := a.node.Read(request.Context(), message, stream)
 	switch {
 	case err == nil:
 		stream.writeEnd()
 	case stream.started:
-		stream.writeFailure(err)
+		if !errors.Is(err, wire.ErrIncompleteMessage) {
+			stream.writeFailure(err)
+		}
 		// Closing without the final chunk makes the failure an error for every
 		// HTTP client, even one that looks only at record lines.
 		panic(http.ErrAbortHandler)
@@ -69,28 +73,39 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 	}
 	message.From, message.Count = &offset, 1
 
-	var found bool
-	err = a.node.Read(request.Context(), message, func(data *wire.ReadData) error {
-		return visitRecords(data, func(_ ids.Offset, term ids.Term, content []byte) {
-			found = true
-			header := writer.Header()
-			header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
-			header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
-			header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
-			if seconds := data.Lag.GetSeconds(); seconds != nil {
-				header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(*seconds, 'f', -1, 64))
-			}
-			writeBody(writer, http.StatusOK, mediaTypeRecord, content)
-		})
-	})
+	sink := &singleRecordSink{responseSender: responseSender{writer}}
+	err = a.node.Read(request.Context(), message, sink)
 	switch {
-	case found:
+	case sink.isFound:
 		return nil
 	case err != nil:
 		return err
 	default:
 		return wire.NewError(wire.CodeOutOfRange, "this node has no saved record at offset %d yet", offset)
 	}
+}
+
+// singleRecordSink is the wire.ReadSink that makes one record the response body.
+type singleRecordSink struct {
+	responseSender
+	isFound bool
+}
+
+func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
+	return visitRecords(data, func(_ ids.Offset, term ids.Term, content []byte) error {
+		s.isFound = true
+		header := s.writer.Header()
+		header.Set("Content-Type", mediaTypeRecord)
+		header.Set("Content-Length", strconv.Itoa(len(content)))
+		header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
+		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
+		header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
+		if seconds := data.Lag.GetSeconds(); seconds != nil {
+			header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(*seconds, 'f', -1, 64))
+		}
+		_, err := output.Write(content)
+		return err
+	})
 }
 
 func parseFreshness(parameters *query) wire.ReadRequest {
@@ -109,7 +124,7 @@ func getOptionalOffset(parameters *query, name string) *ids.Offset {
 }
 
 // visitRecords calls visit for each record in [data.From, data.To).
-func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte)) error {
+func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte) error) error {
 	for batch, err := range record.Batches(data.Batches) {
 		if err != nil {
 			return err
@@ -118,8 +133,11 @@ func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte))
 			if offset >= data.To {
 				return nil
 			}
-			if offset >= data.From {
-				visit(offset, batch.Term, content)
+			if offset < data.From {
+				continue
+			}
+			if err := visit(offset, batch.Term, content); err != nil {
+				return err
 			}
 		}
 	}

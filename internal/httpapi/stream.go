@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/base64"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
@@ -16,12 +17,9 @@ import (
 
 const (
 	mediaTypeJSONLines = "application/x-ndjson"
-	// streamChunkBytes is how much of a record is encoded at once, and how much
-	// output is buffered. It is a multiple of 3, so base64 adds no padding
-	// inside a record.
+	// streamChunkBytes is how much of a record is encoded at once. It is a
+	// multiple of 3, so base64 adds no padding inside a record.
 	streamChunkBytes = 24 << 10
-	// recordLineOverheadBytes estimates a record line without its content.
-	recordLineOverheadBytes = 64
 )
 
 // streamBuffers lends a buffer for one delivery, so an idle tail holds none.
@@ -41,29 +39,49 @@ type finalLine struct {
 	Message    string     `json:"message,omitempty"`
 }
 
-// recordStream encodes a read as JSON lines, in memory that does not depend on
-// the size of a record.
+// responseSender is the sending half of a wire.ReadSink.
+type responseSender struct{ writer http.ResponseWriter }
+
+// Send renews the deadline, because a slow reader holds no memory that another needs.
+func (r responseSender) Send(piece []byte) error {
+	setWriteDeadline(r.writer, 0)
+	if _, err := r.writer.Write(piece); err != nil {
+		return err
+	}
+	return http.NewResponseController(r.writer).Flush()
+}
+
+// recordStream is the wire.ReadSink that encodes a read as JSON lines, in memory
+// that does not depend on the size of a record.
 type recordStream struct {
-	writer      http.ResponseWriter
+	responseSender
 	prefersText bool
 	started     bool
 	nextOffset  ids.Offset
-	buffer      []byte
-	// err is the first failure to write. Later output is discarded.
-	err error
 }
 
-// writeData sends the records of data, then a progress line.
-func (s *recordStream) writeData(data *wire.ReadData) error {
-	setWriteDeadline(s.writer, 2*int64(len(data.Batches))+recordLineOverheadBytes*int64(data.To-data.From))
-	return s.sendLines(func() error {
-		if err := visitRecords(data, s.writeRecord); err != nil {
-			return err
-		}
-		s.nextOffset = data.To
-		s.writeLine(progressLine{Type: "progress", NextOffset: data.To, SavedOffset: data.SavedOffset, Lag: newLagReport(data.Lag)})
-		return nil
+// Encode writes the records of data, then a progress line.
+func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
+	s.startResponse()
+	buffer := streamBuffers.Get().(*[]byte)
+	defer streamBuffers.Put(buffer)
+	err := visitRecords(data, func(offset ids.Offset, term ids.Term, content []byte) (err error) {
+		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, term, content)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	s.nextOffset = data.To
+	_, err = output.Write(encodeLine(progressLine{Type: "progress", NextOffset: data.To, SavedOffset: data.SavedOffset, Lag: newLagReport(data.Lag)}))
+	return err
+}
+
+func (s *recordStream) startResponse() {
+	if !s.started {
+		s.started = true
+		s.writer.Header().Set("Content-Type", mediaTypeJSONLines)
+	}
 }
 
 func (s *recordStream) writeEnd() { s.writeFinalLine(finalLine{Type: "end"}) }
@@ -74,60 +92,32 @@ func (s *recordStream) writeFailure(err error) {
 }
 
 func (s *recordStream) writeFinalLine(line finalLine) {
+	s.startResponse()
 	line.NextOffset = s.nextOffset
-	setWriteDeadline(s.writer, 0)
-	_ = s.sendLines(func() error { s.writeLine(line); return nil }) // A failure here cannot be reported.
+	_ = s.Send(encodeLine(line)) // A failure here cannot be reported.
 }
 
-// sendLines runs encode with a buffer, then flushes its output to the client.
-func (s *recordStream) sendLines(encode func() error) error {
-	if !s.started {
-		s.started = true
-		s.writer.Header().Set("Content-Type", mediaTypeJSONLines)
-	}
-	pooled := streamBuffers.Get().(*[]byte)
-	s.buffer = (*pooled)[:0]
-	err := encode()
-	s.drainBuffer()
-	*pooled, s.buffer = s.buffer, nil
-	streamBuffers.Put(pooled)
-	if s.err == nil {
-		s.err = http.NewResponseController(s.writer).Flush()
-	}
-	if s.err != nil {
-		return s.err
-	}
-	return err
-}
-
-func (s *recordStream) writeRecord(offset ids.Offset, term ids.Term, content []byte) {
-	s.buffer = strconv.AppendUint(append(s.buffer, `{"type":"record","offset":`...), uint64(offset), 10)
-	s.buffer = strconv.AppendUint(append(s.buffer, `,"term":`...), uint64(term), 10)
+// writeRecord returns buffer, which may have grown.
+func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, term ids.Term, content []byte) ([]byte, error) {
+	buffer = strconv.AppendUint(append(buffer, `{"type":"record","offset":`...), uint64(offset), 10)
+	buffer = strconv.AppendUint(append(buffer, `,"term":`...), uint64(term), 10)
 	field, appendChunk := `,"base64":"`, appendBase64Chunk
 	if s.prefersText && utf8.Valid(content) {
 		field, appendChunk = `,"text":"`, appendTextChunk
 	}
-	s.buffer = append(s.buffer, field...)
-	for isFirst := true; isFirst || len(content) > 0; isFirst = false {
-		if len(s.buffer) >= streamChunkBytes {
-			s.drainBuffer()
+	for buffer = append(buffer, field...); ; buffer = buffer[:0] {
+		if buffer, content = appendChunk(buffer, content); len(content) == 0 {
+			buffer = append(buffer, "\"}\n"...)
 		}
-		s.buffer, content = appendChunk(s.buffer, content)
+		if _, err := output.Write(buffer); err != nil || len(content) == 0 {
+			return buffer, err
+		}
 	}
-	s.buffer = append(s.buffer, "\"}\n"...)
-	s.nextOffset = offset + 1
 }
 
-func (s *recordStream) writeLine(line any) {
+func encodeLine(line any) []byte {
 	encoded, _ := json.Marshal(line) // The line types always marshal.
-	s.buffer = append(append(s.buffer, encoded...), '\n')
-}
-
-func (s *recordStream) drainBuffer() {
-	if s.err == nil {
-		_, s.err = s.writer.Write(s.buffer)
-	}
-	s.buffer = s.buffer[:0]
+	return append(encoded, '\n')
 }
 
 func appendBase64Chunk(buffer, content []byte) (extended, rest []byte) {

@@ -70,7 +70,7 @@ func startNode(t *testing.T) *testNode {
 		require.WaitUntil(n.t, testTimeout, "every session has ended", func() bool { return len(n.listSessions()) == 0 })
 		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {
 			return n.readers.streamCount.Load() == 0 && n.isBudgetFree(maxAppendBytes) &&
-				n.readers.bytes.TryAcquire(maxReadBytes)
+				n.readers.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) && n.readers.large.bytes.TryAcquire(largeReadBudgetBytes)
 		})
 	})
 	require.WaitUntil(n.t, testTimeout, "the node is the primary", func() bool {

@@ -2,53 +2,20 @@ package node
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
+	"fmt"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (
-	// maxReadBytes bounds the log that all readers together have in memory.
-	maxReadBytes   = 64 << 20
 	readChunkBytes = 256 << 10
-	sendPieceBytes = 64 << 10
-	// maxConcurrentReads bounds the readers that compete with flushes for the disk.
-	maxConcurrentReads = 8
-	// deliveryTimeout is when a reader that takes no data loses its connection,
-	// and with it its share of maxReadBytes. A client resumes where it was.
-	deliveryTimeout = 10 * time.Second
 	// minOffsetTimeout bounds the wait for a read's MinOffset.
 	minOffsetTimeout = 3 * time.Second
-	// Following readers are woken at most once in wakeupCost for each of them, up
-	// to maxWakeupInterval, so that many get fewer and larger messages.
-	wakeupCost        = 20 * time.Microsecond
-	maxWakeupInterval = replication.TickInterval / 2
 )
-
-// readerLimits bounds what readers can cost the node.
-type readerLimits struct {
-	bytes       *semaphore.Weighted
-	reads       *semaphore.Weighted
-	streamCount atomic.Int64
-}
-
-func newReaderLimits() readerLimits {
-	return readerLimits{bytes: semaphore.NewWeighted(maxReadBytes), reads: semaphore.NewWeighted(maxConcurrentReads)}
-}
-
-// runViewBroadcasts wakes the readers, off the write path.
-func (s *Server) runViewBroadcasts() {
-	for wait.Receive(s.lifetime, s.savedChanges) {
-		s.viewChanged.wakeAll()
-		time.Sleep(min(time.Duration(s.readers.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
-	}
-}
 
 // GetBounds returns the first offset and a linearizable saved offset. Only the
 // primary can; a refusal is a *wire.Error.
@@ -71,18 +38,9 @@ func (s *Server) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	return bounds, nil
 }
 
-// sendInPieces bounds the ciphertext that a reader holds while it takes no data.
-func sendInPieces(conn *transport.Conn, prefix, batches []byte) (err error) {
-	for ; err == nil && len(prefix)+len(batches) > 0; prefix = nil {
-		piece := batches[:min(len(batches), sendPieceBytes)]
-		batches, err = batches[len(piece):], conn.Send(prefix, piece)
-	}
-	return err
-}
-
-// Read streams saved records to deliver, which must not keep the batches and
-// should fail rather than block for long. A refusal is a *wire.Error.
-func (s *Server) Read(ctx context.Context, request wire.ReadRequest, deliver func(*wire.ReadData) error) error {
+// Read streams saved records to sink. A refusal is a *wire.Error, and follows
+// whole messages.
+func (s *Server) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
 	s.readers.streamCount.Add(1)
 	defer s.readers.streamCount.Add(-1)
 	s.metrics.readerCount.Inc()
@@ -95,22 +53,22 @@ func (s *Server) Read(ctx context.Context, request wire.ReadRequest, deliver fun
 	if refusal != nil {
 		return refusal
 	}
-	stream := &readStream{server: s, cursor: cursor, deliver: deliver, reservedBytes: readChunkBytes}
+	stream := &readStream{server: s, cursor: cursor, output: readOutput{sink: sink}, chunkBytes: readChunkBytes}
 	return stream.run(ctx, view)
 }
 
 // awaitReadable returns the view at which a read starts.
 func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (replication.ReadView, error) {
-	if !request.Follow && !request.AllowUnconfirmed && queryCore(s, s.core.GetReadView).IsPrimary {
+	if !request.Follow && !request.AllowUnconfirmed && s.getView(0).IsPrimary {
 		if _, err := s.GetBounds(ctx); err != nil {
 			return replication.ReadView{}, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, minOffsetTimeout)
 	defer cancel()
-	for {
+	for maxAge := time.Duration(0); ; maxAge = maxViewAge {
 		changed := s.viewChanged.subscribe()
-		view := queryCore(s, s.core.GetReadView)
+		view := s.getView(maxAge)
 		refusal := view.CheckRequest(request)
 		if refusal == nil {
 			return view, nil
@@ -124,11 +82,13 @@ func (s *Server) awaitReadable(ctx context.Context, request *wire.ReadRequest) (
 
 // readStream delivers the messages of one read.
 type readStream struct {
-	server  *Server
-	cursor  *replication.Cursor
-	deliver func(*wire.ReadData) error
-	// reservedBytes is the budget to take for the next message.
-	reservedBytes int
+	server *Server
+	cursor *replication.Cursor
+	output readOutput
+	// message is the current message. It has batches only during a lease.
+	message wire.ReadData
+	// chunkBytes is the memory for the next message, if that much log is pending.
+	chunkBytes int
 	// dueAt is the earliest time for the next message.
 	dueAt time.Time
 }
@@ -139,15 +99,15 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	err := r.sendHeartbeat(&view)
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.server.viewChanged.subscribe()
-		if view = queryCore(r.server, r.server.core.GetReadView); r.cursor.HasRecords(&view) {
+		if view = r.server.getView(maxViewAge); r.cursor.HasRecords(&view) {
 			time.Sleep(time.Until(r.dueAt))
-			err = r.sendRecords(ctx, view.IsPrimary)
+			err = r.sendRecords(ctx, &view)
 			continue
 		}
 		select {
 		case <-changed:
 		case <-heartbeat.C:
-			view = queryCore(r.server, r.server.core.GetReadView)
+			view = r.server.getView(maxViewAge)
 			err = r.sendHeartbeat(&view)
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -157,31 +117,91 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 }
 
 func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
-	data, refusal := r.cursor.MakeHeartbeat(view)
-	if refusal != nil {
+	var refusal *wire.Error
+	if r.message, refusal = r.cursor.MakeHeartbeat(view); refusal != nil {
 		return refusal
 	}
-	return r.deliver(&data)
+	return r.output.finish(r.output.encode(&r.message, nil))
 }
 
-func (r *readStream) sendRecords(ctx context.Context, isPrimary bool) error {
-	budget, reservedBytes := r.server.readers.bytes, getBufferCapacity(r.reservedBytes)
-	if err := budget.Acquire(ctx, int64(reservedBytes)); err != nil {
+// sendRecords sends one message. Whenever its lease is revoked, it waits for the
+// reader without one, and then reads the same batches again.
+func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView) error {
+	bufferBytes := max(int(min(r.cursor.GetPendingBytes(view), int64(r.chunkBytes))), maxUnbudgetedBytes)
+	var batchBytes int
+	err := r.encodeLeased(ctx, bufferBytes, func(buffer []byte) (err error) {
+		err = r.readMessage(ctx, buffer)
+		batchBytes = len(r.message.Batches)
+		return err
+	})
+	for errors.Is(err, errLeaseRevoked) {
+		if err = r.output.awaitSend(); err == nil {
+			err = r.encodeLeased(ctx, batchBytes, func(buffer []byte) error { return r.rereadMessage(ctx, buffer) })
+		}
+	}
+	if errors.Is(err, errBufferTooSmall) {
+		return nil
+	}
+	return r.output.finish(err)
+}
+
+// encodeLeased encodes the message that load puts in a buffer of bufferBytes.
+func (r *readStream) encodeLeased(ctx context.Context, bufferBytes int, load func(buffer []byte) error) error {
+	lease, err := r.server.readers.acquireLease(ctx, bufferBytes)
+	if err != nil {
 		return err
 	}
-	defer budget.Release(int64(reservedBytes))
-	buffer := getBuffer(reservedBytes)
-	defer putBuffer(buffer)
-	data, requiredBytes, err := r.readLog(ctx, *buffer)
-	r.reservedBytes = max(readChunkBytes, requiredBytes, min(len(data.Batches), maxPooledBufferBytes))
-	if err != nil || requiredBytes > 0 {
-		return err // A large batch is read once there is budget for it.
+	defer func() {
+		r.message.Batches = nil
+		lease.release()
+	}()
+	if err := load(*lease.buffer); err != nil {
+		return err
 	}
-	r.server.metrics.readBytes.Add(float64(len(data.Batches)))
-	if isPrimary {
-		r.scheduleNextMessage(len(data.Batches))
+	return r.output.encode(&r.message, &lease)
+}
+
+// errBufferTooSmall reports that chunkBytes was raised for a large batch.
+var errBufferTooSmall = errors.New("the next batch exceeds the buffer")
+
+// readMessage takes the next message from the published tail if it can, which
+// needs no lock of the write path.
+func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
+	var requiredBytes int
+	var refusal *wire.Error
+	maxBytes, views := min(readChunkBytes, cap(buffer)), &r.server.views
+	views.mutex.RLock()
+	isInTail := views.tail.Covers(r.cursor)
+	if isInTail {
+		r.message, requiredBytes, refusal = r.cursor.ReadTail(buffer, new(views.latest.AgeTo(time.Now())), &views.tail, maxBytes)
 	}
-	return r.deliver(&data)
+	views.mutex.RUnlock()
+	if !isInTail {
+		if err := r.server.accessLog(ctx, func(view *replication.ReadView) error {
+			r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, maxBytes)
+			if view.IsPrimary {
+				r.scheduleNextMessage(len(r.message.Batches))
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	r.chunkBytes = max(readChunkBytes, requiredBytes, min(len(r.message.Batches), maxOrdinaryMessageBytes))
+	r.server.metrics.readBytes.Add(float64(len(r.message.Batches)))
+	switch {
+	case refusal != nil:
+		return refusal
+	case requiredBytes > 0:
+		return errBufferTooSmall
+	default:
+		return nil
+	}
+}
+
+func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
+	r.message.Batches = buffer
+	return r.server.accessLog(ctx, func(view *replication.ReadView) error { return r.cursor.Reread(buffer, view) })
 }
 
 func (r *readStream) scheduleNextMessage(byteCount int) {
@@ -195,18 +215,13 @@ func (r *readStream) scheduleNextMessage(byteCount int) {
 	})
 }
 
-func (r *readStream) readLog(ctx context.Context, buffer []byte) (data wire.ReadData, requiredBytes int, err error) {
-	server := r.server
-	if err := server.readers.reads.Acquire(ctx, 1); err != nil {
-		return data, 0, err
+// accessLog calls read with a view that stays true of the log until it returns.
+func (s *Server) accessLog(ctx context.Context, read func(*replication.ReadView) error) error {
+	if err := s.readers.reads.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait to read the log: %w", err)
 	}
-	defer server.readers.reads.Release(1)
-	server.truncation.RLock()
-	defer server.truncation.RUnlock()
-	view := queryCore(server, server.core.GetReadView)
-	data, requiredBytes, refusal := r.cursor.Read(buffer, &view, readChunkBytes)
-	if refusal != nil {
-		return data, 0, refusal
-	}
-	return data, requiredBytes, nil
+	defer s.readers.reads.Release(1)
+	s.truncation.RLock()
+	defer s.truncation.RUnlock()
+	return read(new(s.publishView(time.Now())))
 }

@@ -3,11 +3,16 @@ package node
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wire"
 )
+
+// deliveryTimeout is when a reader that takes no data loses its connection. A
+// client resumes where it was.
+const deliveryTimeout = 10 * time.Second
 
 // serveRead answers a connection's requests in turn. It keeps reading during
 // each, to notice when the client disconnects.
@@ -41,14 +46,7 @@ func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 
 // answerRead returns an error if the connection must end.
 func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
-	var prefix []byte
-	err := s.Read(ctx, *request, func(data *wire.ReadData) error {
-		if err := conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)); err != nil {
-			return err
-		}
-		prefix = data.AppendPrefix(prefix[:0])
-		return sendInPieces(conn, prefix, data.Batches)
-	})
+	err := s.Read(ctx, *request, &frameSink{conn: conn})
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		last = refusal
@@ -56,6 +54,29 @@ func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *
 		return err
 	}
 	return errors.Join(err, conn.SetWriteDeadline(time.Now().Add(deliveryTimeout)), wire.WriteMessage(conn, last))
+}
+
+// frameSink is the wire.ReadSink of the native protocol.
+type frameSink struct {
+	conn     *transport.Conn
+	prefix   []byte
+	deadline transport.RollingDeadline
+}
+
+func (f *frameSink) Encode(data *wire.ReadData, output io.Writer) error {
+	f.prefix = data.AppendPrefix(f.prefix[:0])
+	if _, err := output.Write(f.prefix); err != nil {
+		return err
+	}
+	_, err := output.Write(data.Batches)
+	return err
+}
+
+func (f *frameSink) Send(piece []byte) error {
+	if err := f.deadline.Extend(deliveryTimeout, f.conn.SetWriteDeadline); err != nil {
+		return err
+	}
+	return f.conn.Send(piece)
 }
 
 func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {

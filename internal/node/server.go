@@ -55,6 +55,7 @@ type Server struct {
 
 	appendBudget *semaphore.Weighted
 	readers      readerLimits
+	views        viewPublisher
 	sessions     sessionSet
 
 	// lifetime ends, with the cause, when the server must stop.

@@ -28,15 +28,14 @@ func encodeHeader(frameType wire.Type, bodyLength int) []byte {
 // readLog returns every saved record.
 func (n *testNode) readLog() (records [][]byte) {
 	n.t.Helper()
-	require.NoError(n.t, n.Read(n.t.Context(), wire.ReadRequest{}, func(data *wire.ReadData) error {
+	require.NoError(n.t, n.Read(n.t.Context(), wire.ReadRequest{}, callbackSink(func(data *wire.ReadData) {
 		for batch, err := range record.Batches(data.Batches) {
 			require.NoError(n.t, err)
 			for _, stored := range batch.Records() {
 				records = append(records, slices.Clone(stored))
 			}
 		}
-		return nil
-	}))
+	})))
 	return records
 }
 

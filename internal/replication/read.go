@@ -17,6 +17,7 @@ type ReadView struct {
 	Lag         wire.Lag
 	IsPrimary   bool
 
+	takenAt    time.Time
 	name       string
 	generation uint64
 	// refusal is why the node serves no ordinary read, or nil.
@@ -29,6 +30,7 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 		FirstOffset: n.getFirstOffset(),
 		Saved:       n.saved,
 		IsPrimary:   n.primary != nil,
+		takenAt:     now,
 		name:        n.self.Name,
 		generation:  n.generation,
 	}
@@ -46,6 +48,18 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 		view.refusal = wire.NewError(wire.CodeUnavailable, "%s has not caught up with the saved offset yet", n.self.Name)
 	}
 	return view
+}
+
+// GetTime returns the moment that the view describes.
+func (v *ReadView) GetTime() time.Time { return v.takenAt }
+
+// AgeTo returns the view for use at a later time: its staleness has grown.
+func (v *ReadView) AgeTo(now time.Time) ReadView {
+	aged := *v
+	if v.Lag.Staleness != wire.UnknownStaleness && now.After(v.takenAt) {
+		aged.Lag.Staleness, aged.takenAt = v.Lag.Staleness+now.Sub(v.takenAt), now
+	}
+	return aged
 }
 
 func (n *Node) getFirstOffset() ids.Offset {
@@ -122,12 +136,21 @@ func (c *Cursor) IsFinished() bool { return c.next >= c.end }
 // HasRecords reports whether Read would deliver records at view.
 func (c *Cursor) HasRecords(view *ReadView) bool { return c.next < min(c.end, view.Saved.Offset) }
 
+// GetPendingBytes returns the saved log that the cursor has not passed, or 0
+// before its first Read.
+func (c *Cursor) GetPendingBytes(view *ReadView) int64 {
+	if !c.isPositioned {
+		return 0
+	}
+	return measureDistance(c.position, view.Saved.Position)
+}
+
 // MakeHeartbeat returns a message without records, or the reason to end the
 // stream.
 func (c *Cursor) MakeHeartbeat(view *ReadView) (wire.ReadData, *wire.Error) {
 	data := wire.ReadData{From: c.next, To: c.next, SavedOffset: view.Saved.Offset, Lag: view.Lag}
 	if view.generation != c.generation {
-		return data, wire.NewError(wire.CodeUnavailable, "%s is replacing its log", view.name)
+		return data, newReplacedError(view)
 	}
 	return data, view.CheckRequest(&c.request)
 }
@@ -155,10 +178,16 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 	if err != nil {
 		return data, 0, c.explainFailure(view, err)
 	}
+	refusal = c.advance(&data, view, batches)
+	return data, 0, refusal
+}
+
+// advance passes the batches at the cursor's position, and adds them to data.
+func (c *Cursor) advance(data *wire.ReadData, view *ReadView, batches []byte) *wire.Error {
 	deliveredBytes := 0
 	for batch, err := range record.Batches(batches) {
 		if err != nil {
-			return data, 0, c.explainFailure(view, err)
+			return c.explainFailure(view, err)
 		}
 		deliveredBytes += batch.Length
 		if c.next = min(max(c.next, batch.End().Offset), c.end); c.IsFinished() {
@@ -167,7 +196,27 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 	}
 	c.position += ids.Position(deliveredBytes)
 	data.To, data.Batches = c.next, batches[:deliveredBytes]
-	return data, 0, nil
+	return nil
+}
+
+// Reread fills batches with those of the last message, which had that length.
+// The caller must keep Attach messages from being handled, as for Read.
+func (c *Cursor) Reread(batches []byte, view *ReadView) (err error) {
+	if view.generation != c.generation {
+		return newReplacedError(view)
+	}
+	for filled := batches[:0]; err == nil && len(filled) < len(batches); {
+		missingBytes, filledBytes := len(batches)-len(filled), len(filled)
+		filled, err = c.log.Read(filled, c.position-ids.Position(missingBytes), c.position, missingBytes)
+		if err == nil && len(filled) == filledBytes {
+			return newReplacedError(view)
+		}
+	}
+	return err
+}
+
+func newReplacedError(view *ReadView) *wire.Error {
+	return wire.NewError(wire.CodeUnavailable, "%s is replacing its log", view.name)
 }
 
 func (c *Cursor) explainFailure(view *ReadView, err error) *wire.Error {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"errors"
+	"io"
 	"math"
 	"time"
 
@@ -70,6 +72,22 @@ type ReadData struct {
 	// and records outside [From, To), which the receiver skips.
 	Batches []byte
 }
+
+// ReadSink is where a node delivers a read stream. Encoding is separate from
+// sending, so that the node can free a message while its reader takes no data.
+type ReadSink interface {
+	// Encode writes data to output, and returns the first error of output. It
+	// must not block or keep data. If the node calls it again with the same
+	// message, it must write the same bytes.
+	Encode(data *ReadData, output io.Writer) error
+	// Send passes a piece of that output to the reader, within a timeout. It may
+	// overlap an Encode whose output has failed.
+	Send(piece []byte) error
+}
+
+// ErrIncompleteMessage ends a read stream inside a message, so that nothing
+// more may be sent to its reader.
+var ErrIncompleteMessage = errors.New("a message of the read was not sent completely")
 
 const readDataFixedBytes = 6 * 8
 

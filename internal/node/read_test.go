@@ -1,0 +1,176 @@
+package node
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// callbackSink is a wire.ReadSink without output.
+type callbackSink func(*wire.ReadData)
+
+func (c callbackSink) Encode(data *wire.ReadData, _ io.Writer) error {
+	c(data)
+	return nil
+}
+
+func (callbackSink) Send([]byte) error { return nil }
+
+// stallingSink is a native reader that has no timeout. It stalls at its first
+// full piece until resumed is closed, and passes all output to received.
+type stallingSink struct {
+	frameSink
+	stalledCount *atomic.Int64
+	resumed      <-chan struct{}
+	hasStalled   bool
+	received     io.Writer
+}
+
+func (s *stallingSink) Send(piece []byte) error {
+	if len(piece) == sendPieceBytes && !s.hasStalled {
+		s.hasStalled = true
+		s.stalledCount.Add(1)
+		<-s.resumed
+	}
+	_, err := s.received.Write(piece)
+	return err
+}
+
+// stalledReaders are reads of the whole log. The output of the first is kept.
+type stalledReaders struct {
+	resume func()
+	errs   []error
+	output bytes.Buffer
+}
+
+// stallReaders returns once every reader has stalled inside a message. Their
+// resume returns once they have ended.
+func (n *testNode) stallReaders(readerCount int, request wire.ReadRequest) *stalledReaders {
+	var stalledCount atomic.Int64
+	var reading sync.WaitGroup
+	resumed, readers := make(chan struct{}), &stalledReaders{errs: make([]error, readerCount)}
+	readers.resume = sync.OnceFunc(func() {
+		close(resumed)
+		reading.Wait()
+	})
+	n.t.Cleanup(readers.resume)
+	for index := range readerCount {
+		sink := &stallingSink{stalledCount: &stalledCount, resumed: resumed, received: io.Discard}
+		if index == 0 {
+			sink.received = &readers.output
+		}
+		reading.Go(func() { readers.errs[index] = n.Read(n.t.Context(), request, sink) })
+		require.WaitUntil(n.t, testTimeout, "the first reader has stalled", func() bool { return stalledCount.Load() > 0 })
+	}
+	require.WaitUntil(n.t, testTimeout, "every reader has stalled", func() bool { return stalledCount.Load() == int64(readerCount) })
+	return readers
+}
+
+// decodeRecords verifies a stream of frames, and returns its records.
+func decodeRecords(t *testing.T, stream *bytes.Buffer) (records [][]byte) {
+	t.Helper()
+	for frames := wire.NewReader(stream); stream.Len() > 0; {
+		_, body, err := frames.ReadFrame(wire.MaxFrameBytes)
+		require.NoError(t, err)
+		for batch, err := range record.Batches(must(wire.ParseReadData(body))(t).Batches) {
+			require.NoError(t, err)
+			require.NoError(t, batch.Verify())
+			for _, stored := range batch.Records() {
+				records = append(records, slices.Clone(stored))
+			}
+		}
+	}
+	return records
+}
+
+func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
+	for name, test := range map[string]struct{ recordBytes, readerCount int }{
+		"ordinary messages": {readChunkBytes - 1000, 300},
+		"large messages":    {8 << 20, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNode(t)
+			writer := n.connect(wire.ServiceClient)
+			expected := [][]byte{makeRecord(test.recordBytes), makeRecord(test.recordBytes - 1)}
+			for _, data := range expected {
+				writer.requireSaved(data)
+			}
+			readers := n.stallReaders(test.readerCount, wire.ReadRequest{})
+			writer.requireSaved([]byte("later"))
+			n.requireLog(append(slices.Clone(expected), []byte("later"))...)
+			readers.resume()
+			for _, err := range readers.errs {
+				require.NoError(t, err)
+			}
+			if actual := decodeRecords(t, &readers.output); !slices.EqualFunc(actual, expected, bytes.Equal) {
+				t.Fatalf("the %d records of a resumed reader differ from the %d expected", len(actual), len(expected))
+			}
+		})
+	}
+}
+
+func TestMessageOfReleasedLogIsNotResumed(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	writer.requireSaved(makeRecord(20 << 20))
+	writer.requireSaved(makeRecord(20 << 20))
+	last := writer.requireSaved([]byte("last"))
+	readers := n.stallReaders(2, wire.ReadRequest{Count: 1}) // The second takes the lease of the first.
+	n.log.Release(must(n.log.Seek(last))(t).Position)
+	readers.resume()
+	require.ErrorIs(t, readers.errs[0], wire.ErrIncompleteMessage)
+}
+
+// followLog returns the offset that a following reader has reached. The reader
+// calls onMessage first.
+func (n *testNode) followLog(onMessage func(*wire.ReadData)) *atomic.Uint64 {
+	var next atomic.Uint64
+	var reading sync.WaitGroup
+	n.t.Cleanup(reading.Wait)
+	reading.Go(func() {
+		err := n.Read(n.t.Context(), wire.ReadRequest{Follow: true}, callbackSink(func(data *wire.ReadData) {
+			onMessage(data)
+			next.Store(uint64(data.To))
+		}))
+		if n.t.Context().Err() == nil {
+			n.t.Errorf("the reader failed: %v", err)
+		}
+	})
+	return &next
+}
+
+func TestFollowingReaderGetsEveryRecordWithoutReadingTheLog(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	var actual, expected [][]byte
+	next := n.followLog(func(data *wire.ReadData) {
+		for batch := range record.Batches(data.Batches) {
+			for _, stored := range batch.Records() {
+				actual = append(actual, slices.Clone(stored))
+			}
+		}
+	})
+	appendRecord := func(length int) {
+		expected = append(expected, makeRecord(length))
+		offset := writer.requireSaved(expected[len(expected)-1])
+		require.WaitUntil(t, testTimeout, "the reader has the record", func() bool { return ids.Offset(next.Load()) > offset })
+	}
+	appendRecord(1)
+	appendRecord(3 << 20) // It bypasses the tail.
+	appendRecord(2)
+	require.NoError(t, n.readers.reads.Acquire(t.Context(), maxConcurrentReads))
+	for index := range 40 { // They pass the tail's capacity several times.
+		appendRecord([]int{0, 1000, 40 << 10, 600 << 10}[index%4] + index)
+	}
+	if !slices.EqualFunc(actual, expected, bytes.Equal) {
+		t.Fatalf("the reader's %d records differ from the %d expected", len(actual), len(expected))
+	}
+}

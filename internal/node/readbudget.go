@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochlog/epochlog/internal/record"
+)
+
+const (
+	// A message of up to maxUnbudgetedBytes counts as its connection's memory.
+	maxUnbudgetedBytes = 32 << 10
+	// Longer messages than maxOrdinaryMessageBytes have their own budget, so that
+	// no other reader queues behind them.
+	maxOrdinaryMessageBytes = 1 << 20
+	largeReadBudgetBytes    = record.MaxBatchBytes
+	ordinaryReadBudgetBytes = 64<<20 - largeReadBudgetBytes
+	// maxConcurrentReads bounds the readers that compete with flushes for the disk.
+	maxConcurrentReads = 8
+	// A lease lasts minLeaseDuration plus leaseCostFactor times what it took to
+	// prepare the message, which is what resuming it would cost again.
+	minLeaseDuration = 5 * time.Millisecond
+	leaseCostFactor  = 2
+)
+
+// readerLimits bounds what readers can cost the node.
+type readerLimits struct {
+	ordinary, large *readBudget
+	reads           *semaphore.Weighted
+	streamCount     atomic.Int64
+}
+
+// readBudget bounds the log that readers have in memory.
+type readBudget struct {
+	bytes       *semaphore.Weighted
+	waiterCount atomic.Int64
+}
+
+func newReaderLimits() readerLimits {
+	return readerLimits{
+		ordinary: &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes)},
+		large:    &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes)},
+		reads:    semaphore.NewWeighted(maxConcurrentReads),
+	}
+}
+
+// readLease is the memory of one message. Once it has expired, a reader that is
+// slow to take the message loses it to any that waits. See journal/stalled-readers.md.
+type readLease struct {
+	buffer *[]byte
+	// budget is nil for a small message, whose lease never expires.
+	budget                *readBudget
+	acquiredAt, expiresAt time.Time
+}
+
+func (l *readerLimits) acquireLease(ctx context.Context, byteCount int) (readLease, error) {
+	if byteCount <= maxUnbudgetedBytes {
+		return readLease{buffer: getBuffer(byteCount)}, nil
+	}
+	budget := l.ordinary
+	if byteCount > maxOrdinaryMessageBytes {
+		budget = l.large
+	}
+	if capacity := int64(getBufferCapacity(byteCount)); !budget.bytes.TryAcquire(capacity) {
+		budget.waiterCount.Add(1)
+		defer budget.waiterCount.Add(-1)
+		if err := budget.bytes.Acquire(ctx, capacity); err != nil {
+			return readLease{}, err
+		}
+	}
+	return readLease{buffer: getBuffer(byteCount), budget: budget, acquiredAt: time.Now()}, nil
+}
+
+// getRemainingTime starts the lease at its first call, when the message is prepared.
+func (l *readLease) getRemainingTime() time.Duration {
+	now := time.Now()
+	if l.expiresAt.IsZero() {
+		l.expiresAt = now.Add(minLeaseDuration + leaseCostFactor*now.Sub(l.acquiredAt))
+	}
+	return l.expiresAt.Sub(now)
+}
+
+func (l *readLease) release() {
+	capacity := int64(cap(*l.buffer))
+	putBuffer(l.buffer)
+	if l.budget != nil {
+		l.budget.bytes.Release(capacity)
+	}
+}
