@@ -19,7 +19,7 @@ import (
 const (
 	// readAheadBytes bounds the segments that are read ahead, unless one is larger.
 	// Each has its own connection, since one TCP window cannot fill a long link.
-	readAheadBytes       = 128 << 20
+	readAheadBytes       = 256 << 20
 	maxReadAheadSegments = 32
 	// readAheadIdleTimeout ends the read-ahead of a recovery that is paused.
 	readAheadIdleTimeout = time.Minute
