@@ -6,6 +6,7 @@ import (
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wait"
+	"github.com/epochlog/epochlog/internal/wal"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// segments never keeps the disk from a flush for long.
 	busyMaintenancePause = 10 * time.Millisecond
 	idleMaintenancePause = 100 * time.Millisecond
+	// unchangedMaintenancePause is the further pause while the log stays the same.
+	unchangedMaintenancePause = time.Second
 	// stateStorageInterval is the period at which the identity and the saved
 	// point are stored, if they have changed.
 	stateStorageInterval = time.Second
@@ -24,11 +27,15 @@ func (s *Server) runTicks() {
 	startedAt, interval := time.Now(), replication.TickInterval
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var previous wal.State
 	tick := func(now time.Time) {
 		s.core.Tick(now)
-		if s.isSkippingTicks = s.core.IsIdle(); s.isSkippingTicks {
-			interval = replication.IdleTickInterval
+		if state := s.log.GetState(); state.First != previous.First || state.Durable != previous.Durable {
+			previous = state
+			s.logChanges.raise()
 		}
+		interval = s.core.GetTickInterval()
+		s.tickInterval = interval
 	}
 	for {
 		interval = replication.TickInterval
@@ -63,6 +70,14 @@ func (s *Server) runConfigurationUpdates() {
 
 func (s *Server) runLogMaintenance() {
 	for pause := time.Duration(0); wait.Sleep(s.lifetime, pause) == nil; {
+		if pause == idleMaintenancePause {
+			select {
+			case <-s.logChanges:
+			case <-time.After(unchangedMaintenancePause):
+			case <-s.lifetime.Done():
+				return
+			}
+		}
 		more, err := s.log.Maintain()
 		switch {
 		case err != nil:

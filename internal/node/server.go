@@ -42,14 +42,15 @@ type Server struct {
 	mutex      spinMutex
 	core       *replication.Node
 	inline     inlineWork
-	// isSkippingTicks is true while runTicks waits for IdleTickInterval.
-	isSkippingTicks bool
+	// tickInterval is that for which runTicks waits.
+	tickInterval time.Duration
 	// resolutions holds the results that the current event has produced, or is nil.
 	resolutions *[]resolution
 
 	flushRequests signal
 	savedChanges  signal
 	idleEnded     signal
+	logChanges    signal
 	// Each broadcast wakes everyone who waits for that event.
 	flushed, viewChanged, configurationChanged broadcast
 
@@ -92,6 +93,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		metrics:       newMetrics(),
 		flushRequests: newSignal(),
 		savedChanges:  newSignal(),
+		logChanges:    newSignal(),
 		idleEnded:     newSignal(),
 		appendBudget:  semaphore.NewWeighted(maxAppendBytes),
 		readers:       newReaderLimits(),
@@ -158,8 +160,8 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 func (s *Server) updateCore(event func(now time.Time)) {
 	s.mutex.Lock()
 	event(time.Now())
-	if s.isSkippingTicks && !s.core.IsIdle() {
-		s.isSkippingTicks = false
+	if s.tickInterval > replication.TickInterval && s.core.GetTickInterval() < s.tickInterval {
+		s.tickInterval = replication.TickInterval
 		s.idleEnded.raise()
 	}
 	resolutions := s.resolutions

@@ -52,9 +52,18 @@ func (n *Node) pollWitnesses(now time.Time) {
 		poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
 		interval = confirmInterval
 	}
-	if n.poll.fire(now, interval) {
-		n.sendToWitnesses(&wire.Control{Poll: poll})
+	if !n.poll.fire(now, interval) {
+		return
 	}
+	if n.follower.link == nil {
+		n.sendToWitnesses(&wire.Control{Poll: poll})
+		return
+	}
+	// The primary announces each epoch too, so one witness at a time is enough.
+	witnesses := n.GetConfiguration().Witnesses
+	n.pollCount++
+	witness := witnesses[n.pollCount%len(witnesses)]
+	n.effects.SendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: poll})
 }
 
 func (n *Node) sendToWitnesses(message *wire.Control) {

@@ -146,6 +146,13 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 	}
 }
 
+// isDormant is false under site_relay, which times a standby's silence closely.
+func (f *follower) isDormant() bool {
+	node := f.node
+	return f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
+		node.GetUnflushedBytes() == 0 && !node.getPolicy().SiteRelay
+}
+
 func (f *follower) tick(now time.Time) {
 	f.paceTargets(now)
 	f.prepareSuccession()

@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// TickInterval is how often Tick must be called.
+	// TickInterval is the shortest result of GetTickInterval, and divides the others.
 	TickInterval = 10 * time.Millisecond
-	// IdleTickInterval is how often Tick must be called while IsIdle. It is a
-	// multiple of TickInterval between heartbeatInterval and localPauseThreshold.
+	// IdleTickInterval is for a node with nothing to pace. It is between
+	// heartbeatInterval and localPauseThreshold.
 	IdleTickInterval = 6 * TickInterval
+	// dormantTickInterval is for a standby whose log does not grow.
+	dormantTickInterval = keepaliveInterval
 	// maintenanceInterval is the period of retention, repair and retries.
 	maintenanceInterval = 100 * time.Millisecond
 	// localPauseThreshold is the gap between ticks, or the duration of a flush,
@@ -96,6 +98,7 @@ type Node struct {
 	flushStartedAt time.Time
 	maintenance    timer
 	poll           timer
+	pollCount      int
 	repairs        repairState
 }
 
@@ -139,14 +142,19 @@ func (n *Node) Tick(now time.Time) {
 	}
 }
 
-// IsIdle reports whether no timer needs ticks at TickInterval. Any event may
-// change the result.
-func (n *Node) IsIdle() bool {
-	if n.primary != nil {
-		return n.primary.isIdle()
+// GetTickInterval returns how often Tick must be called. Any event may change
+// the result.
+func (n *Node) GetTickInterval() time.Duration {
+	switch f := &n.follower; {
+	case n.primary != nil && n.primary.isIdle():
+		return IdleTickInterval
+	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0:
+		return TickInterval
+	case f.isDormant():
+		return dormantTickInterval
+	default:
+		return IdleTickInterval
 	}
-	isPacingTargets := len(n.follower.targets) > 0 && n.follower.savedRate.bytesPerSecond > 0
-	return n.confirmed && !isPacingTargets
 }
 
 func (n *Node) detectLocalPause(now time.Time) {

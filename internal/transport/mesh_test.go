@@ -136,6 +136,22 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	}
 }
 
+// No later message reveals the loss of one that was written after a keepalive.
+func TestMeshReplacesAConnectionThatLostItsLastMessage(t *testing.T) {
+	t.Parallel()
+	pair := startMeshPair(t)
+	emulator := startFakeEmulator(t, emulatorConnected)
+	pair.dialer.LinkEmulator = emulator.address
+	pair.deliverPoll(t, 1)
+	time.Sleep(3*keepaliveInterval + minSilenceTimeout)
+	require.Equal(t, "dials of an idle link", emulator.dialCount.Load(), 1)
+
+	pair.deliverPoll(t, 2)
+	emulator.generation.Add(1)
+	pair.sendPoll(3)
+	require.WaitUntil(t, testTimeout, "the mesh dials again", func() bool { return emulator.dialCount.Load() > 1 })
+}
+
 func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)

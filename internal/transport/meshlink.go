@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,7 +26,10 @@ const (
 	// hedged: one that is slow for lack of CPU would only get slower.
 	hedgeInterval = time.Second
 
-	keepaliveInterval = 500 * time.Millisecond
+	// A keepalive follows every message within twice keepaliveInterval, mostly in the same write
+	// as one. A connection that has nothing to retransmit needs one only to stay open.
+	keepaliveInterval     = 500 * time.Millisecond
+	idleKeepaliveInterval = inboundTimeout / 4
 	// minSilenceTimeout, plus three times the handshake's duration, is how long keepalives may go
 	// unanswered. TCP would retransmit with a growing backoff long after a partition healed.
 	minSilenceTimeout = 2 * time.Second
@@ -113,13 +117,14 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	l.mesh.goroutines.Go(func() { l.writeFrames(ctx, conn) })
+	replies := &replyMonitor{conn: conn, timeout: minSilenceTimeout + 3*handshakeDuration}
+	l.mesh.goroutines.Go(func() { l.writeFrames(ctx, conn, replies) })
 	// A failed write needs no handling of its own: it also stops the replies to keepalives.
 	for ; ; wasAnswered = true {
-		_ = conn.SetReadDeadline(time.Now().Add(minSilenceTimeout + 3*handshakeDuration))
 		if _, _, err := conn.Frames.ReadFrame(maxHelloBytes); err != nil {
 			return wasAnswered, err
 		}
+		replies.adjustOwedCount(-1)
 	}
 }
 
@@ -160,25 +165,53 @@ func (l *link) connectHedged(ctx context.Context) (net.Conn, error) {
 	}
 }
 
-// getKeepaliveDelay aligns keepalives with the wall clock, so that one wake-up of a process
-// sends or receives those of all its links. A step of the clock only shifts their phase.
-func getKeepaliveDelay() time.Duration {
-	return keepaliveInterval - time.Duration(time.Now().UnixNano())%keepaliveInterval
+// replyMonitor keeps a read deadline on a connection while keepalives are unanswered.
+type replyMonitor struct {
+	conn    *Conn
+	timeout time.Duration
+
+	mutex     sync.Mutex
+	owedCount int
 }
 
-func (l *link) writeFrames(ctx context.Context, conn *Conn) {
-	timer := time.NewTimer(getKeepaliveDelay())
+func (m *replyMonitor) adjustOwedCount(change int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch m.owedCount += change; {
+	case m.owedCount == 0:
+		_ = m.conn.SetReadDeadline(time.Time{})
+	case m.owedCount == 1 || change < 0:
+		_ = m.conn.SetReadDeadline(time.Now().Add(m.timeout))
+	}
+}
+
+func (l *link) writeFrames(ctx context.Context, conn *Conn, replies *replyMonitor) {
+	timer := time.NewTimer(idleKeepaliveInterval)
 	defer timer.Stop()
-	keepalive := wire.Signal(wire.TypeKeepalive).AppendFrame(nil)
-	for _, err := conn.Write(keepalive); err == nil; {
+	var frame []byte
+	var keepaliveAt time.Time
+	// needsKeepalive is true if a message was written after the last keepalive.
+	for needsKeepalive := false; ; {
+		if !needsKeepalive {
+			replies.adjustOwedCount(1) // Before the write, which may block.
+		}
+		sinceKeepalive := time.Since(keepaliveAt)
+		if needsKeepalive = sinceKeepalive < keepaliveInterval; needsKeepalive {
+			timer.Reset(2*keepaliveInterval - sinceKeepalive)
+		} else {
+			frame, keepaliveAt = wire.Signal(wire.TypeKeepalive).AppendFrame(frame), time.Now()
+			timer.Reset(idleKeepaliveInterval)
+		}
+		if _, err := conn.Write(frame); err != nil {
+			return
+		}
+		frame = nil
 		select {
 		case queued := <-l.queue:
 			if time.Since(queued.queuedAt) < maxQueuedAge {
-				_, err = conn.Write(queued.frame)
+				frame = queued.frame
 			}
 		case <-timer.C:
-			timer.Reset(getKeepaliveDelay())
-			_, err = conn.Write(keepalive)
 		case <-ctx.Done():
 			return
 		}

@@ -11,7 +11,7 @@ import (
 func TestIdleNodesSkipTicksUntilAnAppendArrives(t *testing.T) {
 	configure := func(p *parameters) { p.writerCount, p.readerCount, p.appendInterval = 1, 0, 4*time.Second }
 	runScenario(t, configure, func(c *scenario) {
-		isBusy := func(h *host) bool { return !h.getNode().core.IsIdle() }
+		isBusy := func(h *host) bool { return h.getNode().core.GetTickInterval() == replication.TickInterval }
 		for range 3 {
 			c.waitFor("every node is idle", func() bool { return !slices.ContainsFunc(c.listHosts(kindNode), isBusy) })
 			previous := c.getNewestTimeline().getTip()

@@ -55,7 +55,7 @@ func startNode(p *process) error {
 
 // tick skips ticks while the node is idle, as package node does.
 func (n *nodeShell) tick() {
-	if n.sinceTick += replication.TickInterval; n.sinceTick >= replication.IdleTickInterval || !n.core.IsIdle() {
+	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() {
 		n.sinceTick = 0
 		n.core.Tick(n.readClock())
 	}
