@@ -84,9 +84,7 @@ func (c *Cluster) GetContextPath() string { return devcluster.GetContextPath(c.d
 // NewClient returns a client that is closed when the test ends.
 func (c *Cluster) NewClient() *client.Client {
 	c.t.Helper()
-	options, err := client.LoadOptions(c.GetContextPath())
-	c.check(err)
-	created, err := client.New(options)
+	created, err := devcluster.NewClient(c.directory)
 	c.check(err)
 	c.t.Cleanup(created.Close)
 	return created

@@ -14,6 +14,10 @@ import (
 	"github.com/epochlog/epochlog/internal/provision"
 )
 
+// runningProcessKey marks the context of a command whose new process already
+// runs from its bundle, so that nothing remains to be done with it.
+type runningProcessKey struct{}
+
 // prepareBundle checks, before a change adds a process, that its bundle can be
 // written. Once the change is committed, writeBundle writes it, if the context
 // names the authority.
@@ -49,6 +53,9 @@ func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provis
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)
 	}
 	report.Bundle = &bundle
+	if command.Context().Value(runningProcessKey{}) != nil {
+		return nil
+	}
 	return printText(command, func(output io.Writer) { writeBundleInstructions(output, bundle) })
 }
 

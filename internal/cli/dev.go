@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -123,7 +124,7 @@ func addDevProcess(command *cobra.Command, added devcluster.Definition) error {
 	if added.IsWitness {
 		kind = "witness"
 	}
-	status := Execute(command.Context(), []string{
+	status := Execute(context.WithValue(command.Context(), runningProcessKey{}, true), []string{
 		kind, "add", added.Name, "--site", added.Site, "--address", address, "--wait", "--yes",
 		"--context", devcluster.GetContextPath(directory), fmt.Sprintf("--json=%t", isJSONRequested(command)),
 	}, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())

@@ -100,9 +100,7 @@ func (c *Cluster) NewContext() context.Context {
 // NewClient returns a client with the administrator's certificate.
 func (c *Cluster) NewClient() *client.Client {
 	c.t.Helper()
-	options, err := client.LoadOptions(c.GetContextPath())
-	c.Must(err)
-	created, err := client.New(options)
+	created, err := devcluster.NewClient(c.GetDirectory())
 	c.Must(err)
 	c.t.Cleanup(created.Close)
 	return created

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/linkemulator"
@@ -233,6 +234,15 @@ func (c *Cluster) GetDirectory() string { return c.options.Directory }
 
 // GetContextPath returns the context file of the cluster's administrator.
 func (c *Cluster) GetContextPath() string { return GetContextPath(c.options.Directory) }
+
+// NewClient returns a client with the administrator's certificate of the cluster in directory.
+func NewClient(directory string) (*client.Client, error) {
+	options, err := client.LoadOptions(GetContextPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	return client.New(options)
+}
 
 // GetContextPath returns the administrator's context file of the cluster in directory.
 func GetContextPath(directory string) string {

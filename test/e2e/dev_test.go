@@ -101,7 +101,9 @@ func TestDevClusterReopensItsData(t *testing.T) {
 	s.expectStatus(1, "birchmoor, small or a file", "", "dev up --detach --topology smal")
 	s.run("", "dev up --detach --topology small --history-bytes 16MiB")
 	s.run("first\n", "append")
-	s.run("", "dev add east-2 --site east")
+	if output := s.run("", "dev add east-2 --site east"); strings.Contains(output, "bundle") {
+		t.Errorf("dev add prints instructions for a process that already runs:\n%s", output)
+	}
 	s.expectStatus(0, "already running", "", "dev up --detach")
 	s.expectStatus(1, "another supervisor", "", "dev up")
 
