@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/record"
@@ -260,4 +262,20 @@ func TestReleasedProducerIsForgotten(t *testing.T) {
 	}
 	client.send(append((&wire.Release{Producer: client.producer}).AppendFrame(nil), frame...))
 	require.Equal(t, "offset after the release", client.requireResult(wire.CodeOK).Offset, 1)
+}
+
+func TestHeldLocatesShareOneAnswerAndDelayNoAppend(t *testing.T) {
+	n := startNode(t)
+	client, term := n.connect(wire.ServiceClient), n.GetLocation().Term
+	held := (&wire.Locate{MinTerm: term + 1}).AppendFrame(nil)
+	startedAt := time.Now()
+	client.send(bytes.Repeat(held, 2*maxSessionRequests))
+	client.requireSaved([]byte("a"))
+	client.send(held) // In case the first ones have timed out.
+	require.NoError(t, client.CloseWrite())
+	location := must(wire.ParseJSON[wire.Location](client.receive(wire.TypeLocation)))(t)
+	if elapsed := time.Since(startedAt); location.Term != term || elapsed < wire.MaxLocateWait {
+		t.Errorf("the answer has term %d after %v, expected term %d after at least %v", location.Term, elapsed, term, wire.MaxLocateWait)
+	}
+	require.Equal(t, "end of the connection", client.awaitFailure(), io.EOF)
 }
