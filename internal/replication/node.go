@@ -148,7 +148,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
-	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0:
+	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0, f.isReplayUrgent():
 		return TickInterval
 	case f.isDormant():
 		return dormantTickInterval

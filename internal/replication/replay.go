@@ -120,6 +120,14 @@ func (f *follower) prepareSuccession() {
 	}
 }
 
+// isReplayUrgent reports whether the replay is behind, and either is about to be
+// needed or would delay no write. At IdleTickInterval it falls behind a busy log.
+func (f *follower) isReplayUrgent() bool {
+	node, replay := f.node, &f.node.replay
+	return f.link != nil && replay.table != nil && (replay.checkpoint != nil || replay.position < node.saved.Position) &&
+		(f.savedRate.bytesPerSecond == 0 || node.GetConfiguration().SwitchoverTarget == f.member)
+}
+
 func (p *primary) loadProducers(now time.Time) {
 	if p.sequencer.producers != nil {
 		return
