@@ -109,6 +109,7 @@ func TestReadAhead(t *testing.T) {
 				t.Fatalf("the read-ahead holds %d files, expected at most %d", count, maxReadAheadSegments+1)
 			}
 		}
+		require.ErrorIs(t, r.restoreSegment(r.closedClient, 1, partialSegment), client.ErrClosed)
 		r.awaitCleanup()
 		writeWAL(cluster, logClient, c, wal[len(wal)-1000:])
 		require.NoError(t, r.restoreSegment(logClient, 1, partialSegment))
