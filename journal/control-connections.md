@@ -8,7 +8,8 @@ connection closes, without waiting for a message, then after 1, 2, 4 ... 200 ms.
 not wrapped: a stopped emulator would otherwise look like a crash of every primary behind it.
 
 **Recover when a partition heals.** TCP retransmits with a growing backoff, so an old connection can stay silent long after the
-network is back. Keepalives every 500 ms detect that. A fixed timeout of 2 s would never keep a connection over a link with a 3 s
+network is back. Keepalives every 500 ms detect that. (They now follow only messages, since an idle connection has nothing to
+retransmit: see [idle-cpu](idle-cpu.md).) A fixed timeout of 2 s would never keep a connection over a link with a 3 s
 round trip, so the timeout adds three times the duration of the handshake. For the same reason a TCP dial has no short timeout: a second
 one starts beside it after a second, and the first to finish wins.
 

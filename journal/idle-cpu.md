@@ -39,3 +39,27 @@ back from that system call.
 The primary answers 100 probes a second and sends about 130 heartbeats, each of which is acknowledged. A witness sends
 20 probes and takes part in the Raft heartbeats. Those intervals set how soon a frozen primary or witness is detected,
 and the staleness that an idle standby reports, so they stay. The goal of near zero is not met on this machine.
+
+## Second round
+
+The same method, at a low load, with the builds of each table running at the same time. Each row includes those above; cells are percent of a
+core for all 14 processes, as the range of three 3 s samples.
+
+| Build | First series | Second series |
+|---|---|---|
+| Before | 24.3–27.4 | 22.3–24.5 |
+| Keepalives only behind messages, mostly in the same write; every 15 s otherwise | 22.7–25.2 | |
+| Log maintenance waits up to a second for the log to change | 19.7–22.4 | |
+| Probes every 100 ms while nothing is saved (rejected) | 17.9–18.9 | 16.3–17.5 |
+| Heartbeats to async standbys every 120 ms (rejected; not in later rows) | 15.9–17.7 | |
+| An attached standby polls one witness a second, in turn, not all five | | 14.4–15.6 |
+| A standby whose log does not grow ticks every 200 ms | | 12.4–14.0 |
+| A witness has `GOMAXPROCS` 1 (rejected, as above) | | 11.5–12.6 |
+
+Slower probes add 50 ms to the recovery of a primary that freezes just before a burst, which is half of that target's margin. They also changed the
+outcomes of the witnesses' scripted scenarios. Slower heartbeats raise the staleness that an idle standby reports by 60 ms, so a reader with a tight
+`max_lag` would begin to fail, for one percent.
+
+Without the rejected rows, and side by side with `9b176d4`: 29.6 to 31.9% before and 19.6 to 22.8% after. The primary takes 6%, a witness 1.9% and a standby
+0.55%. That is a third less, and still not near zero. Each event costs about four schedulings of a thread, so the next step would be to write a probe and its
+reply on the goroutine that produces them. It was not tried.

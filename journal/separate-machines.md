@@ -130,4 +130,4 @@ at 23 MiB, so we do not think that epochlog exhausted it; the other cluster lost
 
 Twice in each of the two runs, the harness logged "too many open files", at a limit of 20,000 with 3,000 clients in one process. The times match a frozen or
 cut-off primary in the second run. We did not identify the cause in the first. Each client probably dials many nodes at once while it
-searches. Every client recovered, but an application with thousands of clones can run out of descriptors during a failover. This is not fixed.
+searches. Every client recovered, but an application with thousands of clones can run out of descriptors during a failover. [client-failover](client-failover.md#bounding-the-connections) has the later fix.

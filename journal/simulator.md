@@ -91,6 +91,8 @@ The code kept changing, so each sweep ran on another commit. Shorter ones came b
 | 100,001 to 135,000 | 35,000 | 1 | Seed 102553 |
 | 200,001 to 300,000 | 100,000 | 1 | "Clear known damage that the scrub reads through", before its rebase onto a change of catch-up pacing |
 | 400,001 to 405,000 | 5,000 | 0 | "Quarantine a log whose damage hides the start of a term" |
+| 500,001 to 508,000 | 8,000 | 0 | "Halve the wake-ups of an idle cluster", with writers that close and release their producers |
+| 600,001 to 610,000 | 10,000 | 0 | "Let the successor's replay catch up before a switchover" |
 
 The one failure in 100,000 was seed 249722. A restarted node outside the commit set had flipped bits at the start of its last
 two segments, which hid the start of a term. It took 13 saved records for a diverged tail and truncated its copy;
@@ -101,7 +103,7 @@ the stored state predates the term, the term's marker is damaged, and so is ever
 Every failure is explained on this page. The first 40,000 seeds of the large sweep had 12,962,062 saved appends, 48,561 failovers,
 82,773 recoveries (first appointments included), 11,379 truncations, 3,230 crashes inside one,
 92,035 wiped and 97,055 rolled-back disks, and 28,184 flipped bits. Two seeds failed in the last
-four sweeps, so rarer bugs probably remain, most likely where damage meets another fault.
+six sweeps, so rarer bugs probably remain, most likely where damage meets another fault.
 
 ## Where the simulator was wrong
 
