@@ -43,16 +43,13 @@ func (s *Server) admitAppend(ctx context.Context, payloadBytes int) *wire.Error 
 	return nil
 }
 
-// submitAppend hands an admitted append to the state machine, which resolves it,
-// unless it is malformed.
-func (s *Server) submitAppend(message wire.Append, writer replication.Writer) *wire.Error {
+// validateAppend returns the budget of an admitted append if it is malformed.
+func (s *Server) validateAppend(message wire.Append, writer replication.Writer) (replication.Request, *wire.Error) {
 	request, refusal := replication.NewRequest(message, writer)
 	if refusal != nil {
 		s.returnBudget(1, len(message.Payload))
-		return refusal
 	}
-	s.updateAndSend(func(now time.Time) { s.core.Submit(now, &request) })
-	return nil
+	return request, refusal
 }
 
 func (s *Server) returnBudget(appendCount, payloadBytes int) {
@@ -77,9 +74,11 @@ func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.Appe
 		return makeRefusal(message, refusal)
 	}
 	call := &appendCall{server: s, results: make(chan wire.AppendResult, 1)}
-	if refusal := s.submitAppend(message, call); refusal != nil {
+	request, refusal := s.validateAppend(message, call)
+	if refusal != nil {
 		return makeRefusal(message, refusal)
 	}
+	s.updateAndSend(nil, func(now time.Time) { s.core.Submit(now, &request) })
 	select {
 	case result := <-call.results:
 		return result

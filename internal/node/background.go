@@ -42,6 +42,8 @@ func (s *Server) runTicks() {
 		select {
 		case <-timer.C:
 			s.updateCore(tick)
+			s.clientLoop.pollIfStalled()
+			s.linkLoop.pollIfStalled()
 		case <-s.idleEnded:
 		case <-s.lifetime.Done():
 			return

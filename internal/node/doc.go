@@ -7,12 +7,12 @@
 //
 // # The path of an append
 //
-//	readRequests        a poller finds input on a client connection  session.go
-//	advanceStage        read the frame, and take memory budget       requests.go
-//	submitAppend        validate it, and call Node.Submit            append.go
-//	updateAndSend       send a sealed batch on this goroutine        inline.go, link.go
-//	runFlushes          flush the local log meanwhile                flush.go
-//	receiveFrames       pass the standbys' acknowledgements on       link.go
+//	eventLoop.run       the client loop finds input                  loop.go
+//	advanceStage        read a frame, take budget, validate it       session.go, requests.go
+//	submitQueued        pass the round's appends to Node.Submit      submissions.go
+//	flushLog            seal the batch, and flush it                 flush.go
+//	sendInline          ship it first, on the same goroutine         inline.go, link.go
+//	receiveFrames       the link loop reads the acknowledgements     link.go
 //	deliverResolutions  write the results that they produced         replies.go
 //
 // An HTTP append enters at Server.Append. Package replication lists the steps

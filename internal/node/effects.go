@@ -19,13 +19,13 @@ func (e *effects) RequestFlush() {
 	if e.inline.isCollecting {
 		e.inline.hasFlushRequest = true
 	} else {
-		e.flushRequests.raise()
+		e.flusher.requests.raise()
 	}
 }
 
 func (e *effects) NotifySaved() {
 	if e.readers.streamCount.Load() > 0 {
-		e.savedChanges.raise()
+		e.hasSavedChange = true
 	}
 }
 

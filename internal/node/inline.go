@@ -22,9 +22,9 @@ func (w *inlineWork) addLink(link *linkConnection) bool {
 }
 
 // updateAndSend runs one event, and then sends what it produced: a sealed batch
-// on a primary, an acknowledgement on a standby. The local flush is started last,
-// because it has a round trip to spare. The caller must not hold truncation.
-func (s *Server) updateAndSend(event func(now time.Time)) {
+// on a primary, an acknowledgement on a standby. If loop, which may be nil, is in a
+// round, a flush is left to the end of that. The caller must not hold truncation.
+func (s *Server) updateAndSend(loop *eventLoop, event func(now time.Time)) {
 	var work inlineWork
 	s.updateCore(func(now time.Time) {
 		s.inline.isCollecting = true
@@ -34,7 +34,7 @@ func (s *Server) updateAndSend(event func(now time.Time)) {
 	for _, link := range work.links[:work.linkCount] {
 		link.sendInline()
 	}
-	if work.hasFlushRequest {
-		s.flushRequests.raise()
+	if work.hasFlushRequest && !loop.deferFlush() {
+		s.flusher.requests.raise()
 	}
 }

@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/replication"
@@ -22,8 +24,8 @@ const (
 	maxInlineBytes = 64 << 10
 )
 
-// linkConnection carries one replication link, at either end, with a goroutine
-// for each direction.
+// linkConnection carries one replication link, at either end. The link loop reads
+// it, and a goroutine sends what sendInline does not.
 type linkConnection struct {
 	server *Server
 	link   *replication.Link
@@ -31,6 +33,8 @@ type linkConnection struct {
 	// lifetime ends when the link is closed.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// isPaused stops reading while too much log is unflushed, which makes TCP stop the sender.
+	isPaused atomic.Bool
 
 	// sending is held by whoever sends, and guards the remaining fields.
 	sending sync.Mutex
@@ -80,13 +84,11 @@ func (s *Server) serveLink(_ context.Context, conn *transport.Conn) {
 
 func (c *linkConnection) run(conn *transport.Conn) {
 	context.AfterFunc(c.lifetime, func() { _ = conn.Close() })
-	senderDone := make(chan struct{})
-	go func() {
-		defer close(senderDone)
-		c.fail(c.runSender(conn))
-	}()
-	c.fail(c.receiveFrames(conn))
-	<-senderDone
+	if err := c.server.linkLoop.poller.Add(conn, func() { c.receiveFrames(conn) }); err != nil {
+		c.fail(err)
+		return
+	}
+	c.fail(c.runSender(conn))
 }
 
 func (c *linkConnection) fail(cause error) {
@@ -182,21 +184,30 @@ func (c *linkConnection) encodeFrame(output *replication.Output) ([]byte, error)
 	return frame, err
 }
 
-func (c *linkConnection) receiveFrames(conn *transport.Conn) error {
-	for {
-		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+// receiveFrames delivers frames until it would have to wait.
+func (c *linkConnection) receiveFrames(conn *transport.Conn) {
+	for c.lifetime.Err() == nil && !c.isPaused.Load() {
+		message, err := readLinkMessage(conn)
 		if err != nil {
-			return err
-		}
-		message, err := wire.ParseLinkMessage(frameType, body)
-		if err != nil {
-			return err
+			if !errors.Is(err, transport.ErrWouldBlock) {
+				c.fail(err)
+			}
+			return
 		}
 		c.deliverMessage(message)
-		if _, isShip := message.(*wire.Ship); isShip && !c.waitForDisk() {
-			return c.lifetime.Err()
+		if _, isShip := message.(*wire.Ship); isShip && c.server.isDiskBehind() {
+			c.isPaused.Store(true)
+			go c.resumeAfterFlush(conn)
 		}
 	}
+}
+
+func readLinkMessage(conn *transport.Conn) (wire.Message, error) {
+	frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+	if err != nil {
+		return nil, err
+	}
+	return wire.ParseLinkMessage(frameType, body)
 }
 
 func (c *linkConnection) deliverMessage(message wire.Message) {
@@ -207,21 +218,21 @@ func (c *linkConnection) deliverMessage(message wire.Message) {
 		defer server.truncation.Unlock()
 		server.updateCore(handle)
 	} else {
-		server.updateAndSend(handle)
+		server.updateAndSend(server.linkLoop, handle)
 	}
 }
 
-// waitForDisk stops reading while too much log is unflushed, which makes TCP
-// stop the sender.
-func (c *linkConnection) waitForDisk() bool {
-	isBehind := func() bool {
-		state := c.server.log.GetState()
-		return state.End.Position-state.Durable.Position > maxUnflushedBytes
-	}
-	for isBehind() {
-		if flushed := c.server.flushed.subscribe(); isBehind() && !wait.Receive(c.lifetime, flushed) {
-			return false
+func (s *Server) isDiskBehind() bool {
+	state := s.log.GetState()
+	return state.End.Position-state.Durable.Position > maxUnflushedBytes
+}
+
+func (c *linkConnection) resumeAfterFlush(conn *transport.Conn) {
+	for c.server.isDiskBehind() {
+		if flushed := c.server.flushed.subscribe(); c.server.isDiskBehind() && !wait.Receive(c.lifetime, flushed) {
+			return
 		}
 	}
-	return true
+	c.isPaused.Store(false)
+	conn.RequestPoll()
 }

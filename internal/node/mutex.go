@@ -9,7 +9,7 @@ import (
 const maxSpin = 200 * time.Microsecond
 
 // spinMutex spins for longer than a sync.Mutex before it parks. A parked waiter
-// is made runnable on the processor of the goroutine that unlocks. Pollers and
+// is made runnable on the processor of the goroutine that unlocks. The event loops and
 // the flusher do not yield theirs, so the waiter then needs another thread to
 // wake up and steal it, which takes far longer than any critical section.
 type spinMutex struct {

@@ -10,7 +10,7 @@ import (
 
 // sessionsPerReplyWorker is the share that justifies one more goroutine: about
 // as many writes as fit in the time that it takes to wake a thread.
-const sessionsPerReplyWorker = 12
+const sessionsPerReplyWorker = 8
 
 // resolution is the result of an append, on its way out of the state machine.
 type resolution struct {
@@ -50,18 +50,22 @@ func (s *Server) deliverResolutions(resolutions *[]resolution) {
 
 // fanOutReplies writes the outboxes of sessions. A saved batch answers many at
 // once, and a few goroutines that each write several cost less than one for each.
+// The caller is one of them.
 func fanOutReplies(sessions []*session) {
-	if len(sessions) == 1 {
-		sessions[0].writeReplies()
+	if len(sessions) == 0 {
 		return
 	}
 	workerCount := min(1+len(sessions)/sessionsPerReplyWorker, coreCount)
-	for share := range slices.Chunk(sessions, 1+len(sessions)/workerCount) {
-		go func() {
-			for _, c := range share {
-				c.writeReplies()
-			}
-		}()
+	shareLength := (len(sessions) + workerCount - 1) / workerCount
+	for share := range slices.Chunk(sessions[shareLength:], shareLength) {
+		go writeAllReplies(share)
+	}
+	writeAllReplies(sessions[:shareLength])
+}
+
+func writeAllReplies(sessions []*session) {
+	for _, c := range sessions {
+		c.writeReplies()
 	}
 }
 

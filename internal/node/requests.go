@@ -148,6 +148,7 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 		c.refuseAppend(message, refusal)
 	default:
 		c.awaitRest()
+		c.server.submitQueued()
 	}
 	c.conn.RequestPoll()
 }
@@ -201,11 +202,14 @@ func (c *session) watchBody(deadline time.Time) {
 
 func (c *session) finishAppend() {
 	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
-	if refusal := c.server.submitAppend(message, c); refusal != nil {
+	request, refusal := c.server.validateAppend(message, c)
+	if refusal != nil {
 		c.refuseAppend(message, refusal)
-	} else {
-		c.inbox.awaitHeader()
+		return
 	}
+	c.server.submissions.push(&request, c.inbox.body)
+	c.inbox.body = nil
+	c.inbox.awaitHeader()
 }
 
 func (c *session) discardInput() {

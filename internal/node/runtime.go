@@ -10,18 +10,16 @@ import (
 // the log, which has no pointers and so costs the collector nothing to keep.
 const gcPercent = 40
 
-var (
-	coreCount = runtime.GOMAXPROCS(0)
-	// pollerCount threads read client connections, each about 70,000 small
-	// requests a second. Fewer of them sleep and wake less often.
-	pollerCount = min(max(1, coreCount/3), 6)
-)
+var coreCount = runtime.GOMAXPROCS(0)
+
+// blockingGoroutineCount counts the event loops and the flusher.
+const blockingGoroutineCount = 3
 
 // TuneRuntime adapts the Go runtime to a process that is a data node.
 func TuneRuntime() {
 	// A goroutine that blocks in a system call keeps its processor for up to
-	// 10 ms. The pollers and the flusher mostly do, so they get their own.
-	runtime.GOMAXPROCS(max(coreCount, pollerCount+1+min(coreCount, 4)))
+	// 10 ms. The event loops and the flusher mostly do, so they get their own.
+	runtime.GOMAXPROCS(max(coreCount, blockingGoroutineCount+min(coreCount, 4)))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

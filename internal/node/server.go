@@ -31,7 +31,6 @@ type Server struct {
 	dialer      *transport.Dialer
 	listener    *transport.Server
 	mesh        *transport.Mesh
-	poller      *transport.Poller
 	log         *wal.Log
 	metrics     *metrics
 
@@ -46,14 +45,20 @@ type Server struct {
 	tickInterval time.Duration
 	// resolutions holds the results that the current event has produced, or is nil.
 	resolutions *[]resolution
+	// hasSavedChange is true if the event has news for readers, who are woken after the writers.
+	hasSavedChange bool
 
-	flushRequests signal
-	savedChanges  signal
-	idleEnded     signal
-	logChanges    signal
+	// clientLoop reads the sessions, and linkLoop the replication links.
+	clientLoop, linkLoop *eventLoop
+	flusher              flusher
+
+	savedChanges signal
+	idleEnded    signal
+	logChanges   signal
 	// Each broadcast wakes everyone who waits for that event.
 	flushed, viewChanged, configurationChanged broadcast
 
+	submissions  submissionQueue
 	appendBudget *semaphore.Weighted
 	readers      readerLimits
 	views        viewPublisher
@@ -85,18 +90,18 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		return nil, errors.Join(err, log.Close())
 	}
 	s := &Server{
-		process:       process,
-		logger:        logger,
-		credentials:   credentials,
-		dialer:        &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, LinkEmulator: process.LinkEmulator},
-		log:           log,
-		metrics:       newMetrics(),
-		flushRequests: newSignal(),
-		savedChanges:  newSignal(),
-		logChanges:    newSignal(),
-		idleEnded:     newSignal(),
-		appendBudget:  semaphore.NewWeighted(maxAppendBytes),
-		readers:       newReaderLimits(),
+		process:      process,
+		logger:       logger,
+		credentials:  credentials,
+		dialer:       &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, LinkEmulator: process.LinkEmulator},
+		log:          log,
+		metrics:      newMetrics(),
+		flusher:      flusher{requests: newSignal()},
+		savedChanges: newSignal(),
+		logChanges:   newSignal(),
+		idleEnded:    newSignal(),
+		appendBudget: semaphore.NewWeighted(maxAppendBytes),
+		readers:      newReaderLimits(),
 	}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.core = replication.NewNode(replication.Options{
@@ -120,7 +125,11 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	if err != nil {
 		return errors.Join(err, s.log.Close())
 	}
-	if s.poller, err = transport.NewPoller(pollerCount); err != nil {
+	if s.clientLoop, err = s.newEventLoop(maxClientFlushBytes, s.submitQueued); err != nil {
+		return errors.Join(err, socket.Close(), s.log.Close())
+	}
+	if s.linkLoop, err = s.newEventLoop(maxLinkFlushBytes, func() {}); err != nil {
+		s.clientLoop.poller.Close()
 		return errors.Join(err, socket.Close(), s.log.Close())
 	}
 	defer context.AfterFunc(ctx, func() { s.stop(errStopped) })()
@@ -139,7 +148,7 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 		},
 	}
 	for _, run := range []func(){
-		s.runTicks, s.runFlushes, s.runViewBroadcasts, s.runConfigurationUpdates,
+		s.clientLoop.run, s.linkLoop.run, s.runTicks, s.runFlushes, s.runViewBroadcasts, s.runConfigurationUpdates,
 		s.runLogMaintenance, s.runStateStorage, s.runScrub,
 	} {
 		s.workers.Go(run)
@@ -148,11 +157,14 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	s.logger.Info("node started", "address", s.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	s.stop(s.listener.Serve(s.lifetime, socket))
 	s.mesh.Close()
+	s.clientLoop.poller.Stop()
+	s.linkLoop.poller.Stop()
 	if cause := context.Cause(s.lifetime); !errors.Is(cause, errStopped) {
 		return cause // The disk may hang, so the workers are not waited for.
 	}
-	s.poller.Close()
 	s.workers.Wait()
+	s.clientLoop.poller.Close()
+	s.linkLoop.poller.Close()
 	return s.log.Close()
 }
 
@@ -164,11 +176,14 @@ func (s *Server) updateCore(event func(now time.Time)) {
 		s.tickInterval = replication.TickInterval
 		s.idleEnded.raise()
 	}
-	resolutions := s.resolutions
-	s.resolutions = nil
+	resolutions, hasSavedChange := s.resolutions, s.hasSavedChange
+	s.resolutions, s.hasSavedChange = nil, false
 	s.mutex.Unlock()
 	if resolutions != nil {
 		s.deliverResolutions(resolutions)
+	}
+	if hasSavedChange {
+		s.savedChanges.raise()
 	}
 }
 

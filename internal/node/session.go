@@ -24,7 +24,7 @@ const (
 )
 
 // session serves one client connection: appends, Locate and GetBounds. It has no
-// goroutine of its own at work: a poller reads its requests (requests.go), and a
+// goroutine of its own at work: the client loop reads its requests (requests.go), and a
 // reply worker writes its replies (replies.go).
 type session struct {
 	server *Server
@@ -55,7 +55,7 @@ type session struct {
 func (s *Server) serveSession(ctx context.Context, conn *transport.Conn) {
 	c := &session{server: s, conn: conn, lifetime: ctx}
 	c.inbox.awaitHeader()
-	if err := s.poller.Add(conn, c.readRequests); err != nil {
+	if err := s.clientLoop.poller.Add(conn, c.readRequests); err != nil {
 		s.logger.Debug("cannot poll a client connection", "error", err)
 		return
 	}
@@ -124,12 +124,13 @@ func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
 
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
+	c.server.submitQueued() // The session's earlier appends come first.
 	if frameType == wire.TypeRelease {
 		return c.releaseProducer(body)
 	}
 	if frameType == wire.TypeGetBounds {
 		c.countRequest(0, 0)
-		c.server.updateAndSend(func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
+		c.server.updateAndSend(nil, func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
 		return nil
 	}
 	locate, err := wire.ParseJSON[wire.Locate](body)

@@ -180,7 +180,7 @@ func TestClientThatReadsNoReplyStopsOnlyItself(t *testing.T) {
 			return c.isPaused && c.isWriting
 		})
 	})
-	for index := range pollerCount {
+	for index := range 6 {
 		if offset := n.connect(wire.ServiceClient).requireSaved(nil); offset != ids.Offset(index) {
 			t.Errorf("offset is %d, expected %d", offset, index)
 		}

@@ -100,7 +100,7 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			Payload:         request.Payload,
 		})
 		p.awaitSaved(request, nextOffset)
-		if isIdle := p.node.saved == p.sequencer.end; isIdle || p.sequencer.isBatchFull() {
+		if p.sequencer.isBatchFull() {
 			p.sealBatch(now)
 		}
 	}

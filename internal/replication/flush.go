@@ -37,6 +37,14 @@ func (n *Node) GetUnflushedBytes() int64 {
 	return measureDistance(state.Durable.Position, state.End.Position)
 }
 
+// GetPendingBytes is GetUnflushedBytes plus the open batch.
+func (n *Node) GetPendingBytes() int64 {
+	if n.primary == nil {
+		return n.GetUnflushedBytes()
+	}
+	return n.GetUnflushedBytes() + int64(len(n.primary.sequencer.open))
+}
+
 func (n *Node) getFlushDuration(now time.Time) time.Duration {
 	if n.flushStartedAt.IsZero() {
 		return 0

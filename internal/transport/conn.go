@@ -46,7 +46,7 @@ func (c *Conn) Close() error { return c.NetConn().Close() }
 // memory. It is for connections that receive log, and no other goroutine may be reading.
 func (c *Conn) BufferInput() {
 	if s := c.getSocket(); s.input == nil {
-		s.input = bufio.NewReaderSize(s.getStream(), bulkInputBytes)
+		s.input = bufio.NewReaderSize(unbufferedSocket{s}, bulkInputBytes)
 	}
 }
 

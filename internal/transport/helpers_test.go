@@ -112,8 +112,9 @@ func (s *testServer) waitForLog(t testing.TB, expected string) {
 // echoFrames answers each frame with a keepalive. It retains no body, like a data node.
 func echoFrames(_ context.Context, conn *Conn) {
 	for {
-		_, bodyLength, err := conn.Frames.ReadHeader()
-		if err == nil {
+		var header [wire.FrameHeaderSize]byte
+		_, err := io.ReadFull(conn, header[:])
+		if _, bodyLength := wire.ParseFrameHeader(header); err == nil {
 			_, err = io.CopyN(io.Discard, conn, int64(bodyLength))
 		}
 		if err != nil || wire.WriteMessage(conn, wire.Signal(wire.TypeKeepalive)) != nil {

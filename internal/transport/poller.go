@@ -2,81 +2,58 @@ package transport
 
 import (
 	"errors"
-	"net"
 	"os"
 	"sync"
-	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
-const (
-	pollEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
-	// maxPollEvents is how many connections one wait returns.
-	maxPollEvents = 128
-	// maxVisitBytes is the input of one connection after which the others get a turn.
-	maxVisitBytes = 256 << 10
-)
+const pollEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 
-// Poller reads many connections on a few threads. With a goroutine for each, the Go scheduler
-// wakes an idle thread for nearly every small request, which costs several times the request.
+// Poller reads many connections in rounds, on the goroutine that asks for one. With a goroutine
+// for each connection, the Go scheduler wakes an idle thread for nearly every small message,
+// which costs several times the message.
 type Poller struct {
-	shards    []*shard
-	nextShard atomic.Uint32
-	// stopDescriptor is an eventfd that every shard watches.
+	epoll  epoll
+	waiter *runtimeWaiter
+	// stopDescriptor is an eventfd that ends every wait.
 	stopDescriptor int
-	running        sync.WaitGroup
+	afterVisits    func()
+
+	mutex   sync.Mutex
+	streams map[int32]*polledStream
 }
 
-// shard is one epoll instance, and the goroutine that waits on it.
-type shard struct {
-	descriptor int
-	mutex      sync.Mutex
-	streams    map[int32]*polledStream
-}
-
-// NewPoller starts shardCount goroutines. Each occupies a processor even while it waits, so
-// GOMAXPROCS should leave room for them.
-func NewPoller(shardCount int) (*Poller, error) {
-	stopDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+// NewPoller returns a Poller without connections. A goroutine that has visited some calls
+// afterVisits, in which it can finish their work together.
+func NewPoller(afterVisits func()) (*Poller, error) {
+	instance, err := newEpoll()
 	if err != nil {
-		return nil, os.NewSyscallError("eventfd", err)
+		return nil, err
 	}
-	p := &Poller{stopDescriptor: stopDescriptor}
-	for range shardCount {
-		if err := p.startShard(); err != nil {
-			p.Close()
-			return nil, err
-		}
+	p := &Poller{epoll: instance, afterVisits: afterVisits, streams: map[int32]*polledStream{}}
+	if p.waiter, err = newRuntimeWaiter(instance); err != nil {
+		return nil, errors.Join(err, unix.Close(int(instance)))
+	}
+	p.stopDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err = os.NewSyscallError("eventfd", err); err == nil {
+		err = instance.control(unix.EPOLL_CTL_ADD, p.stopDescriptor, unix.EPOLLIN)
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
 	}
 	return p, nil
 }
 
-func (p *Poller) startShard() error {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("epoll_create1", err)
-	}
-	s := &shard{descriptor: descriptor, streams: map[int32]*polledStream{}}
-	p.shards = append(p.shards, s)
-	if err := s.control(unix.EPOLL_CTL_ADD, p.stopDescriptor, unix.EPOLLIN); err != nil {
-		return err
-	}
-	p.running.Go(func() { s.run(int32(p.stopDescriptor)) })
-	return nil
+// Stop makes every call of Round.Await return false.
+func (p *Poller) Stop() {
+	_, _ = unix.Write(p.stopDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // Fails only if the counter overflows.
 }
 
-// Close stops the goroutines. The connections must have been closed.
+// Close releases the Poller. Its connections must have been closed, and its rounds ended.
 func (p *Poller) Close() {
-	_, _ = unix.Write(p.stopDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // Fails only if the counter overflows.
-	p.running.Wait()
-	for _, s := range p.shards {
-		_ = unix.Close(s.descriptor)
-	}
-	_ = unix.Close(p.stopDescriptor)
+	_ = errors.Join(p.waiter.file.Close(), unix.Close(int(p.epoll)), unix.Close(p.stopDescriptor))
 }
 
 // Add takes conn over from the Go runtime; its deadlines no longer work. From now on only
@@ -85,7 +62,7 @@ func (p *Poller) Close() {
 func (p *Poller) Add(conn *Conn, onReadable func()) error {
 	target := conn.getSocket()
 	stream := &polledStream{
-		shard:      p.shards[p.nextShard.Add(1)%uint32(len(p.shards))],
+		poller:     p,
 		onReadable: onReadable,
 		writable:   make(chan struct{}, 1),
 	}
@@ -109,130 +86,12 @@ func (c *Conn) RequestPoll() {
 	_ = c.getSocket().polled.Load().arm(unix.EPOLL_CTL_MOD) // Fails only once it is closed.
 }
 
-func (s *shard) control(operation, descriptor int, events uint32) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptor, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}))
-}
-
-func (s *shard) setStream(descriptor int, stream *polledStream) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (p *Poller) setStream(descriptor int, stream *polledStream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if stream == nil {
-		delete(s.streams, int32(descriptor))
+		delete(p.streams, int32(descriptor))
 	} else {
-		s.streams[int32(descriptor)] = stream
-	}
-}
-
-func (s *shard) run(stopDescriptor int32) {
-	var events [maxPollEvents]unix.EpollEvent
-	for {
-		eventCount, err := unix.EpollWait(s.descriptor, events[:], -1)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		} else if err != nil {
-			panic(os.NewSyscallError("epoll_wait", err)) // Only a bad argument can cause it.
-		}
-		for _, event := range events[:eventCount] {
-			if event.Fd == stopDescriptor {
-				return
-			}
-			s.mutex.Lock()
-			stream := s.streams[event.Fd]
-			s.mutex.Unlock()
-			if stream != nil {
-				stream.handleEvents(event.Events)
-			}
-		}
-	}
-}
-
-// polledStream is a socket that a Poller watches.
-type polledStream struct {
-	shard      *shard
-	onReadable func()
-	// writable is signalled when a blocked write should try again.
-	writable chan struct{}
-
-	// mutex keeps the descriptor from being closed, and its number reused, during a call.
-	mutex      sync.RWMutex
-	descriptor int
-	isClosed   bool
-
-	// Only the shard's goroutine uses the remaining fields.
-	isDrained, isHungUp bool
-	visitBytes          int
-}
-
-func (s *polledStream) handleEvents(events uint32) {
-	if events&(unix.EPOLLOUT|unix.EPOLLERR|unix.EPOLLHUP) != 0 {
-		s.signalWritable()
-	}
-	s.isDrained, s.visitBytes = false, 0
-	s.isHungUp = events&(unix.EPOLLRDHUP|unix.EPOLLERR|unix.EPOLLHUP) != 0
-	s.onReadable()
-}
-
-func (s *polledStream) signalWritable() {
-	wait.Notify(s.writable)
-}
-
-func (s *polledStream) Read(buffer []byte) (int, error) {
-	if s.isDrained {
-		return 0, ErrWouldBlock
-	}
-	if s.visitBytes >= maxVisitBytes {
-		if err := s.arm(unix.EPOLL_CTL_MOD); err != nil {
-			return 0, err
-		}
-		return 0, ErrWouldBlock
-	}
-	byteCount, err := s.transfer(syscall.SYS_READ, buffer)
-	s.visitBytes += byteCount
-	// After a short read, more input causes a new event. An end that has already been reported
-	// does not, so it must be read.
-	s.isDrained = byteCount < len(buffer) && !s.isHungUp
-	return byteCount, err
-}
-
-func (s *polledStream) write(data []byte, mayWait bool) (int, error) {
-	for {
-		byteCount, err := s.transfer(syscall.SYS_WRITE, data)
-		if !mayWait || !errors.Is(err, ErrWouldBlock) {
-			return byteCount, err
-		}
-		<-s.writable
-	}
-}
-
-func (s *polledStream) transfer(call uintptr, buffer []byte) (int, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.isClosed {
-		return 0, net.ErrClosed
-	}
-	return transferRaw(call, uintptr(s.descriptor), buffer)
-}
-
-func (s *polledStream) arm(operation int) error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.isClosed {
-		return net.ErrClosed
-	}
-	if operation == unix.EPOLL_CTL_ADD {
-		// No earlier, because the shard may still hold an event for the descriptor's previous use.
-		s.shard.setStream(s.descriptor, s)
-	}
-	return s.shard.control(operation, s.descriptor, pollEvents)
-}
-
-func (s *polledStream) close() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isClosed {
-		s.isClosed = true
-		s.shard.setStream(s.descriptor, nil)
-		_ = unix.Close(s.descriptor) // The descriptor is released whatever the result.
-		s.signalWritable()
+		p.streams[int32(descriptor)] = stream
 	}
 }

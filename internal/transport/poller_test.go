@@ -19,7 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/wire"
 )
 
-// polledServer collects the input of its connections on a Poller with one shard.
+// polledServer collects the input of its connections on a Poller.
 type polledServer struct {
 	*testServer
 	dialer   *Dialer
@@ -38,9 +38,19 @@ type polledConn struct {
 
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
-	poller, err := NewPoller(1)
+	poller, err := NewPoller(func() {})
 	require.NoError(t, err)
-	t.Cleanup(poller.Close)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for round := poller.NewRound(); round.Await(time.Millisecond); {
+			round.Visit()
+		}
+	})
+	t.Cleanup(func() {
+		poller.Stop()
+		running.Wait()
+		poller.Close()
+	})
 	s := &polledServer{testServer: newTestServer(t, pkitest.NewAuthority(t)), accepted: make(chan *polledConn, 1)}
 	s.dialer = s.newDialer(pki.RoleWriter, "writer")
 	s.Services[wire.ServiceClient] = func(ctx context.Context, conn *Conn) {
@@ -123,7 +133,7 @@ func TestPolledReadResumesAtEveryByteOfARecord(t *testing.T) {
 func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 	server := startPolledServer(t)
 	for _, length := range []int{0, 1, maxVisitBytes, 8 * maxVisitBytes} {
-		// The shard is held in a visit, so that input and its end arrive as one event.
+		// The poller is held in a visit, so that input and its end arrive as one event.
 		_, holder := server.connectPair(t)
 		client, polled := server.connectPair(t)
 		holder.mutex.Lock()

@@ -44,6 +44,11 @@ func (s *socket) getStream() stream {
 	return s.runtime
 }
 
+// unbufferedSocket reads whichever stream the socket has at the time.
+type unbufferedSocket struct{ *socket }
+
+func (s unbufferedSocket) Read(buffer []byte) (int, error) { return s.getStream().Read(buffer) }
+
 // Read gives up the handshake's slot while it waits, so that a slow peer delays nobody else.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.input != nil {

@@ -104,56 +104,53 @@ type Reader struct {
 	source io.Reader
 	header [FrameHeaderSize]byte
 	body   []byte
+	// headerCount and bodyCount are the bytes that have been read of the current frame.
+	headerCount, bodyCount int
 }
 
 // NewReader returns a Reader of source.
 func NewReader(source io.Reader) *Reader { return &Reader{source: source} }
-
-// ReadHeader reads the type and body length of the next frame. The caller must
-// then consume the body from the source.
-func (r *Reader) ReadHeader() (frameType Type, bodyLength int, err error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return 0, 0, err
-	}
-	frameType, bodyLength = ParseFrameHeader(r.header)
-	return frameType, bodyLength, nil
-}
 
 // ParseFrameHeader decodes the type and body length of a frame.
 func ParseFrameHeader(header [FrameHeaderSize]byte) (frameType Type, bodyLength int) {
 	return Type(header[4]), int(binary.LittleEndian.Uint32(header[:]))
 }
 
-// ReadBody reads a body of bodyLength bytes, refusing more than maxBytes. The
-// result is valid until the next read.
-func (r *Reader) ReadBody(bodyLength, maxBytes int) ([]byte, error) {
-	if bodyLength > maxBytes {
-		return nil, NewError(CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxBytes)
-	}
-	r.body = slices.Grow(r.body[:0], bodyLength)[:bodyLength]
-	_, err := io.ReadFull(r.source, r.body)
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return r.body, err
-}
-
 // ReadFrame reads a whole frame of at most maxBytes. The body is valid until
-// the next read. A TypeError frame is returned as an *Error.
+// the next read. A TypeError frame is returned as an *Error. After a temporary
+// error of the source, the next call continues the frame.
 func (r *Reader) ReadFrame(maxBytes int) (Type, []byte, error) {
-	frameType, bodyLength, err := r.ReadHeader()
-	if err != nil {
+	if err := r.fill(r.header[:], &r.headerCount); err != nil {
 		return 0, nil, err
 	}
-	body, err := r.ReadBody(bodyLength, maxBytes)
-	if err != nil || frameType != TypeError {
-		return frameType, body, err
+	frameType, bodyLength := ParseFrameHeader(r.header)
+	if bodyLength > maxBytes {
+		return frameType, nil, NewError(CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxBytes)
+	}
+	body := slices.Grow(r.body[:0], bodyLength)[:bodyLength]
+	r.body = body
+	if err := r.fill(body, &r.bodyCount); err != nil {
+		return frameType, nil, err
+	}
+	r.headerCount, r.bodyCount = 0, 0
+	if frameType != TypeError {
+		return frameType, body, nil
 	}
 	failure, err := ParseJSON[Error](body)
 	if err != nil {
 		return frameType, nil, err
 	}
 	return frameType, nil, failure
+}
+
+// fill reads the part of destination after *byteCount.
+func (r *Reader) fill(destination []byte, byteCount *int) error {
+	count, err := io.ReadFull(r.source, destination[*byteCount:])
+	*byteCount += count
+	if errors.Is(err, io.EOF) && r.headerCount > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 // appendFields appends the fixed-size part of a binary message.
