@@ -2,6 +2,10 @@ package replication
 
 import "time"
 
+// bulkFlushBytes is the backlog from which a standby that no write waits for
+// still takes its disk's full bandwidth, as it does while it is seeded.
+const bulkFlushBytes = 12 << 20
+
 // BeginFlush reports whether there is log to flush. If so, the caller must call
 // Log.Flush, without holding up the Node, and then EndFlush.
 //
@@ -15,7 +19,7 @@ func (n *Node) BeginFlush(now time.Time) bool {
 		return false
 	}
 	n.flushStartedAt = now
-	n.log.SetUrgent(n.primary != nil || n.follower.urgent)
+	n.log.SetUrgent(n.primary != nil || n.follower.urgent || n.GetUnflushedBytes() >= bulkFlushBytes)
 	return true
 }
 

@@ -97,6 +97,10 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, limit read
 	if errors.Is(err, errInvalid) || isMediaError(err) {
 		err = l.diagnoseFailedRead(view, source, span, err)
 	}
+	// A sequential reader then reuses the same pages, instead of filling the page cache.
+	if byteCount := len(result) - len(buffer); limit.maxBytes > indexInterval && span.From+ids.Position(byteCount) == source.end.Position {
+		l.dropCache(source.segment)
+	}
 	return result, err
 }
 
