@@ -89,6 +89,7 @@ type readStream struct {
 	message wire.ReadData
 	// chunkBytes is the memory for the next message, if that much log is pending.
 	chunkBytes int
+	pace       replication.ReadPace
 	// dueAt is the earliest time for the next message.
 	dueAt time.Time
 }
@@ -178,10 +179,9 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 	views.mutex.RUnlock()
 	if !isInTail {
 		if err := r.server.accessLog(ctx, func(view *replication.ReadView) error {
-			r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, maxBytes)
-			if view.IsPrimary {
-				r.scheduleNextMessage(len(r.message.Batches))
-			}
+			r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, r.pace.LimitMessage(maxBytes))
+			r.pace = queryCore(r.server, func(time.Time) replication.ReadPace { return r.server.core.PaceRead(r.cursor) })
+			r.dueAt = r.pace.ScheduleNext(time.Now(), r.dueAt, len(r.message.Batches))
 			return nil
 		}); err != nil {
 			return err
@@ -202,17 +202,6 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 	r.message.Batches = buffer
 	return r.server.accessLog(ctx, func(view *replication.ReadView) error { return r.cursor.Reread(buffer, view) })
-}
-
-func (r *readStream) scheduleNextMessage(byteCount int) {
-	r.server.updateCore(func(now time.Time) {
-		// One tick of credit makes up for sleeps that end late.
-		if earliest := now.Add(-replication.TickInterval); r.dueAt.Before(earliest) {
-			r.dueAt = earliest
-		}
-		// A longer silence would make the client reconnect.
-		r.dueAt = r.dueAt.Add(min(r.server.core.PaceRead(r.cursor, byteCount), wire.ReadHeartbeatInterval))
-	})
 }
 
 // accessLog calls read with a view that stays true of the log until it returns.

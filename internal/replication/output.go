@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxShipBytes bounds the log in one frame, unless a single batch is larger.
 	maxShipBytes = 512 << 10
+	// minShipBytes is the log that a frame may have, however small its quota.
+	minShipBytes = 32 << 10
 	// maxBufferedBatchBytes is the largest batch that a sender reads whole, and so
 	// the memory that a stuck one holds.
 	maxBufferedBatchBytes = 3 * maxShipBytes
@@ -29,6 +32,8 @@ type Output struct {
 	ship    wire.Ship
 	// limit is the position up to which ship may carry log.
 	limit ids.Position
+	// maxBytes is the quota for this frame, or 0 if it has none.
+	maxBytes int
 	// chunks is set if that log is to be compressed.
 	chunks *chunkCache
 	// large is the batch that Encode left to SendRemainder, or nil.
@@ -79,7 +84,7 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	if o.link.cursor >= o.limit {
 		return frame, nil
 	}
-	frame, err := log.ReadBounded(frame, o.link.cursor, o.limit, maxShipBytes, maxBufferedBatchBytes)
+	frame, err := log.ReadBounded(frame, o.link.cursor, o.limit, cmp.Or(o.maxBytes, maxShipBytes), maxBufferedBatchBytes)
 	batchBytes := len(frame) - wire.ShipPrefixBytes
 	if o.large, _ = errors.AsType[*wal.LargeBatchError](err); o.large != nil {
 		batchBytes = o.large.Header.Length
@@ -89,6 +94,12 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	o.ship.AppendPrefix(frame[:0], batchBytes) // Now with the final length.
 	o.link.cursor += ids.Position(batchBytes)
 	return frame, nil
+}
+
+// HasSuccessor reports, after Encode, that the frame is complete and that the
+// link is so far behind that the next should be read while this one is sent.
+func (o *Output) HasSuccessor() bool {
+	return o.large == nil && o.maxBytes == 0 && o.GetLogBytes() > maxFollowingBytes
 }
 
 // SendRemainder passes the rest of the frame, if there is any, to send in pieces.

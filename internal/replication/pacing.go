@@ -1,20 +1,20 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // While a primary takes writes, a lagging standby or reader gets the write rate
-// plus a catch-up rate. Without writes there is no limit. journal/scale.md has
+// plus a catch-up rate. Without writes there is no limit. journal/catch-up-pacing.md has
 // the measurements.
 const (
 	// minCatchUpBytesPerSecond ends every lag, whatever that costs the writes.
 	minCatchUpBytesPerSecond     = 8 << 20
-	initialCatchUpBytesPerSecond = 32 << 20
+	initialCatchUpBytesPerSecond = 16 << 20
 	// catchUpBytesPerSecond is the highest rate for a standby.
 	catchUpBytesPerSecond = 64 << 20
 	catchUpBytesPerTick   = catchUpBytesPerSecond / ids.Position(time.Second/TickInterval)
@@ -22,15 +22,17 @@ const (
 
 	pacingInterval = 100 * time.Millisecond
 	// latencyTolerance keeps jitter from counting as a queue.
-	latencyTolerance    = 2 * time.Millisecond
-	baselineSampleCount = 100
+	latencyTolerance    = 250 * time.Microsecond
+	baselineSampleCount = 200
+	// pacedReadInterval is the time's worth of log in one message to a paced reader.
+	pacedReadInterval = 2 * time.Millisecond
 	// maxFollowingBytes is the lag up to which a standby or reader is not catching up.
 	maxFollowingBytes = 8 << 20
 )
 
 // catchUpPacer finds the catch-up rate that the primary's disk and network have
-// to spare: it halves the rate whenever the commit latency is half above
-// its baseline, and otherwise raises it by a sixteenth.
+// to spare: it lowers the rate whenever the commit latency is a fifth above its
+// baseline, and otherwise raises it by a thirty-second.
 type catchUpPacer struct {
 	bytesPerSecond int64
 	baseline       latencyBaseline
@@ -72,29 +74,32 @@ func (c *catchUpPacer) adjustRate(latency time.Duration) {
 	} else if c.hasLaggingReader {
 		highestRate = maxReadBytesPerSecond
 	}
-	if latency > c.baseline.observe(latency)*3/2+latencyTolerance {
+	switch baseline := c.baseline.observe(latency); {
+	case latency > baseline*3/2+latencyTolerance:
 		c.bytesPerSecond /= 2
-	} else {
-		c.bytesPerSecond += c.bytesPerSecond / 16
+	case latency > baseline*6/5+latencyTolerance:
+		c.bytesPerSecond -= c.bytesPerSecond / 4
+	default:
+		c.bytesPerSecond += c.bytesPerSecond / 32
 	}
 	c.bytesPerSecond = max(minCatchUpBytesPerSecond, min(c.bytesPerSecond, highestRate))
 }
 
-// latencyBaseline is the lowest latency of the last baselineSampleCount samples
-// or more. A mean would take a standing queue for the normal latency.
+// latencyBaseline is the lower quartile of the latest samples. A mean would take a
+// standing queue for the normal latency, and a minimum would take jitter for a queue.
 type latencyBaseline struct {
-	previous, current time.Duration
-	sampleCount       int
+	samples     [baselineSampleCount]time.Duration
+	sampleCount int
 }
 
 // observe adds a sample and returns the baseline.
 func (b *latencyBaseline) observe(latency time.Duration) time.Duration {
-	if b.sampleCount%baselineSampleCount == 0 {
-		b.previous, b.current = cmp.Or(b.current, latency), latency
-	}
+	b.samples[b.sampleCount%baselineSampleCount] = latency
 	b.sampleCount++
-	b.current = min(b.current, latency)
-	return min(b.previous, b.current)
+	samples := b.samples
+	sorted := samples[:min(b.sampleCount, baselineSampleCount)]
+	slices.Sort(sorted)
+	return sorted[len(sorted)/4]
 }
 
 // paceStandby returns the catch-up rate of s. A local standby that could relieve
@@ -111,14 +116,37 @@ func (p *primary) paceStandby(s *standby) (bytesPerSecond int64) {
 	return min(p.pacer.bytesPerSecond, catchUpBytesPerSecond)
 }
 
-// PaceRead returns the time that a reader must allow for the byteCount bytes
-// that it has just read through cursor. It includes the write rate, or the
-// release of log would overtake a reader that starts at the first offset.
-func (n *Node) PaceRead(cursor *Cursor, byteCount int) time.Duration {
+// ReadPace is the rate of one reader. Its zero value sets no limit.
+type ReadPace struct{ bytesPerSecond int64 }
+
+// PaceRead returns the pace of cursor. It includes the write rate, or the release
+// of log would overtake a reader that starts at the first offset.
+func (n *Node) PaceRead(cursor *Cursor) ReadPace {
 	p := n.primary
 	if p == nil || p.writeRate.bytesPerSecond == 0 || measureDistance(cursor.position, n.saved.Position) <= maxFollowingBytes {
-		return 0
+		return ReadPace{}
 	}
 	p.pacer.hasLaggingReader = true
-	return time.Duration(byteCount) * time.Second / time.Duration(p.writeRate.bytesPerSecond+p.pacer.bytesPerSecond)
+	return ReadPace{p.writeRate.bytesPerSecond + p.pacer.bytesPerSecond}
+}
+
+// LimitMessage returns the log for one message, at most maxBytes. A longer burst
+// would queue ahead of a synchronous batch.
+func (p ReadPace) LimitMessage(maxBytes int) int {
+	if p.bytesPerSecond == 0 {
+		return maxBytes
+	}
+	return min(maxBytes, max(minShipBytes, int(float64(p.bytesPerSecond)*pacedReadInterval.Seconds())))
+}
+
+// ScheduleNext returns when the message after one of byteCount is due, which was
+// itself due at dueAt.
+func (p ReadPace) ScheduleNext(now, dueAt time.Time, byteCount int) time.Time {
+	if p.bytesPerSecond == 0 {
+		return time.Time{}
+	}
+	// The credit makes up for sleeps that end late, and a longer silence than a
+	// heartbeat's would make the client reconnect.
+	duration := time.Duration(byteCount) * time.Second / time.Duration(p.bytesPerSecond)
+	return findLatest(dueAt, now.Add(-2*pacedReadInterval)).Add(min(duration, wire.ReadHeartbeatInterval))
 }

@@ -1,9 +1,13 @@
 package replication
 
 import (
+	"cmp"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
 )
 
 func TestSenderThatMissesSlotsKeepsItsRate(t *testing.T) {
@@ -22,5 +26,51 @@ func TestSenderThatMissesSlotsKeepsItsRate(t *testing.T) {
 	}
 	if burst := state.quotaEnd - state.shipped; burst > maxFollowingBytes+slotBytes {
 		t.Fatalf("a stalled sender may send a burst of %d bytes, expected at most %d", burst, maxFollowingBytes+slotBytes)
+	}
+}
+
+// The writes are saved in bursts, the catch-up rate is the lowest, and the sender
+// misses slots and stops only between batches.
+func TestStandbyCatchesUpAtTheLowestRate(t *testing.T) {
+	const (
+		slotsPerSecond = int(time.Second / shipInterval)
+		catchUpBytes   = minCatchUpBytesPerSecond / int64(slotsPerSecond)
+		lagSeconds     = 20
+		burstBytes     = 1 << 20
+		batchBytes     = 48 << 10
+	)
+	var state shippingState
+	saved := ids.Position(lagSeconds * minCatchUpBytesPerSecond)
+	for slot := 0; state.shipped < saved; slot++ {
+		if slot > (lagSeconds+1)*slotsPerSecond {
+			t.Fatalf("the standby lacks %d bytes after %d s, expected none", saved-state.shipped, lagSeconds+1)
+		}
+		newlySavedBytes := int64(0)
+		if slot%5 == 0 {
+			newlySavedBytes = burstBytes
+		}
+		saved += ids.Position(newlySavedBytes)
+		for state.grantQuota(newlySavedBytes + catchUpBytes); slot%3 != 0 && state.shipped < state.quotaEnd; {
+			state.shipped += ids.Position(max(1, cmp.Or(state.getFrameQuota(), maxShipBytes)/batchBytes) * batchBytes)
+		}
+	}
+}
+
+func TestQuietPeriodLeavesNoQuota(t *testing.T) {
+	state := shippingState{shipped: 1 << 30, quotaEnd: math.MaxUint64}
+	state.grantQuota(100 << 10)
+	require.Equal(t, "the quota of the next frame", state.getFrameQuota(), 100<<10)
+}
+
+func TestPacedReaderKeepsItsRateInSmallMessages(t *testing.T) {
+	const bytesPerSecond, oversleep = 50 << 20, time.Millisecond
+	pace, start := ReadPace{bytesPerSecond}, time.Unix(1, 0)
+	messageBytes, sentBytes := pace.LimitMessage(1<<20), 0
+	for now, dueAt := start, (time.Time{}); now.Sub(start) < 10*time.Second; now = dueAt.Add(oversleep) {
+		sentBytes += messageBytes
+		dueAt = pace.ScheduleNext(now, dueAt, messageBytes)
+	}
+	if excess := sentBytes - 10*bytesPerSecond; messageBytes > 128<<10 || excess < 0 || excess > 4*messageBytes {
+		t.Fatalf("messages of %d bytes exceed the rate by %d bytes, expected at most 128 KiB and 0 to 4 messages", messageBytes, excess)
 	}
 }

@@ -86,9 +86,21 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 // maxFollowingBytes: log is saved in bursts and a sender misses slots, so without
 // that a standby could get less than the write rate, and never catch up.
 func (s *shippingState) grantQuota(byteCount int64) {
+	if s.quotaEnd == math.MaxUint64 {
+		s.quotaEnd = s.shipped // The end of a quiet period leaves nothing to carry over.
+	}
 	excess := min(s.shipped-min(s.quotaEnd, s.shipped), maxShipBytes)
 	unused := min(s.quotaEnd-min(s.quotaEnd, s.shipped), maxFollowingBytes)
 	s.quotaEnd = s.shipped - excess + unused + ids.Position(byteCount)
+}
+
+// getFrameQuota returns 0 unless less than a full frame of quota is left. A full
+// frame would then hold up a synchronous batch for longer than the rate requires.
+func (s *shippingState) getFrameQuota() int {
+	if quota := s.quotaEnd - s.shipped; quota < maxShipBytes {
+		return max(int(quota), minShipBytes)
+	}
+	return 0
 }
 
 func (s *standby) isFedInSlots() bool { return !s.isAwaited && s.isShippable() && !s.isRelayed() }
@@ -110,7 +122,7 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 	case s.isAwaited:
 		output.limit = p.sequencer.end.Position
 	case s.shipped < s.quotaEnd:
-		output.limit = s.limit
+		output.limit, output.maxBytes = s.limit, s.getFrameQuota()
 	}
 	if !link.due && s.shipped >= output.limit {
 		return Output{}, false
