@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/epochlog/epochlog/internal/replication"
 	"github.com/epochlog/epochlog/internal/transport"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -41,9 +39,8 @@ type linkConnection struct {
 	// sending is held by whoever sends, and guards the remaining fields.
 	sending sync.Mutex
 	// conn is nil until the link is connected.
-	conn       *transport.Conn
-	buffer     []byte
-	background backgroundSend
+	conn   *transport.Conn
+	buffer []byte
 	// handedOver is output that sendInline took and left to the sender.
 	handedOver *replication.Output
 }
@@ -110,45 +107,24 @@ func (c *linkConnection) runSender(conn *transport.Conn) (err error) {
 	return cmp.Or(err, c.lifetime.Err())
 }
 
-func (c *linkConnection) sendFrames() (err error) {
+func (c *linkConnection) sendFrames() error {
 	if err := c.conn.FinishSend(); err != nil {
 		return err
 	}
-	background := &c.background
-	defer func() { err = cmp.Or(err, background.wait()) }()
 	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
 		frame, err := c.encodeFrame(&output)
-		if err = cmp.Or(err, background.wait()); err != nil {
-			return err
+		if err == nil {
+			err = c.conn.Send(frame)
 		}
-		if output.HasSuccessor() {
-			c.buffer = background.start(c.conn, frame)
-			continue
+		if err == nil {
+			err = output.SendRemainder(c.buffer, c.server.log, c.sendPiece)
 		}
-		if err := c.conn.Send(frame); err != nil {
-			return err
-		}
-		if err := output.SendRemainder(c.buffer, c.server.log, c.sendPiece); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
-
-// backgroundSend sends one frame while the next is read from the disk.
-type backgroundSend struct {
-	frame   []byte
-	sending errgroup.Group
-}
-
-// start follows wait, and returns the memory of the previous frame for reuse.
-func (b *backgroundSend) start(conn *transport.Conn, frame []byte) (previous []byte) {
-	previous, b.frame = b.frame, frame
-	b.sending.Go(func() error { return conn.Send(frame) })
-	return previous
-}
-
-func (b *backgroundSend) wait() error { return b.sending.Wait() }
 
 func (c *linkConnection) sendPiece(piece []byte) error {
 	c.server.metrics.linkBytes.Add(float64(len(piece)))

@@ -152,7 +152,10 @@ func TestFollowingReaderGetsEveryRecordWithoutReadingTheLog(t *testing.T) {
 	writer := n.connect(wire.ServiceClient)
 	var actual, expected [][]byte
 	next := n.followLog(func(data *wire.ReadData) {
-		for batch := range record.Batches(data.Batches) {
+		for batch, err := range record.Batches(data.Batches) {
+			if err != nil {
+				t.Error(err)
+			}
 			for _, stored := range batch.Records() {
 				actual = append(actual, slices.Clone(stored))
 			}

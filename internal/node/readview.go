@@ -12,9 +12,10 @@ const (
 	// maxViewAge bounds how late a running read learns of a change that wakes nobody.
 	maxViewAge = replication.TickInterval
 	// Following readers are woken at most once in wakeupCost for each of them, up
-	// to maxWakeupInterval, so that many get fewer and larger messages.
+	// to maxWakeupInterval, so that many get fewer and larger messages. That is less
+	// than the 5 ms at which an asynchronous standby is fed, which it would add to.
 	wakeupCost        = 20 * time.Microsecond
-	maxWakeupInterval = replication.TickInterval / 2
+	maxWakeupInterval = 3 * time.Millisecond
 )
 
 // viewPublisher holds what all readers share, so that their number does not

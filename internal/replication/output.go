@@ -96,12 +96,6 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	return frame, nil
 }
 
-// HasSuccessor reports, after Encode, that the frame is complete and that the
-// link is so far behind that the next should be read while this one is sent.
-func (o *Output) HasSuccessor() bool {
-	return o.large == nil && o.maxBytes == 0 && o.GetLogBytes() > maxFollowingBytes
-}
-
 // SendRemainder passes the rest of the frame, if there is any, to send in pieces.
 // It overwrites buffer, and stays right if the log is truncated meanwhile.
 func (o *Output) SendRemainder(buffer []byte, log *wal.Log, send func([]byte) error) error {

@@ -46,7 +46,7 @@ func TestStalledReadersCostThePrimaryBoundedMemoryAndStopNoOne(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			response, err := httpClient.Do(request) //nolint:bodyclose // It stays unread until the test ends.
+			response, err := httpClient.Do(request)
 			if err == nil {
 				t.Cleanup(func() { _ = response.Body.Close() })
 			}
