@@ -14,9 +14,6 @@ import (
 // next, which spares a handshake in a search or a polling loop.
 const idleStreamLifetime = 2 * time.Second
 
-// bulkMessageBytes is the size from which a stream is worth a buffer of its input.
-const bulkMessageBytes = 128 << 10
-
 // readStream is one connection that carries one read at a time.
 type readStream struct {
 	node         string
@@ -78,9 +75,6 @@ func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.R
 	}
 	if frameType != wire.TypeReadData {
 		return wire.ReadData{}, fmt.Errorf("the stream ended early, with frame type %d", frameType)
-	}
-	if len(body) >= bulkMessageBytes {
-		s.conn.BufferInput()
 	}
 	return wire.ParseReadData(body)
 }

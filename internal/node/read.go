@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/replication"
@@ -101,7 +100,9 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.server.viewChanged.subscribe()
 		if view = r.server.getView(maxViewAge); r.cursor.HasRecords(&view) {
-			time.Sleep(time.Until(r.dueAt))
+			delay := time.Until(r.dueAt)
+			r.cursor.IsPaced = delay > 0
+			time.Sleep(delay)
 			err = r.sendRecords(ctx, &view)
 			continue
 		}
@@ -122,7 +123,7 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 	if r.message, refusal = r.cursor.MakeHeartbeat(view); refusal != nil {
 		return refusal
 	}
-	return r.output.finish(r.output.encode(&r.message, nil))
+	return r.output.finish(r.output.encode(&r.message, readLease{}))
 }
 
 // sendRecords sends one message. Whenever its lease is revoked, it waits for the
@@ -159,44 +160,62 @@ func (r *readStream) encodeLeased(ctx context.Context, bufferBytes int, load fun
 	if err := load(*lease.buffer); err != nil {
 		return err
 	}
-	return r.output.encode(&r.message, &lease)
+	return r.output.encode(&r.message, lease)
 }
 
-// errBufferTooSmall reports that chunkBytes was raised for a large batch.
-var errBufferTooSmall = errors.New("the next batch exceeds the buffer")
+var (
+	// errBufferTooSmall reports that chunkBytes was raised for a large batch.
+	errBufferTooSmall = errors.New("the next batch exceeds the buffer")
+	errOutsideTail    = errors.New("the published tail lacks the next batch")
+)
 
 // readMessage takes the next message from the published tail if it can, which
 // needs no lock of the write path.
 func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
-	var requiredBytes int
-	var refusal *wire.Error
-	maxBytes, views := min(readChunkBytes, cap(buffer)), &r.server.views
-	views.mutex.RLock()
-	isInTail := views.tail.Covers(r.cursor)
-	if isInTail {
-		r.message, requiredBytes, refusal = r.cursor.ReadTail(buffer, new(views.latest.AgeTo(time.Now())), &views.tail, maxBytes)
-	}
-	views.mutex.RUnlock()
-	if !isInTail {
-		if err := r.server.accessLog(ctx, func(view *replication.ReadView) error {
-			r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, r.pace.LimitMessage(maxBytes))
-			r.pace = queryCore(r.server, func(time.Time) replication.ReadPace { return r.server.core.PaceRead(r.cursor) })
-			r.dueAt = r.pace.ScheduleNext(time.Now(), r.dueAt, len(r.message.Batches))
-			return nil
-		}); err != nil {
+	maxBytes := min(readChunkBytes, cap(buffer))
+	requiredBytes, err := r.readTail(buffer, maxBytes)
+	if errors.Is(err, errOutsideTail) {
+		err = r.server.accessLog(ctx, func(view *replication.ReadView) (err error) {
+			requiredBytes, err = r.readLog(buffer, view, maxBytes)
 			return err
-		}
+		})
+	}
+	if err != nil {
+		return err
 	}
 	r.chunkBytes = max(readChunkBytes, requiredBytes, min(len(r.message.Batches), maxOrdinaryMessageBytes))
-	r.server.metrics.readBytes.Add(float64(len(r.message.Batches)))
-	switch {
-	case refusal != nil:
-		return refusal
-	case requiredBytes > 0:
+	if requiredBytes > 0 {
 		return errBufferTooSmall
-	default:
-		return nil
 	}
+	r.server.metrics.readBytes.Add(float64(len(r.message.Batches)))
+	return nil
+}
+
+func (r *readStream) readTail(buffer []byte, maxBytes int) (requiredBytes int, err error) {
+	views := &r.server.views
+	views.mutex.RLock()
+	defer views.mutex.RUnlock()
+	if !views.tail.Covers(r.cursor) {
+		return 0, errOutsideTail
+	}
+	view := views.latest.AgeTo(time.Now())
+	var refusal *wire.Error
+	if r.message, requiredBytes, refusal = r.cursor.ReadTail(buffer, &view, &views.tail, maxBytes); refusal != nil {
+		return 0, refusal
+	}
+	return requiredBytes, nil
+}
+
+func (r *readStream) readLog(buffer []byte, view *replication.ReadView, maxBytes int) (requiredBytes int, err error) {
+	var refusal *wire.Error
+	if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, r.pace.LimitMessage(maxBytes)); refusal != nil {
+		return 0, refusal
+	}
+	r.server.updateCore(func(now time.Time) {
+		r.pace = r.server.core.PaceRead(r.cursor)
+		r.dueAt = r.pace.ScheduleNext(now, r.dueAt, len(r.message.Batches))
+	})
+	return requiredBytes, nil
 }
 
 func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
@@ -207,7 +226,7 @@ func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 // accessLog calls read with a view that stays true of the log until it returns.
 func (s *Server) accessLog(ctx context.Context, read func(*replication.ReadView) error) error {
 	if err := s.readers.reads.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("wait to read the log: %w", err)
+		return err
 	}
 	defer s.readers.reads.Release(1)
 	s.truncation.RLock()

@@ -18,8 +18,8 @@ var errLeaseRevoked = errors.New("another reader needs the memory of the message
 // that is encoded a second time.
 type readOutput struct {
 	sink wire.ReadSink
-	// lease is set during encode, if the message has a budget.
-	lease *readLease
+	// lease is that of the message during encode, and otherwise has no budget.
+	lease readLease
 	// piece holds output that has not been sent. It is nil between messages.
 	piece *[]byte
 	// sentBytes is how much of the message has been passed to Send, and
@@ -31,15 +31,13 @@ type readOutput struct {
 
 // encode sends all of message but its last piece. After errLeaseRevoked, the
 // caller must call awaitSend before any other method.
-func (o *readOutput) encode(message *wire.ReadData, lease *readLease) error {
+func (o *readOutput) encode(message *wire.ReadData, lease readLease) error {
 	if o.piece == nil {
 		o.piece = getBuffer(sendPieceBytes)
 	}
 	*o.piece, o.skippedBytes = (*o.piece)[:0], o.sentBytes
-	if lease != nil && lease.budget != nil {
-		o.lease = lease
-		defer func() { o.lease = nil }()
-	}
+	o.lease = lease
+	defer func() { o.lease = readLease{} }()
 	return o.sink.Encode(message, o)
 }
 
@@ -64,7 +62,7 @@ func (o *readOutput) Write(data []byte) (int, error) {
 func (o *readOutput) sendPiece() error {
 	piece := *o.piece
 	*o.piece, o.sentBytes = piece[:0], o.sentBytes+len(piece)
-	if o.lease == nil {
+	if o.lease.budget == nil {
 		return o.sink.Send(piece)
 	}
 	if o.sendResult == nil {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -84,7 +83,12 @@ func (o *Output) Encode(buffer []byte, log *wal.Log) ([]byte, error) {
 	if o.link.cursor >= o.limit {
 		return frame, nil
 	}
-	frame, err := log.ReadBounded(frame, o.link.cursor, o.limit, cmp.Or(o.maxBytes, maxShipBytes), maxBufferedBatchBytes)
+	read, maxBytes := log.ReadBounded, maxShipBytes
+	if o.maxBytes > 0 {
+		// If the disk is too slow for this, unused quota soon allows full frames.
+		read, maxBytes = log.ReadPaced, o.maxBytes
+	}
+	frame, err := read(frame, o.link.cursor, o.limit, maxBytes, maxBufferedBatchBytes)
 	batchBytes := len(frame) - wire.ShipPrefixBytes
 	if o.large, _ = errors.AsType[*wal.LargeBatchError](err); o.large != nil {
 		batchBytes = o.large.Header.Length

@@ -98,6 +98,8 @@ type Cursor struct {
 	// position is the start of the batch that holds next, once isPositioned.
 	position     ids.Position
 	isPositioned bool
+	// IsPaced is set by a caller that is ahead of its pace, and so can wait for the disk.
+	IsPaced bool
 }
 
 // NewCursor starts a read at a view that CheckRequest accepted.
@@ -171,7 +173,11 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 		}
 		c.position, c.isPositioned = point.Position, true
 	}
-	batches, err := c.log.ReadBounded(buffer[:0], c.position, view.Saved.Position, maxBytes, cap(buffer))
+	read := c.log.ReadBounded
+	if c.IsPaced {
+		read = c.log.ReadPaced
+	}
+	batches, err := read(buffer[:0], c.position, view.Saved.Position, maxBytes, cap(buffer))
 	if large, isLarge := errors.AsType[*wal.LargeBatchError](err); isLarge {
 		return data, large.Header.Length, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/ids"
@@ -46,13 +47,22 @@ func (l *Log) readSegmentDirectly(source segment, destination []byte, position i
 	if err != nil {
 		return err
 	}
-	offset := source.getFileOffset(position)
-	skippedBytes := offset % blockSize
-	blocks := allocateAligned(roundUpToBlock(skippedBytes + int64(len(destination))))
-	err = readPadded(file, blocks, offset-skippedBytes)
-	copy(destination, blocks[skippedBytes:])
+	blocks, _ := directReadPool.Get().(*[]byte)
+	defer directReadPool.Put(blocks)
+	for offset := source.getFileOffset(position); err == nil && len(destination) > 0; {
+		skippedBytes := offset % blockSize
+		piece := (*blocks)[:min(roundUpToBlock(skippedBytes+int64(len(destination))), maxDirectReadBytes)]
+		err = readPadded(file, piece, offset-skippedBytes)
+		byteCount := copy(destination, piece[skippedBytes:])
+		destination, offset = destination[byteCount:], offset+int64(byteCount)
+	}
 	return errors.Join(err, file.Close())
 }
+
+// maxDirectReadBytes holds the log of a replication frame at any alignment.
+const maxDirectReadBytes = 512<<10 + blockSize
+
+var directReadPool = sync.Pool{New: func() any { return new(allocateAligned(maxDirectReadBytes)) }}
 
 // dropCache makes the next read of a segment come from the device. A failure
 // is left for that read to report.

@@ -18,9 +18,14 @@ var (
 )
 
 // readLimit holds the arguments of ReadBounded.
-type readLimit struct{ maxBytes, maxBatchBytes int }
+type readLimit struct {
+	maxBytes, maxBatchBytes int
+	isPaced                 bool
+}
 
-func newReadLimit(maxBytes int) readLimit { return readLimit{maxBytes, record.MaxBatchBytes} }
+func newReadLimit(maxBytes int) readLimit {
+	return readLimit{maxBytes: maxBytes, maxBatchBytes: record.MaxBatchBytes}
+}
 
 // Read appends to buffer the whole batches of [from, min(to, End)), unflushed
 // ones included: at least one if the range is not empty, and more while they
@@ -32,9 +37,19 @@ func (l *Log) Read(buffer []byte, from, to ids.Position, maxBytes int) ([]byte, 
 
 // ReadBounded is Read, except that it returns a *LargeBatchError if the first
 // batch is longer than both maxBytes and maxBatchBytes.
-func (l *Log) ReadBounded(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int) (result []byte, err error) {
+func (l *Log) ReadBounded(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int) ([]byte, error) {
+	return l.readRange(buffer, Range{from, to}, readLimit{maxBytes: maxBytes, maxBatchBytes: maxBatchBytes})
+}
+
+// ReadPaced is ReadBounded for a caller that has time to wait for the disk. It
+// reads nothing ahead, which would queue megabytes before a flush.
+func (l *Log) ReadPaced(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int) ([]byte, error) {
+	return l.readRange(buffer, Range{from, to}, readLimit{maxBytes: maxBytes, maxBatchBytes: maxBatchBytes, isPaced: true})
+}
+
+func (l *Log) readRange(buffer []byte, span Range, limit readLimit) (result []byte, err error) {
 	err = l.retryIfStale(func(view *snapshot) (err error) {
-		result, err = l.readBatches(view, buffer, Range{from, to}, readLimit{maxBytes, maxBatchBytes}, view.cacheStart)
+		result, err = l.readBatches(view, buffer, span, limit, view.cacheStart)
 		return err
 	})
 	if err != nil {
@@ -69,6 +84,8 @@ func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, limit readL
 		return nil, fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, span.From, view.End.Position)
 	case span.From >= span.To:
 		return buffer, nil
+	case span.From < diskEnd && limit.isPaced:
+		return l.readFromDisk(view, buffer, span, limit, l.readSegmentDirectly)
 	case span.From < diskEnd:
 		return l.readFromDisk(view, buffer, span, limit, l.readSegment)
 	}
