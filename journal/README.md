@@ -13,6 +13,10 @@ has the current figures.
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
+| [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
+| [catch-up-pacing](catch-up-pacing.md) | How do seeding and cold reads stay out of the way of writes? |
+| [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
+| [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
 | [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |
 | [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
 | **Storage** | |
@@ -44,4 +48,4 @@ has the current figures.
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |
-| [scale](scale.md) | How is catching up paced, and how far do standbys, connections and readers scale? |
+| [scale](scale.md) | How was catching up first paced, and how far do standbys, connections and readers scale? |

@@ -16,8 +16,8 @@ func (l *Log) Flush() error {
 	return l.flushLocked()
 }
 
-// SetUrgent says whether commits wait for this log's flushes. If they do, a
-// flush takes the device's full bandwidth. Otherwise it uses small writes,
+// SetUrgent says whether commits or a seeding wait for this log's flushes. If so,
+// a flush takes the device's full bandwidth. Otherwise it uses small writes,
 // which delay other users of the device less.
 func (l *Log) SetUrgent(isUrgent bool) { l.isUrgent.Store(isUrgent) }
 

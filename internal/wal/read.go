@@ -114,7 +114,8 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, limit read
 	if errors.Is(err, errInvalid) || isMediaError(err) {
 		err = l.diagnoseFailedRead(view, source, span, err)
 	}
-	// A sequential reader then reuses the same pages, instead of filling the page cache.
+	// A sequential reader that drops each segment at its end reuses the same pages.
+	// Filling the page cache can be slower than the disk. See journal/seeding.md.
 	if byteCount := len(result) - len(buffer); limit.maxBytes > indexInterval && span.From+ids.Position(byteCount) == source.end.Position {
 		l.dropCache(source.segment)
 	}
