@@ -31,6 +31,8 @@ type Round struct {
 	streams []*polledStream
 	// lastWait is how long the previous Await took, and meanWait a moving average of that.
 	lastWait, meanWait time.Duration
+	// hasLeftRuntimePoller is true if the previous Await waited in the runtime's poller.
+	hasLeftRuntimePoller bool
 }
 
 // NewRound returns an empty Round.
@@ -43,6 +45,12 @@ func (p *Poller) NewRound() *Round { return &Round{poller: p} }
 // core, and saves the 50 to 100 µs in which an idle one wakes up.
 func (r *Round) Await(maxSpin time.Duration) (isRunning bool) {
 	p, events, startedAt, eventCount := r.poller, r.events[:], time.Now(), 0
+	if r.hasLeftRuntimePoller && (r.lastWait < maxSpin || r.meanWait < maxThreadWait) {
+		// This thread may have been the one that polled for the runtime, which would then notice
+		// other sockets only every 10 ms. Starting a goroutine wakes a thread that takes over.
+		r.hasLeftRuntimePoller = false
+		go func() {}()
+	}
 	for eventCount == 0 && max(r.lastWait, time.Since(startedAt)) < maxSpin {
 		// The kernel may have put a thread that this one woke on the same CPU.
 		_, _ = unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
@@ -53,7 +61,7 @@ func (r *Round) Await(maxSpin time.Duration) (isRunning bool) {
 	case r.meanWait < maxThreadWait:
 		eventCount = p.epoll.awaitEvents(events)
 	default:
-		eventCount = p.waiter.awaitEvents(events)
+		eventCount, r.hasLeftRuntimePoller = p.waiter.awaitEvents(events), true
 	}
 	r.lastWait = time.Since(startedAt)
 	r.meanWait += (min(r.lastWait, maxWaitSample) - r.meanWait) / waitSampleCount
