@@ -53,6 +53,7 @@ func (s *suite) measureFloor(ctx context.Context, directory string) error {
 		return err
 	}
 	defer func() { _ = unix.Munmap(block) }()
+	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // As the log does: it raises the bandwidth, where it is granted.
 	rand.Read(block)
 	files := make([]*recycledFile, replicaCount)
 	for index := range files {

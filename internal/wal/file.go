@@ -100,7 +100,7 @@ func copyRange(target vfs.File, targetOffset int64, source vfs.File, sourceOffse
 
 // writeZeros overwrites [from, to) of a file.
 func writeZeros(file vfs.File, from, to int64) error {
-	for ; from < to; from += int64(len(zeros)) {
+	for zeros := getZeros(); from < to; from += int64(len(zeros)) {
 		if _, err := file.WriteAt(zeros[:min(to-from, int64(len(zeros)))], from); err != nil {
 			return markNoSpace(err)
 		}
@@ -108,4 +108,4 @@ func writeZeros(file vfs.File, from, to int64) error {
 	return nil
 }
 
-var zeros = allocateAligned(maxWriteBytes)
+var getZeros = sync.OnceValue(func() []byte { return allocateStaging(maxWriteBytes)[:maxWriteBytes] })

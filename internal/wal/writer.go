@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochlog/epochlog/internal/ids"
 	"github.com/epochlog/epochlog/internal/vfs"
 )
@@ -17,6 +19,9 @@ const (
 	maxWriteBytes = 256 << 10
 	// maxUrgentWriteBytes replaces it for a flush that a commit waits for.
 	maxUrgentWriteBytes = 4 << 20
+
+	maxSmallStagingBytes = 64 << 10
+	hugePageSize         = 2 << 20
 )
 
 func roundUpToBlock(size int64) int64 { return (size + blockSize - 1) / blockSize * blockSize }
@@ -26,6 +31,21 @@ func allocateAligned(size int64) []byte {
 	buffer := make([]byte, size+blockSize)
 	address := int64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockSize)
 	return buffer[roundUpToBlock(address)-address:][:size:size]
+}
+
+// allocateStaging returns at least size bytes for direct writes. A large buffer asks for huge
+// pages: a write then takes a few entries of the device's queue instead of one for each 4 KiB,
+// and leaves room for others. See journal/flush-path.md.
+func allocateStaging(size int64) []byte {
+	if size <= maxSmallStagingBytes {
+		return allocateAligned(maxSmallStagingBytes)
+	}
+	size = (size + hugePageSize - 1) / hugePageSize * hugePageSize
+	buffer := make([]byte, size+hugePageSize)
+	buffer = buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%hugePageSize:][:size:size]
+	// Only advice. Pages that the heap has used before are dropped, so that they return as huge ones.
+	_ = errors.Join(unix.Madvise(buffer, unix.MADV_HUGEPAGE), unix.Madvise(buffer, unix.MADV_DONTNEED))
+	return buffer
 }
 
 // writableFile is a spare or the last segment. Maintain extends it with zeros
@@ -174,7 +194,7 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 
 func (l *Log) getStaging(size int64) []byte {
 	if size > int64(len(l.staging)) {
-		l.staging = allocateAligned(max(size, min(2*int64(len(l.staging)), maxUrgentWriteBytes)))
+		l.staging = allocateStaging(size)
 	}
 	return l.staging[:size]
 }
