@@ -124,7 +124,6 @@ func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
 
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
-	c.server.submitQueued() // The session's earlier appends come first.
 	if frameType == wire.TypeRelease {
 		return c.releaseProducer(body)
 	}
@@ -146,6 +145,7 @@ func (c *session) releaseProducer(body []byte) error {
 	}
 	release, err := wire.ParseRelease(body)
 	if err == nil {
+		c.server.awaitSubmitted() // The producer's earlier appends come first.
 		c.server.updateCore(func(time.Time) { c.server.core.ReleaseProducer(release.Producer) })
 	}
 	return err

@@ -8,6 +8,13 @@ import (
 	"github.com/epochlog/epochlog/internal/replication"
 )
 
+// One acquisition of the state machine's mutex submits maxSubmitBytes, counting
+// submitOverheadBytes for each append. Sealed batches are not shipped meanwhile.
+const (
+	maxSubmitBytes      = 64 << 10
+	submitOverheadBytes = 1 << 10
+)
+
 // submission is a validated append of a session, and the buffer that holds its payload.
 type submission struct {
 	request replication.Request
@@ -22,6 +29,8 @@ var submissionPool = sync.Pool{New: func() any { return new(submission) }}
 // goroutines read them.
 type submissionQueue struct {
 	newest atomic.Pointer[submission]
+	// submitting is held from takeAll until the submissions taken are in the state machine.
+	submitting sync.Mutex
 }
 
 func (q *submissionQueue) push(request *replication.Request, body *[]byte) {
@@ -42,23 +51,38 @@ func (q *submissionQueue) takeAll() (oldest *submission) {
 	return oldest
 }
 
-// submitQueued hands the queued appends to the state machine. It must follow every push.
+// submitQueued must follow every push. If another goroutine is submitting, it leaves the queue
+// to that one: waiting here would put a crowd ahead of the flusher and the links at the mutex.
 func (s *Server) submitQueued() {
-	if s.submissions.newest.Load() == nil {
-		return
+	queue := &s.submissions
+	for queue.newest.Load() != nil && queue.submitting.TryLock() {
+		s.submitInOrder(queue.takeAll())
+		queue.submitting.Unlock()
 	}
-	var oldest *submission
-	s.updateAndSend(s.clientLoop, func(now time.Time) {
-		oldest = s.submissions.takeAll() // Under the mutex, or a later take could be submitted first.
-		for queued := oldest; queued != nil; queued = queued.next {
-			s.core.Submit(now, &queued.request)
+}
+
+// awaitSubmitted returns when every append that was pushed before the call is in the state machine.
+func (s *Server) awaitSubmitted() {
+	s.submissions.submitting.Lock()
+	s.submitInOrder(s.submissions.takeAll())
+	s.submissions.submitting.Unlock()
+	s.submitQueued()
+}
+
+func (s *Server) submitInOrder(oldest *submission) {
+	for next := oldest; next != nil; {
+		s.updateAndSend(s.clientLoop, func(now time.Time) {
+			for byteCount := 0; next != nil && byteCount < maxSubmitBytes; next = next.next {
+				s.core.Submit(now, &next.request)
+				byteCount += len(next.request.Payload) + submitOverheadBytes
+			}
+		})
+		for oldest != next {
+			submitted := oldest
+			oldest = submitted.next
+			putBuffer(submitted.body)
+			*submitted = submission{}
+			submissionPool.Put(submitted)
 		}
-	})
-	for oldest != nil {
-		submitted := oldest
-		oldest = submitted.next
-		putBuffer(submitted.body)
-		*submitted = submission{}
-		submissionPool.Put(submitted)
 	}
 }
