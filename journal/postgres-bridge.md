@@ -101,6 +101,28 @@ flush, and reading `pg_wal` earlier would store WAL that a crash of the database
 The comparison had two flaws, both against epochlog: only the log used TLS, and the native standbys' replay and writeback could run on into
 its turn. Both are fixed. Still in epochlog's favor: the native standbys replay on the same machine, while it only stores one more copy.
 
+## Commit speed with the nodes' event loops: still missed
+
+With the event loops (`3d129c6`), one client's p99 rose from 4 to 13 ms: 1.5 to 3% of commits waited 10 ms longer. Appends 2 to 3 ms apart keep
+a loop near the threshold between its two ways to wait. One that the runtime's poller had woken then blocked that thread, and nothing polled for
+the other loop until the runtime's monitor did. `047edca` wakes a thread to take over, and p99 was 4.8 to 5.8 ms in three runs.
+
+The same tracepoints at `3d129c6`, on a quieter host: the walsender has its answer after 692 µs from native standbys and 1,366 from epochlog.
+Of the difference of 674, the four extra messages take about 440, the primary's own work about 120, and the receiver's 36. A standby's write and flush
+take 427 µs, and a native one's 418.
+
+`go test ./test/postgres -run TestPgbenchComparison -v -pgbench 3s -pgbench-clients N` at `047edca`, PostgreSQL 18.6, with a flush of 0.17 to 0.30 ms.
+The first series for one client was visibly disturbed, so it was repeated.
+
+| Clients | Two native standbys, transactions/s | epochlog | Mean COMMIT, native, ms | epochlog | Ratio of median rates |
+|---|---|---|---|---|---|
+| 1, disturbed | 294, 249, 399 | 253, 282, 320 | 2.12, 2.64, 1.55 | 2.78, 2.52, 2.17 | |
+| 1 | 351, 398, 424 | 262, 286, 310 | 1.77, 1.55, 1.46 | 2.68, 2.42, 2.25 | 72% |
+| 16 | 3,882, 4,914, 3,576 | 2,917, 3,646, 3,345 | 2.16, 1.72, 2.37 | 3.18, 2.51, 2.69 | 86% |
+| 64 | 7,707, 8,498, 9,550 | 5,351, 6,497, 7,597 | 2.33, 2.14, 1.95 | 3.59, 2.92, 2.51 | 76% |
+
+That is no measurable gain over the earlier 72 to 84%.
+
 ## Restore speed, first version: about equal to replay
 
 Time for `restore-wal` to rebuild one 16 MiB segment, in four alternating rounds at a load average of 35 to 40:
