@@ -84,6 +84,16 @@ func TestReadReturnsWholeBatchesUpToMaxBytes(t *testing.T) {
 	}
 }
 
+func TestPacedReadJoinsDirectReadsAtAnyAlignment(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 4, maxDirectReadBytes)
+	for index := 1; index < 4; index++ {
+		actual, err := log.ReadPaced(nil, log.getPoint(index).Position, noLimit, 0, record.MaxBatchBytes)
+		require.NoError(t, err)
+		require.Equal(t, "batch", actual, log.getBytes(index, index+1))
+	}
+}
+
 func TestFindLimits(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 3, 2, 10) // Batch times are 1 to 9, and each segment has 4 records.
