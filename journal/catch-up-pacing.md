@@ -18,7 +18,7 @@ The first two were measured only together, as `65f1a1a`. `60b9590` has all three
 
 ## One machine
 
-Three nodes on an 8-core virtual machine with a 64 KiB flush of about 0.15 ms, `bench --rate 40000 --batch 4 --connections 300`, 6 s for each phase. Each row is a fresh cluster,
+Three nodes on an 8-core virtual machine (a 64 KiB flush took about 0.15 ms on that kind earlier), `bench --rate 40000 --batch 4 --connections 300`, 6 s for each phase. Each row is a fresh cluster,
 and gives the p99 in ms and the reader's or standby's MB/s. The ratios are to the mean of the two quiet phases. Versions alternated within a group.
 
 | Version | Quiet, before and after | Cold read | Seeding | Ratios |

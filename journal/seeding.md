@@ -6,7 +6,7 @@ Seeding should reach 80% of the disk or link. It filled a slow link ([scale.md](
 
 Each run fills a three-node cluster with about 2 GB, drops it from the page cache, and runs `dev add`. The rate counts from the new standby's first
 byte on disk to its last. The rest is fixed: `dev add` takes 0.35 to 0.5 s with an empty log. The ceiling is `dd` reading the same files while another writes as much,
-both direct and in 4 MiB blocks, in the same run. The machines are 8-core virtual ones, each used by nothing else, with a 64 KiB flush of about 0.15 ms. Rates are in MB/s.
+both direct and in 4 MiB blocks, in the same run. The machines are 8-core virtual ones, each used by nothing else, of the kind on which a 64 KiB flush took about 0.15 ms earlier. Rates are in MB/s.
 
 ## The cause
 

@@ -37,7 +37,7 @@ allocation was removed after that.
 
 ## Result
 
-`9b176d4` and `60b9590`, alternating, `--duration 8s --warmup 2s`. The newer commit also has the event loops. A 64 KiB flush takes 0.14 to 0.26 ms on these machines.
+`9b176d4` and `60b9590`, alternating, `--duration 8s --warmup 2s`. The newer commit also has the event loops. In earlier runs, a 64 KiB flush took 0.14 to 0.26 ms on such machines.
 
 | Where | Records/s | Before | After |
 |---|---|---|---|
