@@ -212,7 +212,7 @@ func (r *readStream) readLog(buffer []byte, view *replication.ReadView, maxBytes
 		return 0, refusal
 	}
 	r.server.updateCore(func(now time.Time) {
-		r.pace = r.server.core.PaceRead(r.cursor)
+		r.server.core.PaceRead(now, r.cursor, &r.pace)
 		r.dueAt = r.pace.ScheduleNext(now, r.dueAt, len(r.message.Batches))
 	})
 	return requiredBytes, nil

@@ -117,22 +117,41 @@ func (p *primary) paceStandby(s *standby) (bytesPerSecond int64) {
 }
 
 // ReadPace is the rate of one reader. Its zero value sets no limit.
-type ReadPace struct{ bytesPerSecond int64 }
+type ReadPace struct {
+	bytesPerSecond int64
+	// lowestLagBytes is the reader's best lag, as of updatedAt, since it began to
+	// catch up or last paused.
+	lowestLagBytes int64
+	updatedAt      time.Time
+}
 
-// PaceRead returns the pace of cursor. It includes the write rate, or the release
+// PaceRead updates the pace of cursor. It includes the write rate, or the release
 // of log would overtake a reader that starts at the first offset.
-func (n *Node) PaceRead(cursor *Cursor) ReadPace {
-	p := n.primary
-	if p == nil || p.writeRate.bytesPerSecond == 0 || measureDistance(cursor.position, n.saved.Position) <= maxFollowingBytes {
-		return ReadPace{}
+func (n *Node) PaceRead(now time.Time, cursor *Cursor, pace *ReadPace) {
+	p, lagBytes := n.primary, measureDistance(cursor.position, n.saved.Position)
+	if p == nil || p.writeRate.bytesPerSecond == 0 || lagBytes <= maxFollowingBytes {
+		*pace = ReadPace{}
+		return
 	}
 	p.pacer.hasLaggingReader = true
-	return ReadPace{p.writeRate.bytesPerSecond + p.pacer.bytesPerSecond}
+	pace.update(now, lagBytes, p.writeRate.bytesPerSecond+p.pacer.bytesPerSecond)
+}
+
+// update lifts the limit while the reader is losing ground: the measured write
+// rate trails a burst, and pacing must never be why a reader falls out of the log.
+func (p *ReadPace) update(now time.Time, lagBytes, bytesPerSecond int64) {
+	if lagBytes < p.lowestLagBytes || now.Sub(p.updatedAt) > 2*wire.ReadHeartbeatInterval {
+		p.lowestLagBytes = lagBytes
+	}
+	p.bytesPerSecond, p.updatedAt = bytesPerSecond, now
+	if lagBytes > p.lowestLagBytes+maxFollowingBytes {
+		p.bytesPerSecond = 0
+	}
 }
 
 // LimitMessage returns the log for one message, at most maxBytes. A longer burst
 // would queue ahead of a synchronous batch.
-func (p ReadPace) LimitMessage(maxBytes int) int {
+func (p *ReadPace) LimitMessage(maxBytes int) int {
 	if p.bytesPerSecond == 0 {
 		return maxBytes
 	}
@@ -141,7 +160,7 @@ func (p ReadPace) LimitMessage(maxBytes int) int {
 
 // ScheduleNext returns when the message after one of byteCount is due, which was
 // itself due at dueAt.
-func (p ReadPace) ScheduleNext(now, dueAt time.Time, byteCount int) time.Time {
+func (p *ReadPace) ScheduleNext(now, dueAt time.Time, byteCount int) time.Time {
 	if p.bytesPerSecond == 0 {
 		return time.Time{}
 	}

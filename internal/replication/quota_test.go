@@ -64,7 +64,7 @@ func TestQuietPeriodLeavesNoQuota(t *testing.T) {
 
 func TestPacedReaderKeepsItsRateInSmallMessages(t *testing.T) {
 	const bytesPerSecond, oversleep = 50 << 20, time.Millisecond
-	pace, start := ReadPace{bytesPerSecond}, time.Unix(1, 0)
+	pace, start := ReadPace{bytesPerSecond: bytesPerSecond}, time.Unix(1, 0)
 	messageBytes, sentBytes := pace.LimitMessage(1<<20), 0
 	for now, dueAt := start, (time.Time{}); now.Sub(start) < 10*time.Second; now = dueAt.Add(oversleep) {
 		sentBytes += messageBytes
@@ -73,4 +73,23 @@ func TestPacedReaderKeepsItsRateInSmallMessages(t *testing.T) {
 	if excess := sentBytes - 10*bytesPerSecond; messageBytes > 128<<10 || excess < 0 || excess > 4*messageBytes {
 		t.Fatalf("messages of %d bytes exceed the rate by %d bytes, expected at most 128 KiB and 0 to 4 messages", messageBytes, excess)
 	}
+}
+
+// The pace assumes a write rate that a burst has left far behind.
+func TestPaceLetsAReaderKeepUpWithABurst(t *testing.T) {
+	const pacedRate, writeRate, readRate = 20 << 20, 800 << 20, 1600 << 20
+	var pace ReadPace
+	now, dueAt, lagBytes := time.Unix(1, 0), time.Time{}, int64(maxFollowingBytes+1)
+	for range 10_000 {
+		messageBytes := pace.LimitMessage(256 << 10)
+		pace.update(now, lagBytes, pacedRate)
+		dueAt = pace.ScheduleNext(now, dueAt, messageBytes)
+		elapsed := max(dueAt.Sub(now), time.Duration(messageBytes)*time.Second/readRate)
+		now, lagBytes = now.Add(elapsed), lagBytes+int64(elapsed.Seconds()*writeRate)-int64(messageBytes)
+		if lagBytes > 4*maxFollowingBytes {
+			t.Fatalf("the lag is %d bytes, expected at most %d", lagBytes, 4*maxFollowingBytes)
+		}
+	}
+	pace.update(now.Add(time.Minute), 1<<30, pacedRate)
+	require.Equal(t, "the rate after the reader's own pause", pace.bytesPerSecond, pacedRate)
 }
