@@ -6,7 +6,7 @@ import (
 )
 
 // maxPooledOutputBytes is the largest ciphertext buffer that is reused, and the most that a
-// polled socket keeps for a peer that does not read.
+// polled socket keeps for a peer that does not read, beyond what Send and TrySend were given.
 const maxPooledOutputBytes = 2 << 20
 
 var errOutputFull = errors.New("the peer reads none of the output that it causes")
@@ -21,6 +21,8 @@ type output struct {
 	// pending is nil unless ciphertext is being collected or sent. While it is set, whatever TLS
 	// writes is added to it, so records stay in order.
 	pending *[]byte
+	// requestedBytes is the plaintext that Send and TrySend have added to pending.
+	requestedBytes int
 }
 
 // Write implements net.Conn. On a polled socket it never blocks: crypto/tls also writes from
@@ -35,7 +37,7 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	}
 	defer s.output.mutex.Unlock()
 	s.output.startCollecting()
-	if isPolled && len(*s.output.pending) > maxPooledOutputBytes {
+	if isPolled && len(*s.output.pending) > maxPooledOutputBytes+s.output.requestedBytes {
 		return 0, errOutputFull
 	}
 	*s.output.pending = append(*s.output.pending, ciphertext...)
@@ -132,6 +134,7 @@ func (c *Conn) encrypt(data []byte) error {
 	collected := &c.getSocket().output
 	collected.mutex.Lock()
 	collected.startCollecting()
+	collected.requestedBytes += len(data)
 	collected.mutex.Unlock()
 	_, err := c.Write(data)
 	return err
@@ -148,5 +151,5 @@ func (o *output) release() {
 		*o.pending = (*o.pending)[:0]
 		outputPool.Put(o.pending)
 	}
-	o.pending = nil
+	o.pending, o.requestedBytes = nil, 0
 }

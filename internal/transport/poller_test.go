@@ -252,3 +252,19 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 		closed = polled
 	}
 }
+
+// The answer to a repair request is one frame, which holds a whole batch.
+func TestTrySendTakesTheLargestFrame(t *testing.T) {
+	client, polled := startPolledServer(t).connectPair(t)
+	expected := makeData(wire.MaxFrameBytes)
+	_, err := polled.TrySend(expected)
+	require.NoError(t, err)
+	sent := make(chan error, 1)
+	go func() { sent <- polled.FinishSend() }()
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(client, actual)
+	require.NoError(t, errors.Join(err, <-sent))
+	if !bytes.Equal(actual, expected) {
+		t.Fatal("the bytes received differ from those sent")
+	}
+}
