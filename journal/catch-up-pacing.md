@@ -63,6 +63,11 @@ The primary's link was capped at 1 Gbit/s, with two synchronous and five asynchr
 Over the last five rows the medians are 0.97 and 1.15, against 1.31 and 1.49 before. **The medians meet the target, and three of those ten runs do not.** Two quiet phases of one row differ by up to 2.6 times, so
 single ratios prove little. In several runs the pacer stayed near its lowest rate, where it has nothing left to give.
 
+## A reader overtaken by a burst
+
+A bulk load with a history of 128 MiB failed at once with "offset has been released". Its reader followed the end, fell 8 MiB behind in the first 10 ms, and was paced at a write rate that was
+half a second old. A reader is now unpaced while its lag is 8 MiB above its best. That was added after the measurements above.
+
 ## The price
 
 Catching up under load takes longer: about half the earlier rate on the capped link, and half to three quarters on one machine. Noise from other causes lowers the rate too. The floor is unchanged, at the write rate

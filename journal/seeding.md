@@ -39,7 +39,9 @@ Alternating, with the ceiling in brackets:
 | `9b176d4` | 257 (1,231), 278 (1,090), 338 (1,849) | 518, 657, 818 |
 | `60b9590` | 885 (1,205), 762 (1,390), 756 (1,134) | 720, 609, 650 |
 
-Seeding is about three times as fast, at 55 to 73% of the ceiling: **80% is missed.** The cold read, which ran last and so on recently used memory, did not change, and misses it too.
+Seeding is about three times as fast, at 55 to 73% of the ceiling: **80% is missed.** The cold read, which ran last and so on recently used memory, did not change, and misses it too. That was before pinned leases ([stalled-readers.md](stalled-readers.md)).
 
-The disk is no longer the limit: with the log already in the page cache, seeding gave 780, 846 and 834. One sender is. In a profile it was busy for 2.43 s of 2.68: 33% in socket
+With those and writes from huge pages, one run on the 32-core machine gave 559 for seeding and 684 for the read, at a ceiling of 695. `9b176d4` had given 474 and 798 there, at 674.
+
+On the 8-core machines, the disk is no longer the limit: with the log already in the page cache, seeding gave 780, 846 and 834. One sender is. In a profile it was busy for 2.43 s of 2.68: 33% in socket
 writes, 27% in AES-GCM, 20% reading, 7% dropping pages, and 5% in checksums. The receiver was busy for 1.57 s. Going further would take several connections for one standby.

@@ -35,6 +35,9 @@ detector, reading 8 MiB again seems to have taken longer than that, so that each
 when the message is ready, and lasts 5 ms plus twice the time that it took to prepare. The same test takes 4.8 s. This also bounds the
 share of time that goes to repeated reads, on any machine.
 
+**The goroutine for each piece was not free.** One reader of cached log got 485, 538, 537 and 471 MB/s with it, and 683, 697, 846 and 608 without, and could not follow a bulk load.
+So up to eight leases of ordinary messages are pinned: they never expire, and send directly. Stalled readers can keep those, which is 8 MiB of 29. The same read then gave 681, 721, 616 and 684.
+
 ## What is left
 
 A reader that has just stalled still holds its budget for one lease. When many stall at once, a healthy reader waits for them in turn: by
@@ -42,7 +45,7 @@ calculation, some tens of milliseconds for 1,000 with ordinary messages, and lon
 
 ## Tests
 
-`TestStalledReadersKeepNoBudgetFromOthersAndResume` stalls 300 readers, or 10 with 8 MiB records, that have no timeout at all. It then reads the log,
+`TestStalledReadersKeepNoBudgetFromOthersAndResume` stalls 300 readers, or 14 with 8 MiB records, that have no timeout at all. It then reads the log,
 resumes them, and verifies the bytes of one. With revocation disabled, both cases time out.
 `TestStalledReadersCostThePrimaryBoundedMemoryAndStopNoOne` stalls 150 native and 150 HTTP readers of 900 KiB records on a real primary, and then appends and reads.
 The primary's peak memory grew by 122 MiB in one run.

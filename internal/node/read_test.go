@@ -44,7 +44,8 @@ func (s *stallingSink) Send(piece []byte) error {
 	return err
 }
 
-// stalledReaders are reads of the whole log. The output of the first is kept.
+// stalledReaders are reads of the whole log. The output is that of an early one
+// whose lease is not pinned.
 type stalledReaders struct {
 	resume func()
 	errs   []error
@@ -64,11 +65,11 @@ func (n *testNode) stallReaders(readerCount int, request wire.ReadRequest) *stal
 	n.t.Cleanup(readers.resume)
 	for index := range readerCount {
 		sink := &stallingSink{stalledCount: &stalledCount, resumed: resumed, received: io.Discard}
-		if index == 0 {
+		if index == min(maxPinnedLeases, readerCount-1) {
 			sink.received = &readers.output
 		}
 		reading.Go(func() { readers.errs[index] = n.Read(n.t.Context(), request, sink) })
-		require.WaitUntil(n.t, testTimeout, "the first reader has stalled", func() bool { return stalledCount.Load() > 0 })
+		require.WaitUntil(n.t, testTimeout, "the early readers have stalled", func() bool { return stalledCount.Load() > int64(min(index, maxPinnedLeases)) })
 	}
 	require.WaitUntil(n.t, testTimeout, "every reader has stalled", func() bool { return stalledCount.Load() == int64(readerCount) })
 	return readers
@@ -94,7 +95,7 @@ func decodeRecords(t *testing.T, stream *bytes.Buffer) (records [][]byte) {
 func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 	for name, test := range map[string]struct{ recordBytes, readerCount int }{
 		"ordinary messages": {readChunkBytes - 1000, 300},
-		"large messages":    {8 << 20, 10},
+		"large messages":    {8 << 20, 14},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(t)

@@ -24,6 +24,9 @@ const (
 	// prepare the message, which is what resuming it would cost again.
 	minLeaseDuration = 5 * time.Millisecond
 	leaseCostFactor  = 2
+	// maxPinnedLeases ordinary leases never expire, which spares their readers a
+	// goroutine for each piece. They take at most 8 MiB of the budget.
+	maxPinnedLeases = 8
 )
 
 // readerLimits bounds what readers can cost the node.
@@ -37,12 +40,14 @@ type readerLimits struct {
 type readBudget struct {
 	bytes       *semaphore.Weighted
 	waiterCount atomic.Int64
+	// pins limits the leases that never expire.
+	pins *semaphore.Weighted
 }
 
 func newReaderLimits() readerLimits {
 	return readerLimits{
-		ordinary: &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes)},
-		large:    &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes)},
+		ordinary: &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes), pins: semaphore.NewWeighted(maxPinnedLeases)},
+		large:    &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes), pins: semaphore.NewWeighted(0)},
 		reads:    semaphore.NewWeighted(maxConcurrentReads),
 	}
 }
@@ -53,6 +58,7 @@ type readLease struct {
 	buffer *[]byte
 	// budget is nil for a small message, whose lease never expires.
 	budget                *readBudget
+	isPinned              bool
 	acquiredAt, expiresAt time.Time
 }
 
@@ -71,7 +77,7 @@ func (l *readerLimits) acquireLease(ctx context.Context, byteCount int) (readLea
 			return readLease{}, err
 		}
 	}
-	return readLease{buffer: getBuffer(byteCount), budget: budget, acquiredAt: time.Now()}, nil
+	return readLease{buffer: getBuffer(byteCount), budget: budget, isPinned: budget.pins.TryAcquire(1), acquiredAt: time.Now()}, nil
 }
 
 // getRemainingTime starts the lease at its first call, when the message is prepared.
@@ -86,6 +92,9 @@ func (l *readLease) getRemainingTime() time.Duration {
 func (l *readLease) release() {
 	capacity := int64(cap(*l.buffer))
 	putBuffer(l.buffer)
+	if l.isPinned {
+		l.budget.pins.Release(1)
+	}
 	if l.budget != nil {
 		l.budget.bytes.Release(capacity)
 	}

@@ -57,12 +57,12 @@ func (o *readOutput) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendPiece leaves a Send under a lease to another goroutine, so that this one
+// sendPiece leaves a Send under an expiring lease to another goroutine, so that this one
 // can return from Encode, and drop its references to the message.
 func (o *readOutput) sendPiece() error {
 	piece := *o.piece
 	*o.piece, o.sentBytes = piece[:0], o.sentBytes+len(piece)
-	if o.lease.budget == nil {
+	if o.lease.budget == nil || o.lease.isPinned {
 		return o.sink.Send(piece)
 	}
 	if o.sendResult == nil {
