@@ -76,6 +76,9 @@ func (s *Server) submitInOrder(oldest *submission) {
 				s.core.Submit(now, &next.request)
 				byteCount += len(next.request.Payload) + submitOverheadBytes
 			}
+			if next == nil && s.submissions.newest.Load() == nil {
+				s.core.EndSubmissions(now)
+			}
 		})
 		for oldest != next {
 			submitted := oldest

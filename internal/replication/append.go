@@ -71,6 +71,15 @@ func (n *Node) Submit(now time.Time, request *Request) {
 	}
 }
 
+// EndSubmissions reports that no further append is waiting. If the open batch is
+// worth a message, it is shipped now, and the standbys' flushes need not wait for
+// the end of the local one.
+func (n *Node) EndSubmissions(now time.Time) {
+	if n.primary != nil && len(n.primary.sequencer.open) > earlyBatchBytes {
+		n.primary.sealBatch(now)
+	}
+}
+
 // sequenceAppend gives an append its offsets, unless it is a retry or its condition
 // fails.
 func (p *primary) sequenceAppend(now time.Time, request *Request) {

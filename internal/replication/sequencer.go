@@ -12,6 +12,8 @@ const (
 	// targetBatchBytes is the size at which a batch is sealed without waiting
 	// for the flush in progress.
 	targetBatchBytes = 256 << 10
+	// earlyBatchBytes replaces it while no further append is waiting.
+	earlyBatchBytes = 10 << 10
 	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
 	maxRetainedBatchBytes = 8 << 20
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.

@@ -11,11 +11,11 @@ const (
 	// maxRoundEvents is how many connections one round holds.
 	maxRoundEvents = 1024
 	// The cost of a visit is counted in bytes of input, plus visitOverheadBytes.
-	visitOverheadBytes = 8 << 10
+	visitOverheadBytes = 4 << 10
 	// maxInlineCost is the most that a round costs before it is split among goroutines, each of
 	// which gets shareCost.
-	maxInlineCost = 512 << 10
-	shareCost     = 256 << 10
+	maxInlineCost = 256 << 10
+	shareCost     = 128 << 10
 
 	// maxThreadWait is the mean wait up to which a round blocks its own thread. That wakes
 	// soonest, but each long wait keeps the runtime's monitor thread busy for milliseconds.

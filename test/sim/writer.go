@@ -262,6 +262,7 @@ func (c *nodeSession) handleMessage(message any) bool {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
 	}
 	n.core.Submit(n.readClock(), &request)
+	n.core.EndSubmissions(n.readClock())
 	return true
 }
 
