@@ -9,7 +9,8 @@ has the current figures.
 |---|---|
 | **Replication** | |
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine under one mutex? |
-| [write-path](write-path.md) | What did pollers, inline sends and spinning each gain, and where does the time still go? |
+| [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
+| [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |

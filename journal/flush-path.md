@@ -136,3 +136,18 @@ during seeding is open, and needs a quiet machine. The scrub reads directly, sin
 
 "Cold" means outside this machine's page cache; its host may have cached the data. An earlier baseline with buffered reads, which
 ran first, got only about 600 MB/s. We did not find out why, and a node's first read of old log may be that slow too.
+
+## Huge pages (96dc420)
+
+Batched writers reached 70% of the disk. A block trace showed requests of 1,040,384 bytes, each issued twice and never two at a time.
+That is 254 pages, and this virtio queue takes 254 segments: one large write from 4 KiB pages filled it, and every other request,
+a small flush included, was requeued behind it. A huge page is contiguous, so the kernel merges it into few segments. The staging
+buffer and the zeros now ask for huge pages with `madvise`. Three nodes, 1 KiB in batches of 64, in records/s:
+
+| Guest | 4 KiB pages | Huge pages |
+|---|---|---|
+| Linux 7.3, 24 cores (the builds differ in the event loops too, which did not move this figure) | 581,000, 543,000 | 785,000, 818,000 |
+| Linux 6.18, 32 cores, on another host | 676,000, 658,000, 704,000 | 703,000, 723,000, 687,000 |
+
+So the gain is 40% on one guest and within the noise on the other; the reason for the difference was not found. It costs up to 10 MiB
+of memory. The benchmark's floor uses huge pages too, or the log would be compared with a lower ceiling than it has.
