@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/epochlog/epochlog/internal/require"
 	"github.com/epochlog/epochlog/internal/topology"
 	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/vfs"
 	"github.com/epochlog/epochlog/internal/wire"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -29,53 +31,76 @@ const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testNode is the writable primary of a cluster with no standby and one witness.
+// testNode is a data node of a cluster with no synchronous standby and one witness.
 type testNode struct {
 	*Server
 	t      *testing.T
 	dialer *transport.Dialer
+	disk   *faultyDisk
 	// stop returns once Serve has.
 	stop func()
 }
 
-// startNode fails the test unless every budget is free once the test's connections are closed.
+// startNode returns the writable primary of a cluster with no standby.
 func startNode(t *testing.T) *testNode {
+	t.Helper()
+	return startNodes(t, "main-1")[0]
+}
+
+// startNodes returns once the first node is the writable primary.
+func startNodes(t *testing.T, names ...string) (nodes []*testNode) {
 	t.Helper()
 	t.Parallel()
 	ports := portset.New()
 	t.Cleanup(ports.ReleaseAll)
-	describe := func(name string) []config.Node {
-		return []config.Node{{Name: name, Site: "main", Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20}}
+	describe := func(names ...string) (described []config.Node) {
+		for _, name := range names {
+			described = append(described, config.Node{Name: name, Site: "main", Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20})
+		}
+		return described
 	}
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
 	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = 0, 1<<20, time.Minute, record.MaxRecordBytes
 	directory := filepath.Join(t.TempDir(), "cluster")
-	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe("main-1"), Witnesses: describe("witness-1")}, directory))(t)
-	logger := slog.New(slog.DiscardHandler)
-	server := must(New(must(config.LoadProcess(cluster.Bundles[0].Path))(t), logger))(t)
-	voter := must(witness.New(must(config.LoadProcess(cluster.Bundles[1].Path))(t), logger))(t)
-	admin := must(config.LoadContext(cluster.Bundles[2].Path))(t)
-
-	ctx, cancel := context.WithCancel(context.Background())
-	results := make(chan error)
-	go func() { results <- server.Serve(ctx, nil) }()
-	go func() { results <- voter.Serve(ctx, nil) }()
-	n := &testNode{Server: server, t: t, dialer: &transport.Dialer{Credentials: must(pki.Load(admin.TLS))(t), Cluster: admin.Cluster}}
-	n.stop = sync.OnceFunc(func() {
-		cancel()
-		require.NoError(t, errors.Join(<-results, <-results))
+	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe(names...), Witnesses: describe("witness-1")}, directory))(t)
+	admin := must(config.LoadContext(cluster.Bundles[len(names)+1].Path))(t)
+	dialer := &transport.Dialer{Credentials: must(pki.Load(admin.TLS))(t), Cluster: admin.Cluster}
+	voter := must(witness.New(must(config.LoadProcess(cluster.Bundles[len(names)].Path))(t), slog.New(slog.DiscardHandler)))(t)
+	startServing(t, voter.Serve)
+	for _, bundle := range cluster.Bundles[:len(names)] {
+		nodes = append(nodes, startProcess(t, must(config.LoadProcess(bundle.Path))(t), dialer))
+	}
+	require.WaitUntil(t, testTimeout, "the first node is the primary", func() bool {
+		_, err := nodes[0].GetBounds(t.Context())
+		return err == nil
 	})
-	t.Cleanup(n.stop)
+	return nodes
+}
+
+func startServing(t *testing.T, serve func(context.Context, http.Handler) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- serve(ctx, nil) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+// startProcess fails the test unless every budget is free once the test's connections are closed.
+func startProcess(t *testing.T, process *config.Process, dialer *transport.Dialer) *testNode {
+	t.Helper()
+	disk := &faultyDisk{FS: vfs.OS}
+	server := must(openServer(process, slog.New(slog.DiscardHandler), disk))(t)
+	n := &testNode{Server: server, t: t, dialer: dialer, disk: disk, stop: startServing(t, server.Serve)}
 	t.Cleanup(func() {
 		require.WaitUntil(n.t, testTimeout, "every session has ended", func() bool { return len(n.listSessions()) == 0 })
 		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {
 			return n.readers.streamCount.Load() == 0 && n.isBudgetFree(maxAppendBytes) &&
 				n.readers.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) && n.readers.large.bytes.TryAcquire(largeReadBudgetBytes)
 		})
-	})
-	require.WaitUntil(n.t, testTimeout, "the node is the primary", func() bool {
-		_, err := server.GetBounds(ctx)
-		return err == nil
 	})
 	return n
 }

@@ -48,7 +48,9 @@ func (f *flusher) getMaxSpin() time.Duration {
 func (s *Server) runFlushes() {
 	for wait.Receive(s.lifetime, s.flusher.requests) {
 		s.flusher.mutex.Lock()
-		s.flushLog()
+		if isDiskFull := s.flushLog(); isDiskFull {
+			_ = wait.Sleep(s.lifetime, noSpaceDelay) // With the mutex, so that no event loop tries meanwhile.
+		}
 		s.flusher.mutex.Unlock()
 	}
 }
@@ -61,11 +63,13 @@ func (s *Server) flushInline(maxBytes int64) {
 		return
 	}
 	defer s.flusher.mutex.Unlock()
-	s.flushLog()
+	if isDiskFull := s.flushLog(); isDiskFull {
+		s.flusher.requests.raise()
+	}
 }
 
 // flushLog seals, ships and flushes what is in memory.
-func (s *Server) flushLog() {
+func (s *Server) flushLog() (isDiskFull bool) {
 	var hasLog bool
 	s.updateAndSend(nil, func(now time.Time) {
 		if hasLog = s.core.BeginFlush(now); hasLog {
@@ -73,7 +77,7 @@ func (s *Server) flushLog() {
 		}
 	})
 	if !hasLog {
-		return
+		return false
 	}
 	startedAt := time.Now()
 	err := s.log.Flush()
@@ -81,12 +85,10 @@ func (s *Server) flushLog() {
 		// The kernel may have dropped the dirty pages, so a retry could succeed without having
 		// written them. The log refuses every later flush.
 		s.stop(fmt.Errorf("flush the log: %w", err))
-		return
+		return false
 	}
 	s.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 	s.updateAndSend(nil, s.core.EndFlush)
 	s.flushed.wakeAll()
-	if err != nil {
-		_ = wait.Sleep(s.lifetime, noSpaceDelay)
-	}
+	return err != nil
 }

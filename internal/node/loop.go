@@ -65,12 +65,11 @@ func (l *eventLoop) deferFlush() bool {
 }
 
 // pollIfStalled reads the connections if the loop has been in one flush since the previous call,
-// so that a slow disk does not silence the node.
+// so that a slow disk does not silence the node. Its caller runs the ticks, which no visit may delay.
 func (l *eventLoop) pollIfStalled() {
 	previous := l.observedFlushCount
 	l.observedFlushCount = l.flushCount.Load()
 	if l.observedFlushCount == previous && l.state.Load() == loopFlushing {
-		l.stallRound.Poll()
-		l.stallRound.Visit()
+		l.stallRound.PollInBackground()
 	}
 }

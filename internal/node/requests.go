@@ -138,6 +138,7 @@ func (c *session) finishHead() error {
 
 func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 	refusal := c.server.admitAppend(c.lifetime, payloadBytes)
+	defer c.server.submitQueued()
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	switch {
@@ -148,7 +149,6 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 		c.refuseAppend(message, refusal)
 	default:
 		c.awaitRest()
-		c.server.submitQueued()
 	}
 	c.conn.RequestPoll()
 }

@@ -72,12 +72,16 @@ type Server struct {
 
 // New opens the node's data directory and recovers its log.
 func New(process *config.Process, logger *slog.Logger) (*Server, error) {
+	return openServer(process, logger, vfs.OS)
+}
+
+func openServer(process *config.Process, logger *slog.Logger, logFS vfs.FS) (*Server, error) {
 	credentials, err := pki.Load(process.TLS)
 	if err != nil {
 		return nil, err
 	}
 	log, err := wal.Open(wal.Options{
-		FS:           vfs.OS,
+		FS:           logFS,
 		Directory:    process.DataDirectory,
 		CacheBytes:   process.CacheBytes,
 		ReserveBytes: process.ReserveBytes,

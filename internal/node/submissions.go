@@ -53,6 +53,7 @@ func (q *submissionQueue) takeAll() (oldest *submission) {
 
 // submitQueued must follow every push. If another goroutine is submitting, it leaves the queue
 // to that one: waiting here would put a crowd ahead of the flusher and the links at the mutex.
+// That one stays until the queue is empty, so the caller must have nothing else to do or hold.
 func (s *Server) submitQueued() {
 	queue := &s.submissions
 	for queue.newest.Load() != nil && queue.submitting.TryLock() {
@@ -62,11 +63,11 @@ func (s *Server) submitQueued() {
 }
 
 // awaitSubmitted returns when every append that was pushed before the call is in the state machine.
+// It is called in a visit, so the submitQueued after that takes what was left to this goroutine.
 func (s *Server) awaitSubmitted() {
 	s.submissions.submitting.Lock()
 	s.submitInOrder(s.submissions.takeAll())
 	s.submissions.submitting.Unlock()
-	s.submitQueued()
 }
 
 func (s *Server) submitInOrder(oldest *submission) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 // polledServer collects the input of its connections on a Poller.
 type polledServer struct {
 	*testServer
+	poller   *Poller
 	dialer   *Dialer
 	accepted chan *polledConn
 }
@@ -30,6 +32,9 @@ type polledServer struct {
 type polledConn struct {
 	*Conn
 	visits chan struct{}
+	// readHook, if set, replaces the reads of a visit.
+	readHook                   atomic.Pointer[func()]
+	visitorCount, overlapCount atomic.Int32
 
 	mutex sync.Mutex
 	input []byte
@@ -51,7 +56,7 @@ func startPolledServer(t *testing.T) *polledServer {
 		running.Wait()
 		poller.Close()
 	})
-	s := &polledServer{testServer: newTestServer(t, pkitest.NewAuthority(t)), accepted: make(chan *polledConn, 1)}
+	s := &polledServer{testServer: newTestServer(t, pkitest.NewAuthority(t)), poller: poller, accepted: make(chan *polledConn, 1)}
 	s.dialer = s.newDialer(pki.RoleWriter, "writer")
 	s.Services[wire.ServiceClient] = func(ctx context.Context, conn *Conn) {
 		polled := &polledConn{Conn: conn, visits: make(chan struct{}, 1)}
@@ -78,6 +83,14 @@ func (s *polledServer) connectPair(t *testing.T) (client *Conn, polled *polledCo
 }
 
 func (c *polledConn) readInput() {
+	if c.visitorCount.Add(1) > 1 {
+		c.overlapCount.Add(1)
+	}
+	defer c.visitorCount.Add(-1)
+	if hook := c.readHook.Load(); hook != nil {
+		(*hook)()
+		return
+	}
 	input, err := io.ReadAll(c)
 	c.mutex.Lock()
 	c.input, c.err = append(c.input, input...), err

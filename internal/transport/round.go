@@ -68,8 +68,12 @@ func (r *Round) Await(maxSpin time.Duration) (isRunning bool) {
 	return r.collectStreams(eventCount)
 }
 
-// Poll fills the round without blocking.
-func (r *Round) Poll() { r.collectStreams(r.poller.epoll.takeEvents(r.events[:])) }
+// PollInBackground starts goroutines that visit the connections that have events. It never blocks.
+func (r *Round) PollInBackground() {
+	r.collectStreams(r.poller.epoll.takeEvents(r.events[:]))
+	r.poller.fanOutVisits(r.streams)
+	r.streams = nil
+}
 
 func (r *Round) collectStreams(eventCount int) (isRunning bool) {
 	p := r.poller

@@ -123,6 +123,44 @@ func TestMessagesSurviveAFragmentedStream(t *testing.T) {
 	}
 }
 
+// interruptedReader fails once with errInterrupted before each piece of pieceBytes.
+type interruptedReader struct {
+	source        io.Reader
+	pieceBytes    int
+	isInterrupted bool
+}
+
+var errInterrupted = errors.New("no input is available yet")
+
+func (r *interruptedReader) Read(buffer []byte) (int, error) {
+	if r.isInterrupted = !r.isInterrupted; r.isInterrupted {
+		return 0, errInterrupted
+	}
+	return r.source.Read(buffer[:min(len(buffer), r.pieceBytes)])
+}
+
+func TestReaderResumesAtEveryByte(t *testing.T) {
+	bodies := []string{"short", "", strings.Repeat("longer than any before", 10), "end"}
+	var stream []byte
+	for _, body := range bodies {
+		stream = append(appendFrameHeader(stream, TypeShip, len(body)), body...)
+	}
+	for pieceBytes := 1; pieceBytes <= len(stream); pieceBytes++ {
+		reader := NewReader(&interruptedReader{source: bytes.NewReader(stream), pieceBytes: pieceBytes})
+		var actual []string
+		var err error
+		for err == nil || errors.Is(err, errInterrupted) {
+			var body []byte
+			if _, body, err = reader.ReadFrame(MaxFrameBytes); err == nil {
+				actual = append(actual, string(body))
+			}
+		}
+		if !errors.Is(err, io.EOF) || !reflect.DeepEqual(actual, bodies) {
+			t.Fatalf("with pieces of %d bytes, read %q, %v; expected %q, EOF", pieceBytes, actual, err, bodies)
+		}
+	}
+}
+
 // A failure here means that peers of this protocol version no longer understand each other.
 func TestEncodingOfClientMessagesIsStable(t *testing.T) {
 	for expected, message := range map[string]Message{

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/wire"
+)
+
+// faultyDisk can suspend or fail the writes of a log.
+type faultyDisk struct {
+	vfs.FS
+	// suspension is held exclusively while writes hang.
+	suspension  sync.RWMutex
+	isFull      atomic.Bool
+	failedCount atomic.Int64
+}
+
+type faultyFile struct {
+	vfs.File
+	disk *faultyDisk
+}
+
+func (d *faultyDisk) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := d.FS.Open(path, mode)
+	if err != nil || mode&vfs.Direct == 0 {
+		return file, err
+	}
+	return faultyFile{file, d}, nil
+}
+
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.disk.suspension.RLock()
+	defer f.disk.suspension.RUnlock()
+	if f.disk.isFull.Load() {
+		f.disk.failedCount.Add(1)
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+// holdMutex locks mutex until release is called, or the test ends.
+func holdMutex(t *testing.T, mutex sync.Locker) (release func()) {
+	mutex.Lock()
+	release = sync.OnceFunc(mutex.Unlock)
+	t.Cleanup(release)
+	return release
+}
+
+func (c *testClient) requireLocation() {
+	c.t.Helper()
+	c.send((&wire.Locate{}).AppendFrame(nil))
+	c.receive(wire.TypeLocation)
+}
+
+// hangClientLoop returns while the client loop flushes an append of writer to a hung disk.
+func (n *testNode) hangClientLoop(writer *testClient) (resume func()) {
+	n.t.Helper()
+	require.WaitUntil(n.t, testTimeout, "the client loop takes a flush", func() bool {
+		resume = holdMutex(n.t, &n.disk.suspension)
+		writer.send(writer.encodeAppend([]byte("hung")))
+		require.WaitUntil(n.t, testTimeout, "the append is sealed", func() bool {
+			state := n.log.GetState()
+			return state.End != state.Durable
+		})
+		// runFlushes takes the flush instead if it is still ending an earlier one.
+		isHung := n.clientLoop.state.Load() == loopFlushing
+		if !isHung {
+			resume()
+			writer.requireResult(wire.CodeOK)
+		}
+		return isHung
+	})
+	return resume
+}
+
+func TestNodeWhoseFlushHangsAnswersLocate(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	resume := n.hangClientLoop(writer)
+	writer.requireLocation()
+	late := n.connect(wire.ServiceClient)
+	late.send(late.encodeAppend([]byte("late")))
+	late.requireLocation() // It fails on an earlier result.
+	resume()
+	require.Equal(t, "the offset of the later append", late.requireResult(wire.CodeOK).Offset, writer.requireResult(wire.CodeOK).Offset+1)
+}
+
+func TestVisitThatWaitsDuringAHungFlushStopsNoTick(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	n.hangClientLoop(writer)
+	waiter := n.listSessions()[0]
+	holdMutex(t, &n.submissions.submitting)
+	writer.send((&wire.Release{Producer: ids.NewProducerID()}).AppendFrame(nil))
+	require.WaitUntil(t, testTimeout, "the visit waits", func() bool {
+		isIdle := waiter.reading.TryLock()
+		if isIdle {
+			waiter.reading.Unlock()
+		}
+		return !isIdle
+	})
+	n.connect(wire.ServiceClient).requireLocation()
+}
+
+// Under load, the goroutine that submits may not find the queue empty for a long time.
+func TestAdmittedSessionIsReadWhileItsGoroutineSubmits(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	releaseBudget := n.occupyBudget()
+	writer.send(writer.encodeAppend([]byte("admitted late")))
+	n.waitForStage(stageQueued, 1)
+	admitted := n.listSessions()[0]
+	releaseCore := holdMutex(t, &n.mutex)
+	releaseBudget()
+	require.WaitUntil(t, testTimeout, "the session can be read while its append is submitted", func() bool {
+		if !admitted.reading.TryLock() {
+			return false
+		}
+		defer admitted.reading.Unlock()
+		return admitted.inbox.stage == stageHeader
+	})
+	releaseCore()
+	writer.requireResult(wire.CodeOK)
+}
+
+func TestAppendToAFullDiskIsSavedOnceThereIsSpace(t *testing.T) {
+	n := startNode(t)
+	writer := n.connect(wire.ServiceClient)
+	writer.requireSaved([]byte("first"))
+	n.disk.isFull.Store(true)
+	writer.send(writer.encodeAppend([]byte("second")))
+	require.WaitUntil(t, testTimeout, "several writes have failed", func() bool { return n.disk.failedCount.Load() > 3 })
+	writer.requireLocation() // It fails on an earlier result.
+	n.disk.isFull.Store(false)
+	writer.requireResult(wire.CodeOK)
+	n.requireLog([]byte("first"), []byte("second"))
+}
+
+func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
+	n := startNode(t)
+	const clientCount, appendCount = 100, 2 * maxSessionRequests
+	clients := make([]*testClient, clientCount)
+	for index := range clients {
+		clients[index] = n.connect(wire.ServiceClient)
+	}
+	// The first appends wait for admission, and so are queued by other goroutines than the rest.
+	release := n.occupyBudget()
+	var running sync.WaitGroup
+	for _, client := range clients {
+		running.Go(func() {
+			for range appendCount {
+				client.send(client.encodeAppend([]byte("record")))
+			}
+		})
+		running.Go(func() {
+			offsets := make([]ids.Offset, appendCount)
+			for range offsets {
+				result := client.requireResult(wire.CodeOK)
+				offsets[result.Sequence-1] = result.Offset
+			}
+			if !slices.IsSorted(offsets) {
+				t.Errorf("the offsets of one session are %v, expected ascending order", offsets)
+			}
+		})
+	}
+	release()
+	running.Wait()
+	require.Equal(t, "the record count", len(n.readLog()), clientCount*appendCount)
+}
+
+func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {
+	nodes := startNodes(t, "main-1", "main-2")
+	primary, standby := nodes[0], nodes[1]
+	writer := primary.connect(wire.ServiceClient)
+	awaitStandby := func() {
+		require.WaitUntil(t, testTimeout, "the standby has flushed the whole log", func() bool {
+			return standby.log.GetState().Durable == primary.log.GetState().End
+		})
+	}
+	writer.requireSaved([]byte("first"))
+	awaitStandby()
+
+	resume := holdMutex(t, &standby.disk.suspension)
+	const recordBytes = 1 << 20
+	data := bytes.Repeat([]byte{1}, recordBytes)
+	for range maxUnflushedBytes/recordBytes + 1 {
+		writer.requireSaved(data)
+	}
+	require.WaitUntil(t, testTimeout, "the standby's disk is behind", standby.isDiskBehind)
+	pausedEnd := standby.log.GetState().End
+	for range 8 {
+		writer.requireSaved(data)
+	}
+	require.Equal(t, "the end of the paused standby's log", standby.log.GetState().End, pausedEnd)
+	resume()
+	awaitStandby()
+}
