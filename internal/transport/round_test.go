@@ -44,27 +44,31 @@ func TestBusyConnectionStarvesNoOther(t *testing.T) {
 	server := startPolledServer(t)
 	busyClient, busy := server.connectPair(t)
 	client, polled := server.connectPair(t)
-	// Whatever is read is sent again, so the socket is never drained.
-	var sending sync.Mutex
+	// Whatever is read is sent again, and below TLS every read is full, so the socket is never drained.
+	const readBytes = 1 << 10
+	source, destination := busy.NetConn(), busyClient.NetConn()
 	var readCount atomic.Int64
-	sendInput := func(data []byte) error {
-		sending.Lock()
-		defer sending.Unlock()
-		return busyClient.Send(data)
-	}
+	var isFilled atomic.Bool
 	busy.readHook.Store(new(func() {
-		for buffer := make([]byte, 1<<10); ; readCount.Add(1) {
-			if byteCount, err := busy.Read(buffer); err != nil || sendInput(buffer[:byteCount]) != nil {
+		for buffer := make([]byte, readBytes); isFilled.Load(); readCount.Add(1) {
+			byteCount, err := source.Read(buffer)
+			if err == nil {
+				_, err = destination.Write(buffer[:byteCount])
+			}
+			if err != nil {
 				return
 			}
 		}
 	}))
-	require.NoError(t, sendInput(makeData(32<<10)))
+	_, err := destination.Write(make([]byte, 32*readBytes))
+	require.NoError(t, err)
+	isFilled.Store(true)
+	busy.RequestPoll()
 	require.WaitUntil(t, testTimeout, "the connection is busy", func() bool { return readCount.Load() > 100 })
 	require.NoError(t, client.Send([]byte("data")))
 	polled.awaitInput(t, []byte("data"), ErrWouldBlock)
 	previousCount := readCount.Load()
 	require.WaitUntil(t, testTimeout, "the busy connection gets further visits", func() bool {
-		return readCount.Load() > previousCount+2*maxVisitBytes>>10
+		return readCount.Load() > previousCount+2*maxVisitBytes/readBytes
 	})
 }
