@@ -48,7 +48,42 @@ were read without a source at hand, as was the rest of the replication protocol.
 
 ## Known and not fixed
 
-- Readers that take no data keep their share of the read budget for 10 s. 256 of them, or a few at the largest records, delay all other
-  readers of that node for so long. Writes are not affected. Cutting them off sooner would also cut off readers that share a slow link.
+- Readers that take no data kept their share of the read budget for 10 s. [Leases](stalled-readers.md) have since fixed that.
 - A session that opens just as the term changes can miss that announcement, and then learns of it from its next refusal.
 - An `install` that is interrupted while it copies a first witness's data is not repeated in full. That witness joins as one with an empty disk.
+
+## Second reading: everything after 9b176d4
+
+This covers the event loops, Release and the checkpoint replay, read leases, the PostgreSQL read-ahead and huge-page staging. It found
+no path that loses a saved record or gives a wrong answer. Nothing here was timed.
+
+| Fault | Fix | Test that failed before it |
+|---|---|---|
+| Links became polled sockets, and so got the 2 MiB output bound that was meant for what crypto/tls writes from `Read`. The answer to a repair request is one frame with a whole batch, sent with `TrySend`. For a larger batch it closed the link, so that batch could not be repaired. | The bound counts only what the caller did not ask to send. | `TestTrySendTakesTheLargestFrame`. The consequence for repair was found by reading. |
+| During a slow flush, the tick goroutine visited the connections itself. A visit that waited, for the submission queue or for `truncation`, then stopped all ticks and all further polls. | It only starts goroutines. | `TestVisitThatWaitsDuringAHungFlushStopsNoTick` |
+| The goroutine that submits stays until the queue is empty, which under load has no bound. One that had waited for admission did so with its session locked, and a Release did so in the middle of a round. | Both submit last, with no lock. | `TestAdmittedSessionIsReadWhileItsGoroutineSubmits`, for the first |
+| After a full disk, an event loop slept for 100 ms, and its connections were read only at ticks. | Only `runFlushes` sleeps. | None: only latency differs. `TestAppendToAFullDiskIsSavedOnceThereIsSpace` covers the path. |
+
+The loops had no tests of their own. Those in `round_test.go` and `loop_test.go` were checked against three mutations: concurrent
+visits, no limit on a visit, and no pause of a link. The first starvation test passed without the limit, because a short TLS read ends
+a visit anyway. It now reads below TLS.
+
+These were read with no fault found. The manual pages and the sources of Linux, Go and PostgreSQL were not opened again.
+
+| Code | What it relies on |
+|---|---|
+| Nested epoll | Modifying the outer entry tests readiness again, so an event just before a wait is not lost. A stale event for a reused descriptor causes one empty visit. |
+| `deferFlush` | The request is made after the state machine has changed, and the loop reads its state after the round, so one of the two sees the other. |
+| Submission order | Pushes of one session are serialized by its lock. Only the holder of `submitting` takes the queue, and it looks again after it unlocks. |
+| Release | A producer counts every transmission without a result, on abandoned connections too, and releases only at zero. A successor that keeps released entries can only expire others sooner, which gives an unknown outcome and no duplicate. |
+| Shared view | A read starts from a view taken after its barrier. The tail holds saved log only, and a discarded log changes the generation. |
+| Read-ahead | It hands over only complete segments, after a sync. Every failure falls back to the log, which alone reports the end. Both ends check the peer's UID. |
+| `madvise` | `MADV_DONTNEED` is applied once, to an aligned part of a new, zeroed allocation without pointers, so the content does not change. |
+
+`duplicates` reports only import lists among the identical lines added, and `deadcode` reports nothing that neither module calls.
+
+Not fixed:
+
+- A session that is refused its slot as invalidated makes the next session drop the slot of that name. If a connection string with several
+  hosts reaches another server just then, that server's valid slot is recreated. WAL that it alone retained is then reported as a gap.
+- An Attach waits for `truncation` on the link loop, so a reader's disk read can delay that node's other links for as long.

@@ -17,4 +17,15 @@
 //
 // An HTTP append enters at Server.Append. Package replication lists the steps
 // inside the state machine.
+//
+// # The other files
+//
+//	server.go, effects.go       start, stop, and the state machine's mutex and effects
+//	append.go                   the memory budget of appends
+//	locate.go                   tell writers where the primary is
+//	read.go, readconnection.go  stream saved records
+//	readview.go                 the state that all readers share
+//	readbudget.go               leases on the memory of read messages
+//	readoutput.go               send a message in pieces, and resume it
+//	background.go, scrub.go     ticks, log maintenance and verification
 package node

@@ -65,7 +65,7 @@ func (l *eventLoop) deferFlush() bool {
 }
 
 // pollIfStalled reads the connections if the loop has been in one flush since the previous call,
-// so that a slow disk does not silence the node. Its caller runs the ticks, which no visit may delay.
+// so that a node with a slow disk still answers. Its caller runs the ticks, which no visit may delay.
 func (l *eventLoop) pollIfStalled() {
 	previous := l.observedFlushCount
 	l.observedFlushCount = l.flushCount.Load()

@@ -45,7 +45,7 @@ type Server struct {
 	tickInterval time.Duration
 	// resolutions holds the results that the current event has produced, or is nil.
 	resolutions *[]resolution
-	// hasSavedChange is true if the event has news for readers, who are woken after the writers.
+	// hasSavedChange is true if the event changed what may be read. Readers are woken after the writers.
 	hasSavedChange bool
 
 	// clientLoop reads the sessions, and linkLoop the replication links.

@@ -52,8 +52,8 @@ func (q *submissionQueue) takeAll() (oldest *submission) {
 }
 
 // submitQueued must follow every push. If another goroutine is submitting, it leaves the queue
-// to that one: waiting here would put a crowd ahead of the flusher and the links at the mutex.
-// That one stays until the queue is empty, so the caller must have nothing else to do or hold.
+// to that one, because waiters would compete with the flusher and the links for the mutex.
+// Otherwise it runs until the queue is empty, so the caller must hold no lock and have no other work.
 func (s *Server) submitQueued() {
 	queue := &s.submissions
 	for queue.newest.Load() != nil && queue.submitting.TryLock() {

@@ -41,4 +41,5 @@
 //	maintenance.go             joins, resyncs and switchovers
 //	retention.go, repair.go    release old log, and replace damaged log
 //	read.go, freshness.go      what may be read, and how stale it is
+//	readtail.go                the copy of the saved log's end that readers share
 package replication

@@ -137,7 +137,7 @@ func (n *Node) PaceRead(now time.Time, cursor *Cursor, pace *ReadPace) {
 	pace.update(now, lagBytes, p.writeRate.bytesPerSecond+p.pacer.bytesPerSecond)
 }
 
-// update lifts the limit while the reader is losing ground: the measured write
+// update lifts the limit while the reader's lag is growing: the measured write
 // rate trails a burst, and pacing must never be why a reader falls out of the log.
 func (p *ReadPace) update(now time.Time, lagBytes, bytesPerSecond int64) {
 	if lagBytes < p.lowestLagBytes || now.Sub(p.updatedAt) > 2*wire.ReadHeartbeatInterval {
