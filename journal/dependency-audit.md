@@ -55,11 +55,11 @@ were read without a source at hand, as was the rest of the replication protocol.
 ## Second reading: everything after 9b176d4
 
 This covers the event loops, Release and the checkpoint replay, read leases, the PostgreSQL read-ahead and huge-page staging. It found
-no path that loses a saved record or gives a wrong answer. Nothing here was timed.
+no path that loses a saved record or gives a wrong answer. No speed was measured.
 
 | Fault | Fix | Test that failed before it |
 |---|---|---|
-| Links became polled sockets, and so got the 2 MiB output bound that was meant for what crypto/tls writes from `Read`. The answer to a repair request is one frame with a whole batch, sent with `TrySend`. For a larger batch it closed the link, so that batch could not be repaired. | The bound counts only what the caller did not ask to send. | `TestTrySendTakesTheLargestFrame`. The consequence for repair was found by reading. |
+| Links became polled sockets, and so got the 2 MiB output bound that was meant for what crypto/tls writes from `Read`. The answer to a repair request is one frame with a whole batch, sent with `TrySend`. For a larger batch it closed the link at every retry until the link's sender happened to take the frame: 26 s in one run. | The bound counts only what the caller did not ask to send. | `TestTrySendTakesTheLargestFrame`, `TestBatchLargerThanTheOutputBoundOfALinkIsRepaired` |
 | During a slow flush, the tick goroutine visited the connections itself. A visit that waited, for the submission queue or for `truncation`, then stopped all ticks and all further polls. | It only starts goroutines. | `TestVisitThatWaitsDuringAHungFlushStopsNoTick` |
 | The goroutine that submits stays until the queue is empty, which under load has no bound. One that had waited for admission did so with its session locked, and a Release did so in the middle of a round. | Both submit last, with no lock. | `TestAdmittedSessionIsReadWhileItsGoroutineSubmits`, for the first |
 | After a full disk, an event loop slept for 100 ms, and its connections were read only at ticks. | Only `runFlushes` sleeps. | None: only latency differs. `TestAppendToAFullDiskIsSavedOnceThereIsSpace` covers the path. |

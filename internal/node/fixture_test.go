@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,11 +36,20 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // testNode is a data node of a cluster with no synchronous standby and one witness.
 type testNode struct {
 	*Server
-	t      *testing.T
-	dialer *transport.Dialer
-	disk   *faultyDisk
+	t           *testing.T
+	dialer      *transport.Dialer
+	disk        *faultyDisk
+	attachCount *attachCounter
 	// stop returns once Serve has.
 	stop func()
+}
+
+// attachCounter counts the lines in which a standby logs a new link.
+type attachCounter struct{ atomic.Int64 }
+
+func (c *attachCounter) Write(line []byte) (int, error) {
+	c.Add(int64(bytes.Count(line, []byte("following the primary"))))
+	return len(line), nil
 }
 
 // startNode returns the writable primary of a cluster with no standby.
@@ -92,9 +103,9 @@ func startServing(t *testing.T, serve func(context.Context, http.Handler) error)
 // startProcess fails the test unless every budget is free once the test's connections are closed.
 func startProcess(t *testing.T, process *config.Process, dialer *transport.Dialer) *testNode {
 	t.Helper()
-	disk := &faultyDisk{FS: vfs.OS}
-	server := must(openServer(process, slog.New(slog.DiscardHandler), disk))(t)
-	n := &testNode{Server: server, t: t, dialer: dialer, disk: disk, stop: startServing(t, server.Serve)}
+	disk, attachCount := &faultyDisk{FS: vfs.OS}, new(attachCounter)
+	server := must(openServer(process, slog.New(slog.NewTextHandler(attachCount, nil)), disk))(t)
+	n := &testNode{Server: server, t: t, dialer: dialer, disk: disk, attachCount: attachCount, stop: startServing(t, server.Serve)}
 	t.Cleanup(func() {
 		require.WaitUntil(n.t, testTimeout, "every session has ended", func() bool { return len(n.listSessions()) == 0 })
 		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {

@@ -2,6 +2,9 @@ package node
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -176,17 +179,19 @@ func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
 	require.Equal(t, "the record count", len(n.readLog()), clientCount*appendCount)
 }
 
+func (n *testNode) waitForLogOf(primary *testNode) {
+	n.t.Helper()
+	require.WaitUntil(n.t, testTimeout, "the standby has flushed the whole log", func() bool {
+		return n.log.GetState().Durable == primary.log.GetState().End
+	})
+}
+
 func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {
 	nodes := startNodes(t, "main-1", "main-2")
 	primary, standby := nodes[0], nodes[1]
 	writer := primary.connect(wire.ServiceClient)
-	awaitStandby := func() {
-		require.WaitUntil(t, testTimeout, "the standby has flushed the whole log", func() bool {
-			return standby.log.GetState().Durable == primary.log.GetState().End
-		})
-	}
 	writer.requireSaved([]byte("first"))
-	awaitStandby()
+	standby.waitForLogOf(primary)
 
 	resume := holdMutex(t, &standby.disk.suspension)
 	const recordBytes = 1 << 20
@@ -201,5 +206,33 @@ func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {
 	}
 	require.Equal(t, "the end of the paused standby's log", standby.log.GetState().End, pausedEnd)
 	resume()
-	awaitStandby()
+	standby.waitForLogOf(primary)
+}
+
+func TestBatchLargerThanTheOutputBoundOfALinkIsRepaired(t *testing.T) {
+	nodes := startNodes(t, "main-1", "main-2")
+	primary, standby := nodes[0], nodes[1]
+	writer, data := primary.connect(wire.ServiceClient), makeRecord(8<<20)
+	writer.requireSaved([]byte("first"))
+	standby.waitForLogOf(primary)
+	writer.requireSaved(data)
+	writer.requireSaved([]byte("last"))
+	standby.waitForLogOf(primary)
+
+	expectedAttachCount := standby.attachCount.Load()
+	var damagedPath string
+	for _, path := range must(filepath.Glob(filepath.Join(standby.process.DataDirectory, "*", "*")))(t) {
+		content, _ := os.ReadFile(path) // Maintenance may rename a spare.
+		if index := bytes.Index(content, data); index >= 0 {
+			file := must(os.OpenFile(path, os.O_WRONLY, 0))(t)
+			must(file.WriteAt([]byte{^data[0]}, int64(index)))(t)
+			require.NoError(t, errors.Join(file.Sync(), file.Close()))
+			damagedPath = path
+		}
+	}
+	require.WaitUntil(t, testTimeout, "the standby's file holds the record again", func() bool {
+		require.Equal(t, "the count of the standby's links", standby.attachCount.Load(), expectedAttachCount)
+		must(standby.log.Scrub(2 * len(data)))(t)
+		return bytes.Contains(must(os.ReadFile(damagedPath))(t), data)
+	})
 }
