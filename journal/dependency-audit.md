@@ -68,7 +68,8 @@ The loops had no tests of their own. Those in `round_test.go` and `loop_test.go`
 visits, no limit on a visit, and no pause of a link. The first starvation test passed without the limit, because a short TLS read ends
 a visit anyway. It now reads below TLS.
 
-These were read with no fault found. The manual pages and the sources of Linux, Go and PostgreSQL were not opened again.
+These were read with no fault found. The epoll row was checked against `ep_modify` and `ep_poll_callback` in Linux's `fs/eventpoll.c`,
+the `madvise` row against its manual page, and the loops' waits against `retake` in Go 1.26's scheduler. The other rows rest on this project's code.
 
 | Code | What it relies on |
 |---|---|
@@ -82,8 +83,9 @@ These were read with no fault found. The manual pages and the sources of Linux, 
 
 `duplicates` reports only import lists among the identical lines added, and `deadcode` reports nothing that neither module calls.
 
+A session that was refused its slot as invalidated made the next session drop the slot of that name, even on another host of the
+connection string. It is now dropped only at the same address; no test has two such servers.
+
 Not fixed:
 
-- A session that is refused its slot as invalidated makes the next session drop the slot of that name. If a connection string with several
-  hosts reaches another server just then, that server's valid slot is recreated. WAL that it alone retained is then reported as a gap.
 - An Attach waits for `truncation` on the link loop, so a reader's disk read can delay that node's other links for as long.

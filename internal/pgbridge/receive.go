@@ -65,9 +65,10 @@ type receiver struct {
 	options ReceiveOptions
 	config  *pgconn.Config
 	client  *client.Client
-	// isSlotInvalidated is true if the last session was refused the slot, as from
-	// PostgreSQL 18 on. It retains nothing, but the server may still have the WAL.
-	isSlotInvalidated bool
+	// invalidatedAt is the address of the server that refused the last session its slot, as
+	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
+	// The next session may reach another server, whose slot of that name must stay.
+	invalidatedAt string
 }
 
 // Receive streams a database's WAL into the log until ctx ends, and reports a
@@ -144,7 +145,9 @@ func (r *receiver) runSession(ctx context.Context) error {
 	}
 	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
-	if r.isSlotInvalidated = hasSQLState(err, stateNotInPrerequisite); err == nil {
+	if hasSQLState(err, stateNotInPrerequisite) {
+		r.invalidatedAt = conn.Conn().RemoteAddr().String()
+	} else if err == nil {
 		r.options.Logger.Info("streaming WAL", "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		err = streamWAL(ctx, conn, r.client, start)
 	}
@@ -174,8 +177,8 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 			return cursor{}, err
 		}
 	}
-	if r.isSlotInvalidated {
-		r.isSlotInvalidated = false
+	isSlotInvalidated := r.invalidatedAt == source.conn.Conn().RemoteAddr().String()
+	if r.invalidatedAt = ""; isSlotInvalidated {
 		if err := pglogrepl.DropReplicationSlot(ctx, source.conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
 			return cursor{}, err
 		}
