@@ -48,7 +48,7 @@ func (s *polledStream) noteEvents(events uint32) (mustVisit bool) {
 	return s.eventCount.Add(1) == 1
 }
 
-// visit calls onReadable. If an event arrived meanwhile, it must be called again.
+// visit calls onReadable. If an event arrived meanwhile, or input is left, it must be called again.
 func (s *polledStream) visit() (hasNewEvents bool) {
 	eventCount := s.eventCount.Load()
 	s.isDrained, s.visitBytes = false, 0
@@ -64,9 +64,7 @@ func (s *polledStream) Read(buffer []byte) (int, error) {
 		return 0, ErrWouldBlock
 	}
 	if s.visitBytes >= maxVisitBytes {
-		if err := s.arm(unix.EPOLL_CTL_MOD); err != nil {
-			return 0, err
-		}
+		s.eventCount.Add(1) // The input that is left causes no event.
 		return 0, ErrWouldBlock
 	}
 	byteCount, err := s.transfer(syscall.SYS_READ, buffer)

@@ -122,8 +122,14 @@ func (p *Poller) visitStreams(streams []*polledStream) {
 	for _, stream := range streams {
 		if hasNewEvents := stream.visit(); hasNewEvents {
 			// On a goroutine of its own, so that a busy connection cannot starve the others.
-			go p.visitStreams([]*polledStream{stream})
+			go p.drainStream(stream)
 		}
 	}
 	p.afterVisits()
+}
+
+func (p *Poller) drainStream(stream *polledStream) {
+	for hasNewEvents := true; hasNewEvents; p.afterVisits() {
+		hasNewEvents = stream.visit()
+	}
 }
