@@ -22,9 +22,6 @@ const (
 	// maxInlineBytes is the most log that sendInline ships. Encrypting
 	// and copying more would take longer than waking the sender's thread.
 	maxInlineBytes = 64 << 10
-	// maxBackgroundFrameBytes is the largest frame that is written while the next is encrypted.
-	// A stuck sender holds the ciphertext of both.
-	maxBackgroundFrameBytes = 1 << 20
 )
 
 // linkConnection carries one replication link, at either end. The link loop reads
@@ -116,9 +113,7 @@ func (c *linkConnection) sendFrames() error {
 	}
 	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
 		frame, err := c.encodeFrame(&output)
-		if hasBacklog := output.GetLogBytes() > 0; err == nil && hasBacklog && len(frame) <= maxBackgroundFrameBytes {
-			err = c.conn.SendInBackground(frame)
-		} else if err == nil {
+		if err == nil {
 			err = c.conn.Send(frame)
 		}
 		if err == nil {
@@ -128,7 +123,7 @@ func (c *linkConnection) sendFrames() error {
 			return err
 		}
 	}
-	return c.conn.FinishSend()
+	return nil
 }
 
 func (c *linkConnection) sendPiece(piece []byte) error {

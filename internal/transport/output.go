@@ -3,8 +3,6 @@ package transport
 import (
 	"errors"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // maxPooledOutputBytes is the largest ciphertext buffer that is reused, and the most that a
@@ -25,8 +23,6 @@ type output struct {
 	pending *[]byte
 	// requestedBytes is the plaintext that Send and TrySend have added to pending.
 	requestedBytes int
-	// background writes the ciphertext of SendInBackground, which precedes pending.
-	background errgroup.Group
 }
 
 // Write implements net.Conn. On a polled socket it never blocks: crypto/tls also writes from
@@ -63,7 +59,7 @@ func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 
 // Send writes parts with one system call, blocking until the kernel has taken them.
 //
-// Send, TrySend, SendInBackground and FinishSend must be used by one goroutine at a time.
+// Send, TrySend and FinishSend must be used by one goroutine at a time.
 func (c *Conn) Send(parts ...[]byte) error {
 	for _, part := range parts {
 		for len(part) > 0 {
@@ -93,30 +89,6 @@ func (c *Conn) TrySend(data []byte) (isComplete bool, err error) {
 	return s.tryFlush()
 }
 
-// SendInBackground encrypts data, waits for the previous call's write, and leaves this one to
-// another goroutine. A stream of large frames so uses two cores. The last call must be followed
-// by Send or FinishSend, which report a failed write.
-func (c *Conn) SendInBackground(data []byte) error {
-	if err := c.encrypt(data); err != nil {
-		return err
-	}
-	s := c.getSocket()
-	s.output.mutex.Lock()
-	ciphertext := s.output.pending
-	s.output.pending, s.output.requestedBytes = nil, 0
-	s.output.startCollecting()
-	s.output.mutex.Unlock()
-	if err := s.output.background.Wait(); err != nil {
-		return err
-	}
-	s.output.background.Go(func() error {
-		defer recycleOutput(ciphertext)
-		_, err := s.writeAll(*ciphertext)
-		return err
-	})
-	return nil
-}
-
 // tryFlush sends as much pending output as fits. The caller holds output.mutex.
 func (s *socket) tryFlush() (isComplete bool, err error) {
 	pending := s.output.pending
@@ -131,12 +103,9 @@ func (s *socket) tryFlush() (isComplete bool, err error) {
 	return true, nil
 }
 
-// FinishSend blocks until the kernel has taken what TrySend or SendInBackground left.
+// FinishSend blocks until the kernel has taken what TrySend left.
 func (c *Conn) FinishSend() error {
 	s := c.getSocket()
-	if err := s.output.background.Wait(); err != nil {
-		return err
-	}
 	s.output.mutex.Lock()
 	defer s.output.mutex.Unlock()
 	if s.output.pending == nil {
@@ -178,13 +147,9 @@ func (o *output) startCollecting() {
 }
 
 func (o *output) release() {
-	recycleOutput(o.pending)
-	o.pending, o.requestedBytes = nil, 0
-}
-
-func recycleOutput(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledOutputBytes {
-		*buffer = (*buffer)[:0]
-		outputPool.Put(buffer)
+	if cap(*o.pending) <= maxPooledOutputBytes {
+		*o.pending = (*o.pending)[:0]
+		outputPool.Put(o.pending)
 	}
+	o.pending, o.requestedBytes = nil, 0
 }
