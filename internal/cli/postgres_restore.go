@@ -11,10 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/pgbridge"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 	// its listening socket as readAheadDescriptor.
 	readAheadFlag       = "serve-read-ahead"
 	readAheadDescriptor = 3
+	sessionPollInterval = 200 * time.Millisecond
 )
 
 func newPostgresRestoreCommand() *cobra.Command {
@@ -93,7 +96,22 @@ func runRestore(command *cobra.Command, options pgbridge.RestoreOptions, argumen
 }
 
 func serveReadAhead(ctx context.Context, logClient *client.Client, options pgbridge.RestoreOptions, name, path string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		waitForSessionEnd(ctx)
+		cancel()
+	}()
 	return pgbridge.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
+}
+
+// waitForSessionEnd returns once the leader of this process's session has
+// exited. That is PostgreSQL's startup process, which exits with the recovery.
+func waitForSessionEnd(ctx context.Context) {
+	leader, _ := unix.Getsid(0) // It cannot fail for the calling process.
+	for ctx.Err() == nil && !errors.Is(unix.Kill(leader, 0), unix.ESRCH) {
+		wait.Sleep(ctx, sessionPollInterval)
+	}
 }
 
 // startReadAhead runs the same command in the background. It stays in the

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -23,13 +22,12 @@ const (
 	maxReadAheadSegments = 32
 	// readAheadIdleTimeout ends the read-ahead of a recovery that is paused.
 	readAheadIdleTimeout = time.Minute
-	sessionPollInterval  = 200 * time.Millisecond
 )
 
 // ServeReadAhead reads the segments after the one with the given name, and
 // hands them to the following calls of Restore. It closes socket, and returns
 // after the timeline's last complete segment, at a request for any other than
-// the next, at any failure, and when the recovery ends or is idle.
+// the next, at any failure, when the recovery is idle, and when ctx ends.
 //
 // It keeps only complete segments, which never change, in files without a name,
 // which vanish with the process. So nothing stale or half-written can be
@@ -45,10 +43,6 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
-	goroutines.Go(func() {
-		waitForSessionEnd(ctx)
-		cancel()
-	})
 
 	parsed, err := parseFileName(name)
 	if err != nil {
@@ -78,15 +72,6 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 		})
 	}
 	return err
-}
-
-// waitForSessionEnd returns once the leader of this process's session has
-// exited. That is PostgreSQL's startup process, which exits with the recovery.
-func waitForSessionEnd(ctx context.Context) {
-	leader, _ := unix.Getsid(0) // It cannot fail for the calling process.
-	for ctx.Err() == nil && !errors.Is(unix.Kill(leader, 0), unix.ESRCH) {
-		wait.Sleep(ctx, sessionPollInterval)
-	}
 }
 
 // fetchSegments sends every stride-th segment from start to output, which it
