@@ -27,6 +27,10 @@ const (
 type SoakSample struct {
 	Seconds float64                     `json:"seconds"`
 	Usage   map[string]devcluster.Usage `json:"usage"`
+	// ChangeWaitMs is the longest wait of any append during the replacement, and
+	// SteadyWaitMs from then until the next one.
+	ChangeWaitMs float64 `json:"change_wait_ms"`
+	SteadyWaitMs float64 `json:"steady_wait_ms"`
 }
 
 // SoakReport is the result of RunSoak.
@@ -50,16 +54,15 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	report.Load, err = e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for start := time.Now(); len(report.Samples) < changeCount; {
 			due := start.Add(duration * time.Duration(len(report.Samples)+1) / time.Duration(changeCount))
-			if err := errors.Join(e.runSteps(ctx, name, removeMember, wipeProcess, addMember), wait.Sleep(ctx, time.Until(due))); err != nil {
-				return err
-			}
-			sample, err := e.sampleUsage(start)
+			sample, err := e.measureReplacement(ctx, name, due)
 			if err != nil {
 				return err
 			}
+			sample.Seconds = time.Since(start).Seconds()
 			report.Samples = append(report.Samples, sample)
 			usage := sample.Usage[before.Primary]
-			e.Log("change %d at %.0f s: the primary has %s of memory, %d descriptors and %s on disk", len(report.Samples), sample.Seconds,
+			e.Log("change %d at %.0f s: longest wait %.0f ms, then %.0f ms; the primary has %s of memory, %d descriptors and %s on disk",
+				len(report.Samples), sample.Seconds, sample.ChangeWaitMs, sample.SteadyWaitMs,
 				units.FormatBytes(usage.ResidentBytes), usage.DescriptorCount, units.FormatBytes(usage.DiskBytes))
 		}
 		return nil
@@ -73,8 +76,21 @@ func (e *Experiment) RunSoak(ctx context.Context, changeCount int, duration time
 	return report, report.findGrowth(before.Configuration.Policy.SegmentBytes)
 }
 
-func (e *Experiment) sampleUsage(start time.Time) (sample SoakSample, err error) {
-	sample = SoakSample{Seconds: time.Since(start).Seconds(), Usage: map[string]devcluster.Usage{}}
+// measureReplacement replaces the named standby, and samples the usage at due.
+func (e *Experiment) measureReplacement(ctx context.Context, name string, due time.Time) (sample SoakSample, err error) {
+	sample.ChangeWaitMs, _, err = e.measureWindow(ctx, func(ctx context.Context) error {
+		return e.runSteps(ctx, name, removeMember, wipeProcess, addMember)
+	})
+	if err == nil {
+		err = wait.Sleep(ctx, time.Until(due))
+	}
+	if err != nil {
+		return sample, err
+	}
+	for _, interval := range e.takeWindow() {
+		sample.SteadyWaitMs = max(sample.SteadyWaitMs, interval.MaxMs)
+	}
+	sample.Usage = map[string]devcluster.Usage{}
 	for _, process := range e.Cluster.ListProcesses() {
 		if sample.Usage[process.Name], err = e.Cluster.MeasureUsage(process.Name); err != nil {
 			break
