@@ -97,3 +97,115 @@ The soak's p99 was 77 ms and its worst pause 460 ms, at a median load average of
 6. **The deduplication window holds.** Of 90,000 HTTP producers that retried after a restart of every data node, 73,616 got their
    original offset and 16,384 got `expired`. Nothing was stored twice.
 7. Not fixed: `dev add` prints the instructions for copying a bundle to a host, although it has started the node itself.
+
+# The second check
+
+Since 9b176d4 the node had got event loops with inline flushes, the Release frame, read leases, new pacing and held Locates, the client a
+bound on its connections, and `restore-wal` a read-ahead. So the check was repeated. Runs are at 9e9af9f unless noted, each on an 8-core
+virtual machine of its own with a real disk. **No run lost, repeated, reordered or invented a record.** Only the 200 ms of promise 4 was exceeded.
+
+## A second checker
+
+One checker can have blind spots. So a throwaway recorder, built only on the public client and `net/http`, wrote
+every call and result to a file, a script drove `epochlog dev`, and a Python program compared the file with the final log, which had to be equal on every node.
+It added what the harness lacks: one writer alone for seconds at a time (the inline flush), clients that close after one to three appends or in the middle of one,
+timeouts of microseconds, records of 12 B to 1.5 MB, and up to 300 stalled readers on one node. It keeps the whole log, so it says nothing on release (promises 5 and 9).
+
+It found all nine corruptions of a good history, and six of seven broken builds:
+
+| Broken rule | Reported as |
+|---|---|
+| The primary does not wait for its standbys | 14 saved writes lost; 5,938 saved while a synchronous standby was frozen |
+| No deduplication | 600 appends stored twice |
+| `expected_offset` is ignored | 1,031 conditions ignored |
+| Staleness is 0 | 182 lags understated |
+| `min_offset` is ignored | 2 reads |
+| A revoked lease resumes its message from the start | 84 garbled HTTP streams, and gaps. So the workload does revoke leases. |
+| The submission queue is reversed | Nothing. Presumably the sequence check refuses the later append and the client resends it. |
+
+| Runs | Saved | Refused or conflict | Unknown | Records read | Faults | Violated |
+|---|---|---|---|---|---|---|
+| 13 of 200 to 360 s: mixed, lone and closing writers, stalled readers, the race detector, upgrades | 6,751,660 | 787,563 | 564,720 | 565,226,234 | 1,158 episodes, 475 failovers, 135 recoveries | none |
+| 7 minutes with a machine for each process | 653,293 | 35,618 | 63,336 | 34,749,945 | 29 power losses, 9 partitions, 6 disks capped at 10 IOPS | none |
+
+The 1,158 include 61 that emptied two disks of the commit set and a witness's, 123 old disks, and 61 freezes of a witness majority with a synchronous standby,
+in which none of 6,592 appends was saved. The longest wait of a long-lived Go client in 57 async replacements was 79 ms, or 121 under the race detector. A removed node refused all 366 reads and appends.
+
+**Upgrades.** Four of the 13 began on 9b176d4, with faults, and with clients of both versions throughout. Two then followed the runbook's rolling upgrade, and two killed
+every process and reopened the directories with the new build. They held 290,000 to 615,000 records and 67 to 82 epochs at that point, and all were there afterwards.
+One more of each kind had passed on 7d7e793.
+
+## The harness
+
+| Topology, records/s, connections, seed | Saved | Refused | Unknown | Records read | Faults | Failovers | Violated |
+|---|---|---|---|---|---|---|---|
+| birchmoor, 2,000, 100, 9101 (7d7e793, in memory) | 498,088 | 10,565 | 24,720 | 10,980,567 | 389 | 26 | none |
+| birchmoor, 2,000, 100, 9201 | 820,453 | 18,586 | 37,275 | 15,803,653 | 612 | 46 | none |
+| birchmoor, 10,000, 1,000, 9202 | 3,173,817 | 81,351 | 197,752 | 49,180,149 | 370 | 29 | none |
+| birchmoor, 300, 8, 9203 | 118,769 | 1,884 | 4,465 | 4,677,746 | 632 | 39 | none |
+| small with the race detector and a pause of 5 s, 300, 100, 9204 | 75,038 | 2,680 | 6,533 | 1,883,264 | 354 | 23 | none |
+| small, 20,000, 3,000, 9205 | 4,201,111 | 186,987 | 566,895 | 35,780,069 | 202 | 24 | 4 |
+| with relays, 2,000, 100, 9206 | 698,553 | 9,191 | 21,883 | 13,725,422 | 874 | 72 | none |
+| birchmoor, 300, 1, 9207 | 64,682 | 137 | 651 | 2,406,195 | 420 | 26 | none |
+| birchmoor on the 32-core machine, 40,000, 3,000, 9401 | 7,237,168 | 124,621 | 312,238 | 104,252,898 | 157 | 10 | none |
+| `observe`, 11 minutes with a machine for each process, 15,000, 3,000 | 6,769,426 | 205,080 | 669,983 | 116,306,441 | see below | 12 | none |
+
+The last had 15 power losses (9 of one machine, 4 of a site or its data nodes, 2 of all 14), two emptied disks, two partitions, a freeze, a slow disk and a standby
+change. `verify` then found nine identical replicas. As [before](separate-machines.md#thirty-minutes-of-faults), these power losses keep completed direct writes.
+
+| PostgreSQL, seed | Commits | Restores | Receiver faults | Log faults | Failovers | Commits lost |
+|---|---|---|---|---|---|---|
+| 15.18, 9102 (7d7e793, in memory) | 41,644 | 13 | 86 | 322 | 24 | 0 |
+| 15, 9301 | 72,642 | 17 | 155 | 678 | 42 | 0 |
+| 15, 9302 | 46,397 | 18 | 160 | 658 | 42 | 0 |
+| 18.6, 9303 | 83,086 | 17 | 143 | 465 | 41 | 0 |
+
+## The second soak
+
+30 minutes of 40,000 records/s from 3,000 connections with 52 replacements, on the 32-core machine which was otherwise almost idle. A flush took 0.31 ms.
+All 72,080,838 records were saved and read back, with no refusal or failover. Peaks of each quarter:
+
+| Role | Resident MiB | Descriptors | Disk MiB |
+|---|---|---|---|
+| Primary | 354, 338, 337, 356 (370 between samples) | 3,045 to 3,046 | 449 |
+| Synchronous standby with the spare connections | 236, 238, 239, 239 | 3,037 | 449 to 451 |
+| The other synchronous standby | 170, 171, 172, 179 | 37 | 451 |
+| Async standby, the one that grew most | 161, 161, 162, 162 | 36 to 37 | 449 |
+| Witness, the one that grew most | 27.4, 28.5, 29.0, 29.3 | 46 to 51 | 0.1 to 0.2 |
+
+The 7 MiB that one standby gained in the last quarter were not examined. The primary used 3.1 cores and a synchronous standby 0.44, with every link through the emulator.
+The p50 was 1.7 ms, the p99 18.8 ms, and **the worst wait 294 ms**. The host stole 4.1% of the CPU time overall, but 10 to 29% in each half minute of the first four,
+up to 35% in 5 s, and 8 to 15% in the last two minutes.
+
+The soak did not record when that wait happened, so it now does, and two short ones followed.
+
+| Soak | Longest wait in a replacement, ms | Conditions |
+|---|---|---|
+| 26 replacements in 10 minutes, nearly back to back | 27 to 157, and **once 261** | The same disk. The project's CI was running on the machine. Steal was 1 to 3% around the 261. |
+| 8 in 93 s | 10 to 18 | A memory-backed disk, so only a diagnosis |
+
+That points to the one disk, which takes nine logs and the seeding, rather than to the change. It does not prove it.
+
+## The last commit
+
+Four commits followed 9e9af9f, chiefly one that reads a busy connection again without epoll. So three short runs were repeated on 912dc14 plus findings 3 and 4,
+at once on 12 cores, in memory. None violated a promise. The soak, the upgrades and the power losses were not repeated.
+
+| Run | Saved | Records read | Faults | Failovers |
+|---|---|---|---|---|
+| The harness, 1,000 records/s, seed 9501 | 94,726 | 2,849,148 | 201 | 13 |
+| The second checker | 228,126 | 11,746,145 | 39 episodes | 15 |
+| PostgreSQL 15, seed 9502 | 23,298 commits | 4 restores | 138, and 46 of the receiver | 10 |
+
+## Findings of the second check
+
+1. **Seed 9205 exceeded 200 ms in 2 of 24 async changes,** with waits of 220 and 223 ms. The second began before its change was requested. The 8 cores also ran the load generator.
+   The same load without any change or fault, on two such machines, had a longest wait of 149 and 181 ms in 100 s, and over 100 ms in about half and a tenth of the seconds.
+   So the machine leaves almost no margin, but the control did not itself pass 200 ms.
+2. **A wrong control.** `faults observe` at that load waited 2 to 6 s without any fault, with 9b176d4's nodes too. Its short timeouts are always on, which filled the 8 cores,
+   probably with the handshakes of HTTP clients that gave up. The control above has them off, as `faults run` has during a change.
+3. **The soak could not say when its worst wait happened.** It now reports the longest wait during and after each replacement.
+4. **`TestReadAhead` failed whenever the tests ran detached from a closed shell.** `ServeReadAhead` stopped once its session's leader was gone, which is right only under PostgreSQL.
+   The command now watches the session. The test failed before and passed after the change in such a session.
+5. Two single reports from other work did not recur: a `dev add` that hung (480 additions under load), and a failure of `go test -race ./client` (12 runs).
+   Not fixed: `dev add` does not notice if its process exits, and then waits for the join forever, which would look the same. That is from reading the code.
