@@ -177,19 +177,21 @@ The 7 MiB that one standby gained in the last quarter were not examined. The pri
 The p50 was 1.7 ms, the p99 18.8 ms, and **the worst wait 294 ms**. The host stole 4.1% of the CPU time overall, but 10 to 29% in each half minute of the first four,
 up to 35% in 5 s, and 8 to 15% in the last two minutes.
 
-The soak did not record when that wait happened, so it now does, and two short ones followed.
+The soak did not record when that wait happened, so it now does, and three short ones followed.
 
 | Soak | Longest wait in a replacement, ms | Conditions |
 |---|---|---|
 | 26 replacements in 10 minutes, nearly back to back | 27 to 157, and **once 261** | The same disk. The project's CI was running on the machine. Steal was 1 to 3% around the 261. |
 | 8 in 93 s | 10 to 18 | A memory-backed disk, so only a diagnosis |
+| 6 in 86 s, on the [last commit](#the-last-commit) | 21, 35, 191, 79, 130, 51; between them 11 to 31 | The same disk, a quiet machine, 1.8% steal |
 
-That points to the one disk, which takes nine logs and the seeding, rather than to the change. It does not prove it.
+**So the long waits come with the replacements, and only on the disk,** which takes nine logs. The cause is not known. Two untested suspects are the soak's deletion of the
+standby's 450 MiB on the shared file system, and the large writes with which a seeding standby flushes its backlog since 53583b9.
 
 ## The last commit
 
 Four commits followed 9e9af9f, chiefly one that reads a busy connection again without epoll. So three short runs were repeated on 912dc14 plus findings 3 and 4,
-at once on 12 cores, in memory. None violated a promise. The soak, the upgrades and the power losses were not repeated.
+at once on 12 cores, in memory. None violated a promise. The long soak, the upgrades and the power losses were not repeated.
 
 | Run | Saved | Records read | Faults | Failovers |
 |---|---|---|---|---|
