@@ -131,3 +131,26 @@ Of the primary's 2.5 cores, 29% writes replies, 17% reads and sequences requests
 asynchronous standbys, 15% is the flusher with its sends, and 4% serves the benchmark's own reader. A
 loopback `write` includes the client's receive path. io_uring could batch the replies, but container
 runtimes block it by default and it would need a second implementation beside it. It was not built.
+
+## Bulk: the link is the limit (a23aae7)
+
+With huge pages the floor's bandwidth rose from 2,390 to 5,100 MB/s, so batched writers, at 594,000 records/s, were no longer near the disk. A profile
+showed each link's sender about 90% busy in copying, AES and `write`. I split it in two (1dcb95d): one goroutine wrote a frame while the other encrypted the next.
+
+| Variant, 1 KiB in batches of 128 | Records/s | Seeding, MB/s |
+|---|---|---|
+| Before | 584,000, 616,000 | 703 |
+| Two goroutines for each sender | 632,000, 633,000 | 666 |
+
+So the receiver was the limit. After each 256 KiB it armed its socket again and waited for the loop to start a new goroutine, which is two wake-ups
+for 0.3 ms of work. Now a connection with input left keeps its goroutine. One run each, the first column without a reader:
+
+| Variant | Batches of 128 | 512 single appends in flight on 16 connections | 100 B, million/s |
+|---|---|---|---|
+| Before | 551,000 | 519,000 | 4.9 |
+| The receiver continues (kept) | 691,000 | 562,000 | 5.8 |
+| and two goroutines for each sender (removed by 912dc14) | 648,000 | 582,000 | 5.5 |
+
+Three more alternating rounds hit a contended host and ranged from 194,000 to 626,000. The full benchmark went from 594,000 (572,000–601,000) at a657609
+to 728,000 (696,000–735,000). The earlier run also had one client at 0.48 ms against a target of 0.47, and standby changes at 1.27 times the steady p99:
+both are near their limits. Sender and receiver are now both near one core, so more needs several connections for each standby.
