@@ -135,7 +135,7 @@ runtimes block it by default and it would need a second implementation beside it
 ## Bulk: the link is the limit (a23aae7)
 
 With huge pages the floor's bandwidth rose from 2,390 to 5,100 MB/s, so batched writers, at 594,000 records/s, were no longer near the disk. A profile
-showed each link's sender about 90% busy in copying, AES and `write`. I split it in two (1dcb95d): one goroutine wrote a frame while the other encrypted the next.
+of [seeding](seeding.md) had shown a link's sender about 90% busy in copying, AES and `write`. I split it in two (1dcb95d): one goroutine wrote a frame while the other encrypted the next.
 
 | Variant, 1 KiB in batches of 128 | Records/s | Seeding, MB/s |
 |---|---|---|

@@ -185,8 +185,11 @@ The soak did not record when that wait happened, so it now does, and three short
 | 8 in 93 s | 10 to 18 | A memory-backed disk, so only a diagnosis |
 | 6 in 86 s, on the [last commit](#the-last-commit) | 21, 35, 191, 79, 130, 51; between them 11 to 31 | The same disk, a quiet machine, 1.8% steal |
 
-**So the long waits come with the replacements, and only on the disk,** which takes nine logs. The cause is not known. Two untested suspects are the soak's deletion of the
-standby's 450 MiB on the shared file system, and the large writes with which a seeding standby flushes its backlog since 53583b9.
+**So the long waits come with the replacements, and only on the disk,** which takes nine logs. The suspects were the soak's deletion of the standby's 450 MiB on the
+shared file system, and the large writes with which a seeding standby flushes its backlog since 53583b9. A run with pauses between the steps separated them: in three replacements,
+every wait over 30 ms (34, 31 and 102 ms) came within 0.3 s of `dev wipe`, and none during a removal or an addition. An earlier such run, without timestamps, had three spikes too: 36, 121 and 91 ms.
+So the deletion, which on separate machines would not touch the primary's disk, is the likely cause of the 294 ms as well. That wait itself was not traced, and deleting 448 MiB of
+unrelated files written by `dd` showed no wait over 28 ms in three tries, so the mechanism is not known. The soak's workload was left as it is.
 
 ## The last commit
 
