@@ -40,7 +40,7 @@ linters:
               desc: use math/rand/v2
     errcheck:
       # Text goes to buffers whose Flush reports the error, or to stderr. Written files are
-      # closed through internal/vfs, whose errors stay checked.
+      # closed through internal/storage/vfs, whose errors stay checked.
       exclude-functions:
         - fmt.Fprint
         - fmt.Fprintf
@@ -51,7 +51,7 @@ linters:
         - (net.Conn).Close
         - (net.Listener).Close
         - (*crypto/tls.Conn).Close
-        - (*github.com/epochlog/epochlog/internal/transport.Conn).Close
+        - (*github.com/epochlog/epochlog/internal/network/transport.Conn).Close
     gocognit:
       min-complexity: 30
     misspell:

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/bench"
-	"github.com/epochlog/epochlog/internal/experiment"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/testenv"
+	"github.com/epochlog/epochlog/internal/lab/bench"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/lab/testenv"
 )
 
 // TestEverySystem checks that each driver stores and reads back records, and asserts no speed.

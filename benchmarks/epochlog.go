@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/bench"
-	"github.com/epochlog/epochlog/internal/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/bench"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 )
 
 // buildEpochlog builds the server in the parent module, with that module's dependencies.

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/epochlog/epochlog/internal/bench"
+	"github.com/epochlog/epochlog/internal/lab/bench"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/epochlog/epochlog/internal/bench"
+	"github.com/epochlog/epochlog/internal/lab/bench"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/epochlog/epochlog/internal/bench"
+	"github.com/epochlog/epochlog/internal/lab/bench"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/epochlog/epochlog/internal/bench"
+	"github.com/epochlog/epochlog/internal/lab/bench"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
 )
 
 var scenarioTitles = map[string]string{

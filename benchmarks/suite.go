@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/bench"
-	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/lab/bench"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
 )
 
 const (

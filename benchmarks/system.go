@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/epochlog/epochlog/internal/bench"
+	"github.com/epochlog/epochlog/internal/lab/bench"
 )
 
 // The systems, and the name under which the hardware's own figures are stored.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/epochlog/epochlog/internal/experiment"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
 )
 
 // maxIdleCores is what "near zero" means for all 14 processes together.

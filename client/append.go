@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/producer"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // refusalGrace is how long a canceled append waits for the answer of a primary

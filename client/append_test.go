@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/pki/pkitest"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 type outcome struct {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // Bounds is the readable range of the log: from FirstOffset up to, but not

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/epochlog/epochlog/internal/producer"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // Pipeline keeps many appends in flight. They are stored in the order of

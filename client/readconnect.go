@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (

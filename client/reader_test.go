@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 type readOutcome struct {

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/transport"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // idleStreamLifetime is how long a finished read's connection waits for the

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (

@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/httpapi"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/node"
+	"github.com/epochlog/epochlog/internal/node/httpapi"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/operations/provision"
 	"github.com/epochlog/epochlog/internal/portset"
-	"github.com/epochlog/epochlog/internal/provision"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 // runWithAdminClient adapts a command that administers the cluster of --context.

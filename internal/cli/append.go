@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/framing"
-	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/cli/framing"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/units"
 )
 

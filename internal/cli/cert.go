@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/provision"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/provision"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 )
 

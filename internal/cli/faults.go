@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/experiment"
-	"github.com/epochlog/epochlog/internal/faults"
-	"github.com/epochlog/epochlog/internal/history"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
+	"github.com/epochlog/epochlog/internal/lab/faults"
+	"github.com/epochlog/epochlog/internal/lab/history"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/wait"
 )

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/provision"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/operations/provision"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 type initReport struct {

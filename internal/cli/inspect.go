@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/units"
-	"github.com/epochlog/epochlog/internal/vfs"
-	"github.com/epochlog/epochlog/internal/wal"
 )
 
 func newInspectCommand() *cobra.Command {

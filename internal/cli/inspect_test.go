@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/wal"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 func TestInspectCommand(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS("../wal/testdata/v1")); err != nil {
+	if err := os.CopyFS(directory, os.DirFS("../storage/wal/testdata/v1")); err != nil {
 		t.Fatal(err)
 	}
 	check := func(expectedStatus int, expectedText string, arguments ...string) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/provision"
+	"github.com/epochlog/epochlog/internal/operations/provision"
 )
 
 // The systemd units in packaging/ name the same user and directory.

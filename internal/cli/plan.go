@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/witness"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/pgbridge"
+	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -21,7 +21,7 @@ func newPostgresCommand() *cobra.Command {
 }
 
 func newPostgresReceiveCommand() *cobra.Command {
-	var options pgbridge.ReceiveOptions
+	var options postgres.ReceiveOptions
 	command := &cobra.Command{
 		Use:   "receive",
 		Short: "Stream WAL into the log, as a synchronous standby",
@@ -40,7 +40,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 			}
 			defer logClient.Close()
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			return pgbridge.Receive(command.Context(), logClient, options)
+			return postgres.Receive(command.Context(), logClient, options)
 		},
 	}
 	flags := command.Flags()
@@ -52,7 +52,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 }
 
 func newPostgresTrimCommand() *cobra.Command {
-	source := pgbridge.Source{Timeout: 30 * time.Second}
+	source := postgres.Source{Timeout: 30 * time.Second}
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "trim BACKUP_DIRECTORY",
@@ -66,8 +66,8 @@ BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
 				return err
 			}
 			defer logClient.Close()
-			plan, err := pgbridge.PlanTrim(command.Context(), logClient, source, arguments[0])
-			if errors.Is(err, pgbridge.ErrMismatch) {
+			plan, err := postgres.PlanTrim(command.Context(), logClient, source, arguments[0])
+			if errors.Is(err, postgres.ErrMismatch) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
 				return err

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/pgbridge"
+	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -32,7 +32,7 @@ const (
 )
 
 func newPostgresRestoreCommand() *cobra.Command {
-	options := pgbridge.RestoreOptions{DataDirectory: ".", Source: pgbridge.Source{Timeout: 30 * time.Second}}
+	options := postgres.RestoreOptions{DataDirectory: ".", Source: postgres.Source{Timeout: 30 * time.Second}}
 	var isReadAhead bool
 	abort := func(err error) error { return withExitStatus(exitAbortRecovery, err) }
 	command := &cobra.Command{
@@ -57,8 +57,8 @@ During a recovery, a background process reads the following segments ahead.`,
 			}
 			debug.SetTraceback("crash") // A panic would otherwise exit with status 2.
 			options.StartReadAhead = func(listener *os.File) error { return startReadAhead(command, arguments, listener) }
-			err := runRestore(command, options, arguments, pgbridge.Restore)
-			if errors.Is(err, pgbridge.ErrNotFound) {
+			err := runRestore(command, options, arguments, postgres.Restore)
+			if errors.Is(err, postgres.ErrNotFound) {
 				return fmt.Errorf("%s is %w", arguments[0], err)
 			}
 			return abort(err)
@@ -76,9 +76,9 @@ During a recovery, a background process reads the following segments ahead.`,
 	return command
 }
 
-type restoreFunction func(ctx context.Context, logClient *client.Client, options pgbridge.RestoreOptions, name, path string) error
+type restoreFunction func(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error
 
-func runRestore(command *cobra.Command, options pgbridge.RestoreOptions, arguments []string, restore restoreFunction) error {
+func runRestore(command *cobra.Command, options postgres.RestoreOptions, arguments []string, restore restoreFunction) error {
 	if options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "" {
 		return errors.New("--allow-stale needs --node, and --node excludes --site")
 	}
@@ -95,14 +95,14 @@ func runRestore(command *cobra.Command, options pgbridge.RestoreOptions, argumen
 	return restore(command.Context(), logClient, options, arguments[0], arguments[1])
 }
 
-func serveReadAhead(ctx context.Context, logClient *client.Client, options pgbridge.RestoreOptions, name, path string) error {
+func serveReadAhead(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		waitForSessionEnd(ctx)
 		cancel()
 	}()
-	return pgbridge.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
+	return postgres.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
 }
 
 // waitForSessionEnd returns once the leader of this process's session has

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochlog/epochlog/internal/cli/profiling"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/httpapi"
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node"
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/profiling"
+	"github.com/epochlog/epochlog/internal/node/httpapi"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/witness"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/framing"
+	"github.com/epochlog/epochlog/internal/cli/framing"
 	"github.com/epochlog/epochlog/internal/units"
 )
 

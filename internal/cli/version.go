@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/wal"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochlog/epochlog/internal/admin"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func addWitnessFlags(command *cobra.Command) *topology.Witness {

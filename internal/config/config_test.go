@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const processText = `cluster = "C"

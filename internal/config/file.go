@@ -20,10 +20,10 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // FormatVersion is the version of all three file formats. A file without one has version 1.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Topology describes a cluster to create. LoadTopology permits missing addresses and a missing

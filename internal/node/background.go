@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wal"
 )
 
 const (

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // effects is the Server as the state machine sees it. Its methods are called

@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"github.com/epochlog/epochlog/internal/transport"
+	"github.com/epochlog/epochlog/internal/network/transport"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/vfs"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // faultyDisk can suspend or fail the writes of a log.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 const (

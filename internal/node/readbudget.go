@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/transport"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // deliveryTimeout is when a reader that takes no data loses its connection. A

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // sendPieceBytes bounds the output, and so the ciphertext, that a reader holds

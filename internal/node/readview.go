@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 

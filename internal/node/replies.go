@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // sessionsPerReplyWorker is the share that justifies one more goroutine: about

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
-	"github.com/epochlog/epochlog/internal/wal"
-	"github.com/epochlog/epochlog/internal/wire"
 )
 
 // The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and pauses

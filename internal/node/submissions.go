@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/node/replication"
 )
 
 // One acquisition of the state machine's mutex submits maxSubmitBytes, counting

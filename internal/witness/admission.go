@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // barrier is an entry that the leader proposed for one restarted witness.

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/vfs"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 var logEvents = flag.Bool("log-events", false, "print the witnesses' logs in simulated time")

@@ -15,10 +15,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/vfs"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // TickInterval is how often Core.Tick must be called. Ticks drive probes,

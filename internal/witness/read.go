@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 const (

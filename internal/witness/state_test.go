@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // newStateWithHistory returns the state after epochCount typical removals.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/epochlog/epochlog/internal/ids"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // A witness stores one file, a sequence of records:

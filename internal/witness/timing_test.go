@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 // The clock is simulated, so these bounds count round trips and timeouts, and

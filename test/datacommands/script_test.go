@@ -9,7 +9,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/testenv"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/lab/testenv"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/experiment"
-	"github.com/epochlog/epochlog/internal/history"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/experiment"
+	"github.com/epochlog/epochlog/internal/lab/history"
 )
 
 var fullLoad = flag.Bool("full-load", false, "run the demo at 40,000 records/s, and check its pauses")

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/admin"
-	"github.com/epochlog/epochlog/internal/linkemulator"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func TestPrimaryThatRestartsFromOldImageDoesNotResumeItsTerm(t *testing.T) {

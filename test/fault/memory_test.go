@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 func TestLargeRecordsCostThePrimaryNoMemoryForEachStandbyOrReader(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/admin"
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/linkemulator"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 func TestLagGrowsOnCutLinkAndStaysLowWhenIdle(t *testing.T) {

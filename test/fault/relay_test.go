@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/admin"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 // awaitRelay waits until one of names feeds the others, and they have stored

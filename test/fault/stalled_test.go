@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 func TestStalledReadersCostThePrimaryBoundedMemoryAndStopNoOne(t *testing.T) {

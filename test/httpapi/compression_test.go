@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 func TestCompressionShrinksOnlyTheCopyForAnotherSite(t *testing.T) {

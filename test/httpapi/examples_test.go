@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/testenv"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/testenv"
+	"github.com/epochlog/epochlog/internal/network/pki"
 )
 
 func TestCurlExample(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 func TestRetryIsStoredOnceAcrossFailover(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/linkemulator"
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/testenv"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/lab/testenv"
+	"github.com/epochlog/epochlog/internal/network/pki"
 )
 
 // startHAProxy runs the sample configuration with the cluster's addresses.

@@ -12,15 +12,15 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/pki"
-	"github.com/epochlog/epochlog/internal/pki/pkitest"
-	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/require"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/transport"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // The expected access is written out here, and derived from nothing that the
@@ -76,7 +76,7 @@ func (a access) listTargets() map[string][]pki.Role {
 // Package httpapi tests that openapi.yaml has every route.
 func TestAccessTableHasEveryRoute(t *testing.T) {
 	var document struct{ Paths map[string]map[string]any }
-	require.NoError(t, yaml.Unmarshal([]byte(readRepositoryFile(t, "internal/httpapi/openapi.yaml")), &document))
+	require.NoError(t, yaml.Unmarshal([]byte(readRepositoryFile(t, "internal/node/httpapi/openapi.yaml")), &document))
 	var expected []string
 	for path, operations := range document.Paths {
 		for method := range operations {

@@ -19,7 +19,7 @@ func listPackages(t *testing.T, field string, patterns ...string) map[string][]s
 	command := exec.Command("go", append([]string{"list", "-f", `{{.ImportPath}} {{join .` + field + ` " "}}`}, patterns...)...)
 	command.Dir = "../.."
 	output, err := command.Output()
-	if err != nil || !strings.Contains(string(output), modulePrefix+"internal/ids") {
+	if err != nil || !strings.Contains(string(output), modulePrefix+"internal/protocol/ids") {
 		t.Fatalf("go list printed %q, %v", output, err)
 	}
 	packages := map[string][]string{}
@@ -67,11 +67,11 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 }
 
 func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
-	forbidden := []string{"context", "crypto/rand", "math/rand/v2", "net", "os", "internal/transport", "internal/wait"}
-	for name, imports := range listPackages(t, "Imports", "./internal/replication", "./internal/producer", "./internal/topology") {
+	forbidden := []string{"context", "crypto/rand", "math/rand/v2", "net", "os", "internal/network/transport", "internal/wait"}
+	for name, imports := range listPackages(t, "Imports", "./internal/node/replication", "./internal/protocol/producer", "./internal/protocol/topology") {
 		for _, imported := range imports {
 			// Package topology uses net to parse addresses.
-			if slices.Contains(forbidden, imported) && (name != "internal/topology" || imported != "net") {
+			if slices.Contains(forbidden, imported) && (name != "internal/protocol/topology" || imported != "net") {
 				t.Errorf("%s imports %s, which the simulator cannot control", name, imported)
 			}
 		}
@@ -80,8 +80,8 @@ func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 
 func TestClientImportsNoServerPackage(t *testing.T) {
 	permitted := []string{
-		"internal/config", "internal/ids", "internal/pki", "internal/producer", "internal/record",
-		"internal/topology", "internal/transport", "internal/units", "internal/wait", "internal/wire",
+		"internal/config", "internal/protocol/ids", "internal/network/pki", "internal/protocol/producer", "internal/protocol/record",
+		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/wait", "internal/protocol/wire",
 	}
 	rowIndexes := readTableRows(t)
 	for _, imported := range listPackages(t, "Deps", "./client")["client"] {

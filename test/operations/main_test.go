@@ -5,8 +5,8 @@ package operations
 import (
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

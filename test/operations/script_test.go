@@ -11,7 +11,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
 // TestScripts gives each cluster a stopped spare node east-2 and a stopped spare

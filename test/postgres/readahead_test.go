@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/clustertest"
-	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 // awaitReadAhead waits until the fixture has expectedCount read-ahead processes,

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 // TestPostgresRestore is the bridge's promise: whatever happens to the log and

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
-	"github.com/epochlog/epochlog/internal/devcluster"
-	"github.com/epochlog/epochlog/internal/faults"
-	"github.com/epochlog/epochlog/internal/require"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/faults"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 var (

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/producer"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // checkSavedRecords maps the records of a newly saved batch back to their calls.

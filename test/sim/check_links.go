@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // checkFrame runs when a frame is sent. A relay stays within its site,

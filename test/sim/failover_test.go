@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/producer"
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 func TestMainSiteLossWaitsForTheOperator(t *testing.T) {

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // The fault model limits only the faults that destroy acknowledged data: an

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // action is a fault, or something that an operator does.

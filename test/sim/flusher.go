@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wal"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // flusher runs Log.Flush as a coroutine that is suspended in each sync, so

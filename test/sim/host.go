@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // startTime is the true wall clock at simulated time zero.

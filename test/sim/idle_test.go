@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
+	"github.com/epochlog/epochlog/internal/node/replication"
 )
 
 func TestIdleNodesSkipTicksUntilAnAppendArrives(t *testing.T) {

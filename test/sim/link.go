@@ -4,8 +4,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // linkEnd carries one end of a replication link, as encoded frames.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestRemovedStandbyHoldsNoLogAfterFailover(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/ids"
-	"github.com/epochlog/epochlog/internal/record"
-	"github.com/epochlog/epochlog/internal/replication"
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // reader follows the log from node to node, as the client's reader does. It

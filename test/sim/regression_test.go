@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Random seeds found these cases. A seed stops replaying when the code changes,

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/record"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
 // countCheckpointProducers reads the last checkpoint of the saved log.

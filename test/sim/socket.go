@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/wire"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // maxTransferTime keeps a slow link from outlasting its fault by much.

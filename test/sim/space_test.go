@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/topology"
-	"github.com/epochlog/epochlog/internal/vfs"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // fillToReserve is another program that takes the free space and a little of the reserve.

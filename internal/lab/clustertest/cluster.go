@@ -1,0 +1,178 @@
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+)
+
+const (
+	// SegmentBytes is the segment size of test clusters, which keeps them small.
+	SegmentBytes = 1 << 20
+
+	dumpedLineCount = 60
+	pollInterval    = 50 * time.Millisecond
+)
+
+// Cluster is a cluster of real processes that ends with its test. A process
+// that exits by itself fails the test, and a failed test shows the logs.
+type Cluster struct {
+	*devcluster.Cluster
+	// AllowCrashes permits processes to exit by themselves.
+	AllowCrashes bool
+
+	t testing.TB
+}
+
+// NewStableTopology returns the small topology for a test that names the role of
+// a standby. A synchronous standby is replaced if it is killed, but not if the
+// machine delays it.
+func NewStableTopology() *config.Topology {
+	topology := devcluster.NewSmallTopology()
+	topology.Policy.SyncTimeout = time.Minute
+	return topology
+}
+
+// Start starts a cluster and waits until it is healthy. A nil topology means
+// devcluster.NewSmallTopology.
+func Start(t testing.TB, topology *config.Topology) *Cluster {
+	t.Helper()
+	return StartWithExecutable(t, topology, GetBinary(t))
+}
+
+// StartWithExecutable is Start with a wrapper around the binary.
+func StartWithExecutable(t testing.TB, topology *config.Topology, executable string) *Cluster {
+	t.Helper()
+	if topology == nil {
+		topology = devcluster.NewSmallTopology()
+	}
+	topology.Policy.SegmentBytes = min(topology.Policy.SegmentBytes, SegmentBytes)
+	opened, err := devcluster.Open(devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := &Cluster{Cluster: opened, t: t}
+	t.Cleanup(cluster.finish)
+	cluster.AwaitHealthy()
+	return cluster
+}
+
+func (c *Cluster) finish() {
+	if crashes := c.ListCrashes(); len(crashes) > 0 && !c.AllowCrashes {
+		c.t.Errorf("processes crashed:\n%s", strings.Join(crashes, "\n"))
+	}
+	if c.t.Failed() {
+		c.t.Logf("status: %v", c.Run("", "status"))
+		c.t.Logf("history: %v", c.Run("", "history"))
+		for _, process := range c.ListProcesses() {
+			content, _ := os.ReadFile(c.GetLogPath(process.Name))
+			lines := slices.Collect(strings.Lines(string(content)))
+			c.t.Logf("log of %s (%s):\n%s", process.Name, process.State, strings.Join(lines[max(0, len(lines)-dumpedLineCount):], ""))
+		}
+	}
+	c.Close()
+}
+
+// Must fails the test if err is not nil.
+func (c *Cluster) Must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// NewContext returns a context that ends after Timeout, or with the test.
+func (c *Cluster) NewContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// NewClient returns a client with the administrator's certificate.
+func (c *Cluster) NewClient() *client.Client {
+	c.t.Helper()
+	created, err := devcluster.NewClient(c.GetDirectory())
+	c.Must(err)
+	c.t.Cleanup(created.Close)
+	return created
+}
+
+// Run runs an epochlog command against the cluster.
+func (c *Cluster) Run(stdin string, arguments ...string) Result {
+	c.t.Helper()
+	return RunBinary(c.t, c.GetDirectory(), stdin, append([]string{"--context", c.GetContextPath()}, arguments...)...)
+}
+
+// MustRun is Run for a command that must succeed. It returns stdout.
+func (c *Cluster) MustRun(stdin string, arguments ...string) string {
+	c.t.Helper()
+	result := c.Run(stdin, arguments...)
+	if result.Status != 0 {
+		c.t.Fatalf("epochlog %q: %v", arguments, result)
+	}
+	return result.Stdout
+}
+
+// GetStatus returns the cluster's status.
+func (c *Cluster) GetStatus() *admin.Status {
+	c.t.Helper()
+	status, err := c.GetAdmin().GetStatus(c.NewContext())
+	c.Must(err)
+	return status
+}
+
+// AwaitHealthy waits until every member and witness works.
+func (c *Cluster) AwaitHealthy() *admin.Status {
+	c.t.Helper()
+	status, err := c.WaitUntilHealthy(c.NewContext())
+	c.Must(err)
+	return status
+}
+
+// AwaitStatus waits until isDone accepts a status. It may be offered a partial
+// one, in which processes that have not answered yet are unreachable.
+func (c *Cluster) AwaitStatus(description string, isDone func(*admin.Status) bool) *admin.Status {
+	c.t.Helper()
+	status, err := c.GetAdmin().WaitUntil(c.NewContext(), isDone)
+	if err != nil {
+		c.t.Fatalf("wait until %s: %v", description, err)
+	}
+	return status
+}
+
+// AwaitFullStatus is AwaitStatus without partial statuses. A frozen process
+// makes each poll take a second.
+func (c *Cluster) AwaitFullStatus(description string, isDone func(*admin.Status) bool) (status *admin.Status) {
+	c.t.Helper()
+	WaitUntil(c.t, func() (err error) {
+		if status, err = c.GetAdmin().GetStatus(c.t.Context()); err == nil && isDone(status) {
+			return nil
+		}
+		return errors.Join(errors.New("not true yet: "+description), err)
+	})
+	return status
+}
+
+// WaitUntil polls findProblem until it returns nil, and fails the test with its
+// last result after Timeout.
+func WaitUntil(t testing.TB, findProblem func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(pollInterval) {
+		err := findProblem()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", Timeout, err)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/history"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// maxTailDuration is how long an HTTP tail stays on one node.
+const maxTailDuration = 2 * time.Second
+
+// httpCursor is what an HTTP reader needs in order to resume on another node.
+type httpCursor struct {
+	readCursor
+	lastTerm ids.Term
+}
+
+func (s *Session) startHTTPReaders(ctx context.Context) {
+	c := s.newHTTPClient()
+	context.AfterFunc(ctx, c.close)
+	tail := httpCursor{readCursor: readCursor{next: s.startOffset}}
+	s.repeatOnRandomNodes(ctx, maxTailDuration, func(ctx context.Context, node, address string) {
+		c.readStream(ctx, node, address, &tail, url.Values{"follow": {"true"}})
+	})
+	s.repeatOnRandomNodes(ctx, probeTimeout, c.readRange)
+	s.repeatOnRandomNodes(ctx, probeTimeout, c.readOwnWrite)
+	s.repeatOnRandomNodes(ctx, probeTimeout, c.querySavedOffset)
+}
+
+// readStream records one stream, and returns whether it had an "end" line.
+func (c *httpClient) readStream(ctx context.Context, node, address string, cursor *httpCursor, query url.Values) (isComplete bool) {
+	checker := c.session.checker
+	if !cursor.isReleased {
+		query["from"], query["previous_term"] = formatParameter(cursor.next), formatParameter(cursor.lastTerm)
+	}
+	call := checker.BeginCall()
+	response, err := c.sendRequest(ctx, address, httpRequest{path: "/v1/records", query: query})
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	for decoder, isFirst := json.NewDecoder(response.Body), true; ; isFirst = false {
+		var line httpReply
+		if decoder.Decode(&line) != nil {
+			return false
+		}
+		switch {
+		case line.Code == "released":
+			cursor.isReleased = true
+		case line.Code == "diverged":
+			checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("an HTTP read of %s: %s", node, line.Message))
+		case line.Type == "record":
+			c.session.recordRead(&cursor.readCursor, node, line.Offset, line.Base64)
+			c.session.httpRecordCount.Add(1)
+			cursor.lastTerm = line.Term
+		case line.Type == "progress" && isFirst && line.Lag.Seconds != nil:
+			// Only the first line is known to be newer than the call.
+			checker.RecordFreshRead(call, node, time.Duration(*line.Lag.Seconds*float64(time.Second)), line.SavedOffset)
+		case line.Type == "end":
+			_, _ = io.Copy(io.Discard, response.Body) // so that the connection is reused
+			return true
+		}
+	}
+}
+
+// readRange asks for a saved range with min_offset, and expects all of it.
+func (c *httpClient) readRange(ctx context.Context, node, address string) {
+	from, count := c.session.pickSavedRange()
+	if count == 0 {
+		return
+	}
+	cursor := httpCursor{readCursor: readCursor{next: from}}
+	if c.readStream(ctx, node, address, &cursor, url.Values{"count": formatParameter(count), "min_offset": formatParameter(from + count - 1)}) {
+		var err error
+		if cursor.next != from+count {
+			err = fmt.Errorf("an HTTP read of %s from offset %d ended at %d, expected %d", node, from, cursor.next, from+count)
+		}
+		c.session.checker.RecordCheck(history.PromiseReadsArePrefix, err)
+	}
+}
+
+// readOwnWrite fetches the newest saved record by its offset.
+func (c *httpClient) readOwnWrite(ctx context.Context, node, address string) {
+	floor := c.session.checker.GetFloor()
+	if floor == c.session.startOffset {
+		return
+	}
+	offset := floor - 1
+	response, err := c.sendRequest(ctx, address, httpRequest{path: fmt.Sprint("/v1/records/", offset), query: url.Values{"min_offset": formatParameter(offset)}})
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	switch data, err := io.ReadAll(response.Body); {
+	case err == nil && response.StatusCode == http.StatusOK:
+		c.session.checker.RecordRead(node, offset, offset, data)
+		c.session.httpRecordCount.Add(1)
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		c.session.checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("%s denies the saved offset %d despite min_offset: %s", node, offset, data))
+	}
+}
+
+// querySavedOffset asks any node, or the one that is primary now, and so also
+// one that has been deposed without knowing it.
+func (c *httpClient) querySavedOffset(ctx context.Context, _, address string) {
+	if rand.N(2) == 0 {
+		address = c.session.getPrimaryAddress()
+	}
+	call := c.session.checker.BeginCall()
+	if status, reply := c.fetchReply(ctx, address, httpRequest{path: "/v1/bounds"}); status == http.StatusOK {
+		c.session.checker.RecordSavedOffset(call, reply.SavedOffset)
+	}
+}

@@ -1,0 +1,109 @@
+// Package history records what clients and operators observe of a cluster, and
+// checks it against each of the service's promises.
+//
+// Client calls are checked as they return, in constant time. Every record is
+// unique and a result names its offset, so the only possible linearization is
+// the order of offsets. It respects real time exactly if no call returns an
+// offset below the floor: the highest saved offset that any call had returned
+// when this one began. The tests compare that rule with porcupine's search.
+//
+// The package does no network I/O and shares no logic with the servers.
+package history
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Options configures a Checker.
+type Options struct {
+	// Directory holds two unlinked files that grow by 16 bytes for each record.
+	Directory string
+	// StartOffset is the saved offset before the run. The run must be the only
+	// writer from there on.
+	StartOffset ids.Offset
+	// MaxPause is the longest wait that an async change may cause.
+	MaxPause time.Duration
+	// ExternalFaults means that faults happen without RecordFault, so the checks
+	// that ask whether an event had a cause are skipped.
+	ExternalFaults bool
+	// ExternalWriter means that appends happen without BeginAppend, so the checks
+	// that need their records or their results are skipped.
+	ExternalWriter bool
+}
+
+// Checker checks one run. It is safe for concurrent use.
+type Checker struct {
+	options Options
+	runID   uint64
+
+	mutex  sync.Mutex
+	report Report
+	// floor is the highest saved offset that any returned call has proved.
+	floor ids.Offset
+	// lastNumber and lastSavedNumber are the latest append that was called, and
+	// the latest that was acknowledged. Numbers start at 1.
+	lastNumber, lastSavedNumber uint64
+	offsets, appends            *table
+	// failedPipelines holds the append numbers of each, in order of submission.
+	failedPipelines [][]uint64
+
+	timeline timeline
+	cluster  clusterState
+}
+
+// NewChecker returns a Checker, which Finish releases.
+func NewChecker(options Options) (*Checker, error) {
+	offsets, err := newTable(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	appends, err := newTable(options.Directory)
+	if err != nil {
+		return nil, errors.Join(err, offsets.close())
+	}
+	return &Checker{
+		options: options, runID: rand.Uint64(), report: newReport(), floor: options.StartOffset,
+		offsets: offsets, appends: appends, cluster: newClusterState(),
+	}, nil
+}
+
+// GetFloor returns the highest saved offset that any returned call has proved.
+func (c *Checker) GetFloor() ids.Offset {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.floor
+}
+
+// IsPassing reports whether no promise has been violated so far.
+func (c *Checker) IsPassing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.report.IsPassing()
+}
+
+// RecordCheck records a check that the caller made itself.
+func (c *Checker) RecordCheck(promise Promise, failure error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.check(promise, failure == nil, "%v", failure)
+}
+
+// Finish makes the checks that need the whole run, and returns the report. The
+// caller must first have read the log from firstRetained to its end. An error
+// means that the checker itself failed.
+func (c *Checker) Finish(firstRetained ids.Offset) (*Report, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.checkEpochs()
+	if !c.options.ExternalWriter {
+		c.checkOffsets(firstRetained)
+		c.checkFailedPipelines()
+		c.checkAsyncChanges()
+	}
+	return &c.report, errors.Join(c.offsets.close(), c.appends.close())
+}

@@ -1,0 +1,48 @@
+// Package pkitest issues in-memory credentials for tests.
+package pkitest
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Authority is the authority of a new cluster. Its methods fail the test on an error.
+type Authority struct {
+	Cluster ids.ClusterID
+
+	t         testing.TB
+	authority *pki.Authority
+}
+
+// NewAuthority returns the authority of a cluster with a random ID.
+func NewAuthority(t testing.TB) *Authority {
+	t.Helper()
+	cluster := ids.NewClusterID()
+	authority, err := pki.NewAuthority(cluster)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Authority{Cluster: cluster, t: t, authority: authority}
+}
+
+// IssueBundle returns a new key and certificate. A server's is valid for 127.0.0.1.
+func (a *Authority) IssueBundle(role pki.Role, name string) pki.Bundle {
+	a.t.Helper()
+	bundle, err := a.authority.Issue(pki.Request{Role: role, Name: name, Hosts: []string{"127.0.0.1"}})
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	return bundle
+}
+
+// IssueCredentials returns the credentials of a new bundle.
+func (a *Authority) IssueCredentials(role pki.Role, name string) *pki.Credentials {
+	a.t.Helper()
+	credentials, err := pki.NewCredentials(a.IssueBundle(role, name))
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	return credentials
+}

@@ -1,0 +1,82 @@
+package pki
+
+import (
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// revocationList holds the revocations, and the open connections that a later one must close.
+// One mutex covers both, so no connection is admitted between a revocation and its sweep.
+type revocationList struct {
+	mutex       sync.Mutex
+	revocations []topology.Revocation
+	connections map[io.Closer]*Identity
+}
+
+// SetRevocations replaces the revocations, and closes the tracked connections that they cover.
+func (c *Credentials) SetRevocations(revocations []topology.Revocation) {
+	for _, connection := range c.revocations.replaceRevocations(revocations) {
+		_ = connection.Close()
+	}
+}
+
+// TrackPeer refuses a revoked peer with a *wire.Error. Otherwise it arranges for connection to
+// be closed if the peer is revoked before UntrackPeer is called.
+func (c *Credentials) TrackPeer(connection io.Closer, peer *Identity) error {
+	list := &c.revocations
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if err := checkRevocations(list.revocations, peer); err != nil {
+		return err
+	}
+	if list.connections == nil {
+		list.connections = map[io.Closer]*Identity{}
+	}
+	list.connections[connection] = peer
+	return nil
+}
+
+// UntrackPeer forgets a connection. It does nothing if the connection is not tracked.
+func (c *Credentials) UntrackPeer(connection io.Closer) {
+	c.revocations.mutex.Lock()
+	defer c.revocations.mutex.Unlock()
+	delete(c.revocations.connections, connection)
+}
+
+func (l *revocationList) replaceRevocations(revocations []topology.Revocation) (revoked []io.Closer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// This runs at every epoch, so connections are checked against new revocations only.
+	added := slices.DeleteFunc(slices.Clone(revocations), func(revocation topology.Revocation) bool {
+		return slices.Contains(l.revocations, revocation)
+	})
+	l.revocations = slices.Clone(revocations)
+	if len(added) == 0 {
+		return nil
+	}
+	for connection, peer := range l.connections {
+		if checkRevocations(added, peer) != nil {
+			revoked = append(revoked, connection)
+		}
+	}
+	return revoked
+}
+
+func (l *revocationList) checkIdentity(peer Identity) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return checkRevocations(l.revocations, &peer)
+}
+
+func checkRevocations(revocations []topology.Revocation, peer *Identity) error {
+	for _, revocation := range revocations {
+		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.IssuedAt.Before(revocation.IssuedBefore) {
+			return wire.NewError(wire.CodeForbidden, "the certificate of %s %s (serial %s) is revoked", peer.Role, peer.Name, peer.Serial)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// meshPair is a witness's mesh that sends to a node's.
+type meshPair struct {
+	receiver     *testServer
+	dialer       *Dialer
+	sender       *Mesh
+	senderLog    logBuffer
+	received     chan receivedPoll
+	refusedCount atomic.Int64
+}
+
+type receivedPoll struct {
+	peer  wire.Peer
+	epoch ids.Epoch
+}
+
+func startMeshPair(t *testing.T) *meshPair {
+	t.Helper()
+	pair := &meshPair{receiver: newTestServer(t, pkitest.NewAuthority(t)), received: make(chan receivedPoll, 10_000)}
+	inbound := NewMesh(nil, MeshHandlers{Logger: pair.receiver.Logger, Receive: func(peer wire.Peer, message *wire.Control) {
+		pair.received <- receivedPoll{peer: peer, epoch: message.Poll.Epoch}
+	}})
+	t.Cleanup(inbound.Close)
+	pair.receiver.Services[wire.ServiceControl] = inbound.ServeConn
+	pair.dialer = pair.receiver.start(t).newDialer(pki.RoleWitness, "witness-1")
+	pair.dialer.Address = "127.0.0.1:7401"
+	pair.sender = NewMesh(pair.dialer, MeshHandlers{
+		Refused: func(wire.Endpoint) { pair.refusedCount.Add(1) }, Logger: slog.New(slog.NewTextHandler(&pair.senderLog, nil)),
+	})
+	t.Cleanup(pair.sender.Close)
+	return pair
+}
+
+func (p *meshPair) sendPoll(epoch ids.Epoch) {
+	p.sender.Send(p.receiver.endpoint, &wire.Control{Poll: &wire.Poll{Epoch: epoch}})
+}
+
+// deliverPoll repeats a message until it arrives.
+func (p *meshPair) deliverPoll(t *testing.T, epoch ids.Epoch) {
+	t.Helper()
+	require.WaitUntil(t, testTimeout, "a message arrives", func() bool {
+		p.sendPoll(epoch)
+		for len(p.received) > 0 {
+			if (<-p.received).epoch == epoch {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestMeshDeliversInOrderWithTheAuthenticatedPeer(t *testing.T) {
+	pair := startMeshPair(t)
+	for epoch := range ids.Epoch(100) {
+		pair.sendPoll(epoch)
+	}
+	peer := wire.Peer{Endpoint: wire.Endpoint{Name: "witness-1", Address: "127.0.0.1:7401"}, IsWitness: true, Certificate: pair.dialer.Credentials.GetIdentity().Serial}
+	require.WaitUntil(t, testTimeout, "every message arrives", func() bool { return len(pair.received) == 100 })
+	for epoch := range ids.Epoch(100) {
+		if actual, expected := <-pair.received, (receivedPoll{peer, epoch}); actual != expected {
+			t.Fatalf("received %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func TestMeshReportsAStoppedPeerUnaskedAndReconnects(t *testing.T) {
+	pair := startMeshPair(t)
+	pair.deliverPoll(t, 1)
+	if count := pair.refusedCount.Load(); count != 0 {
+		t.Fatalf("%d refusals from a running peer", count)
+	}
+	pair.receiver.stop()
+	require.WaitUntil(t, testTimeout, "refusals repeat", func() bool { return pair.refusedCount.Load() >= 3 })
+	pair.receiver.start(t)
+	pair.deliverPoll(t, 2)
+}
+
+func TestMeshLogsARefusalOnce(t *testing.T) {
+	pair := startMeshPair(t)
+	pair.dialer.Cluster = "OTHER"
+	pair.sendPoll(1)
+	require.WaitUntil(t, testTimeout, "the dial repeats", func() bool { return strings.Count(pair.receiver.log.String(), "expects cluster") >= 3 })
+	if log := pair.senderLog.String(); strings.Count(log, "expects cluster") != 1 || pair.refusedCount.Load() != 0 {
+		t.Errorf("expected one log line and no Refused event, actual log:\n%s", log)
+	}
+}
+
+func TestMeshRefusesAMalformedMessage(t *testing.T) {
+	pair := startMeshPair(t)
+	conn, err := pair.receiver.connect(t, pair.dialer, wire.ServiceControl)
+	require.NoError(t, err)
+	requireRefusal(t, exchangeMessage(conn, rawFrame("\x01\x00\x00\x00\x04[")), wire.CodeMalformed, "wire.Control")
+	pair.deliverPoll(t, 1)
+}
+
+func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
+	t.Parallel()
+	pair := startMeshPair(t)
+	emulator := startFakeEmulator(t, emulatorConnected)
+	pair.dialer.LinkEmulator = emulator.address
+	pair.deliverPoll(t, 1)
+
+	// Connections opened before or during the partition stay silent forever.
+	emulator.generation.Add(1)
+	emulator.isPartitioned.Store(true)
+	for epoch := range ids.Epoch(10 * maxQueuedFrames) {
+		pair.sendPoll(1000 + epoch) // Must not block.
+	}
+	require.WaitUntil(t, testTimeout, "the mesh dials beside a hung dial", func() bool { return emulator.dialCount.Load() >= 3 })
+	emulator.isPartitioned.Store(false)
+	pair.deliverPoll(t, 2)
+	if count := pair.refusedCount.Load(); count != 0 {
+		t.Errorf("a partition caused %d refusals, which witnesses take as proof of a crash", count)
+	}
+}
+
+// No later message reveals the loss of one that was written after a keepalive.
+func TestMeshReplacesAConnectionThatLostItsLastMessage(t *testing.T) {
+	t.Parallel()
+	pair := startMeshPair(t)
+	emulator := startFakeEmulator(t, emulatorConnected)
+	pair.dialer.LinkEmulator = emulator.address
+	pair.deliverPoll(t, 1)
+	time.Sleep(3*keepaliveInterval + minSilenceTimeout)
+	require.Equal(t, "dials of an idle link", emulator.dialCount.Load(), 1)
+
+	pair.deliverPoll(t, 2)
+	emulator.generation.Add(1)
+	pair.sendPoll(3)
+	require.WaitUntil(t, testTimeout, "the mesh dials again", func() bool { return emulator.dialCount.Load() > 1 })
+}
+
+func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
+	t.Parallel()
+	pair := startMeshPair(t)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	pair.sender.Send(wire.Endpoint{Name: "slow", Address: listener.Addr().String()}, &wire.Control{})
+	first, err := listener.Accept()
+	require.NoError(t, err)
+	defer first.Close()
+	require.NoError(t, listener.SetDeadline(time.Now().Add(3*hedgeInterval)))
+	if second, err := listener.Accept(); err == nil {
+		second.Close()
+		t.Error("the mesh opened a second connection during the first handshake")
+	}
+}
+
+func TestOnlyTheTargetsRefusalIsECONNREFUSED(t *testing.T) {
+	server := startTestServer(t)
+	dialer := server.newDialer(pki.RoleNode, "main-2")
+	dialThrough := func(emulator string) error {
+		dialer.LinkEmulator = emulator
+		_, err := server.connect(t, dialer, wire.ServiceControl)
+		return err
+	}
+	require.NoError(t, dialThrough(startFakeEmulator(t, emulatorDirect).address))
+	if err := dialThrough(startFakeEmulator(t, emulatorRefused).address); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("error is %v, expected ECONNREFUSED", err)
+	}
+	stopped := startFakeEmulator(t, emulatorConnected)
+	stopped.listener.Close()
+	if err := dialThrough(stopped.address); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("error is %v without an emulator, expected one that is not ECONNREFUSED", err)
+	}
+}
+
+func TestCancellationEndsAHungDial(t *testing.T) {
+	server, emulator := startTestServer(t), startFakeEmulator(t, emulatorConnected)
+	emulator.isPartitioned.Store(true)
+	for _, proxy := range []string{"", emulator.address} {
+		dialer := server.newDialer(pki.RoleWriter, "app")
+		dialer.LinkEmulator = proxy
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		if _, err := dialer.Dial(ctx, wire.Endpoint{Address: emulator.address}, wire.ServiceClient); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("error is %v, expected the context's", err)
+		}
+		cancel()
+	}
+}
+
+// fakeEmulator speaks the link emulator's protocol, with a fixed reply.
+type fakeEmulator struct {
+	listener      net.Listener
+	address       string
+	isPartitioned atomic.Bool
+	// generation silences the existing connections when it changes.
+	generation, dialCount atomic.Int64
+	goroutines            sync.WaitGroup
+}
+
+func startFakeEmulator(t *testing.T, reply byte) *fakeEmulator {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	emulator := &fakeEmulator{listener: listener, address: listener.Addr().String()}
+	context.AfterFunc(t.Context(), func() { listener.Close() })
+	t.Cleanup(emulator.goroutines.Wait)
+	emulator.goroutines.Go(func() {
+		for {
+			source, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			context.AfterFunc(t.Context(), func() { source.Close() })
+			emulator.dialCount.Add(1)
+			if !emulator.isPartitioned.Load() {
+				emulator.goroutines.Go(func() { emulator.relayConnection(t.Context(), source, reply) })
+			}
+		}
+	})
+	return emulator
+}
+
+func (e *fakeEmulator) relayConnection(ctx context.Context, source net.Conn, reply byte) {
+	address, _ := bufio.NewReader(source).ReadString('\n')
+	if _, err := source.Write([]byte{reply}); err != nil || reply != emulatorConnected {
+		return
+	}
+	target, err := net.Dial("tcp", strings.TrimSpace(address))
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { target.Close() })
+	generation := e.generation.Load()
+	forward := func(to io.Writer, from io.Reader) {
+		buffer := make([]byte, 4096)
+		for count, err := from.Read(buffer); err == nil && generation == e.generation.Load(); count, err = from.Read(buffer) {
+			_, _ = to.Write(buffer[:count])
+		}
+	}
+	e.goroutines.Go(func() { forward(target, source) })
+	forward(source, target)
+}

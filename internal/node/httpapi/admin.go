@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// clusterMember is what data nodes and witnesses have in common.
+type clusterMember interface {
+	GetConfiguration() *topology.Configuration
+	GetCredentials() *pki.Credentials
+}
+
+// clusterAPI serves the administration routes that every process has.
+type clusterAPI struct {
+	self clusterMember
+	name string
+	// client reaches the other processes under this one's certificate.
+	client *admin.Client
+	// describeSelf fills in the part of a ProcessStatus that depends on the kind
+	// of process.
+	describeSelf func(context.Context, *admin.ProcessStatus)
+}
+
+func newClusterAPI(self clusterMember, process *config.Process, describeSelf func(context.Context, *admin.ProcessStatus)) *clusterAPI {
+	dialer := &transport.Dialer{Credentials: self.GetCredentials(), Cluster: process.Cluster, LinkEmulator: process.LinkEmulator}
+	client := admin.NewClientWithHTTP(dialer.NewHTTPClient(), process.Cluster, process.Witnesses)
+	return &clusterAPI{self: self, name: process.Name, client: client, describeSelf: describeSelf}
+}
+
+func (a *clusterAPI) listRoutes() []route {
+	return []route{
+		{http.MethodGet, admin.PathProcess, roleAny, a.handleGetProcess},
+		{http.MethodGet, admin.PathStatus, pki.RoleMonitor, a.handleGetStatus},
+		{http.MethodGet, admin.PathCheck, pki.RoleMonitor, a.handleCheck},
+		{http.MethodGet, admin.PathConfiguration, pki.RoleMonitor, a.handleGetConfiguration},
+	}
+}
+
+func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.Request) error {
+	query := newQuery(request, "known_epoch")
+	knownEpoch := ids.Epoch(query.getUint("known_epoch"))
+	if query.err != nil {
+		return query.err
+	}
+	status := &admin.ProcessStatus{Name: a.name, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
+	a.describeSelf(request.Context(), status)
+	// Read last, so that it is no older than the epoch in the rest of the status.
+	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch {
+		status.Configuration = configuration
+	}
+	return writeJSON(writer, status)
+}
+
+func (a *clusterAPI) collectStatus(ctx context.Context) (*admin.Status, error) {
+	a.client.LearnConfiguration(a.self.GetConfiguration())
+	status, err := a.client.GetStatus(ctx)
+	if err != nil {
+		return nil, newError(wire.CodeUnavailable, err.Error())
+	}
+	return status, nil
+}
+
+func (a *clusterAPI) handleGetStatus(writer http.ResponseWriter, request *http.Request) error {
+	if query := newQuery(request); query.err != nil {
+		return query.err
+	}
+	status, err := a.collectStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, status)
+}
+
+func (a *clusterAPI) handleCheck(writer http.ResponseWriter, request *http.Request) error {
+	query := newQuery(request, "max_lag")
+	options := admin.CheckOptions{
+		MaxLag:                  query.getDuration("max_lag"),
+		CertificateWarning:      admin.DefaultCertificateWarning,
+		ClientCertificateExpiry: getIdentity(request).NotAfter,
+	}
+	if query.err != nil {
+		return query.err
+	}
+	status, err := a.collectStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, admin.CheckStatus(status, options))
+}
+
+func (a *clusterAPI) handleGetConfiguration(writer http.ResponseWriter, request *http.Request) error {
+	if query := newQuery(request); query.err != nil {
+		return query.err
+	}
+	configuration := a.self.GetConfiguration()
+	if configuration == nil {
+		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
+	}
+	return writeJSON(writer, configuration)
+}

@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// confirmationTimeout leaves a primary that cannot confirm its term time to say
+// so within admin.DefaultReplyTimeout.
+const confirmationTimeout = 500 * time.Millisecond
+
+type nodeAdminAPI struct {
+	node    Node
+	process *config.Process
+	pacer   *digestPacer
+}
+
+func listNodeAdminRoutes(node Node, process *config.Process) []route {
+	api := &nodeAdminAPI{node: node, process: process}
+	api.pacer = &digestPacer{getLogEnd: func() ids.Position { return node.GetLog().GetState().End.Position }}
+	return append(newClusterAPI(node, process, api.describeSelf).listRoutes(),
+		route{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.handleListSegments},
+		route{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.handleComputeDigests},
+		route{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.referToWitnesses},
+		route{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.referToWitnesses},
+		route{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.referToWitnesses},
+	)
+}
+
+func (a *nodeAdminAPI) describeSelf(ctx context.Context, status *admin.ProcessStatus) {
+	status.Node = new(a.node.GetStatus())
+	if status.Node.Primary == nil || !status.Node.Primary.SavedKnown {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	bounds, err := a.node.GetBounds(ctx)
+	if err == nil {
+		status.Bounds = &bounds
+	}
+	status.Node = new(a.node.GetStatus()) // It may have been deposed while it waited.
+}
+
+// referToWitnesses does not forward the request, because a witness records the
+// certificate of the connection on which a change arrives.
+func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Request) error {
+	witnesses := a.process.Witnesses
+	if configuration := a.node.GetConfiguration(); configuration != nil {
+		witnesses = admin.ListWitnessEndpoints(configuration)
+	}
+	addresses := make([]string, len(witnesses))
+	for index, endpoint := range witnesses {
+		addresses[index] = endpoint.Address
+	}
+	return &Error{
+		Status:  http.StatusMisdirectedRequest,
+		Code:    "not_witness",
+		Message: fmt.Sprintf("%s is a data node; %s is served by the witnesses, at %s", a.process.Name, request.URL.Path, strings.Join(addresses, ", ")),
+	}
+}
+
+// handleListSegments describes only saved log: an unsaved tail may rightly differ
+// between replicas, and may be truncated.
+func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, _ *http.Request) error {
+	a.pacer.observeLog() // The first digest then knows whether the log has grown since.
+	status := a.node.GetStatus()
+	list := admin.SegmentList{End: status.Report.Saved}
+	if status.Durable.Position < list.End.Position {
+		list.End = status.Durable
+	}
+	list.Starts = slices.DeleteFunc(a.node.GetLog().ListSegments(), func(start ids.Point) bool { return start.Position >= list.End.Position })
+	return writeJSON(writer, list)
+}
+
+func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request *http.Request) error {
+	query := newQuery(request, "positions", "busy_rate")
+	expected := fmt.Sprintf("2 to %d increasing integers, separated by commas", admin.MaxDigestRanges+1)
+	positions := parseParameter(query, "positions", expected, parsePositions)
+	if !query.has("positions") {
+		query.recordError("query parameter positions is missing, expected %s", expected)
+	}
+	busyRate := cmp.Or(query.getUint("busy_rate"), admin.DefaultBusyRate)
+	if query.err != nil {
+		return query.err
+	}
+	var list admin.DigestList
+	pace := a.pacer.newPaceFunction(request.Context(), float64(busyRate))
+	for index, to := range positions[1:] {
+		checksum, err := a.node.GetLog().DigestPaced(positions[index], to, pace)
+		switch {
+		case err == nil:
+			list.Digests = append(list.Digests, admin.Digest{Checksum: checksum})
+		case errors.Is(err, wal.ErrReleased):
+			list.Digests = append(list.Digests, admin.Digest{Released: true})
+		case errors.Is(err, wal.ErrOutOfRange) && to > a.node.GetLog().GetState().End.Position:
+			return wire.NewError(wire.CodeOutOfRange, "%v", err)
+		case errors.Is(err, wal.ErrDamaged), errors.Is(err, wal.ErrOutOfRange):
+			list.Digests = append(list.Digests, admin.Digest{Damage: err.Error()})
+		default:
+			return err
+		}
+	}
+	return writeJSON(writer, list)
+}
+
+func parsePositions(text string) ([]ids.Position, error) {
+	var positions []ids.Position
+	for field := range strings.SplitSeq(text, ",") {
+		position, err := strconv.ParseUint(field, 10, 63)
+		if err != nil || len(positions) > 0 && ids.Position(position) <= positions[len(positions)-1] {
+			return nil, strconv.ErrSyntax
+		}
+		positions = append(positions, ids.Position(position))
+	}
+	if len(positions) < 2 || len(positions) > admin.MaxDigestRanges+1 {
+		return nil, strconv.ErrRange
+	}
+	return positions, nil
+}

@@ -1,0 +1,110 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	// defaultTimeout bounds the wait for an append to be saved, or for the
+	// primary to confirm its term.
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+)
+
+type appendResponse struct {
+	Outcome Outcome    `json:"outcome"`
+	Offset  ids.Offset `json:"offset"`
+	Count   int        `json:"count"`
+}
+
+func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request) error {
+	message, timeout, err := parseAppendQuery(request)
+	if err != nil {
+		return err
+	}
+	format, err := findBodyFormat(request)
+	if err != nil {
+		return err
+	}
+	body, release, err := a.bodies.readBody(writer, request, format.copyCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var recordCount int
+	if message.Payload, recordCount, err = format.decode(body); err != nil {
+		return err
+	}
+	if recordCount == 0 {
+		return wire.NewError(wire.CodeMalformed, "batch has no records")
+	}
+
+	ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	defer cancel()
+	result := a.node.Append(ctx, message)
+	switch {
+	case result.Code == wire.CodeOK:
+		return writeJSON(writer, appendResponse{Outcome: OutcomeSaved, Offset: result.Offset, Count: recordCount})
+	case result.Code == wire.CodeDeposed && ctx.Err() != nil:
+		return &Error{
+			Status:  http.StatusGatewayTimeout,
+			Code:    "timeout",
+			Message: fmt.Sprintf("append was not saved within timeout %s, but may still be", timeout),
+			Outcome: OutcomeUnknown,
+		}
+	default:
+		return a.convertAppendResult(result)
+	}
+}
+
+func parseAppendQuery(request *http.Request) (message wire.Append, timeout time.Duration, err error) {
+	parameters := newQuery(request, "producer", "sequence", "expected_offset", "timeout")
+	message = wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset}
+	if parameters.has("expected_offset") {
+		message.ExpectedOffset = ids.Offset(parameters.getUint("expected_offset"))
+	}
+	if parameters.has("producer") != parameters.has("sequence") {
+		parameters.recordError("query parameters producer and sequence must be given together")
+	}
+	if parameters.has("producer") {
+		token := parseParameter(parameters, "producer", "a token from POST /v1/producers", parseProducerToken)
+		message.Producer, message.NotBefore = token.id, token.notBefore
+		if message.Sequence = ids.Sequence(parameters.getUint("sequence")); message.Sequence == 0 {
+			parameters.recordError("query parameter sequence is 0, but sequences start at 1")
+		}
+	}
+	timeout = defaultTimeout
+	if parameters.has("timeout") {
+		if timeout = parameters.getDuration("timeout"); timeout > maxTimeout {
+			parameters.recordError("query parameter timeout is %s, above the limit of %s", timeout, maxTimeout)
+		}
+	}
+	return message, timeout, parameters.err
+}
+
+func (a *nodeAPI) convertAppendResult(result wire.AppendResult) *Error {
+	failure := a.newNodeError(result.Code, result.Message)
+	failure.Outcome = OutcomeRefused
+	switch result.Code {
+	case wire.CodeDeposed, wire.CodeInternal:
+		failure.Outcome = OutcomeUnknown
+	case wire.CodeExpired:
+		// This request stored nothing, but the primary cannot tell whether an
+		// earlier attempt did. "refused" would invite a resend and a duplicate.
+		failure.Outcome = OutcomeUnknown
+		failure.Message = "the primary no longer has this producer's state and cannot tell whether an earlier attempt " +
+			"of this sequence was saved; get a new producer from POST /v1/producers"
+	case wire.CodeStaleSequence:
+		failure.Outcome = OutcomeUnknown
+	case wire.CodeConflict:
+		failure.SavedOffset = &result.Offset
+	default:
+	}
+	return failure
+}

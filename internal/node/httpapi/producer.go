@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"net/http"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+const (
+	producerTokenVersion = 1
+	producerTokenBytes   = 1 + len(ids.ProducerID{}) + 8
+)
+
+// producerToken is what an HTTP client holds in order to retry safely. It
+// binds wire.Append's NotBefore to the producer, so that a client cannot
+// refresh it for a retry, which could store the append twice. Once the primary
+// has dropped the producer's state, every use of the token is "expired".
+type producerToken struct {
+	id        ids.ProducerID
+	notBefore ids.Offset
+}
+
+func (t producerToken) String() string {
+	encoded := append([]byte{producerTokenVersion}, t.id[:]...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(encoded, uint64(t.notBefore)))
+}
+
+func parseProducerToken(text string) (producerToken, error) {
+	encoded, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || len(encoded) != producerTokenBytes || encoded[0] != producerTokenVersion {
+		return producerToken{}, errors.New("invalid encoding")
+	}
+	token := producerToken{id: ids.ProducerID(encoded[1:17]), notBefore: ids.Offset(binary.BigEndian.Uint64(encoded[17:]))}
+	if token.id == (ids.ProducerID{}) || token.notBefore >= 1<<63 {
+		return producerToken{}, errors.New("a reserved value would disable deduplication")
+	}
+	return token, nil
+}
+
+// handleCreateProducer stores nothing: the primary first learns of a producer
+// from its first append.
+func (a *nodeAPI) handleCreateProducer(writer http.ResponseWriter, request *http.Request) error {
+	bounds, err := a.getBounds(request.Context(), defaultTimeout)
+	if err != nil {
+		return err
+	}
+	token := producerToken{id: ids.NewProducerID(), notBefore: bounds.SavedOffset}
+	return writeJSON(writer, map[string]string{"producer": token.String()})
+}

@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// lagReport is a wire.Lag with its staleness in seconds.
+type lagReport struct {
+	Records uint64 `json:"records"`
+	Bytes   uint64 `json:"bytes"`
+	// Seconds is nil if the node knows no bound.
+	Seconds *float64 `json:"seconds"`
+}
+
+func newLagReport(lag wire.Lag) lagReport {
+	return lagReport{Records: lag.Records, Bytes: lag.Bytes, Seconds: lag.GetSeconds()}
+}
+
+// handleReadStream streams records as JSON lines. The last line has the type
+// "end" or "error".
+func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Request) error {
+	parameters := newQuery(request, "from", "count", "follow", "previous_term", "encoding",
+		"min_offset", "max_lag", "allow_unconfirmed")
+	message := parseFreshness(parameters)
+	message.From = getOptionalOffset(parameters, "from")
+	message.Follow = parameters.getBool("follow")
+	message.PreviousTerm = ids.Term(parameters.getUint("previous_term"))
+	if message.Count = parameters.getUint("count"); message.Count == 0 && parameters.has("count") {
+		parameters.recordError("query parameter count is 0, expected a positive integer")
+	}
+	encoding := parameters.getString("encoding")
+	if parameters.has("encoding") && encoding != "base64" && encoding != "text" {
+		parameters.recordError("query parameter encoding is %q, expected base64 or text", encoding)
+	}
+	if parameters.err != nil {
+		return parameters.err
+	}
+
+	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
+	err := a.node.Read(request.Context(), message, stream)
+	switch {
+	case err == nil:
+		stream.writeEnd()
+	case stream.started:
+		if !errors.Is(err, wire.ErrIncompleteMessage) {
+			stream.writeFailure(err)
+		}
+		// Closing without the final chunk makes the failure an error for every
+		// HTTP client, even one that looks only at record lines.
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// handleReadRecord sends one record as it is stored.
+func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Request) error {
+	value, err := strconv.ParseUint(request.PathValue("offset"), 10, 63)
+	if err != nil {
+		return wire.NewError(wire.CodeMalformed, "offset is %q, expected a non-negative integer below 2^63", request.PathValue("offset"))
+	}
+	offset := ids.Offset(value)
+	parameters := newQuery(request, "min_offset", "max_lag", "allow_unconfirmed")
+	message := parseFreshness(parameters)
+	if parameters.err != nil {
+		return parameters.err
+	}
+	message.From, message.Count = &offset, 1
+
+	sink := &singleRecordSink{responseSender: responseSender{writer}}
+	err = a.node.Read(request.Context(), message, sink)
+	switch {
+	case sink.isFound:
+		return nil
+	case err != nil:
+		return err
+	default:
+		return wire.NewError(wire.CodeOutOfRange, "this node has no saved record at offset %d yet", offset)
+	}
+}
+
+// singleRecordSink is the wire.ReadSink that makes one record the response body.
+type singleRecordSink struct {
+	responseSender
+	isFound bool
+}
+
+func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
+	return visitRecords(data, func(_ ids.Offset, term ids.Term, content []byte) error {
+		s.isFound = true
+		header := s.writer.Header()
+		header.Set("Content-Type", mediaTypeRecord)
+		header.Set("Content-Length", strconv.Itoa(len(content)))
+		header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
+		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
+		header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
+		if seconds := data.Lag.GetSeconds(); seconds != nil {
+			header.Set("Epochlog-Lag-Seconds", strconv.FormatFloat(*seconds, 'f', -1, 64))
+		}
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+func parseFreshness(parameters *query) wire.ReadRequest {
+	return wire.ReadRequest{
+		MinOffset:        getOptionalOffset(parameters, "min_offset"),
+		MaxLag:           parameters.getDuration("max_lag"),
+		AllowUnconfirmed: parameters.getBool("allow_unconfirmed"),
+	}
+}
+
+func getOptionalOffset(parameters *query, name string) *ids.Offset {
+	if !parameters.has(name) {
+		return nil
+	}
+	return new(ids.Offset(parameters.getUint(name)))
+}
+
+// visitRecords calls visit for each record in [data.From, data.To).
+func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte) error) error {
+	for batch, err := range record.Batches(data.Batches) {
+		if err != nil {
+			return err
+		}
+		for offset, content := range batch.Records() {
+			if offset >= data.To {
+				return nil
+			}
+			if offset < data.From {
+				continue
+			}
+			if err := visit(offset, batch.Term, content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

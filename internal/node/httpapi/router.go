@@ -1,0 +1,110 @@
+// Package httpapi serves the HTTP interface of data nodes and witnesses:
+// appends and reads, administration, health probes and metrics.
+//
+// Each process has one route table. A route names the role that it requires,
+// and the router checks the client certificate before a handler runs.
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// roleAny as the role of a route admits every certificate of the cluster.
+const roleAny pki.Role = ""
+
+// route is one row of a route table.
+type route struct {
+	method string
+	// path is a pattern of http.ServeMux.
+	path string
+	// role is the lowest role that may call the route.
+	role pki.Role
+	// handle returns an error only if it has not started the response.
+	handle func(http.ResponseWriter, *http.Request) error
+}
+
+// newRouter returns a handler that serves routes to clients whose certificate
+// permits them, and answers everything else with a JSON error.
+func newRouter(routes []route) http.Handler {
+	routesByPath := map[string][]route{}
+	for _, entry := range routes {
+		routesByPath[entry.path] = append(routesByPath[entry.path], entry)
+	}
+	mux := http.NewServeMux()
+	for pattern, candidates := range routesByPath {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := dispatchRequest(candidates, writer, request); err != nil {
+				writeError(writer, request, err)
+			}
+		})
+	}
+	mux.HandleFunc("/", refusePath)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		writer.Header().Set("Cache-Control", "no-store")
+		if request.ContentLength != 0 {
+			// This also covers a body that no handler reads, which net/http
+			// drains. It clears the deadline at the end of the body.
+			setReadDeadline(writer, 0)
+		}
+		// ServeMux would redirect a path such as //v1/records, and curl --fail
+		// takes a redirect for a success.
+		if escaped := request.URL.EscapedPath(); path.Clean(escaped) != escaped {
+			refusePath(writer, request)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+func refusePath(writer http.ResponseWriter, request *http.Request) {
+	writeError(writer, request, &Error{
+		Status:  http.StatusNotFound,
+		Code:    "not_found",
+		Message: fmt.Sprintf("this process has no endpoint %q", request.URL.Path),
+	})
+}
+
+func dispatchRequest(candidates []route, writer http.ResponseWriter, request *http.Request) error {
+	index := slices.IndexFunc(candidates, func(candidate route) bool { return candidate.method == request.Method })
+	if index < 0 {
+		return refuseMethod(candidates, writer, request)
+	}
+	selected := candidates[index]
+	identity, err := pki.IdentifyPeer(request.TLS)
+	if err != nil {
+		return wire.NewError(wire.CodeForbidden, "cannot identify the client: %v", err)
+	}
+	if selected.role != roleAny && !identity.Role.Permits(selected.role) {
+		return wire.NewError(wire.CodeForbidden, "%s %s requires role %s, but certificate %q has role %s",
+			selected.method, selected.path, selected.role, identity.Name, identity.Role)
+	}
+	return selected.handle(writer, request)
+}
+
+func refuseMethod(candidates []route, writer http.ResponseWriter, request *http.Request) error {
+	var methods []string
+	for _, candidate := range candidates {
+		methods = append(methods, candidate.method)
+	}
+	allowed := strings.Join(methods, ", ")
+	writer.Header().Set("Allow", allowed)
+	return &Error{
+		Status:  http.StatusMethodNotAllowed,
+		Code:    "method_not_allowed",
+		Message: fmt.Sprintf("%s accepts %s, not %s", request.URL.Path, allowed, request.Method),
+	}
+}
+
+// getIdentity returns the client of a request that the router has admitted.
+func getIdentity(request *http.Request) pki.Identity {
+	identity, _ := pki.IdentifyPeer(request.TLS) // dispatchRequest has checked the error.
+	return identity
+}

@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	mediaTypeJSONLines = "application/x-ndjson"
+	// streamChunkBytes is how much of a record is encoded at once. It is a
+	// multiple of 3, so base64 adds no padding inside a record.
+	streamChunkBytes = 24 << 10
+)
+
+// streamBuffers lends a buffer for one delivery, so an idle tail holds none.
+var streamBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+type progressLine struct {
+	Type        string     `json:"type"`
+	NextOffset  ids.Offset `json:"next_offset"`
+	SavedOffset ids.Offset `json:"saved_offset"`
+	Lag         lagReport  `json:"lag"`
+}
+
+type finalLine struct {
+	Type       string     `json:"type"`
+	NextOffset ids.Offset `json:"next_offset"`
+	Code       string     `json:"code,omitempty"`
+	Message    string     `json:"message,omitempty"`
+}
+
+// responseSender is the sending half of a wire.ReadSink.
+type responseSender struct{ writer http.ResponseWriter }
+
+// Send renews the deadline, because a slow reader holds no memory that another needs.
+func (r responseSender) Send(piece []byte) error {
+	setWriteDeadline(r.writer, 0)
+	if _, err := r.writer.Write(piece); err != nil {
+		return err
+	}
+	return http.NewResponseController(r.writer).Flush()
+}
+
+// recordStream is the wire.ReadSink that encodes a read as JSON lines, in memory
+// that does not depend on the size of a record.
+type recordStream struct {
+	responseSender
+	prefersText bool
+	started     bool
+	nextOffset  ids.Offset
+}
+
+// Encode writes the records of data, then a progress line.
+func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
+	s.startResponse()
+	buffer := streamBuffers.Get().(*[]byte)
+	defer streamBuffers.Put(buffer)
+	err := visitRecords(data, func(offset ids.Offset, term ids.Term, content []byte) (err error) {
+		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, term, content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.nextOffset = data.To
+	_, err = output.Write(encodeLine(progressLine{Type: "progress", NextOffset: data.To, SavedOffset: data.SavedOffset, Lag: newLagReport(data.Lag)}))
+	return err
+}
+
+func (s *recordStream) startResponse() {
+	if !s.started {
+		s.started = true
+		s.writer.Header().Set("Content-Type", mediaTypeJSONLines)
+	}
+}
+
+func (s *recordStream) writeEnd() { s.writeFinalLine(finalLine{Type: "end"}) }
+
+func (s *recordStream) writeFailure(err error) {
+	failure := convertError(err)
+	s.writeFinalLine(finalLine{Type: "error", Code: failure.Code, Message: failure.Message})
+}
+
+func (s *recordStream) writeFinalLine(line finalLine) {
+	s.startResponse()
+	line.NextOffset = s.nextOffset
+	_ = s.Send(encodeLine(line)) // A failure here cannot be reported.
+}
+
+// writeRecord returns buffer, which may have grown.
+func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, term ids.Term, content []byte) ([]byte, error) {
+	buffer = strconv.AppendUint(append(buffer, `{"type":"record","offset":`...), uint64(offset), 10)
+	buffer = strconv.AppendUint(append(buffer, `,"term":`...), uint64(term), 10)
+	field, appendChunk := `,"base64":"`, appendBase64Chunk
+	if s.prefersText && utf8.Valid(content) {
+		field, appendChunk = `,"text":"`, appendTextChunk
+	}
+	for buffer = append(buffer, field...); ; buffer = buffer[:0] {
+		if buffer, content = appendChunk(buffer, content); len(content) == 0 {
+			buffer = append(buffer, "\"}\n"...)
+		}
+		if _, err := output.Write(buffer); err != nil || len(content) == 0 {
+			return buffer, err
+		}
+	}
+}
+
+func encodeLine(line any) []byte {
+	encoded, _ := json.Marshal(line) // The line types always marshal.
+	return append(encoded, '\n')
+}
+
+func appendBase64Chunk(buffer, content []byte) (extended, rest []byte) {
+	size := min(len(content), streamChunkBytes)
+	return base64.StdEncoding.AppendEncode(buffer, content[:size]), content[size:]
+}
+
+// appendTextChunk escapes a prefix of content, which must be valid UTF-8.
+func appendTextChunk(buffer, content []byte) (extended, rest []byte) {
+	size := min(len(content), streamChunkBytes)
+	for size < len(content) && !utf8.RuneStart(content[size]) {
+		size--
+	}
+	quoted, _ := jsontext.AppendQuote(buffer, content[:size]) // It fails only on invalid UTF-8.
+	return append(quoted[:len(buffer)], quoted[len(buffer)+1:len(quoted)-1]...), content[size:]
+}

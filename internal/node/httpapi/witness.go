@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/node/metrics"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// Witness is the part of witness.Server that the HTTP interface uses.
+type Witness interface {
+	admin.Committer
+	TrustDisks() (wasWaiting bool, err error)
+	GetStatus() witness.Status
+	GetHistory() []topology.HistoryEntry
+	GetConfiguration() *topology.Configuration
+	GetCredentials() *pki.Credentials
+}
+
+// NewWitnessHandler returns the handler of a witness's TLS port.
+func NewWitnessHandler(server Witness, process *config.Process) http.Handler {
+	return newRouter(listWitnessRoutes(server, process))
+}
+
+func listWitnessRoutes(server Witness, process *config.Process) []route {
+	routes := listCommonRoutes(listWitnessProbes(server), metrics.NewWitnessRegistry(server))
+	return append(routes, listWitnessAdminRoutes(server, process)...)
+}
+
+// NewWitnessHealthHandler returns the handler of a witness's health listener.
+func NewWitnessHealthHandler(server Witness) http.Handler {
+	return newHealthHandler(listWitnessProbes(server))
+}
+
+func listWitnessProbes(server Witness) []probe {
+	return []probe{
+		{"/livez", checkLive},
+		{"/readyz", func(*http.Request) error { return checkVoting(server.GetStatus()) }},
+	}
+}
+
+// checkVoting makes a rolling restart wait until this witness votes again,
+// before it stops the next one.
+func checkVoting(status witness.Status) error {
+	if !status.IsVoting() {
+		return fmt.Errorf("witness does not vote: state is %s and quorum is %t", status.State, status.Quorum)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package metrics
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// Node is the part of node.Server that its metrics come from.
+type Node interface {
+	Process
+	GetStatus() wire.NodeStatus
+	// GetCollector returns the counters and histograms of the write path.
+	GetCollector() prometheus.Collector
+}
+
+var nodeGauges = newGaugeGroup(nil, []gauge[*wire.NodeStatus]{
+	{"node_primary", "1 if this process leads its term, as far as it knows.",
+		func(s *wire.NodeStatus) float64 { return convertBool(s.Primary != nil) }},
+	{"node_readable", "1 if the node serves reads.",
+		func(s *wire.NodeStatus) float64 { return convertBool(s.Readable) }},
+	{"node_removed", "1 if the node has learned that it was removed from the cluster.",
+		func(s *wire.NodeStatus) float64 { return convertBool(s.Removed) }},
+	{"node_flush_stalled", "1 while a flush has lasted longer than failure_timeout.",
+		func(s *wire.NodeStatus) float64 { return convertBool(!s.Report.Healthy) }},
+	{"node_damaged", "1 while the node knows of unrepaired damage in its log.",
+		func(s *wire.NodeStatus) float64 { return convertBool(s.Report.Damaged || s.HasDamagedHistory) }},
+	{"node_first_offset", "First offset that the node serves.",
+		func(s *wire.NodeStatus) float64 { return float64(s.FirstOffset) }},
+	{"node_saved_offset", "End of the prefix that the node knows to be saved.",
+		func(s *wire.NodeStatus) float64 { return float64(s.Report.Saved.Offset) }},
+	{"node_durable_offset", "End of the prefix that is flushed to this node's disk.",
+		func(s *wire.NodeStatus) float64 { return float64(s.Durable.Offset) }},
+	{"node_retained_bytes", "Size of the log that the node retains.",
+		func(s *wire.NodeStatus) float64 { return float64(s.Report.End.Position - s.Report.First.Position) }},
+	{"node_free_bytes", "Disk space left for log, above the reserve.",
+		func(s *wire.NodeStatus) float64 { return float64(s.FreeBytes) }},
+	{"node_lag_records", "Saved records that the node knows it lacks.",
+		func(s *wire.NodeStatus) float64 { return float64(s.Lag.Records) }},
+	{"node_lag_bytes", "Saved bytes that the node knows it lacks.",
+		func(s *wire.NodeStatus) float64 { return float64(s.Lag.Bytes) }},
+	{"node_lag_seconds", "Upper bound on the staleness of reads from the node. It grows while the node is cut off, and is +Inf if unknown.",
+		func(s *wire.NodeStatus) float64 { return convertStaleness(s.Lag) }},
+})
+
+var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
+	{"primary_writable", "1 if the primary accepts appends.",
+		func(s *wire.PrimaryStatus) float64 { return convertBool(s.Writable) }},
+	{"primary_write_bytes_per_second", "Recent growth of the log.",
+		func(s *wire.PrimaryStatus) float64 { return float64(s.WriteBytesPerSecond) }},
+})
+
+var memberGauges = newGaugeGroup([]string{"member", "site", "role"}, []gauge[*topology.Member]{
+	{"member_info", "Always 1. One series for each member of the primary's configuration.",
+		func(*topology.Member) float64 { return 1 }},
+})
+
+var standbyGauges = newGaugeGroup([]string{"member"}, []gauge[*wire.StandbyStatus]{
+	{"standby_connected", "1 if the primary ships log to the standby.",
+		func(s *wire.StandbyStatus) float64 { return convertBool(s.Connected) }},
+	{"standby_in_wait_set", "1 if appends wait for the standby.",
+		func(s *wire.StandbyStatus) float64 { return convertBool(s.InWaitSet) }},
+	{"standby_held_bytes", "Log that no node may release because the standby lacks it.",
+		func(s *wire.StandbyStatus) float64 { return float64(s.HeldBytes) }},
+	{"standby_lag_records", "Saved records that the standby has not acknowledged.",
+		func(s *wire.StandbyStatus) float64 { return float64(s.Lag.Records) }},
+	{"standby_lag_bytes", "Saved bytes that the standby has not acknowledged.",
+		func(s *wire.StandbyStatus) float64 { return float64(s.Lag.Bytes) }},
+	{"standby_lag_seconds", "Upper bound on the standby's staleness, as the primary sees it, or +Inf if unknown.",
+		func(s *wire.StandbyStatus) float64 { return convertStaleness(s.Lag) }},
+	{"standby_receive_bytes_per_second", "Recent progress of the standby.",
+		func(s *wire.StandbyStatus) float64 { return float64(s.ReceiveBytesPerSecond) }},
+	{"standby_round_trip_seconds", "Round-trip time from the primary to the standby.",
+		func(s *wire.StandbyStatus) float64 { return s.RoundTrip.Seconds() }},
+})
+
+// NewNodeRegistry returns the metrics of a data node.
+func NewNodeRegistry(node Node) *prometheus.Registry {
+	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
+		status := node.GetStatus()
+		nodeGauges.collect(output, &status)
+		if configuration := node.GetConfiguration(); status.Primary != nil && configuration != nil {
+			collectPrimary(output, status.Primary, configuration)
+		}
+	}))
+}
+
+func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.Configuration) {
+	primaryGauges.collect(output, primary)
+	for _, member := range configuration.Members {
+		memberGauges.collect(output, &member, member.Name, member.Site, string(configuration.GetRole(&member)))
+	}
+	for _, standby := range primary.Standbys {
+		standbyGauges.collect(output, &standby, standby.Name)
+	}
+}
+
+func convertStaleness(lag wire.Lag) float64 {
+	if lag.Staleness == wire.UnknownStaleness {
+		return math.Inf(1)
+	}
+	return lag.Staleness.Seconds()
+}

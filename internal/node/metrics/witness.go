@@ -1,0 +1,40 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// Witness is the part of witness.Server that its metrics come from.
+type Witness interface {
+	Process
+	GetStatus() witness.Status
+}
+
+var witnessGauges = newGaugeGroup(nil, []gauge[witness.Status]{
+	{"witness_voting", "1 if the witness has a vote and is in contact with a leader.",
+		func(s witness.Status) float64 { return convertBool(s.IsVoting()) }},
+	{"witness_leader", "1 if the witness leads the group.",
+		func(s witness.Status) float64 { return convertBool(s.State == witness.StateLeader) }},
+	{"witness_primary_unreachable", "1 if the witness would vote for a failover.",
+		func(s witness.Status) float64 { return convertBool(s.PrimaryUnreachable != "") }},
+	{"witness_needs_operator", "1 if the witness waits for a command, which epochlog status names.",
+		func(s witness.Status) float64 { return convertBool(s.Command != "") }},
+})
+
+var voterGauges = newGaugeGroup(nil, []gauge[*topology.Configuration]{
+	{"witness_configured_voters", "Witnesses that have a vote in the newest configuration that this one knows.",
+		func(c *topology.Configuration) float64 { return float64(c.CountVoters()) }},
+})
+
+// NewWitnessRegistry returns the metrics of a witness.
+func NewWitnessRegistry(server Witness) *prometheus.Registry {
+	return newRegistry(server, collectorFunc(func(output chan<- prometheus.Metric) {
+		witnessGauges.collect(output, server.GetStatus())
+		if configuration := server.GetConfiguration(); configuration != nil {
+			voterGauges.collect(output, configuration)
+		}
+	}))
+}

@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// commitState tracks what is saved, and who waits for it.
+type commitState struct {
+	// waitSet is the commit set without the primary, plus the candidates.
+	waitSet []waitEntry
+	// markerEnd is the end of the term's start marker. Until it is saved, the
+	// primary does not know how much of the log that it inherited is saved.
+	markerEnd ids.Position
+	// confirmedAt is the latest time at which no later term can have saved
+	// anything.
+	confirmedAt time.Time
+	// waiters and barriers are in order of arrival.
+	waiters  []waiter
+	barriers []barrier
+}
+
+// waitEntry is a process that writes wait for, and the member's standby, which
+// may be connected to another process or to none.
+type waitEntry struct {
+	process topology.Process
+	standby *standby
+}
+
+// waiter is an append that is in the log but not known to be saved.
+type waiter struct {
+	writer       Writer
+	sequence     ids.Sequence
+	offset       ids.Offset
+	endOffset    ids.Offset
+	payloadBytes int
+}
+
+func (p *primary) isSavedKnown() bool { return p.node.saved.Position >= p.markerEnd }
+
+// advanceSaved takes the minimum of the wait set's progress.
+func (p *primary) advanceSaved(now time.Time) {
+	node := p.node
+	durable, echo := node.log.GetState().Durable, node.getStamp(now)
+	for _, entry := range p.waitSet {
+		if entry.standby.process != entry.process {
+			return
+		}
+		durable = findEarliestPoint(durable, entry.standby.ack.Durable)
+		echo = min(echo, entry.standby.ack.Echo)
+	}
+	if durable.Position >= p.markerEnd {
+		node.caughtUp = true
+		node.raiseSaved(durable)
+		p.resolveWaiters()
+		p.pacer.handleSaved(now, durable.Position)
+	}
+	p.confirmTerm(node.getStampTime(echo))
+}
+
+func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
+	p.waiters = append(p.waiters, waiter{
+		writer:       request.writer,
+		sequence:     request.Sequence,
+		offset:       offset,
+		endOffset:    p.sequencer.getNextOffset(),
+		payloadBytes: len(request.Payload),
+	})
+}
+
+func (p *primary) resolveWaiters() {
+	if !p.isSavedKnown() {
+		return
+	}
+	count := 0
+	for ; count < len(p.waiters) && p.waiters[count].endOffset <= p.node.saved.Offset; count++ {
+		saved := &p.waiters[count]
+		saved.writer.Resolve(wire.AppendResult{Sequence: saved.sequence, Offset: saved.offset}, saved.payloadBytes)
+	}
+	p.waiters = slices.Delete(p.waiters, 0, count)
+}
+
+// abandonWaiters answers everyone who waits, when the term ends.
+func (p *primary) abandonWaiters(refusal *wire.Error) {
+	for _, unsaved := range p.waiters {
+		unsaved.writer.Resolve(wire.AppendResult{
+			Sequence: unsaved.sequence,
+			Code:     wire.CodeDeposed,
+			Message:  "the primary lost its term before the append was saved",
+		}, unsaved.payloadBytes)
+	}
+	p.waiters = nil
+	p.finishBarriers(refusal, func(barrier) bool { return true })
+}

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// proposalRetryInterval is the period at which a proposal is repeated.
+const proposalRetryInterval = 50 * time.Millisecond
+
+// swapState is the progress of a change of the commit set. One mechanism serves
+// a dead, slow, restarted, remote or retiring synchronous standby:
+//
+//  1. selectStandbys (ranking.go) picks the best set.
+//  2. Its new processes, the candidates, join the wait set.
+//  3. Once they hold everything that may be saved, the set is proposed.
+//  4. The wait set stays as it is until a later epoch is seen, because until
+//     then either set may be the committed one. A timeout resolves nothing.
+type swapState struct {
+	// selected is the result of step 1.
+	selected []topology.Process
+	// proposal is the commit set change of step 4, or nil.
+	proposal         *topology.Change
+	proposalRetry    timer
+	preferLocalUntil time.Time
+}
+
+// reviewCommitSet advances the swap, and with it the state of the write path.
+func (p *primary) reviewCommitSet(now time.Time) {
+	if p.proposal == nil {
+		p.selected = p.selectStandbys(now)
+		p.setWaitSet(p.selected)
+		p.proposeIfReady(p.selected)
+		p.proposalRetry.firedAt = now
+	} else if p.proposalRetry.fire(now, proposalRetryInterval) {
+		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
+	}
+	for _, s := range p.standbys {
+		s.setAwaited(now, slices.Contains(p.waitSet, waitEntry{s.process, s}))
+	}
+	p.advanceSaved(now)
+	p.updateRefusal(now)
+}
+
+// setWaitSet makes writes wait for the commit set and for selected.
+func (p *primary) setWaitSet(selected []topology.Process) {
+	p.waitSet = p.waitSet[:0]
+	for _, process := range slices.Concat(p.node.GetConfiguration().CommitSet[1:], selected) {
+		if entry := (waitEntry{process, p.findStandby(process.Member)}); !slices.Contains(p.waitSet, entry) {
+			p.waitSet = append(p.waitSet, entry)
+		}
+	}
+}
+
+// proposeIfReady proposes selected once its candidates hold the saved log and
+// the start marker. The marker covers what earlier terms may have saved.
+func (p *primary) proposeIfReady(selected []topology.Process) {
+	current := p.node.GetConfiguration().CommitSet
+	isChanged := len(selected) != len(current)-1
+	for _, process := range selected {
+		if slices.Contains(current, process) {
+			continue
+		}
+		if p.findStandby(process.Member).ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
+			return
+		}
+		isChanged = true
+	}
+	if isChanged {
+		p.proposal = p.proposeChange(topology.Change{Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected)})
+	}
+}

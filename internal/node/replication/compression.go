@@ -1,0 +1,92 @@
+package replication
+
+import (
+	"sync"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+const (
+	// cachedChunkCount covers senders that are up to 80 ms apart.
+	cachedChunkCount = 16
+	// A chunk is sent compressed if that saves 1/minSavingDivisor of it. If not,
+	// skipFactor times as much log is sent before the next attempt.
+	minSavingDivisor = 8
+	skipFactor       = 32
+)
+
+// chunkCache compresses saved log once for all senders. Those that keep up
+// start each frame at the same position, so it identifies a chunk. The cache
+// belongs to one term, in which the log never changes. It is safe for
+// concurrent use, because Encode runs outside the state machine.
+type chunkCache struct {
+	mutex     sync.Mutex
+	chunks    [cachedChunkCount]*chunk
+	nextIndex int
+}
+
+// chunk is the log of one frame.
+type chunk struct {
+	start ids.Position
+	// once is run by the first sender, and sets the remaining fields.
+	once   sync.Once
+	length ids.Position
+	// compressed is nil if the log is unreadable, too large or incompressible.
+	compressed []byte
+}
+
+// getChunk returns the chunk at start, which replaces the oldest if it is new.
+func (c *chunkCache) getChunk(start ids.Position) *chunk {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cached := range c.chunks {
+		if cached != nil && cached.start == start {
+			return cached
+		}
+	}
+	added := &chunk{start: start}
+	c.chunks[c.nextIndex], c.nextIndex = added, (c.nextIndex+1)%cachedChunkCount
+	return added
+}
+
+func (c *chunk) compress(buffer []byte, log *wal.Log, limit ids.Position) {
+	batches, err := log.ReadBounded(buffer[:0], c.start, limit, maxShipBytes, wire.MaxCompressibleBytes)
+	if err != nil {
+		return // The uncompressed read that follows reports err.
+	}
+	c.length = ids.Position(len(batches))
+	if compressed := wire.CompressBatches(batches); len(compressed) <= len(batches)-len(batches)/minSavingDivisor {
+		c.compressed = compressed
+	}
+}
+
+// isCompressedFor is false for any log that a write waits for.
+func (p *primary) isCompressedFor(s *standby) bool {
+	return p.node.getPolicy().WANCompression && !s.isAwaited && s.member.Site != p.node.member.Site
+}
+
+// selectChunkCache returns nil if the next frame to s is not to be compressed.
+func (p *primary) selectChunkCache(s *standby) *chunkCache {
+	if !p.isCompressedFor(s) || s.link.cursor < s.link.compressFrom {
+		return nil
+	}
+	return &p.chunks
+}
+
+// MayCompress reports whether Encode may compress, or wait for a sender that does.
+func (o *Output) MayCompress() bool { return o.chunks != nil && o.link.cursor < o.limit }
+
+// encodeCompressed returns false if the log must be sent as it is. Another
+// sender's chunk may end beyond o.limit, but holds only saved log as well.
+func (o *Output) encodeCompressed(buffer []byte, log *wal.Log) ([]byte, bool) {
+	shared := o.chunks.getChunk(o.link.cursor)
+	shared.once.Do(func() { shared.compress(buffer, log, o.limit) })
+	if shared.compressed == nil {
+		o.link.compressFrom = shared.start + skipFactor*shared.length
+		return nil, false
+	}
+	o.link.cursor += shared.length
+	return o.ship.AppendCompressedFrame(buffer[:0], shared.compressed), true
+}

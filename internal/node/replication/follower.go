@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+const (
+	// A standby that no write waits for flushes once it has lazyFlushBytes, or
+	// after lazyFlushInterval.
+	lazyFlushBytes    = 1 << 20
+	lazyFlushInterval = 200 * time.Millisecond
+	// keepaliveInterval is the longest silence of a standby, to within a tick,
+	// even while a large frame is still arriving.
+	keepaliveInterval = 200 * time.Millisecond
+	// slowFlushThreshold is the flush duration that makes a standby impaired.
+	slowFlushThreshold = 250 * time.Millisecond
+)
+
+// follower is the standby's end of replication.
+type follower struct {
+	node *Node
+	// link is the attached link, or nil. It was attached for term and member.
+	link   *Link
+	term   ids.Term
+	member ids.MemberID
+	// echo is the primary's latest stamp in term.
+	echo wire.Stamp
+	// urgent is true if writes waited for this node at the last Ship.
+	urgent bool
+	// diverged is set when checksums contradict the term history.
+	diverged bool
+	// primaryFirst is the position from which a primary last could supply log.
+	primaryFirst ids.Position
+	// primarySaved is the saved point that a primary last reported.
+	primarySaved ids.Point
+	// catchUpTarget is the first saved position heard since reads were stopped.
+	catchUpTarget ids.Position
+	freshness     freshness
+	keepalive     timer
+	lazyFlush     timer
+	relayState
+}
+
+func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message) {
+	ship, isShip := message.(*wire.Ship)
+	attach, isAttach := message.(*wire.Attach)
+	relayAttach, isRelayAttach := message.(*wire.RelayAttach)
+	order, isOrder := message.(*wire.RelayOrder)
+	switch isNew := link != f.link && link != f.source; {
+	case isShip && link == f.link:
+		f.handleShip(now, ship)
+	case isShip && link == f.source:
+		f.handleRelayedShip(now, ship)
+	case isAttach && isNew:
+		f.handleAttach(now, link, attach)
+	case isRelayAttach && isNew:
+		f.handleRelayAttach(now, link, relayAttach)
+	case isOrder && link == f.link:
+		f.handleRelayOrder(order)
+	default:
+		f.node.HandleClosed(now, link, fmt.Errorf("unexpected %T from %s", message, link.Peer.Name))
+	}
+}
+
+func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
+	node := f.node
+	batches := f.skipStoredBatches(ship.Batches)
+	if len(batches) > 0 {
+		if err := node.log.Append(batches); err != nil {
+			f.handleAppendFailure(now, err)
+			return
+		}
+	}
+	f.echo, f.urgent, f.primaryFirst, node.floor = ship.Stamp, ship.Urgent, ship.First, ship.Floor
+	state := node.log.GetState()
+	if ship.Saved.Position > 0 {
+		f.learnSaved(ship, state.End)
+	}
+	f.requestFlushIfDue(&state)
+	if !ship.Urgent || len(batches) == 0 {
+		f.acknowledge() // Otherwise the end of the flush does.
+	}
+	f.wakeTargets()
+}
+
+func (f *follower) requestFlushIfDue(state *wal.State) {
+	unflushedBytes := measureDistance(state.Durable.Position, state.End.Position)
+	if unflushedBytes >= lazyFlushBytes || (f.urgent && unflushedBytes > 0) {
+		f.node.effects.RequestFlush()
+	}
+}
+
+func (f *follower) handleAppendFailure(now time.Time, err error) {
+	node := f.node
+	if !errors.Is(err, wal.ErrDiscontinuous) || f.urgent {
+		node.halt(now, fmt.Errorf("append shipped log: %w", err))
+		return
+	}
+	node.logger.Error("the local log is not a prefix of the primary's", "error", err)
+	f.diverged = true
+	node.requireCatchUp()
+	f.detach()
+}
+
+func (f *follower) learnSaved(ship *wire.Ship, end ids.Point) {
+	node := f.node
+	f.primarySaved = ship.Saved
+	node.raiseSaved(findEarliestPoint(ship.Saved, end))
+	f.freshness.observe(ship.Saved.Position, node.getStampTime(ship.FreshAt), node.saved.Position)
+	if f.catchUpTarget == 0 {
+		f.catchUpTarget = ship.Saved.Position
+	}
+	if !node.caughtUp && node.saved.Position >= f.catchUpTarget {
+		node.caughtUp = true
+		node.effects.NotifySaved()
+	}
+}
+
+func (f *follower) acknowledge() {
+	if f.link != nil {
+		f.link.markDue()
+	}
+}
+
+func (f *follower) makeAck(now time.Time) *wire.Ack {
+	node := f.node
+	f.keepalive.firedAt = now
+	state := node.log.GetState()
+	return &wire.Ack{
+		Stamp:     node.getStamp(now),
+		Echo:      f.echo,
+		First:     state.First,
+		Received:  state.End,
+		Durable:   state.Durable,
+		FreeBytes: node.log.GetFreeBytes(),
+		Staleness: f.freshness.getStaleness(now),
+		Impaired:  node.isDamaged() || node.getFlushDuration(now) > slowFlushThreshold,
+
+		RelayAssignment: f.assignment,
+	}
+}
+
+// isDormant is false under site_relay, which times a standby's silence closely.
+func (f *follower) isDormant() bool {
+	node := f.node
+	return f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
+		node.GetUnflushedBytes() == 0 && !node.getPolicy().SiteRelay
+}
+
+func (f *follower) tick(now time.Time) {
+	f.paceTargets(now)
+	f.prepareSuccession()
+	if f.keepalive.fire(now, keepaliveInterval) {
+		f.acknowledge()
+	}
+	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.GetUnflushedBytes() > 0 {
+		f.node.effects.RequestFlush()
+	}
+}

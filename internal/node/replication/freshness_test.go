@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+func TestFreshnessIsAnUpperBoundInBoundedMemory(t *testing.T) {
+	const claimCount = 10 * maxFreshnessClaims
+	start := time.Unix(1e9, 0)
+	getClaimTime := func(position ids.Position) time.Time { return start.Add(time.Duration(position) * time.Second) }
+	var tracker freshness
+	for position := ids.Position(1); position <= claimCount; position++ {
+		tracker.observe(position, getClaimTime(position), 0)
+	}
+	now := getClaimTime(claimCount)
+	if staleness := tracker.getStaleness(now); staleness != wire.UnknownStaleness || len(tracker.claims) > maxFreshnessClaims {
+		t.Fatalf("with no claim met, staleness is %s and %d claims are kept", staleness, len(tracker.claims))
+	}
+	for localSaved := ids.Position(1); localSaved <= claimCount; localSaved++ {
+		tracker.observe(claimCount, now, localSaved)
+		if staleness, actual := tracker.getStaleness(now), now.Sub(getClaimTime(localSaved)); staleness < actual {
+			t.Fatalf("at position %d staleness is %s, below the actual %s", localSaved, staleness, actual)
+		}
+	}
+	if staleness := tracker.getStaleness(now); staleness != 0 {
+		t.Errorf("with every claim met, staleness is %s, expected 0", staleness)
+	}
+}

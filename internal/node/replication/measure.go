@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// timer limits how often something is done.
+type timer struct {
+	firedAt time.Time
+}
+
+// fire reports whether interval has passed since it last returned true.
+func (t *timer) fire(now time.Time, interval time.Duration) bool {
+	if now.Sub(t.firedAt) < interval {
+		return false
+	}
+	t.firedAt = now
+	return true
+}
+
+// rateMeterInterval is the period over which a rateMeter averages.
+const rateMeterInterval = 500 * time.Millisecond
+
+// rateMeter measures how fast a position advances.
+type rateMeter struct {
+	bytesPerSecond int64
+	position       ids.Position
+	sampledAt      time.Time
+}
+
+func (m *rateMeter) observe(now time.Time, position ids.Position) {
+	elapsed := now.Sub(m.sampledAt)
+	if elapsed < rateMeterInterval {
+		return
+	}
+	if m.position > 0 {
+		m.bytesPerSecond = int64(float64(measureDistance(m.position, position)) / elapsed.Seconds())
+	}
+	m.position, m.sampledAt = position, now
+}
+
+func findLatest(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}
+
+func findEarliestPoint(left, right ids.Point) ids.Point {
+	if left.Position < right.Position {
+		return left
+	}
+	return right
+}
+
+// measureDistance returns the bytes from one position to a later one, or 0.
+func measureDistance(from, to ids.Position) int64 { return int64(to - min(from, to)) }

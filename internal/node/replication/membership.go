@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// learnConfiguration adopts a committed configuration if it is newer than the
+// current one. It returns false if it is not a configuration of this cluster.
+func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) bool {
+	if next == nil || next.Cluster != n.identity.Cluster || len(next.CommitSet) == 0 {
+		return false
+	}
+	previous := n.GetConfiguration()
+	if next.Epoch <= n.getEpoch() {
+		return true
+	}
+	n.identity.Configuration = next
+	n.locations = listLocations(next)
+	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
+		n.requireCatchUp() // What this node knows as saved may have been given up.
+		n.floor = 0
+		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
+	}
+	n.assumeRole(now)
+	return true
+}
+
+// assumeRole makes the node's role match its configuration.
+func (n *Node) assumeRole(now time.Time) {
+	defer n.effects.NotifyConfiguration()
+	configuration := n.GetConfiguration()
+	n.adoptMembership()
+	leads := n.member != nil && configuration.Primary() == n.getProcess()
+	if n.primary != nil && (!leads || n.primary.term != configuration.Term) {
+		n.primary.stepDown()
+		n.primary = nil
+	}
+	wasAwaited := n.follower.urgent
+	n.follower.fence()
+	switch {
+	case n.primary != nil:
+		n.primary.handleConfiguration(now)
+	case leads:
+		n.startTerm(now, wasAwaited)
+	}
+}
+
+// adoptMembership finds this node in the configuration. It takes on a new
+// member ID only at the address that an operator registered, so that a removed
+// node cannot pass for a new one of the same name.
+func (n *Node) adoptMembership() {
+	wasMember := n.member != nil
+	n.member = nil
+	if !n.confirmed || n.halted {
+		return
+	}
+	member := n.GetConfiguration().FindMemberByName(n.self.Name)
+	if member == nil || (member.ID != n.identity.Member && member.Address != n.self.Address) {
+		if wasMember {
+			n.logger.Warn("no longer a member", "reason", n.explainNonMembership())
+		}
+		n.requireCatchUp()
+		return
+	}
+	if !wasMember || member.ID != n.identity.Member {
+		n.logger.Info("membership confirmed", "member_id", member.ID, "epoch", n.getEpoch())
+	}
+	n.member = member
+	n.identity.Member = member.ID
+}
+
+// mayCopyLog reports whether member, if its log ends before the primary's
+// begins, starts over from there. Any other member first needs a resync, but one
+// in the commit set cannot change state, and writes may be waiting for it.
+func (n *Node) mayCopyLog(member *topology.Member) bool {
+	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
+}
+
+// requireCatchUp stops reads until the log has reached a primary's saved position again.
+func (n *Node) requireCatchUp() {
+	n.caughtUp = false
+	n.follower.catchUpTarget = 0
+	n.effects.NotifySaved()
+}
+
+// predatesOverride reports whether an operator forced a new term after this
+// log was written, so that records that were saved may no longer be in the log.
+func (n *Node) predatesOverride() bool {
+	configuration := n.GetConfiguration()
+	return configuration != nil && n.log.GetState().Terms.LastTerm() < configuration.ForcedTerm
+}
+
+// isRemoved reports whether the newest known configuration excludes this node.
+func (n *Node) isRemoved() bool {
+	configuration := n.GetConfiguration()
+	if n.confirmed || configuration == nil {
+		return n.confirmed && n.member == nil
+	}
+	return configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
+}
+
+func (n *Node) explainNonMembership() string {
+	configuration := n.GetConfiguration()
+	if member := configuration.FindMemberByName(n.self.Name); member != nil {
+		return fmt.Sprintf("this process at %s is not member %d, which epoch %d names %s at %s",
+			n.self.Address, member.ID, configuration.Epoch, member.Name, member.Address)
+	}
+	if tombstone := configuration.FindTombstone(n.self.Name); tombstone != nil {
+		return fmt.Sprintf("%s was removed in epoch %d; to rejoin, run `epochlog standby resync %s`",
+			n.self.Name, tombstone.Removed, n.self.Name)
+	}
+	return fmt.Sprintf("%s is not a member in epoch %d; to join, run `epochlog standby add %s --site SITE --address %s`",
+		n.self.Name, configuration.Epoch, n.self.Name, n.self.Address)
+}

@@ -1,0 +1,204 @@
+package replication
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+const (
+	// TickInterval is the shortest result of GetTickInterval, and divides the others.
+	TickInterval = 10 * time.Millisecond
+	// IdleTickInterval is for a node with nothing to pace. It is between
+	// heartbeatInterval and localPauseThreshold.
+	IdleTickInterval = 6 * TickInterval
+	// dormantTickInterval is for a standby whose log does not grow.
+	dormantTickInterval = keepaliveInterval
+	// maintenanceInterval is the period of retention, repair and retries.
+	maintenanceInterval = 100 * time.Millisecond
+	// localPauseThreshold is the gap between ticks, or the duration of a flush,
+	// from which the node attributes a silent peer to its own delay.
+	localPauseThreshold = 100 * time.Millisecond
+)
+
+// Effects is how a Node acts on the world. No method may block or call back
+// into the Node.
+type Effects interface {
+	// SendControl sends a message that may be lost.
+	SendControl(to wire.Endpoint, message *wire.Control)
+	// Dial starts connecting to link.Peer. Failure is reported by HandleClosed.
+	Dial(link *Link) Connection
+	// RequestFlush asks for BeginFlush, Log.Flush and EndFlush to be called,
+	// after any flush that is in progress.
+	RequestFlush()
+	// NotifySaved says that the result of GetReadView has changed.
+	NotifySaved()
+	// NotifyConfiguration says that the result of GetLocation has changed.
+	NotifyConfiguration()
+	// Halt reports a state that must not be acted on. The process has to end.
+	Halt(err error)
+}
+
+// Options configures a Node.
+type Options struct {
+	Self wire.Endpoint
+	Boot ids.BootID
+	// Identity is what LoadIdentity returned.
+	Identity Identity
+	// Witnesses are asked for the configuration until one is confirmed.
+	Witnesses []wire.Endpoint
+	Log       *wal.Log
+	Effects   Effects
+	Logger    *slog.Logger
+}
+
+// Node is one process of a data node. It is not safe for concurrent use.
+type Node struct {
+	self    wire.Endpoint
+	boot    ids.BootID
+	seeds   []wire.Endpoint
+	log     *wal.Log
+	effects Effects
+	logger  *slog.Logger
+
+	identity Identity
+	// startEpoch is the newest epoch that the disk knew at start-up.
+	startEpoch ids.Epoch
+	// confirmed is set by the first linearizable read from the witnesses.
+	confirmed bool
+	halted    bool
+	// member is this node's entry in the configuration. It is nil until the
+	// node is confirmed, and whenever it is not a member.
+	member    *topology.Member
+	locations []wire.MemberLocation
+
+	// primary is set while this process leads the current term.
+	primary  *primary
+	follower follower
+	replay   producerReplay
+
+	// saved is the end of the prefix of the local log that is known to be saved.
+	saved ids.Point
+	// floor is the position from which some member still needs the log.
+	floor ids.Position
+	// caughtUp is true once saved has reached what was saved at start-up.
+	caughtUp bool
+	// generation counts the times that saved log was discarded.
+	generation uint64
+
+	startedAt time.Time
+	tickedAt  time.Time
+	// resumedAt is when this process was last itself paused or stuck in a flush.
+	resumedAt time.Time
+	// flushStartedAt is zero while no flush is in progress.
+	flushStartedAt time.Time
+	maintenance    timer
+	poll           timer
+	pollCount      int
+	repairs        repairState
+}
+
+// NewNode returns a node that serves nothing until the witnesses confirm it.
+func NewNode(options Options, now time.Time) *Node {
+	node := &Node{
+		self:      options.Self,
+		boot:      options.Boot,
+		seeds:     options.Witnesses,
+		log:       options.Log,
+		effects:   options.Effects,
+		logger:    options.Logger,
+		identity:  options.Identity,
+		saved:     options.Log.GetSaved(),
+		startedAt: now,
+		tickedAt:  now,
+	}
+	node.follower.node = node
+	if configuration := node.GetConfiguration(); configuration != nil {
+		node.startEpoch = configuration.Epoch
+		node.locations = listLocations(configuration)
+	}
+	return node
+}
+
+// Tick runs the node's timers.
+func (n *Node) Tick(now time.Time) {
+	n.detectLocalPause(now)
+	n.pollWitnesses(now)
+	if n.primary != nil {
+		n.primary.tick(now)
+	} else {
+		n.follower.tick(now)
+	}
+	if n.member != nil && n.maintenance.fire(now, maintenanceInterval) {
+		n.releaseLog(now)
+		n.requestRepair(now)
+		if n.primary != nil {
+			n.primary.runMaintenance(now)
+		}
+	}
+}
+
+// GetTickInterval returns how often Tick must be called. Any event may change
+// the result.
+func (n *Node) GetTickInterval() time.Duration {
+	switch f := &n.follower; {
+	case n.primary != nil && n.primary.isIdle():
+		return IdleTickInterval
+	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0, f.isReplayUrgent():
+		return TickInterval
+	case f.isDormant():
+		return dormantTickInterval
+	default:
+		return IdleTickInterval
+	}
+}
+
+func (n *Node) detectLocalPause(now time.Time) {
+	if now.Sub(n.tickedAt) > localPauseThreshold || n.getFlushDuration(now) > localPauseThreshold {
+		n.resumedAt = now
+	}
+	n.tickedAt = now
+}
+
+// GetConfiguration returns the newest configuration that the node knows, or nil.
+func (n *Node) GetConfiguration() *topology.Configuration { return n.identity.Configuration }
+
+// GetIdentity returns what StoreIdentity should keep on disk.
+func (n *Node) GetIdentity() Identity { return n.identity }
+
+func (n *Node) getProcess() topology.Process {
+	return topology.Process{Member: n.identity.Member, Boot: n.boot}
+}
+
+func (n *Node) getEpoch() ids.Epoch {
+	if configuration := n.GetConfiguration(); configuration != nil {
+		return configuration.Epoch
+	}
+	return 0
+}
+
+func (n *Node) getPolicy() *topology.Policy { return &n.identity.Configuration.Policy }
+
+func (n *Node) getStamp(now time.Time) wire.Stamp { return wire.Stamp(now.Sub(n.startedAt)) }
+
+func (n *Node) getStampTime(stamp wire.Stamp) time.Time { return n.startedAt.Add(time.Duration(stamp)) }
+
+// raiseSaved moves the saved point forward, never back.
+func (n *Node) raiseSaved(point ids.Point) {
+	if point.Position > n.saved.Position {
+		n.saved = point
+		n.effects.NotifySaved()
+	}
+}
+
+// halt gives up every role permanently, so that nothing more is acknowledged
+// while the process ends.
+func (n *Node) halt(now time.Time, err error) {
+	n.halted = true
+	n.effects.Halt(err)
+	n.assumeRole(now)
+}

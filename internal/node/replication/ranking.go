@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// candidateStallTimeout, plus two round trips, is how long writes wait for a
+	// candidate that makes no progress.
+	candidateStallTimeout = 100 * time.Millisecond
+	// stabilizationPeriod is how long a standby must stay healthy before it displaces a
+	// healthy remote one, or is preferred again after it stalled as a candidate.
+	stabilizationPeriod = 2 * time.Second
+	// A new primary gives its own site time to connect before it uses
+	// another. After a recovery those nodes are themselves just starting.
+	failoverGrace = 20 * time.Millisecond
+	recoveryGrace = time.Second
+)
+
+// rank orders standbys by their claim to the commit set, best first.
+type rank int
+
+const (
+	rankSwitchoverTarget rank = iota
+	rankLocalIncumbent
+	rankLocalProven
+	rankRemoteIncumbent
+	rankLocal
+	rankRemote
+	// A standby with a full disk stops writes, but its reserve holds the start
+	// marker of a term, without which no node serves reads.
+	rankFullIncumbent
+	rankFull
+	rankLeavingIncumbent
+	// rankLastResort is for a standby that would delay writes. It is chosen only
+	// while they are blocked anyway.
+	rankLastResort
+	rankUnfit
+)
+
+// selectStandbys returns the processes that should follow the primary in the
+// commit set, or the current ones if too few are fit.
+func (p *primary) selectStandbys(now time.Time) []topology.Process {
+	configuration := p.node.GetConfiguration()
+	current := configuration.CommitSet[1:]
+	isBlocked := slices.ContainsFunc(current, func(process topology.Process) bool {
+		return !p.findStandby(process.Member).isServing(now, process)
+	})
+	var fit []*standby
+	for _, s := range p.standbys {
+		s.rank = p.rankStandby(now, s)
+		if s.rank < rankLastResort || (s.rank == rankLastResort && isBlocked) {
+			fit = append(fit, s)
+		}
+	}
+	count := configuration.Policy.SyncStandbys
+	if len(fit) < count {
+		return current
+	}
+	slices.SortStableFunc(fit, compareStandbys)
+	selected := make([]topology.Process, count)
+	for index := range selected {
+		selected[index] = fit[index].process
+	}
+	return selected
+}
+
+func (p *primary) rankStandby(now time.Time, s *standby) rank {
+	configuration := p.node.GetConfiguration()
+	isLocal := s.member.Site == p.node.member.Site
+	isIncumbent := slices.Contains(configuration.CommitSet, s.process)
+	isLeaving := s.member.Retiring || !s.member.SyncEligible
+	if !s.isServing(now, s.process) {
+		s.healthySince = now
+		return rankUnfit
+	}
+	if s.isFull() {
+		s.healthySince = now
+	}
+	if !isIncumbent {
+		if s.isAwaited && s.measureStall(now) > candidateStallTimeout+2*s.roundTrip {
+			s.healthySince, s.penalizedUntil = now, now.Add(stabilizationPeriod)
+		}
+		switch {
+		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && now.Before(p.preferLocalUntil):
+			return rankUnfit
+		case s.isFull() && p.refusal == nil:
+			return rankUnfit
+		case isLeaving, now.Before(s.penalizedUntil), !s.isAwaited && !p.isCaughtUp(s):
+			return rankLastResort
+		}
+	}
+	switch {
+	case isLeaving:
+		return rankLeavingIncumbent
+	case s.isFull() && isIncumbent:
+		return rankFullIncumbent
+	case s.isFull():
+		return rankFull
+	case s.member.ID == configuration.SwitchoverTarget:
+		return rankSwitchoverTarget
+	case isLocal && isIncumbent:
+		return rankLocalIncumbent
+	case isLocal && now.Sub(s.healthySince) >= stabilizationPeriod:
+		return rankLocalProven
+	case isIncumbent:
+		return rankRemoteIncumbent
+	case isLocal:
+		return rankLocal
+	default:
+		return rankRemote
+	}
+}
+
+func compareStandbys(left, right *standby) int {
+	switch {
+	case left.rank != right.rank:
+		return cmp.Compare(left.rank, right.rank)
+	case left.rank == rankLastResort:
+		return cmp.Or(left.penalizedUntil.Compare(right.penalizedUntil),
+			cmp.Compare(right.ack.Received.Position, left.ack.Received.Position))
+	case left.isAwaited && !right.isAwaited:
+		return -1 // A candidate is not dropped for an equal.
+	case right.isAwaited && !left.isAwaited:
+		return 1
+	default:
+		return cmp.Compare(left.roundTrip, right.roundTrip)
+	}
+}

@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// maxDeferral is how long a blocked primary keeps new appends, unsequenced,
+// before it refuses them. Most blocks end sooner, and the appends then proceed
+// at once instead of after a client's backoff.
+const maxDeferral = time.Second
+
+// refusalState says whether the primary is blocked.
+type refusalState struct {
+	// refusal is why appends cannot be sequenced, or nil.
+	refusal      *wire.Error
+	blockedSince time.Time
+	// deferred holds the appends that wait for the block to end.
+	deferred []Request
+}
+
+// updateRefusal decides whether appends can be sequenced, and settles the
+// deferred ones accordingly.
+func (p *primary) updateRefusal(now time.Time) {
+	previous := p.refusal
+	p.refusal = p.findRefusal(now)
+	switch {
+	case p.refusal == nil && previous != nil:
+		p.node.logger.Info("accepting writes", "blocked_for", now.Sub(p.blockedSince))
+		deferred := p.deferred
+		p.deferred = nil
+		for index := range deferred {
+			p.node.Submit(now, &deferred[index])
+		}
+	case p.refusal != nil && previous == nil:
+		p.node.logger.Warn("not accepting writes", "reason", p.refusal.Message)
+		p.blockedSince = now
+	case p.refusal != nil && now.Sub(p.blockedSince) >= maxDeferral:
+		p.refuseDeferred(p.refusal)
+	}
+}
+
+func (p *primary) refuseDeferred(refusal *wire.Error) {
+	for index := range p.deferred {
+		p.deferred[index].refuse(refusal)
+	}
+	p.deferred = nil
+}
+
+func (p *primary) findRefusal(now time.Time) *wire.Error {
+	if refusal := p.checkSpace(); refusal != nil {
+		return refusal
+	}
+	return p.checkReplication(now)
+}
+
+// checkReplication returns why appends could not be saved even with free space, or nil.
+func (p *primary) checkReplication(now time.Time) *wire.Error {
+	if refusal := p.checkWaitSet(now); refusal != nil {
+		return refusal
+	}
+	if p.sequencer.producers == nil {
+		return wire.NewError(wire.CodeUnavailable, "the primary is repairing the end of its log from a standby")
+	}
+	return nil
+}
+
+// checkSpace returns a refusal if the disk of the primary, or of a standby that
+// has no better replacement, is down to its reserve.
+func (p *primary) checkSpace() *wire.Error {
+	name := p.node.self.Name
+	if p.node.log.GetFreeBytes() > 0 {
+		index := slices.IndexFunc(p.selected, func(process topology.Process) bool { return p.findStandby(process.Member).isFull() })
+		if index < 0 {
+			return nil
+		}
+		name = p.findStandby(p.selected[index].Member).member.Name
+	}
+	return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with "+
+		"`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`", name)
+}
+
+// checkWaitSet returns a refusal if a process that cannot be dropped from the
+// wait set is not serving.
+func (p *primary) checkWaitSet(now time.Time) *wire.Error {
+	for _, entry := range p.waitSet {
+		isFixed := p.proposal != nil || slices.Contains(p.node.GetConfiguration().CommitSet, entry.process)
+		if !isFixed || entry.standby.isServing(now, entry.process) {
+			continue
+		}
+		remedy := "no other standby can replace it yet; start one, add one with `epochlog standby add`, " +
+			"or lower the guarantee with `epochlog policy set sync_standbys`"
+		if p.proposal != nil {
+			remedy = "its replacement waits for a majority of the witnesses"
+		} else if len(p.waitSet) >= len(p.node.GetConfiguration().CommitSet) {
+			remedy = "its replacement is catching up"
+		}
+		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: %s %s, and %s",
+			entry.standby.member.Name, entry.standby.describeFault(entry.process), remedy)
+	}
+	return nil
+}
+
+func (n *Node) newNotPrimaryError() *wire.Error {
+	switch {
+	case n.isRemoved():
+		return wire.NewError(wire.CodeRemoved, "%s", n.explainNonMembership())
+	case len(n.locations) == 0 || n.locations[0].Name == n.self.Name:
+		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary, and knows of no running one", n.self.Name)
+	default:
+		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary; in term %d that is %s at %s",
+			n.self.Name, n.GetConfiguration().Term, n.locations[0].Name, n.locations[0].Address)
+	}
+}

@@ -1,0 +1,156 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// relayTimeout, plus two round trips, is how long a relay or its target may be
+// silent or fall behind. It must exceed keepaliveInterval plus IdleTickInterval.
+const relayTimeout = 300 * time.Millisecond
+
+// routeState is the primary's record of where a standby gets its log. Under the
+// site_relay policy one standby of each site, the relay, feeds the others.
+//
+// Safety does not depend on any of it. Every standby keeps its own link for
+// fencing, truncation, acknowledgements and holds, and skips batches that it
+// already has, so the primary may resume shipping to it at any moment.
+type routeState struct {
+	// relayLink is the link on which a relay was ordered to feed this standby,
+	// and assignment identifies the order. They are zero without one.
+	relayLink  *Link
+	assignment wire.Stamp
+	// directUntil delays the next order after one that failed.
+	directUntil time.Time
+	// electedAt is when this standby last became its site's relay.
+	electedAt time.Time
+	// queueDelay is how long a relay's first orders took to reach it, until it
+	// has caught up. On a saturated network it gains only after as long again,
+	// when the log queued for its targets has drained. Replacing it sooner would
+	// fill the queues anew.
+	queueDelay time.Duration
+	// pace compares a relay with the primary, and a target with its relay.
+	pace paceMonitor
+}
+
+// isRelayed reports whether the primary may leave the log to the relay. It goes
+// on shipping until the standby says that the relay has connected.
+func (s *standby) isRelayed() bool {
+	return s.relayLink != nil && s.ack.RelayAssignment == s.assignment && !s.isAwaited
+}
+
+// reviewRelays runs at each tick.
+func (p *primary) reviewRelays(now time.Time) {
+	maps.DeleteFunc(p.relays, func(_ string, relay *standby) bool { return !p.isRelayKeepingUp(now, relay) })
+	for _, s := range p.standbys {
+		if p.relays[s.member.Site] == nil && p.mayRelay(now, s) {
+			p.electRelay(now, s.member.Site)
+		}
+	}
+	for _, s := range p.standbys {
+		p.routeStandby(now, s, p.relays[s.member.Site])
+	}
+}
+
+// mayBeRouted reports whether s can be a relay or a target. An empty log is
+// started by the primary, which alone knows where the copy begins.
+func (p *primary) mayBeRouted(s *standby) bool {
+	return p.node.getPolicy().SiteRelay && p.isSavedKnown() &&
+		s.attached && !s.isAwaited && s.isShippable() && s.ack.Received.Position > 0
+}
+
+func (p *primary) mayRelay(now time.Time, s *standby) bool {
+	return p.mayBeRouted(s) && s.member.State == topology.StateActive && !s.ack.Impaired && !s.isFull() && !s.isOverdue(now, s.ackedAt)
+}
+
+func (s *standby) isOverdue(now, since time.Time) bool {
+	return now.Sub(findLatest(since, s.node.resumedAt)) > relayTimeout+2*s.roundTrip
+}
+
+func (p *primary) isRelayKeepingUp(now time.Time, relay *standby) bool {
+	relay.pace.observe(now, relay.ack.Received.Position, p.node.saved.Position)
+	if relay.ack.Echo < p.node.getStamp(relay.electedAt) {
+		relay.queueDelay = now.Sub(relay.electedAt)
+	} else if relay.ack.Staleness < relayTimeout {
+		relay.queueDelay = 0
+	}
+	since := findLatest(relay.pace.keptUpAt, relay.electedAt.Add(relay.queueDelay+stabilizationPeriod))
+	return p.mayRelay(now, relay) && !relay.isOverdue(now, since.Add(relay.queueDelay))
+}
+
+// electRelay picks, among the most advanced standbys of a site, the one that
+// was elected least recently, so that slow ones cannot alternate for ever.
+func (p *primary) electRelay(now time.Time, site string) {
+	candidates := slices.DeleteFunc(slices.Clone(p.standbys), func(s *standby) bool { return s.member.Site != site || !p.mayRelay(now, s) })
+	leader := slices.MaxFunc(candidates, func(left, right *standby) int {
+		return cmp.Compare(left.ack.Received.Position, right.ack.Received.Position)
+	})
+	candidates = slices.DeleteFunc(candidates, func(s *standby) bool { return !p.isCloseTo(s, leader.ack.Received.Position) })
+	relay := slices.MinFunc(candidates, func(left, right *standby) int { return left.electedAt.Compare(right.electedAt) })
+	relay.electedAt, relay.pace = now, paceMonitor{}
+	p.relays[site] = relay
+}
+
+// routeStandby gives, keeps or cancels the order to feed s. relay may be nil.
+func (p *primary) routeStandby(now time.Time, s, relay *standby) {
+	isPossible := relay != nil && relay != s && p.mayBeRouted(s) && relay.ack.First.Position <= s.ack.Received.Position
+	switch {
+	case s.relayLink == nil:
+		if isPossible && !now.Before(s.directUntil) && p.isCloseTo(relay, s.ack.Received.Position) {
+			s.relayLink, s.assignment = relay.link, p.node.getStamp(now)
+			s.pace = paceMonitor{keptUpAt: now.Add(stabilizationPeriod)} // Time for the relay to connect.
+			relay.link.send(&wire.RelayOrder{Target: s.member.ID, Assignment: s.assignment})
+		}
+	case !isPossible || s.relayLink != relay.link:
+		s.cancelRelayOrder()
+	case relay.ack.Echo < s.assignment && !s.isRelayed():
+		s.pace.keptUpAt = now.Add(stabilizationPeriod) // The order is still queued.
+	case s.isOverdue(now, s.pace.keptUpAt):
+		p.node.logger.Info("a standby does not keep up with its relay, and is fed directly", "standby", s.member.Name, "relay", relay.member.Name)
+		s.cancelRelayOrder()
+		s.directUntil = now.Add(stabilizationPeriod)
+	case s.isRelayed():
+		s.pace.observe(now, s.ack.Received.Position, relay.ack.Received.Position)
+	}
+}
+
+func (s *standby) cancelRelayOrder() {
+	if !s.relayLink.closed.Load() {
+		s.relayLink.send(&wire.RelayOrder{Target: s.member.ID})
+	}
+	s.relayLink, s.assignment = nil, 0
+}
+
+// getRelayName returns "" if the primary itself feeds s.
+func (s *standby) getRelayName() string {
+	if !s.isRelayed() {
+		return ""
+	}
+	return s.relayLink.Peer.Name
+}
+
+// paceMonitor compares a copy of the log with its source.
+type paceMonitor struct {
+	// keptUpAt is the latest time at which the copy gained on the source, or as
+	// of which it now has all that the source had.
+	keptUpAt time.Time
+	// At sampledAt the source ended at sourcePosition, lagBytes ahead.
+	sampledAt      time.Time
+	sourcePosition ids.Position
+	lagBytes       int64
+}
+
+func (m *paceMonitor) observe(now time.Time, position, sourcePosition ids.Position) {
+	switch lagBytes := measureDistance(position, sourcePosition); {
+	case lagBytes == 0, lagBytes < m.lagBytes, m.sampledAt.IsZero():
+		*m = paceMonitor{now, now, sourcePosition, lagBytes}
+	case position >= m.sourcePosition:
+		*m = paceMonitor{m.sampledAt, now, sourcePosition, lagBytes}
+	}
+}

@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+const (
+	// targetBatchBytes is the size at which a batch is sealed without waiting
+	// for the flush in progress.
+	targetBatchBytes = 256 << 10
+	// earlyBatchBytes replaces it while no further append is waiting.
+	earlyBatchBytes = 10 << 10
+	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
+	maxRetainedBatchBytes = 8 << 20
+	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
+	maxCheckpointBytes = 16 << 20
+	// minSegmentCheckpointRatio extends a small segment, so that checkpoints
+	// take at most a fifth of the log.
+	minSegmentCheckpointRatio = 4
+)
+
+// sequencer assigns offsets and turns entries into the batches of one term.
+type sequencer struct {
+	log  *wal.Log
+	term ids.Term
+	// producers is nil until the primary has replayed the last segment.
+	producers *producerTable
+	// open is the batch being filled: room for the header, then entries.
+	open            []byte
+	openRecordCount int
+	// end and lastChecksum describe the last sealed batch.
+	end          ids.Point
+	lastChecksum record.Checksum
+	// segmentStart is the position from which the segment's size is counted.
+	segmentStart ids.Position
+	// checkpointBytes is the size of the last checkpoint of this term.
+	checkpointBytes int64
+}
+
+// startSequencer appends the start marker of term.
+func startSequencer(now time.Time, log *wal.Log, term ids.Term) (*sequencer, error) {
+	state := log.GetState()
+	s := &sequencer{
+		log:          log,
+		term:         term,
+		open:         make([]byte, record.HeaderSize),
+		end:          state.End,
+		lastChecksum: state.LastChecksum,
+		segmentStart: state.LastCheckpoint.Position,
+	}
+	if state.End.Position == 0 {
+		s.producers = newProducerTable()
+		if err := s.writeCheckpoint(now); err != nil {
+			return nil, err
+		}
+	}
+	return s, s.writeBatch(now, record.KindTermStart)
+}
+
+// getNextOffset returns the offset that the next record will get.
+func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offset(s.openRecordCount) }
+
+// add copies entry into the open batch.
+func (s *sequencer) add(now time.Time, entry *record.Entry) {
+	s.producers.add(entry, s.getNextOffset(), now.Unix())
+	s.open = entry.AppendTo(s.open)
+	s.openRecordCount += entry.RecordCount
+}
+
+func (s *sequencer) isBatchEmpty() bool { return s.openRecordCount == 0 }
+
+func (s *sequencer) isBatchFull() bool { return len(s.open) >= targetBatchBytes }
+
+// seal appends the open batch to the log, and starts a new segment if the
+// current one has reached segmentBytes.
+func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
+	if err := s.writeBatch(now, record.KindRecords); err != nil {
+		return err
+	}
+	if measureDistance(s.segmentStart, s.end.Position) < max(segmentBytes, minSegmentCheckpointRatio*s.checkpointBytes) {
+		return nil
+	}
+	return s.writeCheckpoint(now)
+}
+
+func (s *sequencer) writeCheckpoint(now time.Time) error {
+	table := s.producers
+	table.expireIdle(now)
+	for {
+		checkpoint := record.Checkpoint{Terms: s.log.GetState().Terms, ExpiredBefore: table.expiredBefore, Producers: table.producers}
+		if s.open = checkpoint.AppendTo(s.open[:record.HeaderSize]); len(s.open) <= maxCheckpointBytes {
+			break
+		}
+		table.keepMostRecent(len(table.producers) / 2)
+	}
+	s.checkpointBytes = int64(len(s.open))
+	err := s.writeBatch(now, record.KindCheckpoint)
+	s.segmentStart = s.end.Position
+	return err
+}
+
+func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
+	batch := record.Seal(s.open, record.Header{
+		PreviousChecksum: s.lastChecksum,
+		RecordCount:      s.openRecordCount,
+		Term:             s.term,
+		Start:            s.end,
+		UnixNano:         now.UnixNano(),
+		Kind:             kind,
+	})
+	s.end, s.lastChecksum = batch.End(), batch.Checksum
+	s.open, s.openRecordCount = s.open[:record.HeaderSize], 0
+	if cap(s.open) > maxRetainedBatchBytes {
+		s.open = make([]byte, record.HeaderSize)
+	}
+	return s.log.Append(batch.Bytes)
+}

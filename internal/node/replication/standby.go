@@ -1,0 +1,188 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	// linkTimeout is the silence after which a link is dialed anew. A healed
+	// partition would otherwise wait out TCP's retransmission backoff.
+	linkTimeout = 3 * time.Second
+	// The delay before a redial doubles up to maxRedialDelay, and is reset by a
+	// link that lasted for stableLinkAge.
+	maxRedialDelay = 320 * time.Millisecond
+	stableLinkAge  = time.Second
+)
+
+// standby is the primary's view of one other member.
+type standby struct {
+	node   *Node
+	member *topology.Member
+
+	// link is nil between attempts. attached is true once it has been answered.
+	link        *Link
+	attached    bool
+	dialedAt    time.Time
+	redialAt    time.Time
+	redialDelay time.Duration
+
+	// process last attached in this term, and ack is the last that it sent. What
+	// one process acknowledged says nothing about the next: the disk may have
+	// been replaced in between.
+	process topology.Process
+	ack     wire.Ack
+	ackedAt time.Time
+	// hold is the position from which this member needs the log.
+	hold ids.Position
+	// hasLogGap is true if its log ends before the primary's begins.
+	hasLogGap bool
+	// stateChangedAt is when the member's state last changed.
+	stateChangedAt time.Time
+
+	isAwaited      bool
+	rank           rank
+	progressedAt   time.Time
+	healthySince   time.Time
+	penalizedUntil time.Time
+	roundTrip      time.Duration
+	receiveRate    rateMeter
+	shippingState
+	routeState
+}
+
+func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
+	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
+	if member.State != topology.StateJoining {
+		s.hold = node.floor // It had at least this much when the floor was published.
+	}
+	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
+	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
+		s.hold = node.saved.Position // By the invariant. The floor may be that of a removed member.
+	}
+	s.maintainLink(now)
+	return s
+}
+
+func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
+	previous := s.member
+	s.member = member
+	if member.State != previous.State {
+		s.stateChangedAt = now
+	}
+	if member.State == topology.StateJoining && previous.State != topology.StateJoining {
+		s.disconnect(now, errors.New("the copy of the log starts"))
+		s.redialAt = now
+	} else if s.link != nil {
+		s.link.send(&wire.Announce{Configuration: s.node.GetConfiguration()})
+	}
+}
+
+// maintainLink dials when it is time to, and gives up on a silent link.
+func (s *standby) maintainLink(now time.Time) {
+	if s.link != nil && now.Sub(findLatest(findLatest(s.dialedAt, s.ackedAt), s.node.resumedAt)) > linkTimeout {
+		s.disconnect(now, errors.New("the link timed out"))
+	}
+	if s.link != nil || now.Before(s.redialAt) {
+		return
+	}
+	s.dialedAt = now
+	s.link = &Link{Peer: wire.Endpoint{Name: s.member.Name, Address: s.member.Address}, standby: s}
+	s.link.connection = s.node.effects.Dial(s.link)
+	s.link.send(&wire.Attach{
+		Configuration: s.node.GetConfiguration(),
+		Standby:       s.member.ID,
+		Stamp:         s.node.getStamp(now),
+		Terms:         s.node.log.GetState().Terms,
+		First:         s.node.primary.copyStart,
+	})
+}
+
+func (s *standby) disconnect(now time.Time, cause error) {
+	if s.link == nil {
+		return
+	}
+	if s.attached {
+		s.node.logger.Info("link to a standby closed", "standby", s.member.Name, "cause", cause)
+	}
+	if s.attached && now.Sub(s.dialedAt) >= stableLinkAge {
+		s.redialDelay = 0
+	}
+	s.link.close()
+	s.link, s.attached = nil, false
+	s.redialAt = now.Add(s.redialDelay)
+	s.redialDelay = min(max(2*s.redialDelay, TickInterval), maxRedialDelay)
+}
+
+func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
+	first := s.node.primary.copyStart.Position
+	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
+	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
+	// Connecting, the TLS handshake and Attach take a round trip each.
+	s.roundTrip = now.Sub(s.dialedAt) / 3
+	s.hold = s.ack.Durable.Position
+	s.link.cursor = s.ack.Received.Position
+	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
+		s.link.cursor = first
+	}
+	s.hasLogGap = s.link.cursor < first
+	s.isAwaited = false // It may be another process; reviewCommitSet decides.
+	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
+	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
+	if s.hasLogGap && s.node.mayCopyLog(s.member) {
+		s.disconnect(now, errors.New("log was released while the link was being attached"))
+	}
+}
+
+func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
+	isAnswer := ack.Echo > s.ack.Echo
+	if isAnswer {
+		// Flushes and queues only add to a sample, so low ones are trusted more.
+		sample := now.Sub(s.node.getStampTime(ack.Echo))
+		s.roundTrip = min(sample, s.roundTrip+s.roundTrip/64+time.Microsecond)
+	}
+	if ack.Durable.Position > s.ack.Durable.Position ||
+		(isAnswer && (!s.isAwaited || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
+		s.progressedAt = now
+	}
+	s.ack, s.ackedAt, s.hold = *ack, now, ack.Durable.Position
+}
+
+func (s *standby) setAwaited(now time.Time, isAwaited bool) {
+	if isAwaited && !s.isAwaited && s.attached {
+		s.progressedAt = now
+		s.link.markDue()
+	}
+	s.isAwaited = isAwaited
+}
+
+// measureStall returns how long the standby has made no progress while this
+// process was itself running.
+func (s *standby) measureStall(now time.Time) time.Duration {
+	return now.Sub(findLatest(s.progressedAt, s.node.resumedAt))
+}
+
+// isServing reports whether process is connected and keeping up.
+func (s *standby) isServing(now time.Time, process topology.Process) bool {
+	return s.attached && s.process == process && !s.hasLogGap && s.measureStall(now) <= s.node.getPolicy().SyncTimeout
+}
+
+// isFull reports whether the standby's disk is known to be down to its reserve.
+func (s *standby) isFull() bool { return s.attached && s.ack.FreeBytes <= 0 }
+
+// describeFault says why isServing is false.
+func (s *standby) describeFault(process topology.Process) string {
+	switch {
+	case !s.attached:
+		return "is not connected"
+	case s.process != process:
+		return "has restarted"
+	default:
+		return "has stalled"
+	}
+}

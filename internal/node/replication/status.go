@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// GetStatus describes the node to an operator.
+func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
+	view := n.GetReadView(now)
+	status := wire.NodeStatus{
+		Name:        n.self.Name,
+		Report:      n.getReport(now),
+		Removed:     n.isRemoved(),
+		Readable:    view.refusal == nil,
+		FirstOffset: view.FirstOffset,
+		Durable:     n.log.GetState().Durable,
+		Lag:         view.Lag,
+		FreeBytes:   n.log.GetFreeBytes(),
+
+		HasDamagedHistory: n.hasDamagedHistory(),
+	}
+	if view.refusal != nil {
+		status.Reason = view.refusal.Message
+	}
+	if configuration := n.GetConfiguration(); configuration != nil {
+		status.Term = configuration.Term
+		if n.member != nil {
+			status.Role = configuration.GetRole(n.member)
+		}
+	}
+	if n.primary != nil {
+		status.Primary = n.primary.getStatus(now)
+	}
+	return status
+}
+
+func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
+	status := &wire.PrimaryStatus{
+		Writable:            p.refusal == nil && p.isSavedKnown(),
+		SavedKnown:          p.isSavedKnown(),
+		WriteBytesPerSecond: p.writeRate.bytesPerSecond,
+	}
+	if p.refusal != nil {
+		status.Reason = p.refusal.Message
+	} else if !status.SavedKnown {
+		status.Reason = fmt.Sprintf("the start of term %d is not saved yet", p.term)
+	}
+	for _, s := range p.standbys {
+		staleness := s.ack.Staleness
+		if staleness != wire.UnknownStaleness {
+			staleness += now.Sub(s.ackedAt)
+		}
+		// An empty standby, or one not heard from in this term, lacks at most the retained log.
+		received := cmp.Or(s.ack.Received, p.node.log.GetState().First)
+		status.Standbys = append(status.Standbys, wire.StandbyStatus{
+			Name:                  s.member.Name,
+			Member:                s.member.ID,
+			Connected:             s.attached,
+			Relay:                 s.getRelayName(),
+			InWaitSet:             s.isAwaited,
+			First:                 s.ack.First,
+			Durable:               s.ack.Durable,
+			Lag:                   measureLag(received, p.node.saved, staleness),
+			HeldBytes:             s.getHeldBytes(),
+			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
+			RoundTrip:             s.roundTrip,
+		})
+	}
+	return status
+}
+
+func measureLag(local, saved ids.Point, staleness time.Duration) wire.Lag {
+	local = findEarliestPoint(local, saved)
+	return wire.Lag{Records: uint64(saved.Offset - local.Offset), Bytes: uint64(saved.Position - local.Position), Staleness: staleness}
+}

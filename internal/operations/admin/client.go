@@ -1,0 +1,174 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// The paths of the administration endpoints.
+const (
+	PathProcess       = "/v1/process"
+	PathStatus        = "/v1/status"
+	PathCheck         = "/v1/check"
+	PathConfiguration = "/v1/configuration"
+	PathHistory       = "/v1/history"
+	PathChanges       = "/v1/changes"
+	PathTrim          = "/v1/trim"
+	PathTrustDisks    = "/v1/trust-disks"
+	PathSegments      = "/v1/segments"
+	PathDigests       = "/v1/digests"
+)
+
+const (
+	// DefaultReplyTimeout covers a new TLS connection and one request on a link
+	// with a round trip of 250 ms.
+	DefaultReplyTimeout = time.Second
+	// maxResponseBytes exceeds the segment list of a 10 TB log of 4 MiB segments.
+	maxResponseBytes = 256 << 20
+)
+
+// Client administers one cluster over HTTP. It is safe for concurrent use.
+type Client struct {
+	// ReplyTimeout is how long a process may take to report its status before
+	// it counts as unreachable. Set it before the first call.
+	ReplyTimeout time.Duration
+
+	cluster ids.ClusterID
+	seeds   []wire.Endpoint
+	http    *http.Client
+
+	mutex sync.Mutex
+	// configuration is the newest one seen. Its addresses replace the seeds.
+	configuration *topology.Configuration
+}
+
+// OpenClient is NewClient for the context file at contextPath.
+func OpenClient(contextPath string) (*Client, error) {
+	clientContext, err := config.LoadContext(contextPath)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(clientContext)
+}
+
+// NewClient returns a client for the cluster of a context file. It opens no
+// connection.
+func NewClient(clientContext *config.Context) (*Client, error) {
+	credentials, err := pki.Load(clientContext.TLS)
+	if err != nil {
+		return nil, err
+	}
+	credentials.SetRevocations(clientContext.Revocations)
+	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
+	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes)), nil
+}
+
+// NewClientWithHTTP returns a client that sends its requests with httpClient.
+// One live process among seeds is enough to find all the others.
+func NewClientWithHTTP(httpClient *http.Client, cluster ids.ClusterID, seeds []wire.Endpoint) *Client {
+	return &Client{ReplyTimeout: DefaultReplyTimeout, cluster: cluster, seeds: seeds, http: httpClient}
+}
+
+// GetHTTPClient returns the authenticated client, for other endpoints.
+func (c *Client) GetHTTPClient() *http.Client { return c.http }
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// LearnConfiguration offers the client a committed configuration, which may be
+// nil, and returns the newest one that the client knows.
+func (c *Client) LearnConfiguration(offered *topology.Configuration) *topology.Configuration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if offered != nil && offered.Cluster == c.cluster && (c.configuration == nil || offered.Epoch > c.configuration.Epoch) {
+		c.configuration = offered
+	}
+	return c.configuration
+}
+
+// ResponseError is an error response of the HTTP API.
+type ResponseError struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Outcome string `json:"outcome"`
+}
+
+func (e *ResponseError) Error() string { return e.Message }
+
+func hasErrorCode(err error, code wire.Code) bool {
+	failure, found := errors.AsType[*ResponseError](err)
+	return found && failure.Code == code.String()
+}
+
+// callEndpoint sends a GET, or a POST if body is not nil, and decodes the JSON
+// response into result.
+func (c *Client) callEndpoint(ctx context.Context, timeout time.Duration, address, path string, body, result any) error {
+	requestCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := newRequest(requestCtx, "https://"+address+path, body)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if err == nil {
+		defer func() { _ = response.Body.Close() }()
+		err = decodeResponse(response, result)
+	}
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return syscall.ECONNREFUSED
+	case err != nil && ctx.Err() == nil && requestCtx.Err() != nil:
+		return fmt.Errorf("no reply within %s", timeout)
+	}
+	if wrapper, found := errors.AsType[*url.Error](err); found {
+		return wrapper.Err
+	}
+	return err
+}
+
+func newRequest(ctx context.Context, target string, body any) (*http.Request, error) {
+	if body == nil {
+		return http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	}
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(encoded))
+	if err == nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return request, err
+}
+
+func decodeResponse(response *http.Response, result any) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK {
+		return json.Unmarshal(body, result)
+	}
+	failure := &ResponseError{}
+	if json.Unmarshal(body, failure) != nil || failure.Message == "" {
+		return fmt.Errorf("unexpected HTTP status %s", response.Status)
+	}
+	return failure
+}

@@ -1,0 +1,201 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// GetStatus asks every process for its status at once, and aggregates the
+// replies. It fails only if no process knows a configuration. A frozen process
+// delays it by ReplyTimeout.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return c.collectStatus(ctx, nil)
+}
+
+// collectStatus is GetStatus, except that it returns a partial status as soon
+// as isSufficient, if not nil, accepts one.
+func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) bool) (*Status, error) {
+	round := &statusRound{
+		client: c, replies: replySet{}, requested: map[wire.Endpoint]bool{},
+		arrivals: make(chan arrival), done: make(chan struct{}),
+	}
+	defer close(round.done)
+	configuration := c.LearnConfiguration(nil)
+	if configuration == nil {
+		round.requestStatuses(ctx, c.seeds)
+	}
+	for {
+		endpoints := listEndpoints(configuration)
+		round.requestStatuses(ctx, endpoints)
+		if len(round.replies) == len(round.requested) {
+			return round.finish(configuration)
+		}
+		// A seed that is no longer in a current configuration is not waited for.
+		isComplete := round.hasReplies(endpoints)
+		if configuration != nil && (isComplete || isSufficient != nil) {
+			status := buildStatus(configuration, round.replies, time.Now())
+			if isComplete && status.WitnessMajority || isSufficient != nil && isSufficient(status) {
+				return status, nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case received := <-round.arrivals:
+			round.replies[received.endpoint] = received.reply
+			configuration = c.LearnConfiguration(nil)
+		}
+	}
+}
+
+// statusRound is one request to each known process.
+type statusRound struct {
+	client    *Client
+	requested map[wire.Endpoint]bool
+	replies   replySet
+	arrivals  chan arrival
+	done      chan struct{}
+}
+
+type arrival struct {
+	endpoint wire.Endpoint
+	reply    processReply
+}
+
+func (r *statusRound) requestStatuses(ctx context.Context, endpoints []wire.Endpoint) {
+	for _, endpoint := range endpoints {
+		if r.requested[endpoint] {
+			continue
+		}
+		r.requested[endpoint] = true
+		go func() {
+			process, err := r.client.fetchProcessStatus(ctx, endpoint)
+			select {
+			case r.arrivals <- arrival{endpoint, processReply{process, err}}:
+			case <-r.done:
+			}
+		}()
+	}
+}
+
+func (r *statusRound) hasReplies(endpoints []wire.Endpoint) bool {
+	return !slices.ContainsFunc(endpoints, func(endpoint wire.Endpoint) bool {
+		_, found := r.replies[endpoint]
+		return !found
+	})
+}
+
+func (r *statusRound) finish(configuration *topology.Configuration) (*Status, error) {
+	if configuration != nil {
+		return buildStatus(configuration, r.replies, time.Now()), nil
+	}
+	namesByProblem := map[string][]string{}
+	for endpoint, reply := range r.replies {
+		problem := "knows no configuration yet"
+		if reply.err != nil {
+			problem = reply.err.Error()
+		}
+		namesByProblem[problem] = append(namesByProblem[problem], endpoint.Name)
+	}
+	var descriptions []string
+	for _, problem := range slices.Sorted(maps.Keys(namesByProblem)) {
+		slices.Sort(namesByProblem[problem])
+		descriptions = append(descriptions, formatNames(namesByProblem[problem])+": "+problem)
+	}
+	return nil, fmt.Errorf("no process of the cluster reported its status (%s)", strings.Join(descriptions, "; "))
+}
+
+func (c *Client) fetchProcessStatus(ctx context.Context, endpoint wire.Endpoint) (*ProcessStatus, error) {
+	path := PathProcess
+	if known := c.LearnConfiguration(nil); known != nil {
+		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
+	}
+	process := &ProcessStatus{}
+	if err := c.callEndpoint(ctx, c.ReplyTimeout, endpoint.Address, path, nil, process); err != nil {
+		return nil, err
+	}
+	c.LearnConfiguration(process.Configuration)
+	if process.Name != endpoint.Name {
+		return nil, fmt.Errorf("%s answers at %s", process.Name, endpoint.Address)
+	}
+	return process, nil
+}
+
+func listEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+	if configuration == nil {
+		return nil
+	}
+	return append(ListWitnessEndpoints(configuration), ListNodeEndpoints(configuration)...)
+}
+
+// ListWitnessEndpoints returns where the witnesses of configuration are.
+func ListWitnessEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+	var endpoints []wire.Endpoint
+	for _, witness := range configuration.Witnesses {
+		endpoints = append(endpoints, wire.Endpoint{Name: witness.Name, Address: witness.Address})
+	}
+	return endpoints
+}
+
+// ListNodeEndpoints returns where the data nodes of configuration are.
+func ListNodeEndpoints(configuration *topology.Configuration) []wire.Endpoint {
+	var endpoints []wire.Endpoint
+	for _, member := range configuration.Members {
+		endpoints = append(endpoints, wire.Endpoint{Name: member.Name, Address: member.Address})
+	}
+	return endpoints
+}
+
+// GetConfiguration returns the newest configuration that a majority of the
+// witnesses knows or, without one, that any process knows.
+func (c *Client) GetConfiguration(ctx context.Context) (*topology.Configuration, error) {
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	if err != nil {
+		return nil, err
+	}
+	return status.Configuration, nil
+}
+
+// hasWitnessLeader accepts a partial status that has the newest committed epoch.
+func hasWitnessLeader(status *Status) bool {
+	leader := findWitnessLeader(status)
+	return status.WitnessMajority && leader != nil && *leader.Epoch >= status.Epoch
+}
+
+// History is the response of PathHistory.
+type History struct {
+	Entries []topology.HistoryEntry `json:"entries"`
+}
+
+// GetHistory returns every epoch, oldest first, from the reachable witness that
+// knows the newest one. It works without a witness majority.
+func (c *Client) GetHistory(ctx context.Context) ([]topology.HistoryEntry, error) {
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.New("no witness is reachable, and only witnesses keep the history")
+	for _, witness := range listReachableWitnesses(status) {
+		var history History
+		if err = c.callEndpoint(ctx, requestTimeout, witness.Address, PathHistory, nil, &history); err == nil {
+			return history.Entries, nil
+		}
+		err = fmt.Errorf("read the history from %s: %w", witness.Name, err)
+	}
+	return nil, err
+}
+
+// listReachableWitnesses returns those on the newest epoch first.
+func listReachableWitnesses(status *Status) []WitnessStatus {
+	witnesses := slices.DeleteFunc(slices.Clone(status.Witnesses), func(witness WitnessStatus) bool { return !witness.Reachable })
+	slices.SortStableFunc(witnesses, func(left, right WitnessStatus) int { return int(*right.Epoch) - int(*left.Epoch) })
+	return witnesses
+}

@@ -1,0 +1,239 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// Severity grades a Finding.
+type Severity string
+
+// SeverityOK marks work in progress that needs no action. SeverityUnknown grades
+// a check that received no status.
+const (
+	SeverityOK       Severity = "ok"
+	SeverityWarning  Severity = "warning"
+	SeverityCritical Severity = "critical"
+	SeverityUnknown  Severity = "unknown"
+)
+
+// Finding is something that the cluster waits for or that needs attention.
+type Finding struct {
+	Severity Severity `json:"severity"`
+	// Code names the kind of finding, for scripts.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// Command is the command that helps, if there is one.
+	Command string `json:"command,omitempty"`
+}
+
+// criticalTimeLeft is the forecast below which a growing hold or a filling disk
+// is critical.
+const criticalTimeLeft = time.Hour
+
+type findingList []Finding
+
+func (l *findingList) add(severity Severity, code, command, format string, values ...any) {
+	*l = append(*l, Finding{Severity: severity, Code: code, Message: fmt.Sprintf(format, values...), Command: command})
+}
+
+func sortFindings(findings []Finding) []Finding {
+	order := []Severity{SeverityCritical, SeverityWarning, SeverityOK}
+	slices.SortStableFunc(findings, func(left, right Finding) int {
+		return cmp.Compare(slices.Index(order, left.Severity), slices.Index(order, right.Severity))
+	})
+	return findings
+}
+
+// diagnoseStatus explains a status whose other fields are complete.
+func diagnoseStatus(status *Status) []Finding {
+	findings := findingList{}
+	findings.diagnoseWrites(status)
+	findings.diagnoseWitnesses(status)
+	findings.diagnoseIntents(status)
+	findings.diagnoseMembers(status)
+	return findings
+}
+
+func (l *findingList) diagnoseWrites(status *Status) {
+	switch {
+	case status.Writable:
+		l.diagnoseSuspicion(status)
+	case status.primary == nil:
+		l.diagnoseFailover(status)
+	case status.primary.FreeBytes <= 0:
+		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status),
+			"writes wait for free space on the primary %s", status.Primary)
+	case isPrimaryIsolated(status) && hasRecentStandby(status):
+		l.add(SeverityCritical, "not_writable", "",
+			"writes wait for the primary %s to connect to its standbys, which takes a moment after a failover", status.Primary)
+	case isPrimaryIsolated(status):
+		l.add(SeverityCritical, "primary_isolated", "sudo systemctl restart epochlog-node@"+status.Primary,
+			"writes wait because the primary %s reaches too few of the running standbys; repair its network, or restart it on its host, "+
+				"so that a synchronous standby takes over without loss", status.Primary)
+	case countSpareMembers(status, status.Configuration) < 0:
+		usable := listUsableMembers(status, status.Configuration)
+		l.add(SeverityCritical, "sync_set_unmet", fmt.Sprintf("epochlog policy set sync_standbys %d", max(len(usable)-1, 0)),
+			"writes wait for %d sync-eligible members, and only %s can serve; start or reconnect another, or accept fewer copies",
+			status.Configuration.Policy.SyncStandbys+1, formatNames(usable))
+	case !status.WitnessMajority:
+		l.add(SeverityCritical, "not_writable", "",
+			"writes wait for a synchronous standby, and replacing it needs a witness majority")
+	default:
+		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
+	}
+}
+
+// isPrimaryIsolated reports whether the primary has no synchronous standby, but
+// one of those could meet the synchronous set with the other running standbys.
+// The witnesses still reach such a primary, so they do not replace it.
+func isPrimaryIsolated(status *Status) bool {
+	configuration := status.Configuration
+	runningCount, hasSuccessor := 0, false
+	for _, member := range configuration.Members {
+		found := status.FindMember(member.Name)
+		if found == nil || found.node == nil || member.Name == status.Primary || !member.SyncEligible || member.State != topology.StateActive {
+			continue
+		}
+		runningCount++
+		if slices.Contains(configuration.CommitSet, found.node.Report.Process) {
+			if found.Connected {
+				return false
+			}
+			hasSuccessor = true
+		}
+	}
+	return hasSuccessor && runningCount > configuration.Policy.SyncStandbys && status.WitnessMajority && countSpareMembers(status, configuration) < 0
+}
+
+// hasRecentStandby reports whether a standby has heard from a primary so recently
+// that a failover may still be finishing.
+func hasRecentStandby(status *Status) bool {
+	return slices.ContainsFunc(status.Members, func(member MemberStatus) bool {
+		return member.node != nil && member.Name != status.Primary && member.Role == topology.RoleSync &&
+			member.node.Lag.Staleness < status.Configuration.Policy.FailureTimeout+time.Second
+	})
+}
+
+// diagnoseSuspicion reports a working primary that is cut off from witnesses.
+func (l *findingList) diagnoseSuspicion(status *Status) {
+	var suspicious []string
+	for _, witness := range status.Witnesses {
+		if witness.Reachable && witness.report.PrimaryUnreachable != "" && witness.report.Term == status.Term {
+			suspicious = append(suspicious, witness.Name)
+		}
+	}
+	if len(suspicious) > 0 {
+		l.add(SeverityWarning, "primary_suspected", "", "the primary %s accepts writes, but is unreachable from %s; repair the network",
+			status.Primary, formatNames(suspicious))
+	}
+}
+
+// diagnoseFailover explains a cluster without a leading process. The witness
+// leader decides on failover, so its account is preferred.
+func (l *findingList) diagnoseFailover(status *Status) {
+	if status.Configuration.IsFailoverPaused(status.Time) {
+		l.add(SeverityCritical, "no_primary", "epochlog failover resume", "there is no primary, and failover is paused")
+		return
+	}
+	if !status.WitnessMajority {
+		l.add(SeverityCritical, "no_primary", "", "no primary answers, and appointing one needs a witness majority")
+		return
+	}
+	if leader := findWitnessLeader(status); leader != nil && leader.Detail != "" && !leader.report.Halted {
+		l.add(SeverityCritical, "no_primary", leader.report.Command, "%s", leader.Detail)
+		return
+	}
+	l.add(SeverityCritical, "no_primary", "", "%s; the witnesses appoint a successor once a majority has not reached it for %s",
+		status.Reason, status.Configuration.Policy.FailureTimeout)
+}
+
+func (l *findingList) diagnoseWitnesses(status *Status) {
+	if !status.WitnessMajority {
+		var command string
+		for _, witness := range status.Witnesses {
+			if witness.NeedsTrustDisks {
+				command = witness.report.Command
+			}
+		}
+		l.add(SeverityCritical, "no_witness_majority", command, "%s", describeMissingMajority(status))
+		return
+	}
+	var unreachable []string
+	for _, witness := range status.Witnesses {
+		if witness.Reachable || witness.Learner {
+			l.diagnoseWitness(witness)
+		} else {
+			unreachable = append(unreachable, witness.Name)
+		}
+	}
+	if len(unreachable) > 0 {
+		configuration := status.Configuration
+		l.add(SeverityWarning, "witness_unreachable", "epochlog witness replace "+unreachable[0]+" NEW_NAME --address HOST:PORT",
+			"%d of %d witnesses vote, and %d are needed; start or replace %s",
+			status.countVoting(configuration), configuration.CountVoters(), configuration.GetMajority(), formatNames(unreachable))
+	}
+}
+
+func describeMissingMajority(status *Status) string {
+	var unreachable []string
+	for _, witness := range status.Witnesses {
+		if !witness.Reachable {
+			unreachable = append(unreachable, witness.Name)
+		}
+	}
+	advice := "the witnesses cannot reach each other, or an election is in progress"
+	if len(unreachable) > 0 {
+		advice = "start or reconnect " + formatNames(unreachable)
+	}
+	configuration := status.Configuration
+	return fmt.Sprintf("changes and failover wait for a witness majority (%d of %d voting, %d needed); %s",
+		status.countVoting(configuration), configuration.CountVoters(), configuration.GetMajority(), advice)
+}
+
+func (l *findingList) diagnoseWitness(entry WitnessStatus) {
+	switch {
+	case entry.Learner && !entry.Reachable:
+		l.add(SeverityWarning, "witness_learner", "epochlog witness --config "+entry.Name+"/config.toml",
+			"witness %s has no vote until it runs at %s and catches up", entry.Name, entry.Address)
+	case entry.Learner:
+		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up", entry.Name)
+	case !entry.report.Quorum && entry.report.State == witness.StateFollower:
+		l.add(SeverityWarning, "witness_not_voting", "", "witness %s runs, but cannot reach the leader of the witnesses", entry.Name)
+	case !entry.Voting:
+		l.add(SeverityWarning, "witness_not_voting", entry.report.Command,
+			"witness %s does not vote: %s", entry.Name, cmp.Or(entry.Detail, "it has no leader"))
+	case entry.Leader && entry.report.Halted:
+		l.add(SeverityCritical, "witnesses_halted", entry.report.Command, "%s", entry.Detail)
+	}
+}
+
+// diagnoseIntents lists the committed requests that are not carried out yet.
+func (l *findingList) diagnoseIntents(status *Status) {
+	configuration := status.Configuration
+	if until := configuration.FailoverPausedUntil; until.After(status.Time) {
+		l.add(SeverityWarning, "failover_paused", "epochlog failover resume",
+			"failover is paused for another %s, until %s", FormatSeconds(until.Sub(status.Time).Seconds()), until.UTC().Format(time.RFC3339))
+	}
+	if target := configuration.FindMember(configuration.SwitchoverTarget); target != nil {
+		l.add(SeverityOK, "switchover_pending", "", "a switchover to %s is in progress", target.Name)
+	}
+	if syncCount := len(configuration.CommitSet) - 1; syncCount != configuration.Policy.SyncStandbys {
+		l.add(SeverityWarning, "sync_set_resizing", "", "sync_standbys is %d, and %d are synchronous until the primary changes the set",
+			configuration.Policy.SyncStandbys, syncCount)
+	}
+	primarySite := configuration.FindMember(configuration.Primary().Member).Site
+	for _, member := range status.Members {
+		if member.Retiring {
+			l.add(SeverityWarning, "retiring", "", "%s is removed once a sync-eligible standby has caught up and replaced it", member.Name)
+		} else if member.Role == topology.RoleSync && member.Site != primarySite && status.Writable {
+			l.add(SeverityOK, "remote_sync_standby", "", "%s is synchronous, so every write waits for the link from %s to %s",
+				member.Name, primarySite, member.Site)
+		}
+	}
+}

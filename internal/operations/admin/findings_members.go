@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+const removeStandbyCommand = "epochlog standby remove "
+
+func (l *findingList) diagnoseMembers(status *Status) {
+	var unreachable, disconnected []*MemberStatus
+	for index := range status.Members {
+		switch member := &status.Members[index]; {
+		case member.Role == topology.RolePrimary:
+		case member.Role == topology.RoleNeedsResync:
+			l.add(SeverityWarning, "needs_resync", removeStandbyCommand+member.Name,
+				"no log is held for %s; it copies the log again once it is connected, or you can retire it", member.Name)
+		case member.Role == topology.RoleJoining && !member.Reachable && !member.Connected:
+			l.add(gradeHold(member), "joining_unreachable", "epochlog node --config "+member.Name+"/config.toml",
+				"%s joins once it runs at %s%s", member.Name, member.Address, describeHold(member))
+		case !member.Reachable:
+			unreachable = append(unreachable, member)
+		case status.primary == nil:
+		case !member.Connected:
+			disconnected = append(disconnected, member)
+		case status.isBehind(member):
+			l.diagnoseCopy(status, member)
+		case !member.Readable && member.Role != topology.RoleJoining:
+			l.add(SeverityWarning, "not_readable", "", "%s serves no reads: %s", member.Name, member.Detail)
+		}
+		l.diagnoseDisk(status, &status.Members[index])
+	}
+	l.addOutage(unreachable, "member_unreachable", "unreachable", "start")
+	l.addOutage(disconnected, "member_disconnected", "running, but not connected to the primary", "reconnect")
+}
+
+// addOutage reports one finding for all members, since a site fails as a whole.
+// It describes the largest hold.
+func (l *findingList) addOutage(members []*MemberStatus, code, state, remedy string) {
+	if len(members) == 0 {
+		return
+	}
+	worst := slices.MaxFunc(members, func(left, right *MemberStatus) int { return cmp.Compare(getHeldBytes(left), getHeldBytes(right)) })
+	if len(members) == 1 {
+		if !worst.Reachable {
+			state += " (" + worst.Detail + ")"
+		}
+		l.add(gradeHold(worst), code, removeStandbyCommand+worst.Name, "%s is %s%s; %s it, or retire it", worst.Name, state, describeHold(worst), remedy)
+		return
+	}
+	var names []string
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	l.add(gradeHold(worst), code, removeStandbyCommand+"NAME", "%s are %s%s; %s them, or retire them",
+		formatNames(names), state, describeHold(worst), remedy)
+}
+
+func (l *findingList) diagnoseCopy(status *Status, member *MemberStatus) {
+	remaining, rate := units.FormatBytes(int64(*member.LagBytes)), FormatRate(*member.ReceiveBytesPerSecond)
+	switch {
+	case member.CatchUpSeconds != nil:
+		l.add(SeverityOK, "catching_up", "", "%s has %s to copy at %s, and catches up in about %s",
+			member.Name, remaining, rate, FormatSeconds(*member.CatchUpSeconds))
+	case *member.ReceiveBytesPerSecond == 0:
+		// The rate of a new connection is not measured yet, so it forecasts nothing.
+		l.add(SeverityWarning, "no_progress", "", "%s has %s to copy, and no progress has been measured yet", member.Name, remaining)
+	default:
+		l.add(gradeHold(member), "not_gaining", removeStandbyCommand+member.Name,
+			"%s cannot gain on the primary: it receives %s while the log grows by %s%s; give it a faster link or disk, or retire it",
+			member.Name, rate, FormatRate(*status.WriteBytesPerSecond), describeHold(member))
+	}
+}
+
+func gradeHold(member *MemberStatus) Severity {
+	if member.HoldSecondsLeft != nil && *member.HoldSecondsLeft < criticalTimeLeft.Seconds() {
+		return SeverityCritical
+	}
+	return SeverityWarning
+}
+
+// getHeldBytes returns 0 if the hold is unknown.
+func getHeldBytes(member *MemberStatus) int64 { return *cmp.Or(member.HeldBytes, new(int64)) }
+
+// describeHold returns a clause about the log held for member, or "".
+func describeHold(member *MemberStatus) string {
+	if getHeldBytes(member) == 0 {
+		return ""
+	}
+	clause := "; " + units.FormatBytes(*member.HeldBytes) + " is held for " + member.Name
+	if member.HoldSecondsLeft != nil {
+		clause += ", with " + FormatSeconds(*member.HoldSecondsLeft) + " left before it needs a resync"
+	}
+	return clause
+}
+
+func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
+	if !member.Reachable {
+		return
+	}
+	if member.node.Report.Damaged {
+		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged log, which it repairs from a peer", member.Name)
+	}
+	if member.node.HasDamagedHistory {
+		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damage in history that a peer has released, so it may be beyond repair", member.Name)
+	}
+	if *member.FreeBytes <= 0 && member.Role != topology.RolePrimary {
+		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status), "%s has no free space above its reserve", member.Name)
+	}
+}
+
+// suggestSpaceCommand names the command that frees the most log: the removal of
+// the standby with the largest hold if that hold covers most of the retained
+// log, and otherwise a shorter history.
+func suggestSpaceCommand(status *Status) string {
+	largest := slices.MaxFunc(status.Members, func(left, right MemberStatus) int { return cmp.Compare(getHeldBytes(&left), getHeldBytes(&right)) })
+	window := status.Configuration.Policy.History
+	switch {
+	case window.UntilTrim:
+		return "epochlog trim OFFSET"
+	case getHeldBytes(&largest) > max(window.Bytes, getRetainedBytes(status.primary)/2):
+		return removeStandbyCommand + largest.Name
+	default:
+		return "epochlog policy set history_bytes SIZE"
+	}
+}

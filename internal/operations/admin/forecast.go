@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"math"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// minForecastLagSeconds separates a standby that is behind from one that has log
+// in flight. The rates of the latter differ from the write rate only by noise.
+const minForecastLagSeconds = 2
+
+// addForecasts extrapolates the current rates for each standby that is behind:
+// when it will catch up, or when its hold will reach a limit.
+func (s *Status) addForecasts() {
+	for index := range s.Members {
+		member := &s.Members[index]
+		if !s.isBehind(member) {
+			continue
+		}
+		growthRate := float64(*s.WriteBytesPerSecond)
+		if member.Connected {
+			growthRate -= float64(*member.ReceiveBytesPerSecond)
+		}
+		if growthRate < 0 {
+			member.CatchUpSeconds = new(float64(*member.LagBytes) / -growthRate)
+		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" {
+			member.HoldSecondsLeft = new(float64(max(limitBytes-*member.HeldBytes, 0)) / growthRate)
+			member.HoldLimit = limit
+		}
+	}
+}
+
+// isBehind reports whether the primary holds more for member than is in flight.
+func (s *Status) isBehind(member *MemberStatus) bool {
+	if member.ReceiveBytesPerSecond == nil || member.Role == topology.RoleNeedsResync {
+		return false
+	}
+	return !member.Connected || *member.LagBytes > 0 &&
+		(member.Role == topology.RoleJoining || *member.LagBytes > uint64(minForecastLagSeconds**s.WriteBytesPerSecond))
+}
+
+// findHoldLimit returns the size at which the hold of member is dropped, and
+// what sets it. Every node applies every hold, so the smallest disk counts.
+func (s *Status) findHoldLimit(member *MemberStatus) (limitBytes int64, limit string) {
+	limitBytes = math.MaxInt64
+	if maxHoldBytes := s.Configuration.Policy.MaxHoldBytes; maxHoldBytes > 0 {
+		limitBytes, limit = maxHoldBytes, "max_hold_bytes"
+	}
+	for index := range s.Members {
+		other := &s.Members[index]
+		if other == member || !other.Reachable || !other.Connected {
+			continue
+		}
+		if capacity := *other.RetainedBytes + *other.FreeBytes; capacity < limitBytes {
+			limitBytes, limit = capacity, "the disk capacity of "+other.Name
+		}
+	}
+	return limitBytes, limit
+}

@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// The guards refuse changes that topology.Apply permits but that would stop
+// writes, given which data nodes are reachable now. They protect availability
+// only: no safety promise depends on them. The witnesses themselves check a trim
+// against the saved offset, and a witness's removal against their majority.
+
+// listUsableMembers returns the members of configuration that could be in its
+// commit set now.
+func listUsableMembers(status *Status, configuration *topology.Configuration) []string {
+	var names []string
+	for _, member := range configuration.Members {
+		isEligible := member.SyncEligible || member.ID == configuration.Primary().Member
+		if !isEligible || member.Retiring || member.State != topology.StateActive {
+			continue
+		}
+		if found := status.FindMember(member.Name); found != nil && isAvailable(status, found) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// isAvailable reports whether member answers and, if there is a primary,
+// receives its log. A frozen standby can stay connected for a while.
+func isAvailable(status *Status, member *MemberStatus) bool {
+	return member.Reachable && (member.Connected || status.primary == nil)
+}
+
+// countSpareMembers returns the usable members in excess of the commit set's
+// size. It is negative if the synchronous set cannot be met.
+func countSpareMembers(status *Status, configuration *topology.Configuration) int {
+	return len(listUsableMembers(status, configuration)) - configuration.Policy.SyncStandbys - 1
+}
+
+// findObstacle returns why change, which turns previous into next, must be
+// refused, or "" if it is safe.
+func findObstacle(status *Status, change topology.Change, previous, next *topology.Configuration) string {
+	if change.Kind.IsOverride() {
+		return ""
+	}
+	if change.Kind == topology.KindRequestSwitchover {
+		return findSwitchoverObstacle(status, next)
+	}
+	// A change that makes an unmet set no worse is allowed: it may be the repair.
+	if spareCount := countSpareMembers(status, next); spareCount >= 0 || spareCount >= countSpareMembers(status, previous) {
+		return ""
+	}
+	return fmt.Sprintf("the synchronous set could not be met: sync_standbys %d needs %d reachable sync-eligible members, and the change leaves %s; "+
+		"first add or start a standby, or lower sync_standbys with 'epochlog policy set'",
+		next.Policy.SyncStandbys, next.Policy.SyncStandbys+1, formatNames(listUsableMembers(status, next)))
+}
+
+// isDecided reports whether a partial status already shows that the change is
+// safe and can be planned, so that a frozen process need not delay it.
+func isDecided(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
+	return status.primary != nil && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == ""
+}
+
+func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {
+	if status.primary == nil {
+		return fmt.Sprintf("a switchover needs the primary's consent, but %s", status.Reason)
+	}
+	target := next.FindMember(next.SwitchoverTarget)
+	if target == nil {
+		return ""
+	}
+	if found := status.FindMember(target.Name); found != nil && !isAvailable(status, found) {
+		return fmt.Sprintf("the switchover target %s is not available (%s)", target.Name, found.Detail)
+	}
+	return ""
+}

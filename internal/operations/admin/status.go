@@ -1,0 +1,166 @@
+// Package admin is the operator's side of a cluster: it aggregates the status
+// of every process, plans and guards configuration changes, waits for them to
+// take effect, and compares replicas.
+//
+// The command line and the HTTP API share this code. The Client runs on the
+// operator's machine, and inside every process that serves the cluster status.
+package admin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/witness"
+)
+
+// ProcessStatus is what one process says about itself. Exactly one of Node and
+// Witness is set.
+type ProcessStatus struct {
+	Name              string    `json:"name"`
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// Configuration is the newest one that the process knows. It is omitted if
+	// there is none, or if the caller already knows its epoch.
+	Configuration *topology.Configuration `json:"configuration,omitempty"`
+	Node          *wire.NodeStatus        `json:"node,omitempty"`
+	// Bounds is set only if the process confirmed, after the request arrived,
+	// that it still leads its term.
+	Bounds  *wire.Bounds    `json:"bounds,omitempty"`
+	Witness *witness.Status `json:"witness,omitempty"`
+}
+
+// Status summarizes the cluster. A nil number is unknown.
+type Status struct {
+	Cluster ids.ClusterID `json:"cluster"`
+	// Time is when the status was collected, on the collector's clock.
+	Time time.Time `json:"time"`
+	// Epoch is the newest that any process reported. Without WitnessMajority a
+	// later one may exist.
+	Epoch ids.Epoch `json:"epoch"`
+	Term  ids.Term  `json:"term"`
+	// Primary is the member appointed for Term, reachable or not. It is empty
+	// until the first appointment.
+	Primary string `json:"primary"`
+	// Writable is true if the primary confirmed its term and accepts appends.
+	// Otherwise Reason says why not.
+	Writable bool   `json:"writable"`
+	Reason   string `json:"reason"`
+	// SavedOffset is the count of saved records, confirmed by the primary.
+	SavedOffset *ids.Offset `json:"saved_offset"`
+	// MinSavedOffset is the highest saved offset that a reachable member knows.
+	MinSavedOffset      ids.Offset `json:"min_saved_offset"`
+	WriteBytesPerSecond *int64     `json:"write_bytes_per_second"`
+	// WitnessMajority is true if a majority of the witnesses answered and have
+	// a leader, so that changes and failover are possible.
+	WitnessMajority bool            `json:"witness_majority"`
+	Members         []MemberStatus  `json:"members"`
+	Witnesses       []WitnessStatus `json:"witnesses"`
+	// Findings lists what the cluster waits for and what needs attention, most
+	// severe first.
+	Findings []Finding `json:"findings"`
+
+	// Configuration is the configuration of Epoch.
+	Configuration *topology.Configuration `json:"-"`
+	// primary is the report of the process that leads Term, or nil.
+	primary *wire.NodeStatus
+}
+
+// MemberStatus combines a member's own report with the primary's view of it.
+type MemberStatus struct {
+	Name     string        `json:"name"`
+	Site     string        `json:"site"`
+	Address  string        `json:"address"`
+	ID       ids.MemberID  `json:"id"`
+	Role     topology.Role `json:"role"`
+	Retiring bool          `json:"retiring"`
+	// Reachable is true if the member answered the status request.
+	Reachable bool `json:"reachable"`
+	// Connected is true if the member is the primary or receives log from it.
+	Connected bool `json:"connected"`
+	// Relay names the standby through which the member gets the log, if any.
+	Relay    string `json:"relay,omitempty"`
+	Readable bool   `json:"readable"`
+	// Detail says why the member is unreachable, disconnected or unreadable.
+	Detail      string      `json:"detail,omitempty"`
+	FirstOffset *ids.Offset `json:"first_offset"`
+	LagRecords  *uint64     `json:"lag_records"`
+	LagBytes    *uint64     `json:"lag_bytes"`
+	LagSeconds  *float64    `json:"lag_seconds"`
+	// HeldBytes is the log that no node may release because this member lacks it.
+	HeldBytes *int64 `json:"held_bytes"`
+	// HoldSecondsLeft is the time, at the current rates, until the hold reaches
+	// HoldLimit and the member needs a resync. It is nil unless the hold grows.
+	HoldSecondsLeft *float64 `json:"hold_seconds_left"`
+	HoldLimit       string   `json:"hold_limit,omitempty"`
+	// CatchUpSeconds is nil unless the member is behind and gaining.
+	CatchUpSeconds        *float64  `json:"catch_up_seconds"`
+	ReceiveBytesPerSecond *int64    `json:"receive_bytes_per_second"`
+	RetainedBytes         *int64    `json:"retained_bytes"`
+	FreeBytes             *int64    `json:"free_bytes"`
+	CertificateExpiry     time.Time `json:"certificate_expiry,omitzero"`
+
+	// node is the member's own report, or nil.
+	node *wire.NodeStatus
+}
+
+// WitnessStatus is one witness of the configuration.
+type WitnessStatus struct {
+	Name      string     `json:"name"`
+	Site      string     `json:"site"`
+	Address   string     `json:"address"`
+	Reachable bool       `json:"reachable"`
+	Epoch     *ids.Epoch `json:"epoch"`
+	Leader    bool       `json:"leader"`
+	Learner   bool       `json:"learner"`
+	// Voting is true if the witness is reachable, has a vote and has a leader.
+	Voting bool `json:"voting"`
+	// NeedsTrustDisks is true if it restarted and waits for a witness that is down.
+	NeedsTrustDisks bool `json:"needs_trust_disks,omitempty"`
+	// Detail says why the witness is unreachable, or what it waits for.
+	Detail            string    `json:"detail,omitempty"`
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+
+	// report is the witness's own report, or nil.
+	report *witness.Status
+}
+
+// FindMember returns the member with the given name, or nil.
+func (s *Status) FindMember(name string) *MemberStatus {
+	if index := slices.IndexFunc(s.Members, func(member MemberStatus) bool { return member.Name == name }); index >= 0 {
+		return &s.Members[index]
+	}
+	return nil
+}
+
+// FindWitness returns the witness with the given name, or nil.
+func (s *Status) FindWitness(name string) *WitnessStatus {
+	if index := slices.IndexFunc(s.Witnesses, func(witness WitnessStatus) bool { return witness.Name == name }); index >= 0 {
+		return &s.Witnesses[index]
+	}
+	return nil
+}
+
+// findStandbyView returns the primary's view of a member, or nil.
+func (s *Status) findStandbyView(id ids.MemberID) *wire.StandbyStatus {
+	if s.primary == nil {
+		return nil
+	}
+	standbys := s.primary.Primary.Standbys
+	if index := slices.IndexFunc(standbys, func(standby wire.StandbyStatus) bool { return standby.Member == id }); index >= 0 {
+		return &standbys[index]
+	}
+	return nil
+}
+
+// countVoting returns how many voters of configuration can vote now.
+func (s *Status) countVoting(configuration *topology.Configuration) int {
+	count := 0
+	for _, witness := range configuration.Witnesses {
+		if found := s.FindWitness(witness.Name); found != nil && found.Voting && !witness.Learner {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// requestTimeout bounds one request other than for a status or a digest.
+	requestTimeout = 10 * time.Second
+	// submitRetryPeriod is how long Submit keeps retrying after its first
+	// failure. It outlasts an election among the witnesses.
+	submitRetryPeriod = 5 * time.Second
+	pollInterval      = 100 * time.Millisecond
+)
+
+// The error of a failed Submit wraps one of these.
+var (
+	// ErrRefused means that the change was not made and never will be.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown means that the change may have been made, or may yet be.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// ChangeRequest is the body of a POST to PathChanges.
+type ChangeRequest struct {
+	topology.Change
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// TrimRequest is the body of a POST to PathTrim, which writers may call too.
+type TrimRequest struct {
+	Offset  *ids.Offset   `json:"offset"`
+	Request ids.RequestID `json:"request_id,omitempty"`
+	IfEpoch ids.Epoch     `json:"if_epoch,omitempty"`
+	Reason  string        `json:"reason,omitempty"`
+	DryRun  bool          `json:"dry_run,omitempty"`
+}
+
+// selectEndpoint returns the path that needs the lowest role, and its body.
+func (r ChangeRequest) selectEndpoint() (path string, body any) {
+	if r.Kind == topology.KindTrim {
+		return PathTrim, TrimRequest{Offset: &r.Offset, Request: r.Request, IfEpoch: r.IfEpoch, Reason: r.Reason, DryRun: r.DryRun}
+	}
+	return PathChanges, r
+}
+
+// Submit commits an operator's change, and returns without waiting for the data
+// nodes to carry it out; see WaitForChange. It retries across witnesses under
+// one request ID, so the change is made at most once.
+func (c *Client) Submit(ctx context.Context, change topology.Change) (*Outcome, error) {
+	if change.Request == "" {
+		change.Request = ids.NewRequestID()
+	}
+	return c.submitRequest(ctx, ChangeRequest{Change: change})
+}
+
+// PlanChange returns what Submit would do now, and changes nothing.
+func (c *Client) PlanChange(ctx context.Context, change topology.Change) (*Outcome, error) {
+	return c.submitRequest(ctx, ChangeRequest{Change: change, DryRun: true})
+}
+
+func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	if !request.Kind.IsOverride() {
+		return c.retryRequest(ctx, request)
+	}
+	// The operator may reach a primary that a partition hides from the witnesses.
+	status, statusErr := c.GetStatus(ctx)
+	outcome, err := c.retryRequest(ctx, request)
+	if err == nil && statusErr == nil && status.Writable && outcome.Evidence != nil {
+		outcome.Risks = append(outcome.Risks, fmt.Sprintf(
+			"%s STILL ACCEPTS WRITES, at offset %d; whatever it saves until it learns of the new term is lost too, so stop it",
+			status.Primary, *status.SavedOffset))
+	}
+	return outcome, err
+}
+
+func (c *Client) retryRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	var deadline time.Time
+	mayBeCommitted := false
+	for attempt := 0; ; attempt++ {
+		outcome, result := c.attemptRequest(ctx, request, attempt)
+		if result.err == nil {
+			return outcome, nil
+		}
+		// The refusal of a retry does not settle an earlier unanswered attempt.
+		mayBeCommitted = mayBeCommitted || result.isUnknown && !request.DryRun
+		if attempt == 0 {
+			deadline = time.Now().Add(submitRetryPeriod)
+		}
+		if !result.isFinal && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
+			continue
+		}
+		if mayBeCommitted {
+			return nil, fmt.Errorf("%w: %w; 'epochlog history' shows whether the change was committed, and repeating it is safe", ErrUnknown, result.err)
+		}
+		return nil, fmt.Errorf("%w: %w", ErrRefused, result.err)
+	}
+}
+
+type attemptResult struct {
+	err error
+	// isUnknown is true if the attempt may have committed the change.
+	isUnknown bool
+	// isFinal is true if a retry would fail in the same way.
+	isFinal bool
+}
+
+// attemptRequest sends request to a witness that has just answered, since a
+// request sent to a frozen one would have an unknown outcome.
+func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, attempt int) (*Outcome, attemptResult) {
+	status, err := c.collectStatus(ctx, func(status *Status) bool { return status.WitnessMajority })
+	if err != nil {
+		return nil, attemptResult{err: err, isFinal: true}
+	}
+	// A witness cannot answer once its own removal is committed.
+	candidates := slices.DeleteFunc(listReachableWitnesses(status), func(witness WitnessStatus) bool {
+		return !witness.Voting || request.Kind == topology.KindRemoveWitness && witness.Name == request.Name && len(status.Witnesses) > 1
+	})
+	if len(candidates) == 0 {
+		return nil, attemptResult{err: errors.New(describeMissingMajority(status))}
+	}
+	witness := candidates[attempt%len(candidates)]
+
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	outcome := &Outcome{}
+	path, body := request.selectEndpoint()
+	err = c.callEndpoint(ctx, requestTimeout, witness.Address, path, body, outcome)
+	if failure, found := errors.AsType[*ResponseError](err); found && failure.Outcome == "refused" {
+		return nil, attemptResult{err: err, isFinal: !hasErrorCode(err, wire.CodeUnavailable)}
+	}
+	if err != nil {
+		return nil, attemptResult{err: fmt.Errorf("witness %s: %w", witness.Name, err), isUnknown: isConnected.Load()}
+	}
+	return outcome, attemptResult{}
+}

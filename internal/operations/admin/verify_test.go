@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+const segmentBytes = 16 * units.MiB
+
+// fakeLog is a replica whose checksum at a position is that position, until it
+// diverges. Zero fields have no effect.
+type fakeLog struct {
+	first, end                            int
+	releasedBefore, divergedAt, damagedAt int
+	isFailing                             bool
+}
+
+func newPoint(position int) ids.Point {
+	return ids.Point{Position: ids.Position(position), Offset: ids.Offset(position / units.KiB)}
+}
+
+func (l fakeLog) serve(request *http.Request) (int, any, error) {
+	if request.URL.Path == PathSegments {
+		list := SegmentList{End: newPoint(l.end)}
+		for position := l.first; position < l.end; position += segmentBytes {
+			list.Starts = append(list.Starts, newPoint(position))
+		}
+		return http.StatusOK, list, nil
+	}
+	if l.isFailing {
+		return 0, nil, io.ErrUnexpectedEOF
+	}
+	var list DigestList
+	fields := strings.Split(request.URL.Query().Get("positions"), ",")
+	for index := range fields[1:] {
+		from, _ := strconv.Atoi(fields[index])
+		to, _ := strconv.Atoi(fields[index+1])
+		digest := Digest{Checksum: record.Checksum(to), Released: from < l.releasedBefore}
+		switch {
+		case from < l.first || to > l.end:
+			return 0, nil, fmt.Errorf("range %d to %d is outside the log", from, to)
+		case l.damagedAt > 0 && from <= l.damagedAt && l.damagedAt < to:
+			digest.Damage = "log is damaged"
+		case l.divergedAt > 0 && to > l.divergedAt:
+			digest.Checksum++
+		}
+		list.Digests = append(list.Digests, digest)
+	}
+	return http.StatusOK, list, nil
+}
+
+func verifyLogs(t *testing.T, logs ...fakeLog) *VerifyReport {
+	t.Helper()
+	names := []string{"main-1", "main-2", "main-3"}
+	cluster := newFakeCluster(t, names...)
+	for index, name := range names {
+		cluster.processes[name].serve = logs[index].serve
+	}
+	report, err := cluster.newClient().Verify(t.Context(), VerifyOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestVerifyComparesReplicasOfDifferentExtents(t *testing.T) {
+	report := verifyLogs(t,
+		fakeLog{end: 10*segmentBytes + 300},
+		fakeLog{end: 10*segmentBytes + 200, releasedBefore: 2 * segmentBytes},
+		fakeLog{first: 5 * segmentBytes, end: 7*segmentBytes + 1})
+	expectEqual(t, "identical and complete", true, report.Identical && report.Complete)
+	expectEqual(t, "bytes read on main-1", 10*segmentBytes+300, report.Replicas[0].ReadBytes)
+	expectEqual(t, "bytes compared on main-1", 8*segmentBytes+200, report.Replicas[0].ComparedBytes)
+	expectEqual(t, "bytes released on main-2", 2*segmentBytes, report.Replicas[1].ReleasedBytes)
+	expectEqual(t, "bytes compared on main-3", 2*segmentBytes+1, report.Replicas[2].ComparedBytes)
+}
+
+func TestVerifyNamesTheNodeAndRange(t *testing.T) {
+	const end = 10*segmentBytes + 100
+	intact := fakeLog{end: end}
+	for name, test := range map[string]struct {
+		logs     []fakeLog
+		node     string
+		from, to int
+	}{
+		"damage":                      {[]fakeLog{intact, {end: end, damagedAt: 3*segmentBytes + 5}, intact}, "main-2", 3 * segmentBytes, 4 * segmentBytes},
+		"primary in the minority":     {[]fakeLog{{end: end, divergedAt: 4*segmentBytes + 5}, intact, intact}, "main-1", 4 * segmentBytes, end},
+		"last bytes of a shorter log": {[]fakeLog{intact, intact, {end: end - 50, divergedAt: end - 51}}, "main-3", 10 * segmentBytes, end - 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := verifyLogs(t, test.logs...)
+			if report.Identical || len(report.Differences) != 1 {
+				t.Fatalf("expected one difference, actual %+v", report)
+			}
+			actual := report.Differences[0]
+			expectEqual(t, "difference", Difference{Name: test.node, From: newPoint(test.from), To: newPoint(test.to), Reason: actual.Reason}, actual)
+		})
+	}
+}
+
+func TestVerifyReportsAReplicaThatFails(t *testing.T) {
+	intact := fakeLog{end: segmentBytes}
+	report := verifyLogs(t, intact, intact, fakeLog{end: segmentBytes, isFailing: true})
+	expectEqual(t, "complete", false, report.Complete)
+	expectEqual(t, "error", io.ErrUnexpectedEOF.Error(), report.Replicas[2].Error)
+}
+
+func TestVerifyAcceptsAnEmptyReplica(t *testing.T) {
+	intact := fakeLog{first: segmentBytes, end: 2 * segmentBytes}
+	report := verifyLogs(t, intact, fakeLog{}, intact)
+	expectEqual(t, "identical and complete", true, report.Identical && report.Complete)
+	expectEqual(t, "bytes read on main-2", 0, report.Replicas[1].ReadBytes)
+}

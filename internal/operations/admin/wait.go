@@ -1,0 +1,211 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// WaitUntil polls the status until isDone accepts one, and returns that one. It
+// also offers isDone partial statuses, in which the processes that have not
+// answered yet are unreachable, so that a frozen process does not delay it.
+// When ctx ends, it returns the last complete status, which may be nil.
+func (c *Client) WaitUntil(ctx context.Context, isDone func(*Status) bool) (*Status, error) {
+	return c.pollStatus(ctx, isDone, func(*Status) {})
+}
+
+// WaitUntilWritable waits until the primary accepts appends.
+func (c *Client) WaitUntilWritable(ctx context.Context) (*Status, error) {
+	return c.WaitUntil(ctx, func(status *Status) bool { return status.Writable })
+}
+
+func (c *Client) pollStatus(ctx context.Context, isDone func(*Status) bool, observe func(*Status)) (*Status, error) {
+	var last *Status
+	problem := "no process answered"
+	for {
+		status, err := c.collectStatus(ctx, isDone)
+		switch {
+		case err == nil && isDone(status):
+			return status, nil
+		case err == nil:
+			last, problem = status, status.Reason
+			observe(status)
+		case ctx.Err() == nil:
+			problem = err.Error()
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			if problem == "" {
+				return last, err
+			}
+			return last, fmt.Errorf("%s: %w", problem, err)
+		}
+	}
+}
+
+// Progress is how far the data nodes are in carrying out a committed change.
+type Progress struct {
+	Done bool `json:"done"`
+	// Abandoned is true if a later change undid this one.
+	Abandoned bool `json:"abandoned,omitempty"`
+	// OnlyPropagating is true if the goal is committed, and all that remains is
+	// for a primary to learn of it.
+	OnlyPropagating bool `json:"only_propagating,omitempty"`
+	// Message says what was reached, or what the change waits for.
+	Message string `json:"message"`
+	// Copying is the member whose copy the change waits for, if any.
+	Copying *MemberStatus `json:"-"`
+}
+
+// WaitForChange waits until a change that Submit returned outcome for has taken
+// full effect, or was abandoned. It calls report, which may be nil, after each
+// poll. When ctx ends it returns the last progress with an error; the change
+// continues.
+func (c *Client) WaitForChange(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
+	c.LearnConfiguration(outcome.Configuration)
+	progress := Progress{Message: "waiting for the status of the cluster"}
+	status, err := c.pollStatus(ctx, func(status *Status) bool {
+		current := assessProgress(status, change, outcome.Configuration)
+		return current.Done || current.Abandoned
+	}, func(status *Status) {
+		progress = assessProgress(status, change, outcome.Configuration)
+		if report != nil {
+			report(progress)
+		}
+	})
+	if err != nil {
+		return progress, err
+	}
+	return assessProgress(status, change, outcome.Configuration), nil
+}
+
+func newDone(format string, values ...any) Progress {
+	return Progress{Done: true, Message: fmt.Sprintf(format, values...)}
+}
+
+func newAbandoned(format string, values ...any) Progress {
+	return Progress{Abandoned: true, Message: fmt.Sprintf(format, values...)}
+}
+
+func newPending(format string, values ...any) Progress {
+	return Progress{Message: "waiting for " + fmt.Sprintf(format, values...)}
+}
+
+// assessProgress compares a status with the goal of change, whose result was
+// committed. The status is never of an earlier epoch than committed.
+func assessProgress(status *Status, change topology.Change, committed *topology.Configuration) Progress {
+	switch change.Kind {
+	case topology.KindAddStandby:
+		return assessJoin(status, change.Member.Name)
+	case topology.KindResyncStandby:
+		return assessJoin(status, change.Name)
+	case topology.KindRemoveStandby:
+		return assessRemoval(status, change.Name, committed)
+	case topology.KindAddWitness:
+		return assessNewWitness(status, change.Witness.Name)
+	case topology.KindRemoveWitness, topology.KindPauseFailover:
+		return newDone("epoch %d is in effect", committed.Epoch)
+	case topology.KindRequestSwitchover:
+		return assessSwitchover(status, committed)
+	case topology.KindTrustDisks, topology.KindAllowDataLoss:
+		return assessWrites(status)
+	case topology.KindTrim:
+		return assessAdoption(status, committed.Epoch)
+	}
+	if syncCount := len(status.Configuration.CommitSet) - 1; syncCount != status.Configuration.Policy.SyncStandbys {
+		return newPending("the primary to go from %d to %d synchronous standbys", syncCount, status.Configuration.Policy.SyncStandbys)
+	}
+	return assessAdoption(status, committed.Epoch)
+}
+
+func assessAdoption(status *Status, epoch ids.Epoch) Progress {
+	progress := newPending("the primary %s to learn of epoch %d", status.Primary, epoch)
+	if status.primary == nil {
+		progress = newPending("a primary to learn of epoch %d: %s", epoch, status.Reason)
+	} else if status.primary.Report.Epoch >= epoch {
+		return newDone("the primary %s has adopted epoch %d", status.Primary, epoch)
+	}
+	progress.OnlyPropagating = true
+	return progress
+}
+
+func assessWrites(status *Status) Progress {
+	if !status.Writable {
+		return newPending("the primary to accept writes: %s", status.Reason)
+	}
+	return newDone("%s is the primary of term %d and accepts writes", status.Primary, status.Term)
+}
+
+func assessJoin(status *Status, name string) Progress {
+	member := status.FindMember(name)
+	switch {
+	case member == nil:
+		return newAbandoned("%s was removed before it joined", name)
+	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable:
+		return newDone("%s has joined as %s and serves reads", name, member.Role)
+	case !member.Reachable:
+		return newPending("%s to start at %s (%s)", name, member.Address, member.Detail)
+	case status.primary == nil:
+		return newPending("a primary: %s", status.Reason)
+	case !member.Connected:
+		return newPending("the primary %s to connect to %s", status.Primary, name)
+	}
+	progress := newPending("%s to copy the log", name)
+	if member.Role != topology.RolePrimary {
+		progress.Copying = member
+	}
+	return progress
+}
+
+func assessRemoval(status *Status, name string, committed *topology.Configuration) Progress {
+	if member := status.FindMember(name); member != nil && member.Retiring {
+		switch {
+		case !status.Writable:
+			return newPending("%s to be replaced: %s", name, status.Reason)
+		case member.Role == topology.RolePrimary:
+			return newPending("the primary %s to switch over", name)
+		default:
+			return newPending("another standby to catch up and replace %s in the synchronous set", name)
+		}
+	}
+	// Without a tombstone the name was added again, after its removal.
+	epoch, id := committed.Epoch, ids.MemberID(0)
+	if tombstone := status.Configuration.FindTombstone(name); tombstone != nil {
+		epoch, id = tombstone.Removed, tombstone.Member.ID
+	}
+	if adoption := assessAdoption(status, epoch); !adoption.Done || status.findStandbyView(id) != nil {
+		message := fmt.Sprintf("the removal of %s is committed, but no primary has confirmed that it dropped the hold; %s", name, adoption.Message)
+		return Progress{OnlyPropagating: true, Message: message}
+	}
+	return newDone("%s is removed, and the primary %s holds no log for it", name, status.Primary)
+}
+
+func assessNewWitness(status *Status, name string) Progress {
+	switch witness := status.FindWitness(name); {
+	case witness == nil:
+		return newAbandoned("witness %s was removed before it had a vote", name)
+	case witness.Voting:
+		return newDone("witness %s has caught up and votes", name)
+	case !witness.Reachable:
+		return newPending("witness %s to start at %s (%s)", name, witness.Address, witness.Detail)
+	default:
+		return newPending("witness %s to catch up: %s", name, cmp.Or(witness.Detail, "it is a learner"))
+	}
+}
+
+func assessSwitchover(status *Status, committed *topology.Configuration) Progress {
+	target := committed.FindMember(committed.SwitchoverTarget)
+	switch {
+	case target == nil || status.Configuration.Primary().Member == target.ID:
+		return assessWrites(status)
+	case status.Configuration.SwitchoverTarget != target.ID:
+		return newAbandoned("the switchover to %s was canceled, and %s is the primary; see 'epochlog history'", target.Name, status.Primary)
+	case !status.Configuration.IsInCommitSet(target.ID):
+		return newPending("%s to catch up and become synchronous", target.Name)
+	default:
+		return newPending("the primary %s to hand over to %s", status.Primary, target.Name)
+	}
+}

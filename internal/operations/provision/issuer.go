@@ -1,0 +1,269 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// ErrNoAuthority reports a context that does not lead to a cluster directory.
+var ErrNoAuthority = errors.New("the authority is not available: use the context.toml that `epochlog init` wrote, beside its authority directory")
+
+// Bundle describes the files of one identity.
+type Bundle struct {
+	Name      string   `json:"name"`
+	Role      pki.Role `json:"role"`
+	Directory string   `json:"directory"`
+	// Path is its configuration or context file.
+	Path string `json:"path,omitempty"`
+	// Serial and NotAfter describe its certificate, unless that awaits an external authority.
+	Serial   string    `json:"serial,omitempty"`
+	NotAfter time.Time `json:"not_after,omitzero"`
+	// ReplacedSerial is that of the certificate that a renewal replaced.
+	ReplacedSerial string `json:"replaced_serial,omitempty"`
+	// SigningRequest is the file for an external authority to sign. The certificate belongs
+	// beside it, as certificate.pem.
+	SigningRequest string `json:"signing_request,omitempty"`
+}
+
+// Issuer writes bundles for an existing cluster.
+type Issuer struct {
+	// Validity is the lifetime of the certificates, or zero for pki.DefaultValidity.
+	Validity time.Duration
+	// KeepsCertificates makes AddProcess keep a certificate that already covers the hosts. Set it
+	// when repeating a change: the bundle may be deployed, and must match what is in use.
+	KeepsCertificates bool
+
+	context  *config.Context
+	rootsPEM []byte
+	// authority is nil if it is external.
+	authority *pki.Authority
+}
+
+// OpenIssuer reads the authority that context names, or returns ErrNoAuthority.
+func OpenIssuer(context *config.Context) (*Issuer, error) {
+	if context.AuthorityDirectory == "" {
+		return nil, ErrNoAuthority
+	}
+	rootsPEM, err := os.ReadFile(filepath.Join(context.AuthorityDirectory, certificateFileName))
+	if err != nil {
+		return nil, fmt.Errorf("%w (%w)", ErrNoAuthority, err)
+	}
+	issuer := &Issuer{context: context, rootsPEM: rootsPEM}
+	keyPEM, err := os.ReadFile(filepath.Join(context.AuthorityDirectory, keyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return issuer, nil
+	}
+	if err == nil {
+		issuer.authority, err = pki.ParseAuthority(context.Cluster, rootsPEM, keyPEM)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("authority %s: %w", context.AuthorityDirectory, err)
+	}
+	return issuer, nil
+}
+
+// GetBundleDirectory returns the directory of the named bundle in the cluster directory.
+func (i *Issuer) GetBundleDirectory(name string) string {
+	return filepath.Join(filepath.Dir(i.context.AuthorityDirectory), name)
+}
+
+// CheckProcess returns the error that AddProcess would, as far as that is known without writing.
+func (i *Issuer) CheckProcess(role pki.Role, node config.Node) error {
+	if err := cmp.Or(ValidateBundleName(node.Name), topology.ValidateAddress(node.Address)); err != nil {
+		return err
+	}
+	directory := i.GetBundleDirectory(node.Name)
+	previous, _, err := i.readBundle(directory)
+	if err == nil && previous.Role != role {
+		return topology.Refuse("%s is the bundle of a %s, not a %s; move it or choose another name", directory, previous.Role, role)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A client that awaits an external authority has no certificate yet.
+	if _, err := os.Stat(filepath.Join(directory, ContextFileName)); err == nil {
+		return topology.Refuse("%s is the bundle of a client, not a %s; move it or choose another name", directory, role)
+	}
+	if _, err := i.buildProcess(filepath.Join(directory, ConfigFileName), node); err != nil {
+		return err
+	}
+	if err = unix.Access(directory, unix.W_OK); errors.Is(err, fs.ErrNotExist) {
+		err = unix.Access(filepath.Dir(directory), unix.W_OK)
+	}
+	if err != nil {
+		return fmt.Errorf("write to %s: %w", directory, err)
+	}
+	return nil
+}
+
+// AddProcess writes the bundle of a node or witness, which first contacts the given witnesses.
+// Repeating it is safe: an existing bundle keeps its data and its other settings, and gets the
+// new site, address and witnesses, and a new certificate.
+func (i *Issuer) AddProcess(role pki.Role, node config.Node, witnesses []wire.Endpoint) (Bundle, error) {
+	if err := i.CheckProcess(role, node); err != nil {
+		return Bundle{}, err
+	}
+	directory := i.GetBundleDirectory(node.Name)
+	previous, previousHosts, err := i.readBundle(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Bundle{}, err
+	}
+	host, _, _ := net.SplitHostPort(node.Address) // Validated above.
+	addedHosts := slices.DeleteFunc(append([]string{host}, node.Hosts...), func(host string) bool { return slices.Contains(previousHosts, host) })
+
+	path := filepath.Join(directory, ConfigFileName)
+	process, err := i.buildProcess(path, node)
+	if err != nil {
+		return Bundle{}, err
+	}
+	process.Witnesses = witnesses
+	bundle := previous
+	if !i.KeepsCertificates || len(addedHosts) > 0 {
+		if bundle, err = i.writeCredentials(directory, pki.Request{Role: role, Name: node.Name, Hosts: append(previousHosts, addedHosts...)}); err != nil {
+			return Bundle{}, err
+		}
+	}
+	bundle.Path = path
+	return bundle, errors.Join(vfs.OS.MkdirAll(filepath.Join(directory, DataDirectoryName)), WriteProcess(path, process))
+}
+
+// buildProcess applies the fields that node sets to the file at path, or to the defaults.
+func (i *Issuer) buildProcess(path string, node config.Node) (*config.Process, error) {
+	process, err := config.LoadProcess(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		directory := filepath.Dir(path)
+		process = &config.Process{DataDirectory: filepath.Join(directory, DataDirectoryName), TLS: getTLSFiles(directory)}
+	} else if err != nil {
+		return nil, err
+	}
+	if node.ListenAddress != "" || process.Address != node.Address {
+		process.ListenAddress = node.ListenAddress
+	}
+	process.Cluster, process.Name, process.Site, process.Address = i.context.Cluster, node.Name, node.Site, node.Address
+	process.HealthAddress = cmp.Or(node.HealthAddress, process.HealthAddress)
+	process.LinkEmulator = cmp.Or(node.LinkEmulator, process.LinkEmulator)
+	process.CacheBytes = cmp.Or(node.CacheBytes, process.CacheBytes)
+	process.ReserveBytes = cmp.Or(node.ReserveBytes, process.ReserveBytes)
+	process.MaxConnections = cmp.Or(node.MaxConnections, process.MaxConnections)
+	return process, nil
+}
+
+// AddClient writes a client's bundle to directory, which must be absent or empty. Its context
+// has the addresses of the issuer's, and does not name the authority.
+func (i *Issuer) AddClient(role pki.Role, name, directory string) (Bundle, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return Bundle{}, err
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // Other errors recur in the first write.
+		return Bundle{}, topology.Refuse("%s is not empty; renew its certificate with `epochlog cert renew`, or choose another output directory", directory)
+	}
+	bundle, err := i.writeCredentials(directory, pki.Request{Role: role, Name: name})
+	if err != nil {
+		return Bundle{}, err
+	}
+	context := *i.context
+	context.AuthorityDirectory, context.TLS = "", getTLSFiles(directory)
+	bundle.Path = filepath.Join(directory, ContextFileName)
+	return bundle, WriteContext(bundle.Path, &context)
+}
+
+// Renew replaces the key and certificate of the bundle in directory, expired or not. The new
+// certificate has the same identity and hosts, and any in extraHosts.
+func (i *Issuer) Renew(directory string, extraHosts []string) (Bundle, error) {
+	if i.authority == nil {
+		return Bundle{}, fmt.Errorf("%s has no %s: have the external authority sign %s again, and replace %s beside it",
+			i.context.AuthorityDirectory, keyFileName, filepath.Join(directory, tlsDirectoryName, signingRequestFileName), certificateFileName)
+	}
+	previous, hosts, err := i.readBundle(directory)
+	if err != nil {
+		return Bundle{}, err
+	}
+	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...)})
+	bundle.ReplacedSerial = previous.Serial
+	return bundle, err
+}
+
+// ListBundles returns the bundles in the cluster directory that have a certificate.
+func (i *Issuer) ListBundles() ([]Bundle, error) {
+	names, err := vfs.OS.List(i.GetBundleDirectory("."))
+	if err != nil {
+		return nil, err
+	}
+	bundles := []Bundle{}
+	for _, name := range names {
+		bundle, _, err := i.readBundle(i.GetBundleDirectory(name))
+		if err == nil {
+			bundles = append(bundles, bundle)
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, err
+		}
+	}
+	return bundles, nil
+}
+
+// readBundle describes the certificate in a bundle of this cluster, and lists its hosts.
+func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, err error) {
+	path := getTLSFiles(directory).Certificate
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Bundle{}, nil, err
+	}
+	chain, identity, err := pki.ParseChain(content)
+	if err != nil {
+		return Bundle{}, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if identity.Cluster != i.context.Cluster {
+		return Bundle{}, nil, fmt.Errorf("%s belongs to cluster %q, but the authority to cluster %q", path, identity.Cluster, i.context.Cluster)
+	}
+	hosts = chain[0].DNSNames
+	for _, address := range chain[0].IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return Bundle{Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: identity.NotAfter}, hosts, nil
+}
+
+func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle, error) {
+	bundle, files := Bundle{Name: request.Name, Role: request.Role, Directory: directory}, getTLSFiles(directory)
+	if i.authority == nil {
+		bundle.SigningRequest = filepath.Join(directory, tlsDirectoryName, signingRequestFileName)
+		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
+	}
+	request.Validity = i.Validity
+	issued, err := i.authority.Issue(request)
+	if err != nil {
+		return Bundle{}, err
+	}
+	_, identity, err := pki.ParseChain(issued.Certificate)
+	bundle.Serial, bundle.NotAfter = identity.Serial, identity.NotAfter
+	// A running process that reads between these writes finds a mismatch, and reads again.
+	return bundle, errors.Join(err, writeFile(files.Authority, i.rootsPEM), writeFile(files.Key, issued.Key), writeFile(files.Certificate, issued.Certificate))
+}
+
+// writeSigningRequest keeps an existing request and its key, which may be certified already.
+func (i *Issuer) writeSigningRequest(path string, files pki.Files, request pki.Request) error {
+	if _, err := os.Stat(files.Key); err == nil {
+		return nil
+	}
+	requestPEM, keyPEM, err := pki.CreateSigningRequest(i.context.Cluster, request)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeFile(files.Authority, i.rootsPEM), writeFile(path, requestPEM), writeFile(files.Key, keyPEM))
+}

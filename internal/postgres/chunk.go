@@ -1,0 +1,141 @@
+// Package postgres stores a PostgreSQL database's WAL in an epochlog log, and
+// rebuilds WAL files from it. It reaches the log only through the public client.
+//
+// The log holds one database's WAL and nothing else, ordered by timeline and
+// LSN. A section is the part of one WAL segment that was written on one
+// timeline. It starts with a record that holds the timeline's history file, so
+// the log can be trimmed at any section, and continues with records of WAL.
+// Each record has this header; integers are little-endian.
+//
+//	 0  magic           "PGWL"
+//	 4  version         u8
+//	 5  kind            u8   1 starts a section, 2 is WAL
+//	 6  segment size    u8   base-2 logarithm of wal_segment_size
+//	 7  reserved        u8   zero
+//	 8  system ID       u64
+//	16  timeline        u32
+//	20  LSN             u64  of the first byte of WAL
+//	28  section offset  u64  of the log record that starts this section
+package postgres
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+const (
+	magic         = "PGWL"
+	formatVersion = 1
+	headerBytes   = 36
+	// PostgreSQL allows segments of 1 MiB to 1 GiB.
+	minSegmentShift, maxSegmentShift = 20, 30
+)
+
+// ErrMismatch marks a log that does not belong with the database or backup at
+// hand. No retry can change that.
+var ErrMismatch = errors.New("the log does not match the database")
+
+// LSN is a byte position in a database's WAL.
+type LSN = pglogrepl.LSN
+
+// Timeline numbers a branch of a database's WAL.
+type Timeline uint32
+
+// SystemID identifies a database cluster and all of its physical copies.
+type SystemID uint64
+
+// Position is a point in the WAL.
+type Position struct {
+	Timeline Timeline
+	LSN      LSN
+}
+
+func (p Position) String() string { return fmt.Sprintf("%s on timeline %d", p.LSN, p.Timeline) }
+
+func (p Position) compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Timeline, other.Timeline), cmp.Compare(p.LSN, other.LSN))
+}
+
+// database holds what never changes in a database cluster.
+type database struct {
+	systemID     SystemID
+	segmentBytes LSN
+}
+
+func (d database) getSegmentStart(lsn LSN) LSN { return lsn - lsn%d.segmentBytes }
+
+func (d database) checkSystemID(other SystemID) error {
+	if other != d.systemID {
+		return fmt.Errorf("%w: it holds the WAL of another database, with system ID %d instead of %d", ErrMismatch, d.systemID, other)
+	}
+	return nil
+}
+
+type kind uint8
+
+const (
+	kindSection kind = iota + 1
+	kindWAL
+)
+
+// chunk is one record of the log.
+type chunk struct {
+	database
+	Position
+	kind          kind
+	sectionOffset client.Offset
+	// data is the history file of a kindSection, which is empty on timeline 1,
+	// or WAL that does not cross the end of a segment.
+	data []byte
+}
+
+// getEnd returns the position after the chunk's WAL.
+func (c *chunk) getEnd() Position {
+	if c.kind == kindSection {
+		return c.Position
+	}
+	return Position{Timeline: c.Timeline, LSN: c.LSN + LSN(len(c.data))}
+}
+
+// getSegment returns the start of the chunk's segment, which names its section.
+func (c *chunk) getSegment() Position {
+	return Position{Timeline: c.Timeline, LSN: c.getSegmentStart(c.LSN)}
+}
+
+func (c *chunk) appendTo(buffer []byte) []byte {
+	buffer = append(append(buffer, magic...), formatVersion, byte(c.kind), byte(bits.TrailingZeros64(uint64(c.segmentBytes))), 0)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.systemID))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(c.Timeline))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.LSN))
+	return append(binary.LittleEndian.AppendUint64(buffer, uint64(c.sectionOffset)), c.data...)
+}
+
+// parseChunk decodes a chunk that aliases the record's data.
+func parseChunk(record client.Record) (chunk, error) {
+	data := record.Data
+	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
+		return chunk{}, fmt.Errorf("%w: the record at offset %d is not PostgreSQL WAL, and the log must hold nothing else", ErrMismatch, record.Offset)
+	}
+	if data[4] != formatVersion {
+		return chunk{}, fmt.Errorf("%w: the record at offset %d has format version %d, expected %d", ErrMismatch, record.Offset, data[4], formatVersion)
+	}
+	parsed := chunk{
+		database:      database{systemID: SystemID(binary.LittleEndian.Uint64(data[8:])), segmentBytes: 1 << data[6]},
+		Position:      Position{Timeline: Timeline(binary.LittleEndian.Uint32(data[16:])), LSN: LSN(binary.LittleEndian.Uint64(data[20:]))},
+		kind:          kind(data[5]),
+		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
+		data:          data[headerBytes:],
+	}
+	if parsed.kind != kindSection && parsed.kind != kindWAL || data[6] < minSegmentShift || data[6] > maxSegmentShift ||
+		parsed.sectionOffset > record.Offset || parsed.getEnd().LSN-parsed.getSegment().LSN > parsed.segmentBytes {
+		return chunk{}, fmt.Errorf("%w: the record at offset %d has an invalid header", ErrMismatch, record.Offset)
+	}
+	return parsed, nil
+}

@@ -1,0 +1,103 @@
+package postgres
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+var testDatabase = database{systemID: 0x0102030405060708, segmentBytes: 1 << 20}
+
+func TestChunkFormatVersion1(t *testing.T) {
+	stored, _ := hex.DecodeString("5047574c01021400" + "0807060504030201" + "03000000" + "1000300001000000" + "0500000000000000" + "616263")
+	expected := chunk{database: testDatabase, Position: Position{Timeline: 3, LSN: 0x1_0030_0010}, kind: kindWAL, sectionOffset: 5, data: []byte("abc")}
+	actual, err := parseChunk(client.Record{Offset: 9, Data: stored})
+	if err != nil || !reflect.DeepEqual(actual, expected) || !bytes.Equal(expected.appendTo(nil), stored) {
+		t.Fatalf("chunk is %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestCursorStartsASectionAtEachSegment(t *testing.T) {
+	c := cursor{database: testDatabase, next: Position{Timeline: 2, LSN: 1<<20 - 2}, offset: 10, sectionOffset: 4, isInSection: true, historyFile: []byte("history")}
+	var actual []chunk
+	for data := []byte("abcde"); len(data) > 0; {
+		var buffer []byte
+		var records [][]byte
+		records, data = c.advance(&buffer, data)
+		for _, encoded := range records {
+			parsed, err := parseChunk(client.Record{Offset: client.Offset(10 + len(actual)), Data: encoded})
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual = append(actual, parsed)
+		}
+	}
+	expected := []chunk{
+		{testDatabase, Position{2, 1<<20 - 2}, kindWAL, 4, []byte("ab")},
+		{testDatabase, Position{2, 1 << 20}, kindSection, 11, []byte("history")},
+		{testDatabase, Position{2, 1 << 20}, kindWAL, 11, []byte("cde")},
+	}
+	if !reflect.DeepEqual(actual, expected) || c.offset != 13 {
+		t.Fatalf("chunks are %+v and the next offset is %d, expected %+v and 13", actual, c.offset, expected)
+	}
+}
+
+func TestHistory(t *testing.T) {
+	const firstLine, secondLine = "1\t0/100\tno recovery target specified\n", "\n2\t0/300\tat restore point \"x\"\n"
+	parsed, err := parseHistory(4, []byte(firstLine+secondLine))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []span{{1, 0x80, 0x100, []byte{}}, {2, 0x100, 0x400, []byte(firstLine)}}
+	if actual := parsed.listSpans(1, 0x80, 0x400); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("timeline 2 sees %v, expected %v", actual, expected)
+	}
+	parent, _ := parseHistory(2, []byte(firstLine))
+	namesake, _ := parseHistory(2, []byte("1\t0/200\n"))
+	if !parsed.descendsFrom(parent) || parsed.descendsFrom(namesake) || parent.descendsFrom(parsed) {
+		t.Error("timeline 4 must descend from its parent, and from no other timeline 2")
+	}
+	for _, invalid := range []string{"1\n", "x\t0/100\n", "4\t0/100\n", "2\t0/100\n1\t0/200\n"} {
+		if _, err := parseHistory(4, []byte(invalid)); !errors.Is(err, ErrMismatch) {
+			t.Errorf("history %q gave error %v, expected ErrMismatch", invalid, err)
+		}
+	}
+}
+
+func TestReadBackupStart(t *testing.T) {
+	for name, content := range map[string]string{
+		"backup_label":    "START WAL LOCATION: 1/A000028 (file 0000000B000000010000000A)\r\nSTART TIMELINE: 11\r\n",
+		"backup_manifest": `{"WAL-Ranges": [{"Timeline": 12, "Start-LSN": "1/B000000"}, {"Timeline": 11, "Start-LSN": "1/A000028"}]}`,
+	} {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expected := Position{Timeline: 11, LSN: 0x1_0A00_0028}
+		if actual, err := readBackupStart(directory); err != nil || actual != expected {
+			t.Errorf("%s: start is %v with error %v, expected %v", name, actual, err, expected)
+		}
+	}
+}
+
+func FuzzParseChunk(f *testing.F) {
+	f.Add((&chunk{database: testDatabase, Position: Position{Timeline: 3}, kind: kindSection, data: []byte("1\t0/100\n2\t0/200\n")}).appendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := parseChunk(client.Record{Offset: 100, Data: data})
+		if err != nil {
+			return
+		}
+		if again, err := parseChunk(client.Record{Offset: 100, Data: parsed.appendTo(nil)}); err != nil || !reflect.DeepEqual(again, parsed) {
+			t.Fatalf("chunk %+v was encoded as %+v, with error %v", parsed, again, err)
+		}
+		if spans, err := parseHistory(parsed.Timeline, parsed.data); err == nil && spans.find(parsed.Timeline) != len(spans)-1 {
+			t.Fatalf("history %v does not end with timeline %d", spans, parsed.Timeline)
+		}
+	})
+}

@@ -1,0 +1,197 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// setupTimeout bounds the steps before streaming, which are then retried.
+	setupTimeout  = 30 * time.Second
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	// receiveBufferBytes takes a walsender's largest message, 128 KiB, in one read.
+	receiveBufferBytes = 256 << 10
+)
+
+// SQLSTATE codes and classes.
+const (
+	stateUndefinedFile         = "58P01"
+	classInvalidAuthorization  = "28"
+	stateInsufficientPrivilege = "42501"
+	stateFeatureNotSupported   = "0A000"
+	stateNotInPrerequisite     = "55000"
+	stateSyntaxError           = "42601"
+)
+
+var (
+	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+	// errServerBehind is final for a primary. A standby may still catch up.
+	errServerBehind = errors.New("the log is ahead of the server")
+)
+
+// ReceiveOptions configures Receive.
+type ReceiveOptions struct {
+	// DSN is a libpq connection string. The PG* environment variables apply.
+	DSN string
+	// Slot names the physical replication slot, which is created if missing.
+	Slot string
+	// ApplicationName is the name for synchronous_standby_names.
+	ApplicationName string
+	// AllowFork follows a timeline that abandons WAL records in the log.
+	AllowFork bool
+	Logger    *slog.Logger
+}
+
+// receiver is the state of one call of Receive.
+type receiver struct {
+	options ReceiveOptions
+	config  *pgconn.Config
+	client  *client.Client
+	// invalidatedAt is the address of the server that refused the last session its slot, as
+	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
+	// The next session may reach another server, whose slot of that name must stay.
+	invalidatedAt string
+}
+
+// Receive streams a database's WAL into the log until ctx ends, and reports a
+// position to PostgreSQL only once it is saved. It keeps no state of its own,
+// and retries whatever may pass: after any failure, and at each timeline
+// switch, it starts again from the end of the log.
+func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptions) error {
+	if !slotPattern.MatchString(options.Slot) {
+		return fmt.Errorf("slot name is %q, expected 1 to 63 lowercase letters, digits or underscores", options.Slot)
+	}
+	config, err := pgconn.ParseConfig(options.DSN)
+	if err != nil {
+		return err
+	}
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", options.ApplicationName
+	config.DialFunc = addRawIO(config.DialFunc)
+	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
+	}
+	r := &receiver{options: options, config: config, client: logClient}
+	for delay, lastMessage := minRetryDelay, ""; ; delay = min(2*delay, maxRetryDelay) {
+		start := time.Now()
+		err := r.runSession(ctx)
+		if time.Since(start) > maxRetryDelay {
+			delay, lastMessage = minRetryDelay, ""
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
+		case isPermanent(err):
+			return err
+		case err != nil && err.Error() != lastMessage:
+			lastMessage = err.Error()
+			options.Logger.Warn("not streaming; retrying", "error", err)
+		}
+		wait.Sleep(ctx, delay)
+	}
+}
+
+// addRawIO spares each read and write the wake-up of the runtime's monitor thread.
+func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return transport.WrapRawIO(conn)
+	}
+}
+
+func isPermanent(err error) bool {
+	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
+		errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
+}
+
+// hasSQLState reports whether err is PostgreSQL's, with one of the codes or classes.
+func hasSQLState(err error, prefixes ...string) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
+}
+
+// runSession streams on one connection. It returns nil at a timeline's end.
+func (r *receiver) runSession(ctx context.Context) error {
+	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	conn, err := pgconn.ConnectConfig(setupCtx, r.config)
+	if err != nil {
+		return err
+	}
+	defer conn.Conn().Close()
+	start, err := r.findStart(setupCtx, &server{conn: conn})
+	if err != nil {
+		return err
+	}
+	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
+		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
+	if hasSQLState(err, stateNotInPrerequisite) {
+		r.invalidatedAt = conn.Conn().RemoteAddr().String()
+	} else if err == nil {
+		r.options.Logger.Info("streaming WAL", "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
+		err = streamWAL(ctx, conn, r.client, start)
+	}
+	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
+		return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, start.next, err)
+	}
+	return err
+}
+
+// quoteSlot allows a name that starts with a digit or is a keyword.
+func quoteSlot(slot string) string { return `"` + slot + `"` }
+
+// findStart reads the log's end before the server's, which is then never
+// behind it merely because another receiver has appended.
+func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error) {
+	a, err := openArchive(ctx, r.client, Source{})
+	isEmpty := errors.Is(err, errEmptyLog)
+	if err != nil && !isEmpty && !errors.Is(err, errNoWholeSection) {
+		return cursor{}, err
+	}
+	if err := source.describe(ctx); err != nil {
+		return cursor{}, err
+	}
+	// A slot would make the wrong database retain WAL forever.
+	if !isEmpty {
+		if err := a.checkSystemID(source.systemID); err != nil {
+			return cursor{}, err
+		}
+	}
+	isSlotInvalidated := r.invalidatedAt == source.conn.Conn().RemoteAddr().String()
+	if r.invalidatedAt = ""; isSlotInvalidated {
+		if err := pglogrepl.DropReplicationSlot(ctx, source.conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
+			return cursor{}, err
+		}
+	}
+	if err := source.prepareSlot(ctx, quoteSlot(r.options.Slot)); err != nil {
+		return cursor{}, err
+	}
+	if isEmpty {
+		return planStart(a.endOffset, source), nil
+	}
+	start, err := planResume(ctx, a, source, r.options.AllowFork)
+	if errors.Is(err, errServerBehind) && source.conn.ParameterStatus("in_hot_standby") != "on" {
+		err = fmt.Errorf("%w: %w", ErrMismatch, err)
+	}
+	return start, err
+}

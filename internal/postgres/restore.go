@@ -1,0 +1,193 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+// ErrNotFound means that a file is beyond the end of the WAL. It is the only
+// error of Restore that may end a recovery; any other must abort it.
+var ErrNotFound = errors.New("beyond the end of the WAL in the log")
+
+var fileNamePattern = regexp.MustCompile(`^([0-9A-F]{8})(?:\.history|([0-9A-F]{8})([0-9A-F]{8}))$`)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Source
+	// SkipPartial treats a segment that is not yet complete as not found.
+	SkipPartial bool
+	// DataDirectory, if it holds a database, must be the one that wrote the WAL.
+	DataDirectory string
+	// Cluster is the ID of the cluster that the client reads.
+	Cluster client.ClusterID
+	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
+	// listener and the arguments of Restore. It must not wait for that process.
+	StartReadAhead func(listener *os.File) error
+}
+
+// fileName is the parsed name of a WAL segment or a timeline history file.
+type fileName struct {
+	text      string
+	timeline  Timeline
+	isSegment bool
+	// high is the upper 32 bits of a segment's LSN, and low its index below them.
+	high, low LSN
+}
+
+func parseFileName(text string) (fileName, error) {
+	match := fileNamePattern.FindStringSubmatch(text)
+	if match == nil {
+		return fileName{}, fmt.Errorf("%q is not the name of a WAL segment or a timeline history file", text)
+	}
+	parseField := func(index int) LSN {
+		value, _ := strconv.ParseUint(match[index], 16, 32) // The pattern admits only valid numbers.
+		return LSN(value)
+	}
+	return fileName{text: text, timeline: Timeline(parseField(1)), isSegment: match[2] != "", high: parseField(2), low: parseField(3)}, nil
+}
+
+func (d database) locateSegment(name fileName) (Position, error) {
+	if name.low >= 1<<32/d.segmentBytes {
+		return Position{}, fmt.Errorf("%q is not the name of a segment of %d bytes", name.text, d.segmentBytes)
+	}
+	return Position{Timeline: name.timeline, LSN: name.high<<32 + name.low*d.segmentBytes}, nil
+}
+
+func (d database) formatSegmentName(start Position) string {
+	return fmt.Sprintf("%08X%08X%08X", start.Timeline, uint64(start.LSN>>32), uint64(start.LSN%(1<<32)/d.segmentBytes))
+}
+
+// skipSegments returns the start of the segment that is count after start.
+func (d database) skipSegments(start Position, count int) Position {
+	return Position{Timeline: start.Timeline, LSN: start.LSN + LSN(count)*d.segmentBytes}
+}
+
+// Restore writes the WAL segment or timeline history file with the given name
+// to path. The unwritten rest of a timeline's last segment is zeros.
+func Restore(ctx context.Context, logClient *client.Client, options RestoreOptions, name, path string) error {
+	parsed, err := parseFileName(name)
+	if err != nil {
+		return err
+	}
+	if !parsed.isSegment && parsed.timeline <= 1 {
+		return ErrNotFound // The first timeline has no history.
+	}
+	// Read-ahead only saves time. Whatever it does not supply, for any reason,
+	// is read from the log, which alone decides between the end and an error.
+	if address := findReadAheadAddress(options, path); address != nil && parsed.isSegment {
+		if takeSegment(ctx, address, name, path) == nil {
+			return nil
+		}
+		_ = startReadAhead(address, options.StartReadAhead)
+	}
+	a, err := openDatabaseArchive(ctx, logClient, options.Source, options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if !parsed.isSegment {
+		return a.restoreHistory(parsed.timeline, path)
+	}
+	start, err := a.locateSegment(parsed)
+	if err != nil {
+		return err
+	}
+	return a.restoreSegment(ctx, start, options.SkipPartial, path)
+}
+
+// openDatabaseArchive opens the WAL of the database in directory.
+func openDatabaseArchive(ctx context.Context, logClient *client.Client, source Source, directory string) (*archive, error) {
+	a, err := openArchive(ctx, logClient, source)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.checkDataDirectory(directory)
+}
+
+// checkDataDirectory compares system IDs, because PostgreSQL takes another
+// database's segment for the end of its own WAL.
+func (a *archive) checkDataDirectory(directory string) error {
+	control, err := os.ReadFile(filepath.Join(directory, "global", "pg_control"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if len(control) < 8 {
+		return fmt.Errorf("global/pg_control in %s has only %d bytes", directory, len(control))
+	}
+	return a.checkSystemID(SystemID(binary.NativeEndian.Uint64(control)))
+}
+
+func (a *archive) restoreHistory(timeline Timeline, path string) error {
+	if timeline > a.last.Timeline {
+		return ErrNotFound
+	}
+	// PostgreSQL finds the latest timeline by asking for consecutive numbers.
+	// One that the database skipped must exist too, or recovery would stay on
+	// an old timeline and miss every later commit.
+	file := []byte("# The database in this log did not pass through this timeline.\n")
+	if index := a.history.find(timeline); index >= 0 {
+		file = a.history[index].file
+	}
+	return os.WriteFile(path, file, 0o600)
+}
+
+// getTimelineEnd returns how far the log must have the WAL of the timeline at index.
+func (a *archive) getTimelineEnd(index int) LSN {
+	if index == len(a.history)-1 {
+		return a.last.getEnd().LSN
+	}
+	return a.history[index].end
+}
+
+// hasCompleteSegment reports whether a timeline reaches the end of a segment,
+// whose content then never changes.
+func (a *archive) hasCompleteSegment(start Position) bool {
+	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
+	return index >= 0 && a.history[index].begin < end && end <= a.getTimelineEnd(index)
+}
+
+func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartial bool, path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(a.writeSegment(ctx, start, skipPartial, file), file.Close()); err != nil {
+		_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
+	}
+	return err
+}
+
+func (a *archive) writeSegment(ctx context.Context, start Position, skipPartial bool, file *os.File) (err error) {
+	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
+	if index < 0 && start.Timeline < a.last.Timeline {
+		return fmt.Errorf("%w: timeline %d is not an ancestor of the log's timeline %d", ErrMismatch, start.Timeline, a.last.Timeline)
+	}
+	if index < 0 || a.history[index].begin >= end {
+		return ErrNotFound
+	}
+	output, reached := bufio.NewWriterSize(file, 256<<10), start.LSN
+	for _, part := range a.history.listSpans(index, start.LSN, end) {
+		if reached, err = a.copySpan(ctx, part, output); err != nil {
+			return err
+		}
+		// Only the end of the log, or of an abandoned branch, may cut a span short.
+		if reached < min(part.end, a.getTimelineEnd(a.history.find(part.timeline))) {
+			return fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
+		}
+	}
+	if reached == start.LSN || skipPartial && reached < end {
+		return ErrNotFound
+	}
+	return errors.Join(output.Flush(), file.Truncate(int64(a.segmentBytes)))
+}

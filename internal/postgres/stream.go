@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+const (
+	// statusInterval keeps wal_sender_timeout from expiring while the log stalls.
+	statusInterval = time.Second
+	// serverTimeout is how long the server may leave those reports unanswered.
+	serverTimeout = time.Minute
+	// postgresEpochMicroseconds is 2000-01-01 in Unix time.
+	postgresEpochMicroseconds = 946_684_800_000_000
+)
+
+// stream moves WAL from one connection in COPY mode to one Pipeline. The append
+// is written by the goroutine that read the WAL, and the report by the one that
+// read the result, so a commit waits for no hand-off between threads.
+type stream struct {
+	cursor
+	conn     net.Conn
+	pipeline *client.Pipeline
+	buffer   []byte
+
+	mutex sync.Mutex
+	// saved is the LSN to report, or 0, which PostgreSQL takes as none.
+	saved  LSN
+	report []byte
+}
+
+// streamWAL returns nil when the server has sent a whole timeline, or stops.
+func streamWAL(ctx context.Context, conn *pgconn.PgConn, logClient *client.Client, start cursor) error {
+	// A PgConn cannot read and write concurrently, but its socket can.
+	hijacked, err := conn.Hijack()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: logClient.NewPipeline(ctx)}
+	context.AfterFunc(ctx, func() { s.conn.Close() })
+	if s.hasPrefix && len(s.overlap) == 0 {
+		s.reportSaved(s.next.LSN, false)
+	}
+	go s.reportPeriodically(ctx)
+	err = s.receive(hijacked.Frontend)
+	return cmp.Or(s.pipeline.Close(), err)
+}
+
+func (s *stream) receive(frontend *pgproto3.Frontend) error {
+	for {
+		if err := s.conn.SetReadDeadline(time.Now().Add(serverTimeout)); err != nil {
+			return err
+		}
+		received, err := frontend.Receive()
+		if err != nil {
+			return fmt.Errorf("receive from PostgreSQL: %w", err)
+		}
+		switch message := received.(type) {
+		case *pgproto3.CopyData:
+			if err := s.handleCopyData(message.Data); err != nil {
+				return err
+			}
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return nil
+		case *pgproto3.ErrorResponse:
+			return pgconn.ErrorResponseToPgError(message)
+		}
+	}
+}
+
+func (s *stream) handleCopyData(data []byte) error {
+	switch {
+	case len(data) > 0 && data[0] == pglogrepl.XLogDataByteID:
+		message, err := pglogrepl.ParseXLogData(data[1:])
+		if err != nil {
+			return err
+		}
+		return s.appendWAL(message.WALStart, message.WALData)
+	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
+		message, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
+		if err == nil && message.ReplyRequested {
+			s.reportSaved(0, false)
+		}
+		return err
+	default:
+		return errors.New("PostgreSQL sent an unknown replication message")
+	}
+}
+
+func (s *stream) appendWAL(lsn LSN, data []byte) error {
+	hadOverlap := len(s.overlap) > 0
+	data, err := s.skipOverlap(lsn, data)
+	if err != nil {
+		return err
+	}
+	if hadOverlap && len(s.overlap) == 0 {
+		s.reportSaved(s.next.LSN, false)
+	}
+	for len(data) > 0 {
+		expectedOffset := s.offset
+		var records [][]byte
+		records, data = s.advance(&s.buffer, data)
+		end := s.next.LSN
+		err := s.pipeline.AppendAt(expectedOffset, func(_ client.Offset, err error) {
+			if err == nil {
+				s.reportSaved(end, false)
+			} else {
+				s.conn.Close() // Ends receive; closing the pipeline then returns err.
+			}
+		}, records...)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stream) reportPeriodically(ctx context.Context) {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.reportSaved(0, true)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reportSaved raises the saved LSN to at least lsn, and sends it as the written,
+// flushed and applied position, so that no synchronous_commit level is told of
+// WAL that is not saved.
+func (s *stream) reportSaved(lsn LSN, requestReply bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.saved = max(s.saved, lsn)
+	now := time.Now()
+	status := append(make([]byte, 0, 34), pglogrepl.StandbyStatusUpdateByteID)
+	for _, field := range [...]uint64{uint64(s.saved), uint64(s.saved), uint64(s.saved), uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
+		status = binary.BigEndian.AppendUint64(status, field)
+	}
+	if status = append(status, 0); requestReply {
+		status[len(status)-1] = 1
+	}
+	s.report, _ = (&pgproto3.CopyData{Data: status}).Encode(s.report[:0]) // It fails only for a gigabyte.
+	_ = s.conn.SetWriteDeadline(now.Add(serverTimeout))                   // If it fails, so does the write.
+	if _, err := s.conn.Write(s.report); errors.Is(err, os.ErrDeadlineExceeded) {
+		s.conn.Close() // After any other failure, receive reads the server's reason.
+	}
+}

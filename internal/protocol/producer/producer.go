@@ -1,0 +1,371 @@
+// Package producer decides what a writer sends, what it resends, and how each
+// append ends: saved, refused or unknown. It is a deterministic state machine
+// without sockets or clocks, shared by the Go client and the simulator.
+//
+// A driver calls Connect when it has a connection to the primary, sends what
+// Next returns, passes results to HandleResult, calls Disconnect when it
+// abandons the connection, and runs what TakeCompletions returns. After a
+// retryable refusal the producer sends nothing until the outstanding results
+// have arrived (IsAwaitingResume) and the driver has called Resume.
+package producer
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// maxPartialRequests is the number of requests in flight above which only full
+// requests are sent, so that small ones cannot occupy the whole window.
+const maxPartialRequests = wire.MaxUnresolvedAppends / 2
+
+// maxStalledRequests replaces maxPartialRequests during a stall.
+const maxStalledRequests = 2
+
+// Callback receives the offset of an append's first record, or an error that
+// matches ErrRefused or ErrUnknown.
+type Callback func(offset ids.Offset, err error)
+
+// Completion is a callback that the driver must run.
+type Completion struct {
+	Done   Callback
+	Offset ids.Offset
+	Err    error
+}
+
+// Producer is the state of one writer. It is not safe for concurrent use.
+type Producer struct {
+	id           ids.ProducerID
+	lastSequence ids.Sequence
+	// savedOffset is the newest saved offset that the primary has shown.
+	savedOffset    ids.Offset
+	maxRecordBytes int
+	// requests holds the uncompleted requests, oldest first.
+	requests      []*request
+	inFlightCount int
+	// unansweredCount includes the transmissions of canceled requests and of
+	// abandoned connections, which a primary may yet receive.
+	unansweredCount int
+	bufferedBytes   int
+	isConnected     bool
+	isPaused        bool
+	isStalled       bool
+	lastRefusal     error
+	// stopping holds the streams to cancel once no result is outstanding.
+	stopping    []stop
+	completions []Completion
+}
+
+type stop struct {
+	stream *Stream
+	cause  error
+}
+
+// New returns a disconnected Producer.
+func New(id ids.ProducerID) *Producer { return &Producer{id: id} }
+
+// IsIdle reports whether every append has completed.
+func (p *Producer) IsIdle() bool { return len(p.requests) == 0 }
+
+// HasConnected reports whether the primary's record limit is known.
+func (p *Producer) HasConnected() bool { return p.maxRecordBytes > 0 }
+
+// GetBufferedBytes returns the memory that uncompleted appends occupy.
+func (p *Producer) GetBufferedBytes() int { return p.bufferedBytes }
+
+// GetInFlightCount returns the number of results that the connection owes.
+func (p *Producer) GetInFlightCount() int { return p.inFlightCount }
+
+// GetLastRefusal returns the latest retryable failure, or nil if a resolved
+// request or a new connection followed it.
+func (p *Producer) GetLastRefusal() error { return p.lastRefusal }
+
+// IsAwaitingResume reports whether only Resume is needed to resend.
+func (p *Producer) IsAwaitingResume() bool { return p.isPaused && p.inFlightCount == 0 }
+
+// IsStopping reports whether a stopped stream awaits outstanding results.
+func (p *Producer) IsStopping() bool { return len(p.stopping) > 0 }
+
+// Resume lets Next resend from the oldest unresolved request.
+func (p *Producer) Resume() { p.isPaused = false }
+
+// ReportStall says that the primary has long been silent. Until the next result,
+// from any primary, new appends gather in one request instead of many small ones,
+// all of which a successor would have to take before the oldest of other writers.
+func (p *Producer) ReportStall() { p.isStalled = true }
+
+// Connect starts sending on a new connection, from the oldest unresolved
+// request. The arguments come from the primary's wire.Location.
+func (p *Producer) Connect(savedOffset ids.Offset, maxRecordBytes int64) {
+	p.Disconnect()
+	p.isConnected, p.savedOffset, p.maxRecordBytes, p.lastRefusal = true, savedOffset, int(maxRecordBytes), nil
+}
+
+// Disconnect abandons the connection. The driver must pass no more of its
+// results to HandleResult.
+func (p *Producer) Disconnect() {
+	for _, request := range p.requests {
+		request.mayBeStored = request.mayBeStored || request.isInFlight
+		request.isInFlight = false
+	}
+	p.inFlightCount, p.isConnected, p.isPaused = 0, false, false
+	p.completeRequests()
+}
+
+// Close fails every uncompleted append with cause, and disconnects for good. If
+// isReleasable, the driver should send release before it closes the connection.
+func (p *Producer) Close(cause error) (release wire.Release, isReleasable bool) {
+	isReleasable = p.isConnected && p.lastSequence > 0 && p.unansweredCount == 0
+	p.Cancel(nil, cause)
+	p.Disconnect()
+	return wire.Release{Producer: p.id}, isReleasable
+}
+
+// Submit queues one atomic append and copies its records. The expectedOffset
+// is wire.AnyOffset unless the append is conditional. If Submit returns an
+// error, the append is refused and done is never called.
+func (p *Producer) Submit(stream *Stream, expectedOffset ids.Offset, records [][]byte, done Callback) error {
+	recordBytes, largestBytes := 0, 0
+	for _, data := range records {
+		recordBytes += len(data)
+		largestBytes = max(largestBytes, len(data))
+	}
+	switch {
+	case stream.Err != nil:
+		return Refuse(stream.Err)
+	case len(records) == 0:
+		return Refuse(wire.NewError(wire.CodeMalformed, "an append needs at least one record"))
+	case largestBytes > record.MaxRecordBytes || recordBytes+4*len(records) > record.MaxPayloadBytes:
+		return Refuse(wire.NewError(wire.CodeTooLarge, "append of %d bytes in %d records exceeds the limit of %d bytes",
+			recordBytes, len(records), record.MaxRecordBytes))
+	}
+
+	// The primary enforces its record limit. An append that seems to exceed
+	// it is sent alone, so that its refusal affects no other.
+	isAlone := largestBytes > p.maxRecordBytes
+	if isAlone || p.IsIdle() || !p.requests[len(p.requests)-1].canCoalesce(stream, expectedOffset, recordBytes) {
+		p.openRequest(expectedOffset)
+	}
+	last := p.requests[len(p.requests)-1]
+	p.bufferedBytes -= last.getBufferedBytes()
+	last.addCall(stream, done, records, recordBytes)
+	p.bufferedBytes += last.getBufferedBytes()
+	last.isClosed = isAlone
+	stream.pendingCount++
+	return nil
+}
+
+func (p *Producer) openRequest(expectedOffset ids.Offset) {
+	if !p.IsIdle() {
+		p.requests[len(p.requests)-1].isClosed = true
+	}
+	opened, _ := requestPool.Get().(*request)
+	opened.expectedOffset = expectedOffset
+	p.requests = append(p.requests, opened)
+}
+
+// HasNext reports whether Next would return a request.
+func (p *Producer) HasNext() bool { return p.findSendable() != nil }
+
+// Next returns the next request to transmit, and counts it as transmitted. The
+// payload is valid until the next call of any other method.
+func (p *Producer) Next() (wire.Append, bool) {
+	next := p.findSendable()
+	if next == nil {
+		return wire.Append{}, false
+	}
+	if next.sequence == 0 {
+		p.lastSequence++
+		next.sequence = p.lastSequence
+	}
+	if !next.mayBeStored {
+		next.notBefore = p.savedOffset
+	}
+	next.isClosed, next.isInFlight = true, true
+	p.inFlightCount++
+	p.unansweredCount++
+	return wire.Append{
+		Producer:        p.id,
+		Sequence:        next.sequence,
+		UnresolvedCount: int(next.sequence - p.requests[0].sequence),
+		NotBefore:       next.notBefore,
+		ExpectedOffset:  next.expectedOffset,
+		Payload:         next.payload,
+	}, true
+}
+
+func (p *Producer) findSendable() *request {
+	if !p.isConnected || p.isPaused {
+		return nil
+	}
+	for index, request := range p.requests {
+		if request.isInFlight || request.isResolved {
+			continue
+		}
+		if request.sequence == 0 && index > 0 && !p.canExtendWindow(request, p.requests[:index]) {
+			return nil
+		}
+		return request
+	}
+	return nil
+}
+
+// canExtendWindow reports whether next may get a sequence after those of window.
+func (p *Producer) canExtendWindow(next *request, window []*request) bool {
+	hasRoomForPartial := p.inFlightCount < maxStalledRequests || !p.isStalled && p.inFlightCount < maxPartialRequests
+	if p.lastSequence+1-window[0].sequence >= wire.MaxUnresolvedAppends || !next.isClosed && !hasRoomForPartial {
+		return false
+	}
+	// The primary checks only that a sequence follows the last stored one. If
+	// another stream's request separated two of an ordered stream, the first
+	// could be abandoned and a late transmission of the second still be stored.
+	stream := next.calls[0].stream
+	isSameStream := func(earlier *request) bool { return earlier.calls[0].stream == stream }
+	return stream == nil || !stream.Ordered || isSameStream(window[len(window)-1]) || !slices.ContainsFunc(window, isSameStream)
+}
+
+// HandleResult applies a result from the current connection.
+func (p *Producer) HandleResult(result wire.AppendResult) {
+	p.unansweredCount--
+	index := slices.IndexFunc(p.requests, func(request *request) bool { return request.sequence == result.Sequence })
+	if index < 0 || !p.requests[index].isInFlight {
+		return // Every call of the request was canceled.
+	}
+	answered := p.requests[index]
+	answered.isInFlight = false
+	p.inFlightCount--
+	p.isStalled = false
+
+	isRetryable := false
+	switch result.Code { //nolint:exhaustive // Every other code is final.
+	case wire.CodeOK:
+		p.savedOffset = max(p.savedOffset, result.Offset+ids.Offset(answered.recordCount))
+	case wire.CodeDeposed:
+		answered.mayBeStored, isRetryable = true, true
+	case wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved, wire.CodeOutOfOrder:
+		isRetryable = true
+	case wire.CodeExpired:
+		p.savedOffset = max(p.savedOffset, result.Offset)
+		isRetryable = !answered.mayBeStored
+	case wire.CodeConflict:
+		answered.mayBeStored = answered.mayBeStored && result.Offset <= answered.expectedOffset
+	}
+	if !isRetryable {
+		answered.isResolved, answered.result, p.lastRefusal = true, result, nil
+	} else if result.Code != wire.CodeOutOfOrder {
+		p.lastRefusal = newResultError(result)
+	}
+	p.isPaused = p.isPaused || result.Code != wire.CodeOK
+	p.completeRequests()
+}
+
+// completeRequests completes resolved requests in order. A failure waits for
+// the outstanding results, which prove that the requests behind it were refused.
+func (p *Producer) completeRequests() {
+	for !p.IsIdle() && p.requests[0].isResolved && (p.requests[0].result.Code == wire.CodeOK || p.inFlightCount == 0) {
+		oldest := p.requests[0]
+		stream, cause := oldest.calls[0].stream, oldest.getCause()
+		p.completeCalls(oldest, nil, nil)
+		p.requests = slices.Delete(p.requests, 0, 1)
+		p.bufferedBytes -= oldest.getBufferedBytes()
+		oldest.recycle()
+		if cause != nil && stream != nil && stream.Ordered {
+			p.cancelCalls(stream, cause)
+		}
+	}
+	if p.inFlightCount == 0 {
+		stopping := p.stopping
+		p.stopping = nil
+		for _, due := range stopping {
+			p.Cancel(due.stream, due.cause)
+		}
+	}
+}
+
+// completeCalls completes the request's calls of one stream, or of all if
+// stream is nil: with the request's result if it has one, else with cause. It
+// returns whether there were any.
+func (p *Producer) completeCalls(request *request, stream *Stream, cause error) bool {
+	if request.isResolved {
+		cause = request.getCause()
+	}
+	var err error
+	offset, previousCount := request.result.Offset, len(p.completions)
+	for index := range request.calls {
+		call := &request.calls[index]
+		if call.stream != nil && (stream == nil || call.stream == stream) {
+			completion := Completion{Done: call.done, Offset: offset}
+			if cause != nil {
+				if err == nil {
+					err = request.classify(cause)
+				}
+				completion.Offset, completion.Err = 0, err
+			}
+			p.completions = call.stream.complete(append(p.completions, completion), completion.Err)
+			call.stream, call.done = nil, nil
+		}
+		offset += ids.Offset(call.recordCount)
+	}
+	return len(p.completions) > previousCount
+}
+
+// Cancel completes the appends of stream at once, or those of every stream if
+// it is nil. Those without a result fail with cause.
+func (p *Producer) Cancel(stream *Stream, cause error) {
+	p.cancelCalls(stream, cause)
+	p.completeRequests()
+}
+
+// Stop cancels stream as soon as no result is outstanding, so that an append
+// in flight gets a definite outcome.
+func (p *Producer) Stop(stream *Stream, cause error) {
+	stream.Close(cause)
+	p.stopping = append(p.stopping, stop{stream: stream, cause: cause})
+	p.completeRequests()
+}
+
+func (p *Producer) cancelCalls(stream *Stream, cause error) {
+	if stream != nil {
+		stream.Close(cause)
+	}
+	p.stopping = slices.DeleteFunc(p.stopping, func(due stop) bool { return stream == nil || due.stream == stream })
+	p.requests = slices.DeleteFunc(p.requests, func(request *request) bool {
+		if first := request.calls[0].stream; stream == nil && first != nil && first.Ordered {
+			first.Close(cause)
+		}
+		if !p.completeCalls(request, stream, cause) {
+			return false
+		}
+		p.bufferedBytes -= request.getBufferedBytes()
+		if !request.hasPendingCall() {
+			if request.isInFlight {
+				p.inFlightCount--
+			}
+			return true
+		}
+		if !request.mayBeStored && !request.isInFlight && !request.isResolved {
+			request.removeCompletedCalls()
+		}
+		p.bufferedBytes += request.getBufferedBytes()
+		return false
+	})
+}
+
+// Flush queues done as a completion once stream has no uncompleted append.
+func (p *Producer) Flush(stream *Stream, done Callback) {
+	stream.flushes = append(stream.flushes, Completion{Done: done})
+	p.completions = stream.takeFlushes(p.completions)
+}
+
+// TakeCompletions returns the pending completions in order. The producer
+// reuses the memory of spare, which may be nil.
+func (p *Producer) TakeCompletions(spare []Completion) []Completion {
+	completions := p.completions
+	p.completions = spare[:0]
+	return completions
+}
+
+// HasCompletions reports whether TakeCompletions would return any.
+func (p *Producer) HasCompletions() bool { return len(p.completions) > 0 }

@@ -1,0 +1,132 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Checkpoint is the body of a KindCheckpoint batch: all that a node needs to
+// know about the log before it. Every segment starts with one, so releasing
+// older segments loses no state and seeding copies nothing but log.
+//
+// Every field is a uvarint, except the 16-byte producer ID:
+//
+//	term count, then for each: term, position, offset
+//	expired-before offset
+//	producer count, then for each: ID, last-active time, append count,
+//	    then for each append: sequence, offset
+type Checkpoint struct {
+	// Terms covers the batches before the checkpoint.
+	Terms TermHistory
+	// ExpiredBefore is above the offset of every append whose producer was
+	// dropped from Producers.
+	ExpiredBefore ids.Offset
+	Producers     []Producer
+}
+
+// Producer is the deduplication state of one writer.
+type Producer struct {
+	ID ids.ProducerID
+	// LastActive is the time of its last append, in Unix seconds.
+	LastActive int64
+	// Appends lists the appends that it may still retry, oldest first. It is
+	// never empty.
+	Appends []ProducerAppend
+}
+
+// ProducerAppend maps a sequence to the first offset that it was given.
+type ProducerAppend struct {
+	Sequence ids.Sequence
+	Offset   ids.Offset
+}
+
+// AppendTo appends the encoded checkpoint to body.
+func (c *Checkpoint) AppendTo(body []byte) []byte {
+	body = binary.AppendUvarint(body, uint64(len(c.Terms)))
+	for _, term := range c.Terms {
+		body = binary.AppendUvarint(body, uint64(term.Term))
+		body = binary.AppendUvarint(body, uint64(term.Start.Position))
+		body = binary.AppendUvarint(body, uint64(term.Start.Offset))
+	}
+	body = binary.AppendUvarint(body, uint64(c.ExpiredBefore))
+	body = binary.AppendUvarint(body, uint64(len(c.Producers)))
+	for index := range c.Producers {
+		producer := &c.Producers[index]
+		body = append(body, producer.ID[:]...)
+		body = binary.AppendUvarint(body, uint64(producer.LastActive))
+		body = binary.AppendUvarint(body, uint64(len(producer.Appends)))
+		for _, stored := range producer.Appends {
+			body = binary.AppendUvarint(body, uint64(stored.Sequence))
+			body = binary.AppendUvarint(body, uint64(stored.Offset))
+		}
+	}
+	return body
+}
+
+// ParseCheckpointTerms decodes only the term history of a checkpoint body.
+func ParseCheckpointTerms(body []byte) (TermHistory, error) {
+	input := decoder{data: body}
+	terms := input.readTerms()
+	if input.failed {
+		return nil, fmt.Errorf("%w: term history extends past the checkpoint", ErrCorrupt)
+	}
+	return terms, nil
+}
+
+// CheckpointReader decodes the deduplication state of a checkpoint one producer
+// at a time, so that a large one need not be decoded in one step.
+type CheckpointReader struct {
+	ExpiredBefore  ids.Offset
+	remainingCount uint64
+	input          decoder
+}
+
+// NewCheckpointReader returns a reader that aliases body.
+func NewCheckpointReader(body []byte) *CheckpointReader {
+	r := &CheckpointReader{input: decoder{data: body}}
+	r.input.readTerms()
+	r.ExpiredBefore = ids.Offset(r.input.readUvarint())
+	r.remainingCount = r.input.readUvarint()
+	return r
+}
+
+// HasProducer reports whether ReadProducer must be called again, for a producer
+// or for the error of a malformed checkpoint.
+func (r *CheckpointReader) HasProducer() bool {
+	return r.remainingCount > 0 || r.input.failed || len(r.input.data) > 0
+}
+
+// ReadProducer overwrites producer with the next one, reusing its Appends.
+func (r *CheckpointReader) ReadProducer(producer *Producer) error {
+	if r.input.readProducer(producer); r.input.failed || r.remainingCount == 0 {
+		return fmt.Errorf("%w: malformed producer in a checkpoint", ErrCorrupt)
+	}
+	r.remainingCount--
+	return nil
+}
+
+func (d *decoder) readTerms() TermHistory {
+	var terms TermHistory
+	for count := d.readUvarint(); count > 0 && !d.failed; count-- {
+		terms = append(terms, TermStart{
+			Term:  ids.Term(d.readUvarint()),
+			Start: ids.Point{Position: ids.Position(d.readUvarint()), Offset: ids.Offset(d.readUvarint())},
+		})
+	}
+	return terms
+}
+
+func (d *decoder) readProducer(producer *Producer) {
+	producer.Appends = producer.Appends[:0]
+	copy(producer.ID[:], d.readBytes(uint64(len(producer.ID))))
+	producer.LastActive = int64(d.readUvarint())
+	for count := d.readUvarint(); count > 0 && !d.failed; count-- {
+		producer.Appends = append(producer.Appends, ProducerAppend{
+			Sequence: ids.Sequence(d.readUvarint()),
+			Offset:   ids.Offset(d.readUvarint()),
+		})
+	}
+	d.failed = d.failed || len(producer.Appends) == 0
+}

@@ -1,0 +1,168 @@
+package topology
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Kind names a kind of change.
+type Kind string
+
+// Changes that an operator proposes.
+const (
+	// KindAddStandby adds Member as joining, under a new ID.
+	KindAddStandby Kind = "add_standby"
+	// KindRemoveStandby removes Name, or marks it retiring if it is in the
+	// commit set.
+	KindRemoveStandby Kind = "remove_standby"
+	// KindResyncStandby makes Name, a member or a tombstone, join again under
+	// a new ID.
+	KindResyncStandby Kind = "resync_standby"
+	// KindAddWitness adds Witness as a learner.
+	KindAddWitness Kind = "add_witness"
+	// KindRemoveWitness removes the witness Name.
+	KindRemoveWitness Kind = "remove_witness"
+	// KindSetPolicy sets the policy's Key to Value.
+	KindSetPolicy Kind = "set_policy"
+	// KindSetMember sets Key (sync_eligible or history) of member Name to Value.
+	KindSetMember Kind = "set_member"
+	// KindTrim discards the history before Offset.
+	KindTrim Kind = "trim"
+	// KindRequestSwitchover asks the primary to hand over to Name, or to its
+	// first synchronous standby if Name is empty.
+	KindRequestSwitchover Kind = "request_switchover"
+	// KindPauseFailover suspends failover until Until. The zero time resumes it.
+	KindPauseFailover Kind = "pause_failover"
+	// KindRevoke adds Revocation.
+	KindRevoke Kind = "revoke"
+	// KindTrustDisks appoints the best log among the commit set members that
+	// report, without waiting for the others.
+	KindTrustDisks Kind = "trust_disks"
+	// KindAllowDataLoss appoints the best log among all members that report.
+	KindAllowDataLoss Kind = "allow_data_loss"
+)
+
+// Changes that only the primary, named in Proposer, proposes.
+const (
+	// KindSetCommitSet replaces the commit set with CommitSet.
+	KindSetCommitSet Kind = "set_commit_set"
+	// KindFinishJoin makes the joining member Name active.
+	KindFinishJoin Kind = "finish_join"
+	// KindDropHold makes member Name need a resync.
+	KindDropHold Kind = "drop_hold"
+	// KindRejoin makes member Name, which needs a resync, joining.
+	KindRejoin Kind = "rejoin"
+	// KindSwitchover starts a new term under Successor.
+	KindSwitchover Kind = "switchover"
+	// KindCancelSwitchover clears a switchover target that is not healthy.
+	KindCancelSwitchover Kind = "cancel_switchover"
+)
+
+// Changes that only the witnesses propose.
+const (
+	// KindGenesis names the first configuration in the history. Apply refuses it.
+	KindGenesis Kind = "genesis"
+	// KindFailover starts a new term under Successor, a running process of the
+	// commit set, on the strength of Evidence.Votes.
+	KindFailover Kind = "failover"
+	// KindRecover starts a new term under the best log in Evidence.Reports,
+	// which must cover the whole commit set.
+	KindRecover Kind = "recover"
+	// KindAdopt continues from Evidence.Configuration, a later epoch that the
+	// witnesses committed and then lost with their disks.
+	KindAdopt Kind = "adopt"
+	// KindPromoteWitness gives the learner Witness.ID a vote.
+	KindPromoteWitness Kind = "promote_witness"
+	// KindReadmitWitness makes Witness.ID, whose disk is empty, a learner under
+	// a new ID.
+	KindReadmitWitness Kind = "readmit_witness"
+)
+
+// Origin is the class of process that may propose a kind of change.
+type Origin int
+
+// The origins of changes. An unknown kind has OriginNone.
+const (
+	OriginNone Origin = iota
+	OriginOperator
+	OriginPrimary
+	OriginWitness
+)
+
+// GetOrigin returns who may propose changes of this kind.
+func (k Kind) GetOrigin() Origin { return rules[k].origin }
+
+// IsOverride reports whether the kind is an operator's forced appointment.
+func (k Kind) IsOverride() bool { return k == KindTrustDisks || k == KindAllowDataLoss }
+
+// Change is a request to move to the next epoch. Kind selects the fields that
+// apply.
+type Change struct {
+	Kind    Kind          `json:"kind"`
+	Request ids.RequestID `json:"request_id,omitempty"`
+	// IfEpoch is the epoch that the change was computed against. Only an
+	// operator may leave it 0, which applies the change to the newest epoch.
+	IfEpoch ids.Epoch `json:"if_epoch,omitempty"`
+	// Actor, Certificate and Time are set by the witness that accepts the
+	// change, from the authenticated connection and its own clock.
+	Actor       string    `json:"actor,omitempty"`
+	Certificate string    `json:"certificate,omitempty"`
+	Time        time.Time `json:"time,omitzero"`
+	Reason      string    `json:"reason,omitempty"`
+	// ByWriter is set, likewise, if the certificate's role is below admin.
+	ByWriter bool `json:"by_writer,omitempty"`
+
+	Name       string     `json:"name,omitempty"`
+	Member     Member     `json:"member,omitzero"`
+	Witness    Witness    `json:"witness,omitzero"`
+	Key        string     `json:"key,omitempty"`
+	Value      string     `json:"value,omitempty"`
+	Offset     ids.Offset `json:"offset,omitempty"`
+	Until      time.Time  `json:"until,omitzero"`
+	Revocation Revocation `json:"revocation,omitzero"`
+	Proposer   Process    `json:"proposer,omitzero"`
+	CommitSet  []Process  `json:"commit_set,omitempty"`
+	Successor  Process    `json:"successor,omitzero"`
+	// Evidence is set by a witness, for changes that depose a primary.
+	Evidence *Evidence `json:"evidence,omitempty"`
+}
+
+// Evidence is what a witness collected in one round, all of it after
+// it had applied the epoch that the change is computed against.
+type Evidence struct {
+	Votes   []Vote   `json:"votes,omitempty"`
+	Reports []Report `json:"reports,omitempty"`
+	// RecordedSaved is the highest saved offset that the witnesses recorded.
+	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
+	// Configuration is the newest one that a data node returned, for KindAdopt.
+	Configuration *Configuration `json:"configuration,omitempty"`
+}
+
+// Vote is one witness's finding that the primary of Epoch is unreachable.
+type Vote struct {
+	Witness ids.WitnessID `json:"witness"`
+	Epoch   ids.Epoch     `json:"epoch"`
+	Reason  string        `json:"reason,omitempty"`
+}
+
+// Report is a data node's account of itself, in reply to a witness's probe.
+type Report struct {
+	Process Process `json:"process"`
+	// Epoch is the newest configuration that the node knows.
+	Epoch ids.Epoch `json:"epoch"`
+	// Confirmed is true once the witnesses have confirmed its membership
+	// since it started. Until then Process.Member is not to be trusted.
+	Confirmed bool `json:"confirmed"`
+	// Healthy is false while a flush has lasted longer than failure_timeout, and
+	// on a primary that holds the only copy of some unsaved log, damaged.
+	Healthy bool `json:"healthy"`
+	// Damaged is true while the node knows of unrepaired damage in its log.
+	Damaged bool `json:"damaged,omitempty"`
+	// LastTerm, First and End describe its log.
+	LastTerm ids.Term  `json:"last_term"`
+	First    ids.Point `json:"first"`
+	End      ids.Point `json:"end"`
+	// Saved is the end of the prefix that it knows to be saved.
+	Saved ids.Point `json:"saved"`
+}

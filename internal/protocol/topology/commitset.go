@@ -1,0 +1,100 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+var errNoSuccessor = Refuse("the primary hands over only to a synchronous standby, and sync_standbys is 0; run `epochlog policy set sync_standbys 1` first")
+
+// setCommitSet accepts the current set too: the primary commits that empty
+// change to learn that an earlier proposal can no longer be applied. A member that
+// is on its way out may still renew its boot ID, since it may have no replacement.
+func setCommitSet(c *Configuration, change Change) error {
+	proposed := change.CommitSet
+	if len(proposed) != c.Policy.SyncStandbys+1 && !slices.Equal(proposed, c.CommitSet) {
+		return Refuse("commit_set has %d entries, but sync_standbys = %d needs %d", len(proposed), c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
+	}
+	if proposed[0] != c.Primary() {
+		return Refuse("commit_set must start with the primary")
+	}
+	for index, process := range proposed {
+		member := c.FindMember(process.Member)
+		switch {
+		case member == nil:
+			return Refuse("commit_set names member ID %d, which is not a member", process.Member)
+		case slices.ContainsFunc(proposed[:index], func(earlier Process) bool { return earlier.Member == process.Member }):
+			return Refuse("commit_set names %s twice", member.Name)
+		case slices.Contains(c.CommitSet, process):
+		case process.Boot == "":
+			return Refuse("the new commit_set entry for %s has no boot ID", member.Name)
+		case !member.CanEnterCommitSet() && !c.IsInCommitSet(member.ID):
+			return Refuse("%s cannot enter the commit set: it must be active, sync_eligible and not retiring", member.Name)
+		}
+	}
+	c.CommitSet = slices.Clone(proposed)
+	c.completeRemovals()
+	return nil
+}
+
+func requestSwitchover(c *Configuration, change Change) error {
+	target, err := c.chooseSwitchoverTarget(change.Name)
+	switch {
+	case err != nil:
+		return err
+	case target.ID == c.Primary().Member && c.SwitchoverTarget != 0:
+		c.SwitchoverTarget = 0
+		return nil
+	case target.ID == c.Primary().Member || target.ID == c.SwitchoverTarget:
+		return ErrAlreadyDone
+	case c.Policy.SyncStandbys == 0:
+		return errNoSuccessor
+	case !target.CanEnterCommitSet():
+		return Refuse("%s cannot become primary: it must be active, sync_eligible and not retiring", target.Name)
+	}
+	c.SwitchoverTarget = target.ID
+	return nil
+}
+
+func (c *Configuration) chooseSwitchoverTarget(name string) (*Member, error) {
+	if name != "" {
+		return c.requireMember(name)
+	}
+	if pending := c.FindMember(c.SwitchoverTarget); pending != nil {
+		return pending, nil
+	}
+	for _, process := range c.CommitSet[1:] {
+		if member := c.FindMember(process.Member); process.Boot != "" && member.CanEnterCommitSet() {
+			return member, nil
+		}
+	}
+	return nil, Refuse("the primary has no synchronous standby that can take over")
+}
+
+func cancelSwitchover(c *Configuration, _ Change) error {
+	c.SwitchoverTarget = 0
+	return nil
+}
+
+func (c *Configuration) clearUnusableSwitchoverTarget() {
+	if target := c.FindMember(c.SwitchoverTarget); target == nil || !target.CanEnterCommitSet() || c.Policy.SyncStandbys == 0 {
+		c.SwitchoverTarget = 0
+	}
+}
+
+// appointSuccessor swaps roles inside the commit set. The old primary stays in
+// it, so the successor saves nothing without it until a further change.
+func appointSuccessor(c *Configuration, change Change) error {
+	successor, standbys := change.Successor, c.CommitSet[1:]
+	index := slices.Index(standbys, successor)
+	if index < 0 || successor.Boot == "" {
+		return Refuse("successor (member ID %d, boot ID %.32q) is not a synchronous standby of epoch %d", successor.Member, successor.Boot, c.Epoch)
+	}
+	c.startTerm(slices.Concat([]Process{successor}, standbys[:index], standbys[index+1:], c.CommitSet[:1]))
+	return nil
+}
+
+func (c *Configuration) startTerm(commitSet []Process) {
+	c.Term, c.CommitSet, c.SwitchoverTarget = ids.Term(c.Epoch+1), commitSet, 0
+}

@@ -1,0 +1,161 @@
+// Package topology defines the numbered configuration that the witnesses agree
+// on, and Apply, the pure function that turns one configuration into the next.
+package topology
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Configuration is the cluster at one epoch. It is immutable once built:
+// Apply returns a copy, so a pointer to one may be shared freely.
+type Configuration struct {
+	Cluster ids.ClusterID `json:"cluster"`
+	Epoch   ids.Epoch     `json:"epoch"`
+	// Term is 0 until the first primary is appointed.
+	Term ids.Term `json:"term"`
+	// CommitSet is the primary, then its synchronous standbys in order of
+	// succession. Every running process named here holds every saved record.
+	CommitSet  []Process   `json:"commit_set"`
+	Members    []Member    `json:"members"`
+	Witnesses  []Witness   `json:"witnesses"`
+	Tombstones []Tombstone `json:"tombstones,omitempty"`
+	Policy     Policy      `json:"policy"`
+	// TrimOffset is the offset before which the application discarded history.
+	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
+	// SwitchoverTarget is the member to which an operator asked the primary to
+	// hand over. Any new term clears it.
+	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
+	// ForcedTerm is the last term that began by an operator's override. Log of
+	// earlier terms that diverges from it is quarantined, even if it was saved.
+	ForcedTerm          ids.Term  `json:"forced_term,omitempty"`
+	FailoverPausedUntil time.Time `json:"failover_paused_until,omitzero"`
+	// Revocations lists the certificates that every process refuses.
+	Revocations []Revocation `json:"revocations,omitempty"`
+	// RemovedWitnesses names the latest removed witnesses, so that repeating a
+	// removal succeeds while a mistyped name is refused.
+	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
+	// NextID is the next unused member or witness ID.
+	NextID uint64 `json:"next_id"`
+}
+
+// Process is one start of a member. An empty Boot matches no running process.
+type Process struct {
+	Member ids.MemberID `json:"member"`
+	Boot   ids.BootID   `json:"boot"`
+}
+
+// State is a member's stage in its life cycle.
+type State string
+
+// A member is added as joining, and is active once it has copied the log. It
+// needs a resync when the log that it lacks is no longer held for it.
+const (
+	StateJoining     State = "joining"
+	StateActive      State = "active"
+	StateNeedsResync State = "needs_resync"
+)
+
+// Role is what operators see of a member: its state and commit set entry.
+type Role string
+
+// The roles that a member can have.
+const (
+	RolePrimary     Role = "primary"
+	RoleSync        Role = "sync"
+	RoleAsync       Role = "async"
+	RoleJoining     Role = "joining"
+	RoleNeedsResync Role = "needs_resync"
+)
+
+// Member is a data node.
+type Member struct {
+	ID           ids.MemberID `json:"id"`
+	Name         string       `json:"name"`
+	Site         string       `json:"site"`
+	Address      string       `json:"address"`
+	State        State        `json:"state"`
+	SyncEligible bool         `json:"sync_eligible"`
+	// Retiring marks a commit set member that an operator removed. The change
+	// that takes it out of the commit set also completes the removal.
+	Retiring bool `json:"retiring,omitempty"`
+	// History, if set, makes this member keep log for longer than the policy.
+	History *HistoryWindow `json:"history,omitempty"`
+}
+
+// Witness is a member of the Raft group.
+type Witness struct {
+	ID      ids.WitnessID `json:"id"`
+	Name    string        `json:"name"`
+	Site    string        `json:"site"`
+	Address string        `json:"address"`
+	// Learner is true until the witness has caught up. A learner has no vote.
+	Learner bool `json:"learner,omitempty"`
+}
+
+// Tombstone records the removal of a member.
+type Tombstone struct {
+	Member  Member    `json:"member"`
+	Removed ids.Epoch `json:"removed_epoch"`
+}
+
+// Revocation refuses one certificate by serial number, or all certificates of
+// a name that were issued before a time.
+type Revocation struct {
+	Serial       string    `json:"serial,omitempty" toml:"serial,omitempty"`
+	Name         string    `json:"name,omitempty" toml:"name,omitempty"`
+	IssuedBefore time.Time `json:"issued_before,omitzero" toml:"issued_before"`
+}
+
+// Primary returns the process that leads the current term.
+func (c *Configuration) Primary() Process { return c.CommitSet[0] }
+
+// FindMember returns the member with the given ID, or nil.
+func (c *Configuration) FindMember(id ids.MemberID) *Member {
+	return findElement(c.Members, func(member Member) bool { return member.ID == id })
+}
+
+// FindMemberByName returns the member with the given name, or nil.
+func (c *Configuration) FindMemberByName(name string) *Member {
+	return findElement(c.Members, func(member Member) bool { return member.Name == name })
+}
+
+// FindWitnessByName returns the witness with the given name, or nil.
+func (c *Configuration) FindWitnessByName(name string) *Witness {
+	return findElement(c.Witnesses, func(witness Witness) bool { return witness.Name == name })
+}
+
+// FindTombstone returns the latest removal of the given name, or nil.
+func (c *Configuration) FindTombstone(name string) *Tombstone {
+	return findElement(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == name })
+}
+
+// IsInCommitSet reports whether the commit set names any process of a member.
+func (c *Configuration) IsInCommitSet(id ids.MemberID) bool {
+	return slices.ContainsFunc(c.CommitSet, func(process Process) bool { return process.Member == id })
+}
+
+// GetRole returns the role of a member.
+func (c *Configuration) GetRole(member *Member) Role {
+	switch {
+	case c.Primary().Member == member.ID:
+		return RolePrimary
+	case c.IsInCommitSet(member.ID):
+		return RoleSync
+	case member.State == StateJoining:
+		return RoleJoining
+	case member.State == StateNeedsResync:
+		return RoleNeedsResync
+	default:
+		return RoleAsync
+	}
+}
+
+func findElement[T any](elements []T, matches func(T) bool) *T {
+	if index := slices.IndexFunc(elements, matches); index >= 0 {
+		return &elements[index]
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// MaxFailoverPause bounds a pause, so that a forgotten one ends by itself.
+const MaxFailoverPause = 7 * 24 * time.Hour
+
+// CountVotes returns how many voting witnesses of this epoch cast one of votes
+// in this epoch.
+func (c *Configuration) CountVotes(votes []Vote) int {
+	count := 0
+	for _, witness := range c.Witnesses {
+		voted := slices.ContainsFunc(votes, func(vote Vote) bool { return vote.Witness == witness.ID && vote.Epoch == c.Epoch })
+		if voted && !witness.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+// IsFailoverPaused reports whether automatic appointments are suspended.
+func (c *Configuration) IsFailoverPaused(now time.Time) bool {
+	return c.Term != 0 && now.Before(c.FailoverPausedUntil)
+}
+
+// FindReport returns the confirmed report of a member, or nil.
+func (e *Evidence) FindReport(member ids.MemberID) *Report {
+	return findElement(e.Reports, func(report Report) bool {
+		return report.Confirmed && report.Process.Member == member && report.Process.Boot != ""
+	})
+}
+
+// GetKnownSaved returns the highest saved offset that the evidence proves. A
+// log from before an override is no proof, since it may have diverged.
+func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset {
+	saved := e.RecordedSaved
+	for _, report := range e.Reports {
+		if report.LastTerm >= c.ForcedTerm {
+			saved = max(saved, report.Saved.Offset)
+		}
+	}
+	return saved
+}
+
+// CanLead reports whether the reporting process is fit to be appointed.
+func (r *Report) CanLead() bool { return r.Healthy && !r.Damaged }
+
+func pauseFailover(c *Configuration, change Change) error {
+	switch pause := change.Until.Sub(change.Time); {
+	case change.Until.Equal(c.FailoverPausedUntil):
+		return ErrAlreadyDone
+	case !change.Until.IsZero() && (pause <= 0 || pause > MaxFailoverPause):
+		return Refuse("until (%s) must be in the future, by at most 7 days", change.Until.UTC().Format(time.RFC3339))
+	}
+	c.FailoverPausedUntil = change.Until.UTC()
+	return nil
+}
+
+func failOver(c *Configuration, change Change) error {
+	if err := c.checkDeposition(change); err != nil {
+		return err
+	}
+	return appointSuccessor(c, change)
+}
+
+// checkDeposition checks the evidence that the primary may be replaced without
+// its consent.
+func (c *Configuration) checkDeposition(change Change) error {
+	if change.Evidence == nil || change.IfEpoch == 0 {
+		return Refuse("a %s change needs the evidence of a voting round, and its epoch", change.Kind)
+	}
+	if !change.Kind.IsOverride() && c.IsFailoverPaused(change.Time) {
+		return Refuse("failover is paused until %s", c.FailoverPausedUntil.Format(time.RFC3339))
+	}
+	if count := c.CountVotes(change.Evidence.Votes); count < c.GetMajority() {
+		return Refuse("%d of %d witnesses find primary %s unreachable, and %d must; to move a healthy primary, run `epochlog switchover`",
+			count, c.CountVoters(), c.getMemberName(c.Primary().Member), c.GetMajority())
+	}
+	return nil
+}
+
+// appointBestLog starts a term when no running process is known to hold every
+// saved record. The other entries lose their boot IDs and re-enter by a swap.
+func appointBestLog(c *Configuration, change Change) error {
+	if err := c.checkDeposition(change); err != nil {
+		return err
+	}
+	best, err := c.ChooseBestLog(change.Kind, change.Evidence)
+	if err != nil {
+		return err
+	}
+	commitSet := []Process{best.Process}
+	for _, process := range slices.Concat(c.CommitSet[1:], c.CommitSet[:1]) {
+		if process.Member != best.Process.Member && len(commitSet) < len(c.CommitSet) {
+			commitSet = append(commitSet, Process{Member: process.Member})
+		}
+	}
+	c.startTerm(commitSet)
+	c.FindMember(best.Process.Member).State = StateActive
+	c.completeRemovals()
+	if change.Kind.IsOverride() {
+		c.ForcedTerm = c.Term
+		c.TrimOffset = min(c.TrimOffset, best.End.Offset)
+	}
+	return nil
+}
+
+// ChooseBestLog returns the report of the process that a change of kind
+// KindRecover, KindTrustDisks or KindAllowDataLoss appoints: the highest last
+// term and end position among undamaged logs, and the earliest of equals.
+func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
+	var best *Report
+	var missing []string
+	for _, member := range c.listAppointmentCandidates(kind) {
+		switch report := evidence.FindReport(member); {
+		case report == nil:
+			missing = append(missing, c.getMemberName(member))
+		case report.Process == c.Primary() && report.Healthy:
+			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
+		case report.Damaged || !report.Healthy && kind.IsOverride():
+		case best == nil || c.compareReports(report, best) > 0:
+			best = report
+		}
+	}
+	switch saved := evidence.GetKnownSaved(c); {
+	case kind == KindRecover && len(missing) > 0:
+		return nil, Refuse("every commit set member must report its log; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
+	case best == nil && kind == KindAllowDataLoss:
+		return nil, Refuse("no data node reports an undamaged log")
+	case best == nil:
+		return nil, Refuse("no commit set member reports an undamaged log; only `epochlog failover --allow-data-loss` can appoint another node")
+	case !best.Healthy:
+		return nil, Refuse("%s has the best log, but its flushes do not complete; restart or stop it", c.getMemberName(best.Process.Member))
+	case kind != KindAllowDataLoss && best.End.Offset < saved:
+		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
+			c.getMemberName(best.Process.Member), best.End.Offset, saved)
+	}
+	return best, nil
+}
+
+func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
+	var candidates []ids.MemberID
+	for _, process := range c.CommitSet {
+		candidates = append(candidates, process.Member)
+	}
+	for _, member := range c.Members {
+		if kind == KindAllowDataLoss && !c.IsInCommitSet(member.ID) {
+			candidates = append(candidates, member.ID)
+		}
+	}
+	return candidates
+}
+
+// compareReports ranks a process that the commit set names above any restarted
+// one: it holds every saved record, even those saved since it reported.
+func (c *Configuration) compareReports(left, right *Report) int {
+	return cmp.Or(
+		compareBools(slices.Contains(c.CommitSet, left.Process), slices.Contains(c.CommitSet, right.Process)),
+		cmp.Compare(left.LastTerm, right.LastTerm),
+		cmp.Compare(left.End.Position, right.End.Position),
+		compareBools(left.Healthy, right.Healthy),
+	)
+}
+
+func compareBools(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return 1
+	default:
+		return -1
+	}
+}

@@ -1,0 +1,42 @@
+package topology
+
+import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// NewGenesis returns the configuration of epoch 1, and assigns every ID. The
+// first member is the intended primary. Its synchronous standbys are the
+// earliest sync-eligible members, those in its own site first.
+func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, policy Policy) (*Configuration, error) {
+	if cluster == "" || len(members) == 0 || len(witnesses) == 0 {
+		return nil, Refuse("a cluster needs an ID, at least one data node and at least one witness")
+	}
+	if err := policy.Validate(); err != nil {
+		return nil, err
+	}
+	genesis := &Configuration{Cluster: cluster, Epoch: 1, Policy: policy, NextID: 1}
+	for _, member := range members {
+		if err := genesis.insertMember(member, StateActive); err != nil {
+			return nil, err
+		}
+	}
+	for _, witness := range witnesses {
+		witness.Learner = false
+		if err := genesis.insertWitness(witness); err != nil {
+			return nil, err
+		}
+	}
+	primary := genesis.Members[0]
+	genesis.CommitSet = []Process{{Member: primary.ID}}
+	for _, local := range []bool{true, false} {
+		for _, member := range genesis.Members[1:] {
+			if member.SyncEligible && (member.Site == primary.Site) == local && len(genesis.CommitSet) <= policy.SyncStandbys {
+				genesis.CommitSet = append(genesis.CommitSet, Process{Member: member.ID})
+			}
+		}
+	}
+	if standbyCount := len(genesis.CommitSet) - 1; standbyCount < policy.SyncStandbys {
+		return nil, Refuse("sync_standbys is %d, but only %d standbys are sync_eligible", policy.SyncStandbys, standbyCount)
+	}
+	return genesis, nil
+}

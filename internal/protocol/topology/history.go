@@ -1,0 +1,114 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// HistoryEntry records the change that created an epoch.
+type HistoryEntry struct {
+	Epoch   ids.Epoch `json:"epoch"`
+	Term    ids.Term  `json:"term"`
+	Change  Change    `json:"change"`
+	Summary string    `json:"summary"`
+}
+
+// NewHistoryEntry describes the change that turned previous into current.
+// previous is nil for KindGenesis.
+func NewHistoryEntry(previous, current *Configuration, change Change) HistoryEntry {
+	parts := []string{summarizeChange(previous, current, change)}
+	for _, tombstone := range current.Tombstones {
+		if tombstone.Removed == current.Epoch && change.Kind != KindRemoveStandby {
+			parts = append(parts, "removed "+tombstone.Member.Name)
+		}
+	}
+	if change.Kind == KindAdopt {
+		change.Evidence = nil // It is a whole configuration.
+	}
+	return HistoryEntry{Epoch: current.Epoch, Term: current.Term, Change: change, Summary: strings.Join(parts, "; ")}
+}
+
+func summarizeChange(previous, current *Configuration, change Change) string {
+	switch change.Kind {
+	case KindGenesis:
+		return fmt.Sprintf("created the cluster with %d data nodes and %d witnesses", len(current.Members), len(current.Witnesses))
+	case KindAddStandby:
+		return fmt.Sprintf("added standby %s in site %s", change.Member.Name, change.Member.Site)
+	case KindRemoveStandby:
+		if current.FindMemberByName(change.Name) != nil {
+			return "started to retire " + change.Name
+		}
+		return "removed standby " + change.Name
+	case KindResyncStandby:
+		return "started a resync of " + change.Name
+	case KindAddWitness:
+		return fmt.Sprintf("added witness %s in site %s as a learner", change.Witness.Name, change.Witness.Site)
+	case KindRemoveWitness:
+		return "removed witness " + change.Name
+	case KindPromoteWitness:
+		return fmt.Sprintf("witness %s caught up and votes", previous.FindWitness(change.Witness.ID).Name)
+	case KindReadmitWitness:
+		return fmt.Sprintf("witness %s lost its disk and is a learner", previous.FindWitness(change.Witness.ID).Name)
+	case KindAdopt:
+		return fmt.Sprintf("continued from epoch %d; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
+	case KindSetPolicy:
+		return fmt.Sprintf("set %s to %s", change.Key, strings.TrimSpace(change.Value))
+	case KindSetMember:
+		return fmt.Sprintf("set %s of %s to %s", change.Key, change.Name, strings.TrimSpace(change.Value))
+	case KindTrim:
+		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
+	case KindPauseFailover:
+		if change.Until.IsZero() {
+			return "resumed failover"
+		}
+		return "paused failover until " + current.FailoverPausedUntil.Format(time.RFC3339)
+	case KindRevoke:
+		return fmt.Sprintf("revoked certificate %q", cmp.Or(change.Revocation.Serial, change.Revocation.Name))
+	case KindSetCommitSet:
+		return "set the commit set to " + strings.Join(current.ListCommitSetNames(), ", ")
+	case KindFinishJoin:
+		return change.Name + " finished joining"
+	case KindDropHold:
+		return change.Name + " needs a resync; no log is held for it"
+	case KindRejoin:
+		return change.Name + " started to join again"
+	case KindRequestSwitchover, KindCancelSwitchover:
+		if current.SwitchoverTarget == 0 {
+			return "canceled the switchover"
+		}
+		return "requested a switchover to " + current.getMemberName(current.SwitchoverTarget)
+	default:
+		return summarizeAppointment(previous, current, change)
+	}
+}
+
+func summarizeAppointment(previous, current *Configuration, change Change) string {
+	from, to := previous.getMemberName(previous.Primary().Member), current.getMemberName(current.Primary().Member)
+	switch {
+	case change.Kind == KindSwitchover:
+		return fmt.Sprintf("switched over from %s to %s", from, to)
+	case change.Kind == KindFailover:
+		return fmt.Sprintf("failed over from %s to %s with %d of %d votes", from, to, previous.CountVotes(change.Evidence.Votes), previous.CountVoters())
+	case change.Kind.IsOverride():
+		return fmt.Sprintf("forced the appointment of %s (%s)", to, change.Kind)
+	case previous.Term == 0:
+		return fmt.Sprintf("appointed %s as the first primary", to)
+	default:
+		return fmt.Sprintf("appointed %s, which has the best log in the commit set", to)
+	}
+}
+
+// ListCommitSetNames returns the names of the commit set's members, in order.
+func (c *Configuration) ListCommitSetNames() []string {
+	names := make([]string, len(c.CommitSet))
+	for index, process := range c.CommitSet {
+		names[index] = c.getMemberName(process.Member)
+	}
+	return names
+}
+
+func (c *Configuration) getMemberName(id ids.MemberID) string { return c.FindMember(id).Name }

@@ -1,0 +1,217 @@
+package topology
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// CanEnterCommitSet reports whether the member may become a synchronous standby.
+func (m *Member) CanEnterCommitSet() bool {
+	return m.State == StateActive && m.SyncEligible && !m.Retiring
+}
+
+func addStandby(c *Configuration, change Change) error {
+	existing := c.FindMemberByName(change.Member.Name)
+	if existing != nil && existing.Retiring {
+		return Refuse("%s is being removed; add it again once the removal is complete", existing.Name)
+	}
+	if existing != nil && existing.Site == change.Member.Site && existing.Address == change.Member.Address {
+		return ErrAlreadyDone
+	}
+	return c.insertMember(change.Member, StateJoining)
+}
+
+func removeStandby(c *Configuration, change Change) error {
+	if c.FindTombstone(change.Name) != nil {
+		return ErrAlreadyDone
+	}
+	member, err := c.requireMember(change.Name)
+	if err != nil {
+		return err
+	}
+	if member.Retiring {
+		return ErrAlreadyDone
+	}
+	if member.ID == c.Primary().Member && c.Policy.SyncStandbys == 0 {
+		return errNoSuccessor
+	}
+	if err := c.checkSyncSetWithout(member); err != nil {
+		return err
+	}
+	member.Retiring = true
+	c.completeRemovals()
+	return nil
+}
+
+func resyncStandby(c *Configuration, change Change) error {
+	if tombstone := c.FindTombstone(change.Name); tombstone != nil {
+		return c.insertMember(tombstone.Member, StateJoining)
+	}
+	member, err := c.requireMember(change.Name)
+	if err != nil {
+		return err
+	}
+	if c.IsInCommitSet(member.ID) {
+		return Refuse("%s is in the commit set; run `epochlog standby remove %[1]s` first", member.Name)
+	}
+	if member.State == StateJoining {
+		return ErrAlreadyDone
+	}
+	if err := c.checkSyncSetWithout(member); err != nil {
+		return err
+	}
+	member.ID, member.State = ids.MemberID(c.allocateID()), StateJoining
+	c.clearUnusableSwitchoverTarget()
+	return nil
+}
+
+func setMember(c *Configuration, change Change) error {
+	member, err := c.requireMember(change.Name)
+	if err != nil {
+		return err
+	}
+	switch change.Key {
+	case "sync_eligible":
+		return c.setSyncEligible(member, change.Value)
+	case "history":
+		return setMemberHistory(member, change.Value)
+	default:
+		return Refuse("unknown member key %q; expected sync_eligible or history", change.Key)
+	}
+}
+
+func (c *Configuration) setSyncEligible(member *Member, value string) error {
+	eligible, err := strconv.ParseBool(value)
+	if err != nil {
+		return Refuse("sync_eligible must be true or false, not %q", value)
+	}
+	if eligible == member.SyncEligible {
+		return ErrAlreadyDone
+	}
+	if !eligible {
+		if err := c.checkSyncSetWithout(member); err != nil {
+			return err
+		}
+	}
+	member.SyncEligible = eligible
+	c.clearUnusableSwitchoverTarget()
+	return nil
+}
+
+func setMemberHistory(member *Member, value string) error {
+	var window *HistoryWindow
+	if value != "default" {
+		parsed, err := ParseHistoryWindow(value)
+		if err != nil {
+			return err
+		}
+		window = &parsed
+	}
+	if window == member.History || window != nil && member.History != nil && *window == *member.History {
+		return ErrAlreadyDone
+	}
+	member.History = window
+	return nil
+}
+
+func finishJoin(c *Configuration, change Change) error {
+	return c.transitionMember(change.Name, StateActive, StateJoining)
+}
+
+func dropHold(c *Configuration, change Change) error {
+	return c.transitionMember(change.Name, StateNeedsResync, StateJoining, StateActive)
+}
+
+func rejoinMember(c *Configuration, change Change) error {
+	return c.transitionMember(change.Name, StateJoining, StateNeedsResync)
+}
+
+func (c *Configuration) transitionMember(name string, to State, from ...State) error {
+	member, err := c.requireMember(name)
+	if err != nil {
+		return err
+	}
+	if c.IsInCommitSet(member.ID) {
+		return Refuse("%s is in the commit set, so its state cannot become %s", name, to)
+	}
+	if !slices.Contains(from, member.State) {
+		return Refuse("%s cannot go from state %s to %s", name, member.State, to)
+	}
+	member.State = to
+	c.clearUnusableSwitchoverTarget()
+	return nil
+}
+
+func (c *Configuration) requireMember(name string) (*Member, error) {
+	if member := c.FindMemberByName(name); member != nil {
+		return member, nil
+	}
+	return nil, Refuse("no data node is named %.80q", name)
+}
+
+// insertMember adds a member under a new ID. A tombstone of that name is no
+// longer needed, since the old ID matches no member.
+func (c *Configuration) insertMember(member Member, state State) error {
+	if err := c.checkNewProcess(member.Name, member.Site, member.Address); err != nil {
+		return err
+	}
+	if len(c.Members) >= MaxMembers {
+		return Refuse("the cluster already has the maximum of %d data nodes", MaxMembers)
+	}
+	if member.History != nil {
+		window := *member.History
+		if err := window.Validate(); err != nil {
+			return err
+		}
+		member.History = &window
+	}
+	member.ID, member.State, member.Retiring = ids.MemberID(c.allocateID()), state, false
+	c.Members = append(c.Members, member)
+	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
+	return nil
+}
+
+// completeRemovals turns retiring members outside the commit set into
+// tombstones. Dropping the oldest tombstones is safe: a node is refused because
+// it is not a member, and its tombstone only improves the message.
+func (c *Configuration) completeRemovals() {
+	var remaining []Member
+	for _, member := range c.Members {
+		if member.Retiring && !c.IsInCommitSet(member.ID) {
+			member.Retiring = false
+			c.Tombstones = append(c.Tombstones, Tombstone{Member: member, Removed: c.Epoch + 1})
+		} else {
+			remaining = append(remaining, member)
+		}
+	}
+	c.Members = remaining
+	c.Tombstones = c.Tombstones[max(0, len(c.Tombstones)-MaxTombstones):]
+	c.clearUnusableSwitchoverTarget()
+}
+
+// countCommitSetCandidates leaves out a primary that is not sync_eligible, since
+// any failover would take it out of the count.
+func (c *Configuration) countCommitSetCandidates() int {
+	count := 0
+	for index := range c.Members {
+		if c.Members[index].CanEnterCommitSet() {
+			count++
+		}
+	}
+	return count
+}
+
+// checkSyncSetWithout refuses the loss of a member that the commit set needs.
+func (c *Configuration) checkSyncSetWithout(member *Member) error {
+	remaining := c.countCommitSetCandidates()
+	if member.CanEnterCommitSet() {
+		remaining--
+	}
+	if (member.CanEnterCommitSet() || c.IsInCommitSet(member.ID)) && remaining <= c.Policy.SyncStandbys {
+		return Refuse("without %s, %d active sync_eligible data nodes would remain, but the primary and sync_standbys = %d need %d; add a standby or lower sync_standbys first",
+			member.Name, remaining, c.Policy.SyncStandbys, c.Policy.SyncStandbys+1)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package topology
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// PolicyKeys lists the keys that KindSetPolicy accepts.
+var PolicyKeys = []string{
+	"sync_standbys", "sync_timeout", "failure_timeout", "history_bytes", "history_age",
+	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
+}
+
+// Validate checks that every setting is within its range.
+func (p Policy) Validate() error {
+	for _, err := range []error{
+		checkRange("sync_standbys", p.SyncStandbys, 0, 8),
+		checkRange("sync_timeout", p.SyncTimeout, 10*time.Millisecond, 10*time.Minute),
+		checkRange("failure_timeout", p.FailureTimeout, 200*time.Millisecond, 10*time.Minute),
+		checkRange("max_hold_bytes", units.Bytes(p.MaxHoldBytes), 0, 1<<60),
+		checkRange("max_record_bytes", units.Bytes(p.MaxRecordBytes), 1, record.MaxRecordBytes),
+		checkRange("segment_bytes", units.Bytes(p.SegmentBytes), 1<<10, 1<<30),
+	} {
+		if err != nil {
+			return err
+		}
+	}
+	return p.History.Validate()
+}
+
+func checkRange[T ~int | ~int64](key string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return Refuse("%s is %v, but must be from %v to %v", key, value, minimum, maximum)
+	}
+	return nil
+}
+
+// Validate checks that exactly one field is set.
+func (w HistoryWindow) Validate() error {
+	if w.Bytes > 0 && w == (HistoryWindow{Bytes: w.Bytes}) || w.Age > 0 && w == (HistoryWindow{Age: w.Age}) || w == (HistoryWindow{UntilTrim: true}) {
+		return nil
+	}
+	return Refuse("the history window needs exactly one of history_bytes (positive), history_age (positive) and history_until_trim (true)")
+}
+
+// ParseHistoryWindow reads a size, a duration or "until_trim". A value such as
+// "30m" is a duration, and "30M", which could also mean months, is refused.
+func ParseHistoryWindow(text string) (HistoryWindow, error) {
+	var window HistoryWindow
+	if text == "until_trim" {
+		window.UntilTrim = true
+	} else if age, err := units.ParseDuration(text); err == nil {
+		window.Age = age
+	} else if window.Bytes, err = units.ParseBytes(text); err != nil || strings.HasSuffix(text, "M") {
+		return window, Refuse("history %q must be a size (500GiB), a duration (7d) or until_trim", text)
+	}
+	return window, window.Validate()
+}
+
+func setPolicy(c *Configuration, change Change) error {
+	previous := c.Policy
+	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
+		return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, err)
+	}
+	if err := c.Policy.Validate(); err != nil {
+		return err
+	}
+	if c.Policy == previous {
+		return ErrAlreadyDone
+	}
+	if count := c.countCommitSetCandidates(); c.Policy.SyncStandbys > previous.SyncStandbys && count <= c.Policy.SyncStandbys {
+		return Refuse("the primary and sync_standbys = %d need %d active sync_eligible data nodes, and there are %d", c.Policy.SyncStandbys, c.Policy.SyncStandbys+1, count)
+	}
+	if c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && c.FindMember(c.Primary().Member).Retiring {
+		return Refuse("the primary is being removed, and needs a synchronous standby to hand over to")
+	}
+	c.clearUnusableSwitchoverTarget()
+	return nil
+}
+
+func (p *Policy) setValue(key, value string) (err error) {
+	if strings.HasPrefix(key, "history_") {
+		p.History = HistoryWindow{}
+	}
+	switch key {
+	case "sync_standbys":
+		if p.SyncStandbys, err = strconv.Atoi(value); err != nil {
+			return Refuse("expected an integer")
+		}
+	case "sync_timeout":
+		p.SyncTimeout, err = units.ParseDuration(value)
+	case "failure_timeout":
+		p.FailureTimeout, err = units.ParseDuration(value)
+	case "history_bytes":
+		p.History.Bytes, err = units.ParseBytes(value)
+	case "history_age":
+		p.History.Age, err = units.ParseDuration(value)
+	case "history_until_trim":
+		if p.History.UntilTrim, _ = strconv.ParseBool(value); !p.History.UntilTrim {
+			return Refuse("expected true; to turn it off, set history_bytes or history_age")
+		}
+	case "max_hold_bytes":
+		p.MaxHoldBytes, err = units.ParseBytes(value)
+	case "max_record_bytes":
+		p.MaxRecordBytes, err = units.ParseBytes(value)
+	case "segment_bytes":
+		p.SegmentBytes, err = units.ParseBytes(value)
+	case "wan_compression":
+		p.WANCompression, err = parseSwitch(value)
+	case "site_relay":
+		p.SiteRelay, err = parseSwitch(value)
+	default:
+		return Refuse("unknown key; expected one of %s", strings.Join(PolicyKeys, ", "))
+	}
+	return err
+}
+
+func parseSwitch(value string) (bool, error) {
+	isOn, err := strconv.ParseBool(value)
+	if err != nil {
+		return false, Refuse("expected true or false")
+	}
+	return isOn, nil
+}
+
+// FormatValue returns the value of one of PolicyKeys as KindSetPolicy accepts
+// it, or "" for a history key that is not in use.
+func (p Policy) FormatValue(key string) string {
+	values := map[string]string{
+		"sync_standbys":    strconv.Itoa(p.SyncStandbys),
+		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
+		"failure_timeout":  units.Duration(p.FailureTimeout).String(),
+		"max_hold_bytes":   units.Bytes(p.MaxHoldBytes).String(),
+		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
+		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
+		"wan_compression":  strconv.FormatBool(p.WANCompression),
+		"site_relay":       strconv.FormatBool(p.SiteRelay),
+	}
+	switch {
+	case p.History.UntilTrim:
+		values["history_until_trim"] = "true"
+	case p.History.Age > 0:
+		values["history_age"] = units.Duration(p.History.Age).String()
+	default:
+		values["history_bytes"] = units.Bytes(p.History.Bytes).String()
+	}
+	return values[key]
+}
+
+func trimHistory(c *Configuration, change Change) error {
+	if change.Offset <= c.TrimOffset {
+		return ErrAlreadyDone
+	}
+	// Under any other window, the operator has promised that history to its readers.
+	if change.ByWriter && !c.Policy.History.UntilTrim {
+		return Refuse("trim requires role admin, because history_until_trim is not set; with it, role writer may trim too")
+	}
+	c.TrimOffset = change.Offset
+	return nil
+}

@@ -1,0 +1,99 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// FindWitness returns the witness with the given ID, or nil.
+func (c *Configuration) FindWitness(id ids.WitnessID) *Witness {
+	return findElement(c.Witnesses, func(witness Witness) bool { return witness.ID == id })
+}
+
+// CountVoters returns the number of witnesses that are not learners.
+func (c *Configuration) CountVoters() int {
+	count := 0
+	for _, witness := range c.Witnesses {
+		if !witness.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+// GetMajority returns the smallest majority of the voting witnesses.
+func (c *Configuration) GetMajority() int { return c.CountVoters()/2 + 1 }
+
+func addWitness(c *Configuration, change Change) error {
+	witness := change.Witness
+	if existing := c.FindWitnessByName(witness.Name); existing != nil && existing.Site == witness.Site && existing.Address == witness.Address {
+		return ErrAlreadyDone
+	}
+	witness.Learner = true
+	return c.insertWitness(witness)
+}
+
+func removeWitness(c *Configuration, change Change) error {
+	witness := c.FindWitnessByName(change.Name)
+	switch {
+	case witness == nil && slices.Contains(c.RemovedWitnesses, change.Name):
+		return ErrAlreadyDone
+	case witness == nil:
+		return Refuse("no witness is named %.80q", change.Name)
+	case !witness.Learner && c.CountVoters() == 1:
+		return Refuse("%s is the only voting witness; add another first", witness.Name)
+	}
+	c.Witnesses = slices.DeleteFunc(c.Witnesses, func(other Witness) bool { return other.Name == change.Name })
+	c.RemovedWitnesses = append(c.RemovedWitnesses[max(0, len(c.RemovedWitnesses)+1-MaxWitnesses):], change.Name)
+	return nil
+}
+
+func promoteWitness(c *Configuration, change Change) error {
+	witness := c.FindWitness(change.Witness.ID)
+	if witness == nil || !witness.Learner {
+		return Refuse("witness ID %d is not a learner", change.Witness.ID)
+	}
+	witness.Learner = false
+	return nil
+}
+
+func readmitWitness(c *Configuration, change Change) error {
+	witness := c.FindWitness(change.Witness.ID)
+	if witness == nil || !witness.Learner && c.CountVoters() == 1 {
+		return Refuse("witness ID %d is unknown or the only voting witness", change.Witness.ID)
+	}
+	witness.ID, witness.Learner = ids.WitnessID(c.allocateID()), true
+	return nil
+}
+
+// adoptConfiguration keeps the current witnesses, since they are the Raft group
+// that commits the change.
+func adoptConfiguration(c *Configuration, change Change) error {
+	if change.Evidence == nil || change.Evidence.Configuration == nil {
+		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
+	}
+	adopted := change.Evidence.Configuration.clone()
+	if adopted.Cluster != c.Cluster || adopted.Epoch <= c.Epoch {
+		return Refuse("epoch %d of cluster %s does not follow epoch %d of cluster %s", adopted.Epoch, adopted.Cluster, c.Epoch, c.Cluster)
+	}
+	if err := adopted.Validate(); err != nil {
+		return err
+	}
+	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
+	*c = *adopted
+	return nil
+}
+
+func (c *Configuration) insertWitness(witness Witness) error {
+	if err := c.checkNewProcess(witness.Name, witness.Site, witness.Address); err != nil {
+		return err
+	}
+	if len(c.Witnesses) >= MaxWitnesses {
+		return Refuse("the cluster already has the maximum of %d witnesses", MaxWitnesses)
+	}
+	witness.ID = ids.WitnessID(c.allocateID())
+	c.Witnesses = append(c.Witnesses, witness)
+	c.RemovedWitnesses = slices.DeleteFunc(c.RemovedWitnesses, func(name string) bool { return name == witness.Name })
+	return nil
+}

@@ -1,0 +1,38 @@
+package wire
+
+import "github.com/epochlog/epochlog/internal/protocol/ids"
+
+// Service selects what a connection carries.
+type Service string
+
+const (
+	// ServiceControl carries Control messages from the dialer to the listener.
+	ServiceControl Service = "control"
+	// ServiceReplication is dialed by the primary, and starts with Attach, or by
+	// a relay, and starts with RelayAttach.
+	ServiceReplication Service = "replication"
+	// ServiceClient carries Append, Locate and GetBounds requests.
+	ServiceClient Service = "client"
+	// ServiceRead carries a ReadRequest and its stream of ReadData, and after
+	// ReadEnd the next.
+	ServiceRead Service = "read"
+)
+
+// Hello is the first frame of every connection. The listener answers it only
+// to refuse, with an Error, so the dialer need not wait for a round trip.
+type Hello struct {
+	Protocol int           `json:"protocol"`
+	Cluster  ids.ClusterID `json:"cluster"`
+	Service  Service       `json:"service"`
+	// Address is where a dialing node or witness accepts connections.
+	Address string `json:"address,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (h *Hello) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeHello, h) }
+
+// Endpoint is a process to dial, and the name that its certificate must have.
+type Endpoint struct {
+	Name    string `json:"name"    toml:"name"`
+	Address string `json:"address" toml:"address"`
+}

@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// MaxLocateWait bounds how long a node holds a Locate.
+const MaxLocateWait = time.Second
+
+// Locate asks a data node who the primary is. The node answers as soon as it
+// knows a term of at least MinTerm, or after MaxLocateWait. A client whose
+// primary is silent waits in this way at the likely successor, so its
+// connection is already open when that node is appointed.
+type Locate struct {
+	MinTerm ids.Term `json:"min_term,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocate, l) }
+
+// Location answers every outstanding Locate of its connection. It is also sent
+// when the term, the first successor or the switchover target changes: by any
+// node that holds a Locate, and unasked by the old and the new primary.
+type Location struct {
+	Epoch ids.Epoch `json:"epoch"`
+	Term  ids.Term  `json:"term"`
+	// IsPrimary is true if the answering process leads Term.
+	IsPrimary bool `json:"is_primary,omitempty"`
+	// Members starts with the commit set: the primary, then its successors in
+	// order. It is empty if the node knows no configuration.
+	Members []MemberLocation `json:"members"`
+	// SwitchoverTarget names the member that is about to become primary.
+	SwitchoverTarget string `json:"switchover_target,omitempty"`
+	// SavedOffset is the end of the prefix that the node knows to be saved.
+	SavedOffset    ids.Offset `json:"saved_offset"`
+	MaxRecordBytes int64      `json:"max_record_bytes"`
+	// FailureTimeout is the policy's, from which a client derives how long a
+	// silence may last before it waits at the successor.
+	FailureTimeout time.Duration `json:"failure_timeout_ns,omitempty"`
+}
+
+// MemberLocation says where a member is.
+type MemberLocation struct {
+	Endpoint
+	Site string        `json:"site"`
+	Role topology.Role `json:"role"`
+}
+
+// AppendFrame implements Message.
+func (l *Location) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocation, l) }
+
+// Bounds answers GetBounds, which only the primary serves. SavedOffset is
+// linearizable. A failure is an Error frame that leaves the connection open.
+type Bounds struct {
+	FirstOffset ids.Offset `json:"first_offset"`
+	SavedOffset ids.Offset `json:"saved_offset"`
+}
+
+// AppendFrame implements Message.
+func (b *Bounds) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeBounds, b) }

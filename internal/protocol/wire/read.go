@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// ReadHeartbeatInterval is the longest silence on a healthy read stream.
+const ReadHeartbeatInterval = 500 * time.Millisecond
+
+// ReadRequest starts a stream of ReadData that ends with ReadEnd or an Error.
+// Unless it follows, it ends at the saved offset of the moment when it began;
+// on the primary that offset is linearizable.
+type ReadRequest struct {
+	// From is the first offset to read. Nil means the first retained one.
+	From *ids.Offset `json:"from,omitempty"`
+	// Count, if positive, ends the stream after that many records.
+	Count  uint64 `json:"count,omitempty"`
+	Follow bool   `json:"follow,omitempty"`
+	// MinOffset makes the node wait until the record at that offset is
+	// readable. It gives up with CodeLagging after a few seconds.
+	MinOffset *ids.Offset `json:"min_offset,omitempty"`
+	// MaxLag, if positive, ends the stream with CodeLagging whenever the node
+	// cannot prove that it is at most that stale.
+	MaxLag time.Duration `json:"max_lag_ns,omitempty"`
+	// AllowUnconfirmed permits reading the known-saved prefix of a node that
+	// has not confirmed its membership and caught up since it started.
+	AllowUnconfirmed bool `json:"allow_unconfirmed,omitempty"`
+	// PreviousTerm, if positive, is the term of the record before From, as a
+	// resuming reader saw it. A mismatch gives CodeDiverged.
+	PreviousTerm ids.Term `json:"previous_term,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (r *ReadRequest) AppendFrame(buffer []byte) []byte {
+	return appendJSONFrame(buffer, TypeReadRequest, r)
+}
+
+// UnknownStaleness is the staleness of a node that has not caught up with a
+// confirmed primary since it started.
+const UnknownStaleness time.Duration = math.MaxInt64
+
+// Lag is how far a node is behind the primary's saved offset.
+type Lag struct {
+	Records uint64 `json:"records"`
+	Bytes   uint64 `json:"bytes"`
+	// Staleness is an upper bound: the node has every record that was saved
+	// longer ago than this. It may be UnknownStaleness.
+	Staleness time.Duration `json:"staleness_ns"`
+}
+
+// GetSeconds returns Staleness in seconds, or nil if it is unknown.
+func (l Lag) GetSeconds() *float64 {
+	if l.Staleness == UnknownStaleness {
+		return nil
+	}
+	return new(l.Staleness.Seconds())
+}
+
+// ReadData delivers the records in [From, To). The first message of a stream,
+// and each heartbeat, has From equal to To and no batches.
+type ReadData struct {
+	From, To ids.Offset
+	// SavedOffset is the end of what the node can serve at this moment.
+	SavedOffset ids.Offset
+	Lag         Lag
+	// Batches holds whole encoded batches. They may include control batches
+	// and records outside [From, To), which the receiver skips.
+	Batches []byte
+}
+
+// ReadSink is where a node delivers a read stream. Encoding is separate from
+// sending, so that the node can free a message while its reader takes no data.
+type ReadSink interface {
+	// Encode writes data to output, and returns the first error of output. It
+	// must not block or keep data. If the node calls it again with the same
+	// message, it must write the same bytes.
+	Encode(data *ReadData, output io.Writer) error
+	// Send passes a piece of that output to the reader, within a timeout. It may
+	// overlap an Encode whose output has failed.
+	Send(piece []byte) error
+}
+
+// ErrIncompleteMessage ends a read stream inside a message, so that nothing
+// more may be sent to its reader.
+var ErrIncompleteMessage = errors.New("a message of the read was not sent completely")
+
+const readDataFixedBytes = 6 * 8
+
+// AppendFrame implements Message.
+func (d *ReadData) AppendFrame(buffer []byte) []byte {
+	return append(d.AppendPrefix(buffer), d.Batches...)
+}
+
+// AppendPrefix appends the frame up to, but not including, the batches.
+func (d *ReadData) AppendPrefix(buffer []byte) []byte {
+	return appendFields(appendFrameHeader(buffer, TypeReadData, readDataFixedBytes+len(d.Batches)),
+		uint64(d.From), uint64(d.To), uint64(d.SavedOffset), d.Lag.Records, d.Lag.Bytes, uint64(d.Lag.Staleness))
+}
+
+// ParseReadData decodes a ReadData that aliases body.
+func ParseReadData(body []byte) (ReadData, error) {
+	if len(body) < readDataFixedBytes {
+		return ReadData{}, newShortFrameError("read data", body, readDataFixedBytes)
+	}
+	fields := fieldReader(body)
+	return ReadData{
+		From:        ids.Offset(fields.readField()),
+		To:          ids.Offset(fields.readField()),
+		SavedOffset: ids.Offset(fields.readField()),
+		Lag:         Lag{Records: fields.readField(), Bytes: fields.readField(), Staleness: time.Duration(fields.readField())},
+		Batches:     body[readDataFixedBytes:],
+	}, nil
+}

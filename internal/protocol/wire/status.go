@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// NodeStatus is one data node's view of itself and, on the primary, of its
+// standbys.
+type NodeStatus struct {
+	Name   string          `json:"name"`
+	Report topology.Report `json:"report"`
+	Term   ids.Term        `json:"term"`
+	// Role is empty if the node is not a member. It is the configured role of
+	// the member: only Primary says whether this process leads.
+	Role    topology.Role `json:"role,omitempty"`
+	Removed bool          `json:"removed,omitempty"`
+	// Readable is true if the node serves reads. Otherwise Reason says why.
+	Readable    bool       `json:"readable"`
+	Reason      string     `json:"reason,omitempty"`
+	FirstOffset ids.Offset `json:"first_offset"`
+	Durable     ids.Point  `json:"durable"`
+	Lag         Lag        `json:"lag"`
+	// FreeBytes is the space left for log, above the reserve.
+	FreeBytes int64 `json:"free_bytes"`
+	// HasDamagedHistory is true if there is damage in log that this node keeps
+	// for longer than its peers, so that they cannot repair it.
+	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
+	// Primary is set only by the process that leads Term.
+	Primary *PrimaryStatus `json:"primary,omitempty"`
+}
+
+// PrimaryStatus is the state of the write path.
+type PrimaryStatus struct {
+	// Writable is true if appends are accepted. Otherwise Reason says why.
+	Writable bool   `json:"writable"`
+	Reason   string `json:"reason,omitempty"`
+	// SavedKnown is false until the term's start marker is saved. Until then
+	// the saved offset must not be reported.
+	SavedKnown          bool            `json:"saved_known"`
+	WriteBytesPerSecond int64           `json:"write_bytes_per_second"`
+	Standbys            []StandbyStatus `json:"standbys"`
+}
+
+// StandbyStatus is the primary's view of one standby.
+type StandbyStatus struct {
+	Name      string       `json:"name"`
+	Member    ids.MemberID `json:"member"`
+	Connected bool         `json:"connected"`
+	// Relay names the standby that feeds this one. It is empty if the primary does.
+	Relay string `json:"relay,omitempty"`
+	// InWaitSet is true if writes wait for this standby.
+	InWaitSet bool      `json:"in_wait_set"`
+	First     ids.Point `json:"first"`
+	Durable   ids.Point `json:"durable"`
+	Lag       Lag       `json:"lag"`
+	// HeldBytes is the log that the primary may not release because this
+	// standby lacks it, whether or not the history window also keeps it.
+	HeldBytes int64 `json:"held_bytes"`
+	// ReceiveBytesPerSecond is the standby's recent progress. One that is
+	// behind and below the write rate will never catch up.
+	ReceiveBytesPerSecond int64         `json:"receive_bytes_per_second"`
+	RoundTrip             time.Duration `json:"round_trip_ns"`
+}

@@ -1,0 +1,110 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Flush makes everything durable that was appended before the call. After
+// ErrNoSpace it can be repeated. Any other error is final: every later write
+// returns it, and the process should exit.
+func (l *Log) Flush() error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	return l.flushLocked()
+}
+
+// SetUrgent says whether commits or a seeding wait for this log's flushes. If so,
+// a flush takes the device's full bandwidth. Otherwise it uses small writes,
+// which delay other users of the device less.
+func (l *Log) SetUrgent(isUrgent bool) { l.isUrgent.Store(isUrgent) }
+
+func (l *Log) flushLocked() error {
+	view := l.getSnapshot()
+	if view.failure != nil {
+		return view.failure
+	}
+	for durable := view.Durable; durable != view.End; {
+		target := view.findExtent(durable.Position)
+		if err := l.flushSegment(target, target.end != view.End); err != nil {
+			return l.recordFailure(fmt.Errorf("flush the log at position %d: %w", durable.Position, err))
+		}
+		if err := l.advanceDurable(target.end); err != nil {
+			return err
+		}
+		durable = target.end
+	}
+	return nil
+}
+
+// flushSegment makes target durable, with its index if isComplete.
+func (l *Log) flushSegment(target extent, isComplete bool) error {
+	var trailer []byte
+	if isComplete {
+		trailer = l.encodeIndex(target.start, target.end)
+	}
+	if l.writer != nil && l.writer.segment == target.segment {
+		l.writer.hasIndex = false
+		err := l.writeDurably(l.writer, target.end.Position, trailer)
+		l.writer.hasIndex = isComplete && err == nil
+		return err
+	}
+	if l.writer != nil && !l.writer.hasIndex {
+		if err := l.writeDurably(l.writer, target.start.Position, l.encodeIndex(l.writer.start, target.start)); err != nil {
+			return err
+		}
+	}
+	return l.createSegment(target, trailer)
+}
+
+func (l *Log) encodeIndex(start, end ids.Point) []byte {
+	l.mutex.Lock()
+	complete := *l.findOpenIndex(start)
+	l.mutex.Unlock()
+	return complete.encode(end)
+}
+
+// createSegment fills a spare with the start of a segment, and only then gives
+// it the segment's name.
+func (l *Log) createSegment(target extent, trailer []byte) error {
+	file, err := l.takeSpare()
+	if err != nil {
+		return err
+	}
+	next := &segmentWriter{segment: target.segment, file: file, end: target.start.Position, hasIndex: trailer != nil}
+	if err = l.writeDurably(next, target.end.Position, trailer); err == nil {
+		err = markNoSpace(l.fs.Rename(file.path, l.getPath(target.segment)))
+	}
+	if err != nil {
+		// The file holds batches at their own positions, so it is no spare.
+		l.addGarbage(file.path, file.size.Load())
+		return errors.Join(err, file.Close())
+	}
+	previous := l.writer
+	if err := errors.Join(l.replaceWriter(next), l.fs.SyncDirectory(l.directory)); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if previous != nil && previous.file.size.Load() > computeMaxFileBytes(previous.getFileOffset(previous.end)) {
+		l.space.oversized = append(l.space.oversized, previous.start.Position)
+	}
+	for l.indexes[0].points[0] != target.start {
+		l.indexes = l.indexes[1:]
+	}
+	return nil
+}
+
+func (l *Log) advanceDurable(durable ids.Point) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil {
+		return l.failure
+	}
+	l.space.recordFlush(int64(durable.Position - l.state.Durable.Position))
+	l.state.Durable = durable
+	l.cache.evict(durable.Position)
+	return nil
+}

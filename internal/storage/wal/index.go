@@ -1,0 +1,109 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+)
+
+// indexInterval is the least distance between indexed batches. Every batch
+// starts less than this far after an indexed one.
+const indexInterval = 64 << 10
+
+// index is the sparse index of one segment. It is stored after the segment's
+// last batch when the next segment starts, and can be rebuilt by a scan.
+type index struct {
+	// points starts with the start of the segment. It is never modified in place.
+	points         []ids.Point
+	latestUnixNano int64
+}
+
+func newIndex(start ids.Point) *index { return &index{points: []ids.Point{start}} }
+
+func (x *index) add(header record.Header) {
+	x.latestUnixNano = max(x.latestUnixNano, header.UnixNano)
+	if header.Start.Position >= x.points[len(x.points)-1].Position+indexInterval {
+		x.points = append(x.points, header.Start)
+	}
+}
+
+func (x *index) addBatch(batch record.Batch) { x.add(batch.Header) }
+
+// truncate drops the points at or after end, which is after the first.
+func (x *index) truncate(end ids.Position) {
+	for x.points[len(x.points)-1].Position >= end {
+		x.points = slices.Clip(x.points[:len(x.points)-1])
+	}
+}
+
+func (x *index) encode(end ids.Point) []byte {
+	body := appendFields(appendPoint(nil, end), uint64(x.latestUnixNano))
+	for _, point := range x.points {
+		body = appendPoint(body, point)
+	}
+	return sealEnvelope(body)
+}
+
+// computeMaxIndexBytes bounds the encoded index of a segment of segmentBytes.
+func computeMaxIndexBytes(segmentBytes int64) int64 {
+	return envelopeHeaderSize + 24 + 16*(segmentBytes/indexInterval+1)
+}
+
+// parseIndex returns nil unless data starts with an index of the extent.
+func parseIndex(data []byte, owner extent) *index {
+	body, version, ok := parseEnvelope(data)
+	input := fieldReader{data: body}
+	if !ok || version != FormatVersion || input.readPoint() != owner.end {
+		return nil
+	}
+	parsed := &index{latestUnixNano: int64(input.readField()), points: []ids.Point{input.readPoint()}}
+	for len(input.data) > 0 {
+		point := input.readPoint()
+		if point.Position <= parsed.points[len(parsed.points)-1].Position || point.Position >= owner.end.Position {
+			return nil
+		}
+		parsed.points = append(parsed.points, point)
+	}
+	if input.failed || parsed.points[0] != owner.start {
+		return nil
+	}
+	return parsed
+}
+
+// loadIndex returns a private copy of the index of a segment: from memory,
+// from the file, or else from a scan.
+func (l *Log) loadIndex(view *snapshot, owner extent) (*index, error) {
+	if found, err := l.findIndex(owner); found != nil || err != nil {
+		return found, err
+	}
+	return l.checkSegment(view, owner)
+}
+
+// findIndex returns nil if the stored index is missing or damaged.
+func (l *Log) findIndex(owner extent) (*index, error) {
+	l.mutex.Lock()
+	if open := l.findOpenIndex(owner.start); open != nil {
+		found := &index{slices.Clip(open.points), open.latestUnixNano}
+		l.mutex.Unlock()
+		found.truncate(owner.end.Position)
+		return found, nil
+	}
+	l.mutex.Unlock()
+	data := make([]byte, min(computeMaxIndexBytes(owner.getFileOffset(owner.end.Position)), record.MaxBatchBytes))
+	if err := l.readSegment(owner.segment, data, owner.end.Position); err != nil && !isMediaError(err) {
+		return nil, err
+	}
+	return parseIndex(data, owner), nil
+}
+
+// findOpenIndex returns the in-memory index of the segment at start, or nil.
+// The caller holds the mutex.
+func (l *Log) findOpenIndex(start ids.Point) *index {
+	for _, candidate := range l.indexes {
+		if candidate.points[0] == start {
+			return candidate
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// Report is what Inspect found in a directory.
+type Report struct {
+	// IsQuarantine is set for a directory that Quarantine returned.
+	IsQuarantine bool      `json:"is_quarantine"`
+	First        ids.Point `json:"first"`
+	End          ids.Point `json:"end"`
+	// Saved is the hint, a lower bound. A quarantine has none.
+	Saved        ids.Point          `json:"saved"`
+	LastChecksum record.Checksum    `json:"last_checksum"`
+	Terms        record.TermHistory `json:"terms"`
+	Segments     []SegmentReport    `json:"segments"`
+	Damage       []Range            `json:"damage"`
+	// HasTornTail is set if parts of an unfinished flush follow End.
+	HasTornTail bool `json:"has_torn_tail"`
+	// HasHint is unset if the hint file is missing or corrupt.
+	HasHint bool `json:"has_hint"`
+	// Quarantines lists the quarantine directories of a data directory.
+	Quarantines []string `json:"quarantines"`
+}
+
+// SegmentReport describes one segment. The counts include only valid batches.
+type SegmentReport struct {
+	Name        string    `json:"name"`
+	Start       ids.Point `json:"start"`
+	Bytes       int64     `json:"bytes"`
+	BatchCount  int       `json:"batch_count"`
+	RecordCount int       `json:"record_count"`
+}
+
+// Inspect verifies every batch of a stopped node's data directory, or of a
+// quarantine directory, and changes nothing. It calls visit for each valid
+// batch in order, and stops at its first error. Damage is no error.
+func Inspect(fileSystem vfs.FS, directory string, visit func(record.Batch) error) (*Report, error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(names, lockName) {
+		// Any other failure, such as a read-only mount, does not prevent reading.
+		lock, err := fileSystem.Lock(filepath.Join(directory, lockName))
+		if errors.Is(err, vfs.ErrLocked) {
+			return nil, fmt.Errorf("%s belongs to a running process: %w", directory, vfs.ErrLocked)
+		}
+		if err == nil {
+			defer lock.Close()
+		}
+	}
+	i := &inspector{fs: fileSystem, directory: directory, visit: visit, report: Report{
+		Segments: []SegmentReport{}, Damage: []Range{}, Quarantines: []string{},
+	}}
+	if slices.Contains(names, logDirectoryName) {
+		i.directory = filepath.Join(directory, logDirectoryName)
+	}
+	if i.report.IsQuarantine = i.directory == directory && !slices.Contains(names, hintName); !i.report.IsQuarantine {
+		if err := i.readMetadata(filepath.Join(directory, quarantineDirectoryName)); err != nil {
+			return nil, err
+		}
+	}
+	if err := i.inspectSegments(); err != nil {
+		return nil, err
+	}
+	return &i.report, nil
+}
+
+type inspector struct {
+	fs        vfs.FS
+	directory string
+	visit     func(record.Batch) error
+	hint      hint
+	state     State
+	report    Report
+}
+
+func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
+	i.hint, err = readHint(i.fs, i.directory)
+	if err != nil && !isHintLost(err) {
+		return err
+	}
+	i.report.HasHint, i.report.Saved = err == nil, i.hint.saved
+	names, err := i.fs.List(quarantineDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		i.report.Quarantines = append(i.report.Quarantines, filepath.Join(quarantineDirectory, name))
+	}
+	return nil
+}
+
+func (i *inspector) inspectSegments() error {
+	segments, _, err := listFiles(i.fs, i.directory)
+	if err != nil {
+		return err
+	}
+	if len(segments) == 0 && i.report.IsQuarantine {
+		return fmt.Errorf("%s is neither a data node's directory nor a quarantine: it has no %s directory and no segment",
+			i.directory, logDirectoryName)
+	}
+	segments = i.hint.addMissingSegments(segments[:countSegmentsBefore(segments, i.hint.getLimit())])
+	segments = segments[i.hint.countReleased(segments):]
+	for index, current := range segments {
+		end := noLimit
+		if index+1 < len(segments) {
+			end = segments[index+1].start.Position
+		}
+		if err := withScanner(i.fs, i.directory, current, func(s *scanner) { i.inspectSegment(s, end) }); err != nil {
+			return err
+		}
+	}
+	if len(segments) > 0 {
+		i.report.First = segments[0].start
+		if i.state.End.Position < i.hint.saved.Position {
+			i.state.End, i.state.LastChecksum = i.hint.saved, i.hint.savedChecksum
+		}
+		if i.state.End.Position < i.report.First.Position {
+			i.state.End = i.report.First
+		}
+	}
+	i.report.End, i.report.LastChecksum = i.state.End, i.state.LastChecksum
+	i.report.Terms = append(record.TermHistory{}, mergeTerms(i.state.Terms, i.hint.recentTerms)...)
+	return nil
+}
+
+// inspectSegment scans a segment up to end, which is noLimit for the last one.
+func (i *inspector) inspectSegment(s *scanner, end ids.Position) {
+	summary := SegmentReport{Name: s.formatName(), Start: s.start}
+	visit := func(batch record.Batch) {
+		if i.state.End.Position == batch.Start.Position && len(i.report.Segments) > 0 && i.state.checkSuccessor(batch.Header) != nil {
+			i.report.Damage = append(i.report.Damage, Range{batch.Start.Position, batch.End().Position})
+		}
+		i.state.replay(batch)
+		summary.BatchCount++
+		summary.RecordCount += batch.RecordCount
+		s.err = i.visit(batch)
+	}
+	var damage []Range
+	switch {
+	case end != noLimit:
+		_, damage = s.scan(end, end, visit)
+	case i.report.IsQuarantine:
+		// All of a quarantine was durable, so it has no torn tail.
+		end, damage = s.scan(max(s.findStaleEnd(s.start.Position), s.start.Position+1), noLimit, visit)
+	default:
+		end, damage = s.scanTail(i.hint.saved.Position, i.hint.getLimit(), visit)
+		i.report.HasTornTail = s.findStaleEnd(end) != end
+	}
+	summary.Bytes = s.getFileOffset(end)
+	i.report.Segments = append(i.report.Segments, summary)
+	i.report.Damage = append(i.report.Damage, damage...)
+}

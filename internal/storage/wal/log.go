@@ -1,0 +1,247 @@
+// Package wal stores the log of one data node: a directory of segment files,
+// and the most recent batches in memory. docs/formats.md describes the files.
+//
+// These invariants hold on disk at every moment:
+//
+//   - A file gets its segment name only when its first batch, and every batch
+//     before it, is durable. So only the last segment can have a torn tail.
+//   - Every byte below the hint's saved point was durable. An invalid batch
+//     there is damage, and is never mistaken for a torn tail.
+//   - A write changes no durable byte, although it may store one again.
+//
+// These hold whenever a flush starts:
+//
+//   - No header after the end of the log carries its own position. Truncation
+//     and recovery erase such headers, and a recycled file held lower positions.
+//   - The cache holds every byte that is not yet durable.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+const (
+	// FormatVersion is the version of the segment and hint formats.
+	FormatVersion = 1
+	// DefaultCacheBytes holds a whole segment of the default size.
+	DefaultCacheBytes = 96 << 20
+	// DefaultReserveBytes leaves room for appends that were already accepted
+	// and for the node's metadata.
+	DefaultReserveBytes = 256 << 20
+
+	lockName                = "lock"
+	logDirectoryName        = "log"
+	quarantineDirectoryName = "quarantine"
+)
+
+var (
+	// ErrDiscontinuous reports batches that do not continue the log.
+	ErrDiscontinuous = errors.New("batch does not continue the log")
+	// ErrNoSpace reports a full volume. The call can be repeated.
+	ErrNoSpace = errors.New("no space left for the log")
+	// ErrReleased reports a position or offset before State.First.
+	ErrReleased = errors.New("log was released")
+	// ErrOutOfRange reports a position or offset after State.End, or a position
+	// that is not a boundary between batches.
+	ErrOutOfRange = errors.New("not a batch boundary of the log")
+	// ErrDamaged reports stored log that is missing or fails its checksum.
+	ErrDamaged = errors.New("log is damaged")
+	// ErrClosed reports a call after Close.
+	ErrClosed = errors.New("log is closed")
+)
+
+// Options configures Open. A zero field selects its default.
+type Options struct {
+	// FS defaults to vfs.OS.
+	FS vfs.FS
+	// Directory is the node's data directory.
+	Directory string
+	// CacheBytes bounds the durable log that is kept in memory.
+	CacheBytes int64
+	// ReserveBytes is the space on the volume that GetFreeBytes excludes.
+	ReserveBytes int64
+}
+
+// State describes a log at one moment. An empty log has the zero State.
+type State struct {
+	First, End, Durable ids.Point
+	// LastChecksum is the checksum of the batch that ends at End.
+	LastChecksum record.Checksum
+	// Terms is shared and must not be modified.
+	Terms record.TermHistory
+	// LastCheckpoint is the start of the last segment.
+	LastCheckpoint ids.Point
+}
+
+// Log is an open log. It is safe for concurrent use, starts no goroutine and
+// reads no clock. Its mutexes are acquired in the order of their declaration.
+type Log struct {
+	fs            vfs.FS
+	dataDirectory string
+	directory     string
+	reserveBytes  int64
+	lock          io.Closer
+	isUrgent      atomic.Bool
+
+	// scrubMutex guards the progress of Scrub.
+	scrubMutex      sync.Mutex
+	scrubPosition   ids.Position
+	scrubGeneration uint64
+	storedScrub     scrubState
+
+	// flushMutex serializes the writers of log bytes.
+	flushMutex sync.Mutex
+	staging    []byte
+
+	// maintenanceMutex serializes changes to the hint and to unused files.
+	// Flush never acquires it.
+	maintenanceMutex sync.Mutex
+	hint             hint
+
+	// mutex guards the remaining fields, and is never held during I/O.
+	mutex sync.Mutex
+	state State
+	saved ids.Point
+	cache cache
+	// segments is never modified in place, so a copy of it is a snapshot.
+	segments []segment
+	// indexes belong to the last segments, whose files have no index yet.
+	indexes []*index
+	// writer is nil until a segment exists on disk. Changing it also requires
+	// flushMutex.
+	writer *segmentWriter
+	damage []Range
+	// termsInferred is set if recovery could not read the last checkpoint.
+	termsInferred bool
+	// generation changes when stored bytes do, so that a reader can tell a
+	// concurrent truncation or repair from damage.
+	generation uint64
+	space      space
+	failure    error
+}
+
+// Open locks the data directory and recovers its log, or creates an empty one.
+// All of the recovered log is durable.
+func Open(options Options) (*Log, error) {
+	log := &Log{
+		fs:            cmp.Or(options.FS, vfs.OS),
+		dataDirectory: options.Directory,
+		directory:     filepath.Join(options.Directory, logDirectoryName),
+		reserveBytes:  cmp.Or(options.ReserveBytes, DefaultReserveBytes),
+		cache:         cache{capacity: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes))},
+	}
+	if err := log.open(); err != nil {
+		return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
+	}
+	return log, nil
+}
+
+func (l *Log) open() (err error) {
+	if err := l.fs.MkdirAll(l.directory); err != nil {
+		return err
+	}
+	if l.lock, err = l.fs.Lock(filepath.Join(l.dataDirectory, lockName)); err != nil {
+		return err
+	}
+	if err := l.recoverLog(); err != nil {
+		return errors.Join(err, l.Close())
+	}
+	return nil
+}
+
+// Close releases the files and the lock. It does not flush.
+func (l *Log) Close() error {
+	defer l.excludeWriters()()
+	l.mutex.Lock()
+	if errors.Is(l.failure, ErrClosed) {
+		l.mutex.Unlock()
+		return nil
+	}
+	l.failure = ErrClosed
+	l.cache.reset(l.state.End.Position)
+	l.mutex.Unlock()
+	return errors.Join(l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
+}
+
+// excludeWriters waits for every call that changes files, and returns the
+// function that admits them again.
+func (l *Log) excludeWriters() (unlock func()) {
+	l.flushMutex.Lock()
+	l.maintenanceMutex.Lock()
+	return func() {
+		l.maintenanceMutex.Unlock()
+		l.flushMutex.Unlock()
+	}
+}
+
+// GetState returns the current state, without I/O or allocation.
+func (l *Log) GetState() State {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state
+}
+
+// HasUncertainTerms reports whether unrepaired damage may hide the start of a
+// term from State.Terms.
+func (l *Log) HasUncertainTerms() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.termsInferred && len(l.damage) > 0
+}
+
+// ListSegments returns the start of every retained segment.
+func (l *Log) ListSegments() []ids.Point {
+	segments := l.getSnapshot().segments
+	starts := make([]ids.Point, len(segments))
+	for index, segment := range segments {
+		starts[index] = segment.start
+	}
+	return starts
+}
+
+// snapshot is a consistent view of the log for work outside the mutex.
+type snapshot struct {
+	State
+	segments   []segment
+	cacheStart ids.Position
+	generation uint64
+	failure    error
+}
+
+func (l *Log) getSnapshot() snapshot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return snapshot{l.state, l.segments, l.cache.start, l.generation, l.failure}
+}
+
+// recordFailure makes err the result of every later write, unless it is nil or
+// ErrNoSpace. The content of a file is unknown after a failed write or sync.
+func (l *Log) recordFailure(err error) error {
+	if err == nil || errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failure = cmp.Or(l.failure, err)
+	return l.failure
+}
+
+// markNoSpace marks a full volume as retryable. It must not be applied to the
+// result of a sync, which may have dropped the data.
+func markNoSpace(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+const (
+	maxSpareCount = 2
+	// One step of Maintain deletes until it reaches either of these limits.
+	// Freeing blocks stalls the flushes of every file on the volume.
+	maxDeletedBytes = 8 << 20
+	maxDeletedFiles = 64
+)
+
+// reclaimFiles reports whether it found a file to recycle or delete.
+func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
+	// With First in the hint, deletions need no order and no directory sync.
+	next := l.hint
+	if next.describeFirst(view); next.first != l.hint.first {
+		if err := l.storeHint(next); err != nil {
+			return false, err
+		}
+	}
+	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < maxDeletedBytes; fileCount++ {
+		space := l.getSpace()
+		if len(space.unused) == 0 || space.unused[0].isReleased() && space.unused[0].segment.start.Position >= l.hint.first.start.Position {
+			break
+		}
+		file, remainingBytes, deletedBytes := space.unused[0], int64(0), int64(0)
+		path := file.sparePath
+		if file.isReleased() {
+			path = l.getPath(file.segment)
+		}
+		if file.isRecyclable && len(space.spares) < maxSpareCount && space.volumeFreeBytes >= l.reserveBytes &&
+			file.size <= 2*max(view.predictFileBytes(), blockSize) {
+			err = l.recycleFile(path)
+		} else {
+			deletedBytes, remainingBytes, err = l.deleteFileEnd(path)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return found, markNoSpace(err)
+		}
+		l.updateFirstUnused(remainingBytes)
+		found, byteCount = true, byteCount+deletedBytes
+	}
+	return found, nil
+}
+
+// deleteFileEnd removes a small file, or maxDeletedBytes of a large one.
+func (l *Log) deleteFileEnd(path string) (deletedBytes, remainingBytes int64, err error) {
+	file, err := l.fs.Open(path, vfs.ReadWrite)
+	if err != nil {
+		return 0, 0, err
+	}
+	size, err := file.GetSize()
+	if remainingBytes = max(0, size-maxDeletedBytes); err == nil && remainingBytes > 0 {
+		err = file.Truncate(remainingBytes)
+	} else if err == nil {
+		err = l.fs.Remove(path)
+	}
+	return size - remainingBytes, remainingBytes, errors.Join(err, file.Close())
+}
+
+// updateFirstUnused records what remains of the first unused file. Only the
+// holder of maintenanceMutex changes or removes an entry of that queue.
+func (l *Log) updateFirstUnused(remainingBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file := &l.space.unused[0]
+	l.space.unusedBytes += remainingBytes - file.size
+	file.size, file.isRecyclable = remainingBytes, false
+	if remainingBytes == 0 {
+		l.space.unused = l.space.unused[1:]
+	}
+}
+
+func (l *Log) recycleFile(path string) error {
+	sparePath := l.reserveSparePath()
+	if err := l.fs.Rename(path, sparePath); err != nil {
+		return err
+	}
+	err := l.addSpare(sparePath)
+	if err != nil {
+		l.addGarbage(sparePath, 0)
+	}
+	return err
+}
+
+// computeMaxFileBytes returns the file size that a complete segment may keep.
+func computeMaxFileBytes(segmentBytes int64) int64 {
+	return roundUpToBlock(segmentBytes + segmentBytes/32 + computeMaxIndexBytes(segmentBytes))
+}
+
+// shrinkSegment frees the unused end of a file that was prepared for a longer segment.
+func (l *Log) shrinkSegment(*snapshot) (found bool, err error) {
+	l.mutex.Lock()
+	if len(l.space.oversized) == 0 {
+		l.mutex.Unlock()
+		return false, nil
+	}
+	start := l.space.oversized[0]
+	l.space.oversized = l.space.oversized[1:]
+	isComplete := l.writer != nil && start < l.writer.start.Position
+	l.mutex.Unlock()
+	view := l.getSnapshot()
+	if !isComplete || start < view.First.Position {
+		return true, nil
+	}
+	target := view.findExtent(start)
+	return true, updateFile(l.fs, l.getPath(target.segment), func(file vfs.File) error {
+		size, err := file.GetSize()
+		if err != nil {
+			return err
+		}
+		return file.Truncate(min(size, computeMaxFileBytes(target.getFileOffset(target.end.Position))))
+	})
+}

@@ -1,0 +1,214 @@
+package wal
+
+import (
+	"math"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// noLimit is beyond every position.
+const noLimit = ids.Position(math.MaxUint64)
+
+// recoverLog reads the file names, the hint and the last segment. It reads an
+// earlier segment only if it has found damage.
+func (l *Log) recoverLog() error {
+	// A process that was killed may have left a rename visible but not durable.
+	if err := l.fs.SyncDirectory(l.directory); err != nil {
+		return err
+	}
+	if err := l.recoverHint(); err != nil {
+		return err
+	}
+	if err := l.recoverSegmentList(); err != nil {
+		return err
+	}
+	for len(l.segments) > 0 && l.writer == nil {
+		if err := l.recoverTail(); err != nil {
+			return err
+		}
+	}
+	if err := l.finishTruncation(); err != nil {
+		return err
+	}
+	if err := l.checkGaps(); err != nil {
+		return err
+	}
+	return l.refreshSpace()
+}
+
+func (l *Log) recoverSegmentList() error {
+	segments, spareNumbers, err := listFiles(l.fs, l.directory)
+	if err != nil {
+		return err
+	}
+	// A spare may hold the start of a segment that was never renamed.
+	for _, number := range spareNumbers {
+		l.addGarbage(l.getSparePath(number), 0)
+		l.space.nextSpareNumber = max(l.space.nextSpareNumber, number+1)
+	}
+	if l.hint.isTruncating {
+		if segments, err = l.removeTruncatedFiles(segments, l.hint.truncation); err != nil {
+			return err
+		}
+	}
+	l.segments = l.hint.addMissingSegments(segments)
+	// So may a released file, if its rename to a spare was lost.
+	l.releaseSegments(l.hint.countReleased(l.segments), false)
+	return nil
+}
+
+// addMissingSegments adds the segments that the hint names and that have no
+// file. They read as damage.
+func (h *hint) addMissingSegments(segments []segment) []segment {
+	if !h.hasFirst {
+		return segments
+	}
+	for _, required := range []segment{h.first, h.savedSegment} {
+		isRetained := required == h.first || h.saved.Position > h.first.start.Position
+		isListed := countSegmentsBefore(segments, required.start.Position) != countSegmentsBefore(segments, required.start.Position+1)
+		if isRetained && !isListed {
+			segments = insertSegment(segments, required)
+		}
+	}
+	return segments
+}
+
+// countReleased returns the number of segments before the first retained one.
+func (h *hint) countReleased(segments []segment) int {
+	return countSegmentsBefore(segments, h.first.start.Position)
+}
+
+// getLimit returns the position that the recovered log cannot exceed.
+func (h *hint) getLimit() ids.Position {
+	if h.isTruncating {
+		return h.truncation.end
+	}
+	return noLimit
+}
+
+// recoverTail resumes the last segment, or removes it if it holds no log.
+func (l *Log) recoverTail() error {
+	last := l.segments[len(l.segments)-1]
+	tailIndex := newIndex(last.start)
+	l.state = State{First: l.segments[0].start, LastCheckpoint: last.start}
+	l.termsInferred = true
+	var end, staleEnd ids.Position
+	err := withScanner(l.fs, l.directory, last, func(s *scanner) {
+		end, l.damage = s.scanTail(l.hint.saved.Position, l.hint.getLimit(), func(batch record.Batch) {
+			l.termsInferred = l.termsInferred && batch.Start != last.start
+			l.state.replay(batch)
+			tailIndex.add(batch.Header)
+			if batch.Start.Position != l.cache.end {
+				l.cache.reset(batch.Start.Position)
+			}
+			l.cache.append(batch.Bytes)
+			l.cache.evict(l.cache.end)
+		})
+		staleEnd = s.findStaleEnd(end)
+	})
+	if err != nil {
+		return err
+	}
+	if end == last.start.Position {
+		return l.removeLastSegment()
+	}
+	if end != l.state.End.Position {
+		l.state.End, l.state.LastChecksum = l.hint.saved, l.hint.savedChecksum
+		l.cache.reset(end)
+	}
+	l.state.Durable, l.indexes = l.state.End, []*index{tailIndex}
+	if err := l.recoverTerms(); err != nil {
+		return err
+	}
+	if err := l.rewriteTail(last, Range{max(last.start.Position, l.hint.saved.Position), end}, staleEnd); err != nil {
+		return err
+	}
+	return l.resumeWriter(last, end, end)
+}
+
+// replay advances the state over a batch that may follow damage.
+func (s *State) replay(batch record.Batch) {
+	if batch.Kind == record.KindCheckpoint {
+		// Append accepts a checkpoint without parsing it, so recovery must too.
+		terms, _ := record.ParseCheckpointTerms(batch.Body())
+		s.Terms = mergeTerms(s.Terms, terms)
+	}
+	s.advance(batch.Header)
+}
+
+// recoverTerms adds the terms that damage in the last segment has hidden: from
+// the hint, and from earlier segments back to an intact checkpoint.
+func (l *Log) recoverTerms() error {
+	l.state.Terms = mergeTerms(l.state.Terms, l.hint.recentTerms)
+	view := l.getSnapshot()
+	for index, hasCheckpoint := len(l.segments)-2, !l.termsInferred; index >= 0 && !hasCheckpoint; index-- {
+		source := view.getExtent(index)
+		var earlier State
+		err := withScanner(l.fs, l.directory, source.segment, func(s *scanner) {
+			s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
+				hasCheckpoint = hasCheckpoint || batch.Start == source.start
+				earlier.replay(batch)
+			})
+		})
+		if err != nil {
+			return err
+		}
+		l.state.Terms = mergeTerms(l.state.Terms, earlier.Terms)
+	}
+	return nil
+}
+
+// rewriteTail writes the batches in unconfirmed again, and erases what follows
+// them up to staleEnd. After a failed sync the kernel keeps serving pages that
+// it will never store, so syncing without writing would prove nothing.
+func (l *Log) rewriteTail(last segment, unconfirmed Range, staleEnd ids.Position) error {
+	from, end := last.getFileOffset(unconfirmed.From), last.getFileOffset(unconfirmed.To)
+	err := updateFile(l.fs, l.getPath(last), func(file vfs.File) error {
+		size, err := file.GetSize()
+		if err != nil {
+			return err
+		}
+		if err := copyRange(file, from, file, from, end-from); err != nil {
+			return err
+		}
+		// The next header is always erased, in case an erasure was what failed.
+		return writeZeros(file, end, min(size, max(last.getFileOffset(staleEnd), end+record.HeaderSize)))
+	})
+	if err != nil || len(l.damage) == 0 {
+		return err
+	}
+	return l.fs.SyncDirectory(l.directory) // The file may have been missing.
+}
+
+func (l *Log) removeLastSegment() error {
+	last := l.segments[len(l.segments)-1]
+	l.segments, l.state, l.termsInferred = slices.Clip(l.segments[:len(l.segments)-1]), State{}, false
+	if len(l.segments) == 0 {
+		return l.emptyDirectory(truncation{first: last.start.Position})
+	}
+	if err := l.fs.Remove(l.getPath(last)); err != nil {
+		return err
+	}
+	return l.fs.SyncDirectory(l.directory)
+}
+
+// checkGaps records the damage around segment files that are missing.
+func (l *Log) checkGaps() error {
+	view := l.getSnapshot()
+	for index := range len(view.segments) - 1 {
+		current := view.getExtent(index)
+		isSuspect := view.segments[index+1].previousPosition != current.start.Position
+		if index == 0 && !isSuspect {
+			isSuspect = isMediaError(l.readSegment(current.segment, nil, current.start.Position))
+		}
+		if isSuspect {
+			if _, err := l.checkSegment(&view, current); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

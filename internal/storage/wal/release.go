@@ -1,0 +1,73 @@
+package wal
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// Release moves First to the last segment start that is at most before and
+// whose checkpoint is durable. It does no I/O: Maintain removes the files, and
+// until it has run, a restart brings them back.
+func (l *Log) Release(before ids.Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.state.Durable == l.state.First {
+		return
+	}
+	if count := countSegmentsBefore(l.segments, min(before, l.state.Durable.Position-1)+1) - 1; count > 0 {
+		l.releaseSegments(count, true)
+		l.state.First = l.segments[0].start
+		l.damage = subtractRange(l.damage, Range{0, l.state.First.Position})
+	}
+}
+
+// releaseSegments queues the first count segments for Maintain.
+func (l *Log) releaseSegments(count int, isRecyclable bool) {
+	for index, released := range l.segments[:count] {
+		size := estimateFileBytes(l.segments, index)
+		l.space.addUnused(unusedFile{segment: released, size: size, isRecyclable: isRecyclable})
+		l.space.appendableBytes += size
+	}
+	l.segments = l.segments[count:]
+}
+
+// estimateFileBytes returns the length of a segment, or zero for the last one.
+func estimateFileBytes(segments []segment, index int) int64 {
+	return segments[index].getFileOffset(segments[min(index+1, len(segments)-1)].start.Position)
+}
+
+// FindSegmentStart returns the highest segment start that is at most position,
+// or First. It does no I/O.
+func (l *Log) FindSegmentStart(position ids.Position) ids.Position {
+	view := l.getSnapshot()
+	if position <= view.First.Position || len(view.segments) == 0 {
+		return view.First.Position
+	}
+	return view.findExtent(position).start.Position
+}
+
+// FindReleaseLimit returns the highest segment start before which every record
+// is below offset, or First. It does no I/O.
+func (l *Log) FindReleaseLimit(offset ids.Offset) ids.Position {
+	view := l.getSnapshot()
+	if index := findSegmentByOffset(view.segments, offset); index > 0 {
+		return view.segments[index].start.Position
+	}
+	return view.First.Position
+}
+
+// FindAgeLimit returns the highest segment start before which every record is
+// older than cutoff, or First. It does no I/O.
+func (l *Log) FindAgeLimit(cutoff time.Time) ids.Position {
+	view := l.getSnapshot()
+	limit := view.First.Position
+	// A linear search, because batch times go backward when a clock does.
+	for _, next := range view.segments[min(1, len(view.segments)):] {
+		if !time.Unix(0, next.previousUnixNano).Before(cutoff) {
+			break
+		}
+		limit = next.start.Position
+	}
+	return limit
+}

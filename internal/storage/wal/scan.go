@@ -1,0 +1,156 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+const (
+	scanWindowBytes = 1 << 20
+	// Offsets of the two header fields that identify a batch among other bytes.
+	headerPositionOffset = 24
+	headerVersionOffset  = 48
+)
+
+// scanner reads one segment file sequentially, and finds the valid batches
+// that follow invalid bytes. A missing file reads as an empty one.
+type scanner struct {
+	segment
+	file vfs.File
+	// fileEnd is the position of the end of the file.
+	fileEnd     ids.Position
+	window      []byte
+	windowStart ids.Position
+	// err is the first read error. Reads after it return nothing.
+	err error
+}
+
+// withScanner calls use with a scanner of source, and returns any read error.
+func withScanner(fileSystem vfs.FS, directory string, source segment, use func(*scanner)) error {
+	s := &scanner{segment: source, fileEnd: source.start.Position}
+	var err error
+	s.file, err = fileSystem.Open(filepath.Join(directory, source.formatName()), vfs.ReadOnly)
+	if errors.Is(err, fs.ErrNotExist) {
+		use(s)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	size, err := s.file.GetSize()
+	if err == nil {
+		s.fileEnd += ids.Position(size)
+		use(s)
+	}
+	return errors.Join(err, s.err, s.file.Close())
+}
+
+// peek returns at least minBytes at position, or nil if the file ends sooner.
+// The result is valid until the next call.
+func (s *scanner) peek(position ids.Position, minBytes int) []byte {
+	if s.err != nil || position > s.fileEnd || ids.Position(minBytes) > s.fileEnd-position {
+		return nil
+	}
+	if position < s.windowStart || position+ids.Position(minBytes) > s.windowStart+ids.Position(len(s.window)) {
+		length := max(minBytes, int(min(s.fileEnd-position, scanWindowBytes)))
+		s.window, s.windowStart = slices.Grow(s.window[:0], length)[:length], position
+		if s.err = readPadded(s.file, s.window, s.getFileOffset(position)); s.err != nil {
+			return nil
+		}
+	}
+	return s.window[position-s.windowStart:]
+}
+
+// readBatch returns the verified batch at position, if it ends by limit.
+func (s *scanner) readBatch(position, limit ids.Position) (record.Batch, bool) {
+	header, err := record.ParseHeader(s.peek(position, record.HeaderSize))
+	if err != nil || header.Start.Position != position || ids.Position(header.Length) > limit-position ||
+		position == s.start.Position && header.Start != s.start {
+		return record.Batch{}, false
+	}
+	batch, err := record.Parse(s.peek(position, header.Length))
+	return batch, err == nil && batch.Verify() == nil
+}
+
+// findHeader returns the first position in [from, limit) at which a header
+// carries its own position, or limit.
+func (s *scanner) findHeader(from, limit ids.Position) ids.Position {
+	for from < limit {
+		data := s.peek(from, record.HeaderSize)
+		if data == nil {
+			break
+		}
+		candidates := data[headerVersionOffset:][:len(data)-record.HeaderSize+1]
+		skipped := bytes.IndexByte(candidates, record.FormatVersion)
+		if skipped < 0 {
+			from += ids.Position(len(candidates))
+			continue
+		}
+		from += ids.Position(skipped)
+		if ids.Position(binary.LittleEndian.Uint64(data[skipped+headerPositionOffset:])) == from {
+			return min(from, limit)
+		}
+		from++
+	}
+	return limit
+}
+
+// findBatch returns the position of the first valid batch in [from, limit), or limit.
+func (s *scanner) findBatch(from, limit ids.Position) ids.Position {
+	for from = s.findHeader(from, limit); from < limit; from = s.findHeader(from+1, limit) {
+		if _, ok := s.readBatch(from, limit); ok {
+			break
+		}
+	}
+	return from
+}
+
+// scan visits the valid batches that end by limit, and returns where the log
+// ends. Invalid bytes before durableEnd are damage; later ones end the log.
+func (s *scanner) scan(durableEnd, limit ids.Position, visit func(record.Batch)) (end ids.Position, damage []Range) {
+	var previous State
+	isChained := false
+	for end = s.start.Position; end < limit; {
+		batch, ok := s.readBatch(end, limit)
+		if ok && (!isChained || previous.checkSuccessor(batch.Header) == nil) {
+			visit(batch)
+			previous.advance(batch.Header)
+			end, isChained = previous.End.Position, true
+			continue
+		}
+		if end >= durableEnd {
+			break
+		}
+		next := s.findBatch(end+1, durableEnd)
+		damage = append(damage, Range{end, next})
+		end, isChained = next, false
+	}
+	return end, damage
+}
+
+// scanTail is scan for the last segment, whose end is unknown. Its first batch
+// was durable before the file was renamed, so if that batch is invalid and
+// valid ones follow, it is damaged whatever the hint says.
+func (s *scanner) scanTail(saved, limit ids.Position, visit func(record.Batch)) (end ids.Position, damage []Range) {
+	if first := s.findBatch(s.start.Position, limit); first < limit {
+		saved = max(saved, first)
+	}
+	return s.scan(saved, limit, visit)
+}
+
+// findStaleEnd returns the end of the last header at or after from, or from.
+func (s *scanner) findStaleEnd(from ids.Position) ids.Position {
+	staleEnd := from
+	for from = s.findHeader(from, s.fileEnd); from < s.fileEnd; from = s.findHeader(from+1, s.fileEnd) {
+		staleEnd = from + record.HeaderSize
+	}
+	return staleEnd
+}

@@ -1,0 +1,185 @@
+package wal
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+func TestFlushOverwritesPreparedFiles(t *testing.T) {
+	t.Parallel()
+	for _, isReleasing := range []bool{false, true} {
+		log := newTestLog(t, 1, 8, 8000)
+		flushPrepared := func(batches []byte) {
+			maintainUntilIdle(t, log.Log)
+			usedBytes := log.memory.GetUsedBytes()
+			calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, batches) })
+			require.Equal(t, "files opened by Flush", calls[vfs.OperationOpen], 0)
+			require.Equal(t, "bytes allocated by Flush", log.memory.GetUsedBytes()-usedBytes, 0)
+		}
+		for segmentIndex := range 8 {
+			for range 30 {
+				flushPrepared(log.addRecords(8000))
+			}
+			flushPrepared(log.addCheckpoint())
+			if isReleasing {
+				log.Release(noLimit)
+				calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
+				if segmentIndex > 1 && calls[vfs.OperationWrite] > 2 {
+					t.Fatalf("Maintain made %d writes although it could recycle, expected only the hint's 2", calls[vfs.OperationWrite])
+				}
+			}
+		}
+	}
+}
+
+func TestIdleLogStaysSmall(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 3, 100)
+	maintainUntilIdle(t, log.Log)
+	if usedBytes := log.memory.GetUsedBytes(); usedBytes > 16<<10 {
+		t.Fatalf("the log uses %d bytes, expected at most 16 KiB", usedBytes)
+	}
+	calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
+	require.Equal(t, "calls of an idle Maintain", calls, map[vfs.Operation]int{vfs.OperationGetFreeBytes: 1})
+}
+
+func TestReleaseIsPacedAndReturnsSpace(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 500, 1, 4000)
+	maintainUntilIdle(t, log.Log)
+	freeBytes := log.GetFreeBytes()
+	calls := countCalls(log.memory, func() { log.Release(noLimit) })
+	require.Equal(t, "calls of Release", len(calls), 0)
+	require.Equal(t, "bytes freed by Release", log.GetFreeBytes()-freeBytes, int64(log.GetState().First.Position))
+
+	calls = countCalls(log.memory, func() {
+		more, err := log.Maintain()
+		require.NoError(t, err)
+		require.Equal(t, "more", more, true)
+	})
+	require.Equal(t, "files removed or recycled in one step", calls[vfs.OperationRemove]+calls[vfs.OperationRename], maxDeletedFiles)
+
+	log.crashAndOpen(t)
+	log.firstIndex = len(log.batches) - 2
+	requireContent(t, log.Log, log.history)
+	maintainUntilIdle(t, log.Log)
+	names, err := log.memory.List(log.directory)
+	require.NoError(t, err)
+	if len(names) > 2+maxSpareCount {
+		t.Fatalf("files are %s, expected a segment, the hint and spares", strings.Join(names, ", "))
+	}
+}
+
+func TestFullVolumeIsRetryable(t *testing.T) {
+	t.Parallel()
+	for _, batchCount := range []int{0, 1} { // The next write extends a segment, or starts one.
+		log := newTestLog(t, 4, 4, 8000)
+		durable := log.GetState().Durable
+		log.memory.SetCapacity(log.memory.GetUsedBytes() + 5000)
+		require.NoError(t, log.Append(append(log.addSegments(batchCount, 0, 0), log.addRecords(40_000)...)))
+		for range 3 {
+			require.ErrorIs(t, log.Flush(), ErrNoSpace)
+		}
+		_, err := log.Quarantine(log.getPoint(2), "full")
+		require.ErrorIs(t, err, ErrNoSpace)
+		require.NoError(t, log.RecordSaved(log.getEnd()))
+		require.Equal(t, "hint", log.GetSaved(), durable)
+		maintainUntilIdle(t, log.Log)
+		if freeBytes := log.GetFreeBytes(); freeBytes > 0 {
+			t.Fatalf("%d bytes are free, expected none", freeBytes)
+		}
+
+		log.Release(durable.Position)
+		log.firstIndex = 15
+		maintainUntilIdle(t, log.Log)
+		require.NoError(t, log.Flush())
+		log.crashAndOpen(t)
+		requireContent(t, log.Log, log.history)
+	}
+}
+
+func TestFullVolumeCanBeOpenedAndTruncated(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 2, 4, 8000)
+	expected := log.clone()
+	log.memory.SetCapacity(log.memory.GetUsedBytes() + 5000)
+	require.NoError(t, log.Append(append(log.addRecords(10), log.addRecords(40_000)...)))
+	require.ErrorIs(t, log.Flush(), ErrNoSpace)
+	require.NoError(t, log.Truncate(expected.getEnd()))
+	log.memory.Kill()
+	requireContent(t, openLog(t, log.memory), expected)
+}
+
+func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	const capacityBytes, reserveBytes = 4 << 20, 1 << 20
+	memory, expected := vfs.NewMemory(0), &history{}
+	memory.SetCapacity(capacityBytes)
+	log, err := Open(Options{FS: memory, Directory: testDirectory, ReserveBytes: reserveBytes})
+	require.NoError(t, err)
+	for index := 0; log.GetFreeBytes() > 0; index++ {
+		if index%50 == 0 {
+			appendAndFlush(t, log, expected.addCheckpoint())
+		}
+		appendAndFlush(t, log, expected.addRecords(8000))
+		maintainUntilIdle(t, log)
+	}
+	const toleranceBytes = 64 << 10
+	if storedBytes := expected.getEnd().Position; storedBytes < capacityBytes-reserveBytes-toleranceBytes {
+		t.Fatalf("the log was full after %d bytes, expected about %d", storedBytes, capacityBytes-reserveBytes)
+	}
+	if freeBytes := capacityBytes - memory.GetUsedBytes(); freeBytes < reserveBytes-toleranceBytes {
+		t.Fatalf("the volume has %d free bytes, expected about %d", freeBytes, reserveBytes)
+	}
+}
+
+func TestLargeFileIsDeletedInSteps(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 3, maxDeletedBytes-1000)
+	require.NoError(t, log.Truncate(log.getPoint(0)))
+	for range 3 {
+		usedBytes := log.memory.GetUsedBytes()
+		_, err := log.Maintain()
+		require.NoError(t, err)
+		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
+	}
+	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
+}
+
+// syncRecorder notes the open files that are synced.
+type syncRecorder struct {
+	vfs.FS
+	synced map[vfs.File]bool
+}
+
+type recordedFile struct {
+	vfs.File
+	recorder *syncRecorder
+}
+
+func (r *syncRecorder) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := r.FS.Open(path, mode)
+	return &recordedFile{file, r}, err
+}
+
+func (f *recordedFile) Sync() error {
+	f.recorder.synced[f] = true
+	return f.File.Sync()
+}
+
+func TestMaintenanceCannotTakeTheErrorReportOfAFlush(t *testing.T) {
+	t.Parallel()
+	source := newTestLog(t, 0, 0, 0)
+	require.NoError(t, source.Close())
+	recorder := &syncRecorder{FS: source.memory, synced: map[vfs.File]bool{}}
+	log := openLog(t, recorder)
+	appendAndFlush(t, log, source.addSegments(1, 8, 16<<10))
+	size := log.writer.file.size.Load()
+	clear(recorder.synced)
+	maintainUntilIdle(t, log)
+	require.Equal(t, "the segment was extended", log.writer.file.size.Load() > size, true)
+	require.Equal(t, "the flush's open file was synced", recorder.synced[log.writer.file.File], false)
+}

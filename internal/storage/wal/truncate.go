@@ -1,0 +1,198 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// truncation says which segment files to remove, and where to.
+type truncation struct {
+	// first is the first retained position. Files before it are released.
+	first ids.Position
+	// end is the new end of the log, or zero to empty it.
+	end ids.Position
+	// quarantineName is the directory that receives the files, if any.
+	quarantineName string
+}
+
+// Truncate durably removes the log from to onward, after any Flush in
+// progress. If to is not after First, the log becomes empty. A crash leaves a
+// prefix of the old log that includes everything durable before to.
+func (l *Log) Truncate(to ids.Point) error {
+	defer l.excludeWriters()()
+	return l.truncateLocked(to, "")
+}
+
+func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
+	view := l.getSnapshot()
+	switch {
+	case view.failure != nil || to == view.End && len(view.segments) > 0:
+		return view.failure
+	case len(view.segments) == 0:
+		return nil
+	case to.Position <= view.First.Position:
+		return l.failTruncation(l.emptyLog(quarantineName))
+	}
+	checksum, err := l.findChecksum(&view, to)
+	if err != nil {
+		return fmt.Errorf("truncate the log: %w", err)
+	}
+	last := view.findExtent(to.Position - 1)
+	lastIndex, err := l.loadIndex(&view, last)
+	if err != nil {
+		return fmt.Errorf("truncate the log: %w", err)
+	}
+	lastIndex.truncate(to.Position)
+	if !l.truncateMemory(to, checksum, lastIndex) {
+		return l.failTruncation(l.emptyLog(quarantineName))
+	}
+	next := l.hint
+	if next.saved.Position > to.Position {
+		next.describeSaved(&view, to, checksum)
+	}
+	next.truncation = truncation{view.First.Position, to.Position, quarantineName}
+	return l.failTruncation(l.truncateFiles(last, next))
+}
+
+// failTruncation makes any error final, since memory and disk now disagree.
+func (l *Log) failTruncation(err error) error {
+	if err == nil {
+		return nil
+	}
+	return l.recordFailure(errors.New("truncate the log: " + err.Error()))
+}
+
+// truncateMemory runs before the files change, so that no reader sees them
+// change. It returns false if a concurrent Release has passed to.
+func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *index) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if to.Position <= l.state.First.Position {
+		return false
+	}
+	l.generation++
+	l.segments = slices.Clip(l.segments[:countSegmentsBefore(l.segments, to.Position)])
+	l.indexes = append(slices.DeleteFunc(l.indexes, func(open *index) bool {
+		return open.points[0].Position >= lastIndex.points[0].Position
+	}), lastIndex)
+	l.cache.truncate(to.Position)
+	l.damage = subtractRange(l.damage, Range{to.Position, noLimit})
+	l.state.End, l.state.LastChecksum, l.state.LastCheckpoint = to, checksum, lastIndex.points[0]
+	l.state.Terms = selectTermsBefore(l.state.Terms, to.Position)
+	if to.Position < l.state.Durable.Position {
+		l.state.Durable = to
+	}
+	return true
+}
+
+// truncateFiles ends the stored log at next.truncation.end, inside last.
+func (l *Log) truncateFiles(last extent, next hint) error {
+	writer, end := l.writer, next.truncation.end
+	if writer == nil || writer.attemptedEnd <= end {
+		return nil
+	}
+	staleEnd := writer.attemptedEnd
+	if next.isTruncating = writer.start.Position >= end; next.isTruncating {
+		staleEnd = last.end.Position
+	} else {
+		last.segment, next.truncation = writer.segment, truncation{}
+	}
+	if next.isTruncating || next.saved != l.hint.saved {
+		if err := l.storeHint(next); err != nil {
+			return err
+		}
+	}
+	if err := l.applyTruncation(); err != nil {
+		return err
+	}
+	err := updateFile(l.fs, l.getPath(last.segment), func(file vfs.File) error {
+		size, err := file.GetSize()
+		if err != nil {
+			return err
+		}
+		return writeZeros(file, last.getFileOffset(end), min(size, last.getFileOffset(staleEnd)))
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.resumeWriter(last.segment, min(end, writer.end), end); err != nil {
+		return err
+	}
+	return l.finishTruncation()
+}
+
+func (l *Log) emptyLog(quarantineName string) error {
+	l.mutex.Lock()
+	first := l.state.First.Position
+	l.generation++
+	l.state, l.segments, l.indexes, l.damage, l.termsInferred = State{}, nil, nil, nil, false
+	l.cache.reset(0)
+	l.mutex.Unlock()
+	// The log may restart at any position, even one that a spare once held.
+	if err := errors.Join(l.replaceWriter(nil), l.discardSpares()); err != nil {
+		return err
+	}
+	return l.emptyDirectory(truncation{first: first, quarantineName: quarantineName})
+}
+
+// emptyDirectory removes every segment file, released ones included.
+func (l *Log) emptyDirectory(removal truncation) error {
+	l.forgetReleased()
+	if err := l.storeHint(hint{isTruncating: true, truncation: removal}); err != nil {
+		return err
+	}
+	if err := l.applyTruncation(); err != nil {
+		return err
+	}
+	return l.finishTruncation()
+}
+
+// applyTruncation removes the files of the truncation in the hint, if any.
+func (l *Log) applyTruncation() error {
+	if !l.hint.isTruncating {
+		return nil
+	}
+	segments, _, err := listFiles(l.fs, l.directory)
+	if err == nil {
+		_, err = l.removeTruncatedFiles(segments, l.hint.truncation)
+	}
+	return err
+}
+
+// removeTruncatedFiles only renames, because deleting a large file is slow. It
+// returns the segments that remain.
+func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]segment, error) {
+	keptCount := countSegmentsBefore(segments, removal.end)
+	quarantine := l.getQuarantinePath(removal.quarantineName)
+	for index, removed := range segments[keptCount:] {
+		path := filepath.Join(quarantine, removed.formatName())
+		if removal.quarantineName == "" || removed.start.Position < removal.first {
+			path = l.reserveSparePath()
+			l.addGarbage(path, estimateFileBytes(segments, keptCount+index))
+		}
+		if err := l.fs.Rename(l.getPath(removed), path); err != nil {
+			return nil, err
+		}
+	}
+	if removal.quarantineName != "" {
+		if err := l.fs.SyncDirectory(quarantine); err != nil {
+			return nil, err
+		}
+	}
+	return segments[:keptCount], l.fs.SyncDirectory(l.directory)
+}
+
+func (l *Log) finishTruncation() error {
+	if !l.hint.isTruncating {
+		return nil
+	}
+	next := l.hint
+	next.isTruncating, next.truncation = false, truncation{}
+	return l.storeHint(next)
+}
