@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -60,6 +61,52 @@ func (s *search) applyProbe(known probe) {
 	}
 }
 
+// startsAtOrBefore reports whether the archive includes the start of a segment's section.
+func (a *archive) startsAtOrBefore(segment Position) bool {
+	order := segment.compare(a.first.getSegment())
+	return order > 0 || order == 0 && a.first.kind == kindSection
+}
+
+// extendStart moves the archive's start to that of a node with a longer history
+// window: in the source's site if it has one, and otherwise in any site. The
+// error matches client.ErrReleased if no reachable node has an earlier record.
+func (a *archive) extendStart(ctx context.Context) error {
+	if a.firstOffset == 0 {
+		return client.ErrReleased
+	}
+	extended := *a
+	node, err := extended.findHolder(ctx, a.firstOffset-1)
+	if errors.Is(err, client.ErrReleased) && a.source.Site != "" {
+		extended.source.Site = ""
+		node, err = extended.findHolder(ctx, a.firstOffset-1)
+	}
+	if err != nil {
+		return err
+	}
+	holder := extended
+	holder.source.Node, holder.source.Site = node, ""
+	reader := holder.newReader(nil, 1)
+	defer reader.Close()
+	record, err := reader.Next(ctx)
+	if err != nil {
+		return err
+	}
+	if extended.first, err = parseChunkCopy(record); err != nil {
+		return err
+	}
+	extended.firstOffset = record.Offset
+	*a = extended
+	return nil
+}
+
+// findHolder returns the name of a node of the source that has the record at offset.
+func (a *archive) findHolder(ctx context.Context, offset client.Offset) (string, error) {
+	reader := a.newReader(&offset, 1)
+	defer reader.Close()
+	_, err := reader.Next(ctx)
+	return reader.GetNode(), err
+}
+
 // findSection returns the offset of the section that holds position. If the log
 // has none, it returns false and the offset at which that section would be. It
 // fails if the section is no longer whole.
@@ -68,9 +115,14 @@ func (s *search) applyProbe(known probe) {
 // bisects, which bounds their number.
 func (a *archive) findSection(ctx context.Context, position Position) (client.Offset, bool, error) {
 	target := Position{Timeline: position.Timeline, LSN: a.getSegmentStart(position.LSN)}
-	if order := target.compare(a.first.getSegment()); order < 0 || order == 0 && a.first.kind != kindSection {
-		return 0, false, fmt.Errorf("WAL at %s was released or never received: the log starts at %s", position, a.first.Position)
-	} else if order == 0 {
+	for !a.startsAtOrBefore(target) {
+		if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
+			return 0, false, fmt.Errorf("WAL at %s was released or never received: the oldest on a reachable node is at %s", position, a.first.Position)
+		} else if err != nil {
+			return 0, false, err
+		}
+	}
+	if target == a.first.getSegment() {
 		return a.firstOffset, true, nil
 	}
 	s := search{target: target, low: a.firstOffset, high: a.endOffset, lowLSN: a.first.LSN, highLSN: a.last.getEnd().LSN}

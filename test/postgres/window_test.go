@@ -1,0 +1,52 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestPostgresRestoreFindsWALInALongerWindow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 12 << 20))", "INSERT INTO commits VALUES (1)")
+
+	// The WAL is copied as plain records to a cluster whose windows then release it.
+	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 3}, {Name: "west", NodeCount: 3}})
+	description.Policy.SegmentBytes, description.Policy.History.Bytes = 1<<20, 2<<20
+	windowed := &fixture{installation: newInstallation(t), cluster: clustertest.Start(t, description)}
+	windowed.installRestoreCommand(windowed.cluster.GetContextPath())
+	windowed.cluster.MustRun("", "standby", "set", "west-1", "history", "1GiB", "--yes", "--wait")
+	windowed.cluster.MustRun("", "standby", "set", "west-2", "history", "6MiB", "--yes", "--wait")
+	reader, writer := f.cluster.NewClient().NewReader(client.ReadOptions{}), windowed.cluster.NewClient()
+	defer reader.Close()
+	for record, err := reader.Next(t.Context()); !errors.Is(err, io.EOF); record, err = reader.Next(t.Context()) {
+		require.NoError(t, err)
+		_, err = writer.AppendAt(t.Context(), record.Offset, record.Data)
+		require.NoError(t, err)
+	}
+	for _, node := range []string{"main-1", "main-2", "main-3", "west-2", "west-3"} {
+		clustertest.WaitUntil(t, func() error {
+			if result := windowed.cluster.Run("", "read", "--node", node, "--from", "0", "--count", "1", "--json"); result.Status != 3 {
+				return fmt.Errorf("%s has not released offset 0: %v", node, result)
+			}
+			return nil
+		})
+	}
+
+	for index, flags := range []string{"--site west", "--site main", ""} {
+		name := fmt.Sprint("restored-", index)
+		f.copyDirectory("backup", name, "recovery.signal")
+		expectCommits(f.startServer(name, "restore_command="+windowed.formatRestoreCommand(flags)).awaitWritable(), 1)
+	}
+	f.copyDirectory("backup", "one-node", "recovery.signal")
+	f.startServer("one-node", "restore_command="+windowed.formatRestoreCommand("--node west-2")).expectFailure("was released")
+}
