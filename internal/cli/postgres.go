@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
@@ -21,18 +22,19 @@ func newPostgresCommand() *cobra.Command {
 }
 
 func newPostgresReceiveCommand() *cobra.Command {
-	var options postgres.ReceiveOptions
+	options := postgres.ReceiveOptions{AsyncTimeout: time.Minute}
 	command := &cobra.Command{
 		Use:   "receive",
 		Short: "Stream WAL into the log, as a synchronous standby",
 		Long: `Stream a database's physical WAL into the log until interrupted.
 
-A position is reported to PostgreSQL only once it is saved. With the application
-name in synchronous_standby_names, a COMMIT that returns is therefore saved.
+A position is reported to PostgreSQL only once it is saved, so a COMMIT that waits
+for the receiver is saved when it returns. If synchronous_standby_names or
+synchronous_commit lets commits return without it, the receiver says so, and
+fails after --async-timeout. It attaches to the first primary among the DSN's hosts.
 The receiver keeps no state: restart it anywhere, or run a second as a spare.
 It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 		Example: `  epochlog postgres receive --dsn "host=db1 user=replicator"`,
-		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logClient, err := openClient(command)
 			if err != nil {
@@ -43,12 +45,31 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 			return postgres.Receive(command.Context(), logClient, options)
 		},
 	}
+	hideDSNInUsageErrors(command)
 	flags := command.Flags()
 	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string`; PGHOST, PGUSER, ~/.pgpass and the like also apply")
 	flags.StringVar(&options.Slot, "slot", "epochlog", "physical replication slot, created if missing")
 	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
 	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a timeline that abandons transactions in the log, as after point-in-time recovery")
+	flags.Var((*units.Duration)(&options.AsyncTimeout), "async-timeout", "fail when commits have not had to wait for the receiver for this long; 0 never fails")
 	return command
+}
+
+// hideDSNInUsageErrors makes a command take no arguments, and replaces the usage
+// errors that quote the command line, which may hold a password.
+func hideDSNInUsageErrors(command *cobra.Command) {
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 {
+			return fmt.Errorf("%d arguments, expected none; pass the connection string in quotes, after --dsn", len(arguments))
+		}
+		return nil
+	}
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
+			return fmt.Errorf("unknown shorthand flag -%s; flags start with two dashes", unknown.GetSpecifiedName())
+		}
+		return err
+	})
 }
 
 func newPostgresTrimCommand() *cobra.Command {

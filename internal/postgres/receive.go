@@ -11,11 +11,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -42,9 +44,8 @@ const (
 )
 
 var (
-	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
-	// errServerBehind is final for a primary. A standby may still catch up.
-	errServerBehind = errors.New("the log is ahead of the server")
+	slotPattern     = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+	errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismatch)
 )
 
 // ReceiveOptions configures Receive.
@@ -57,7 +58,10 @@ type ReceiveOptions struct {
 	ApplicationName string
 	// AllowFork follows a timeline that abandons WAL records in the log.
 	AllowFork bool
-	Logger    *slog.Logger
+	// AsyncTimeout, if positive, is how long the server may let commits return
+	// without waiting for the receiver before Receive fails.
+	AsyncTimeout time.Duration
+	Logger       *slog.Logger
 }
 
 // receiver is the state of one call of Receive.
@@ -69,6 +73,10 @@ type receiver struct {
 	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
 	// The next session may reach another server, whose slot of that name must stay.
 	invalidatedAt string
+	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
+	asyncSince time.Time
+	// serverTimeout is the time.Duration of the latest settings.
+	serverTimeout atomic.Int64
 }
 
 // Receive streams a database's WAL into the log until ctx ends, and reports a
@@ -79,7 +87,7 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 	if !slotPattern.MatchString(options.Slot) {
 		return fmt.Errorf("slot name is %q, expected 1 to 63 lowercase letters, digits or underscores", options.Slot)
 	}
-	config, err := pgconn.ParseConfig(options.DSN)
+	config, err := ParseDSN(options.DSN)
 	if err != nil {
 		return err
 	}
@@ -121,7 +129,7 @@ func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
 
 func isPermanent(err error) bool {
 	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
-		errors.Is(err, ErrMismatch) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
+		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
 }
 
 // hasSQLState reports whether err is PostgreSQL's, with one of the codes or classes.
@@ -132,15 +140,23 @@ func hasSQLState(err error, prefixes ...string) bool {
 
 // runSession streams on one connection. It returns nil at a timeline's end.
 func (r *receiver) runSession(ctx context.Context) error {
-	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
-	conn, err := pgconn.ConnectConfig(setupCtx, r.config)
+	conn, err := pgconn.ConnectConfig(ctx, r.config)
 	if err != nil {
 		return err
 	}
 	defer conn.Conn().Close()
-	start, err := r.findStart(setupCtx, &server{conn: conn})
+	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	source := &server{conn: conn}
+	start, err := r.findStart(setupCtx, source)
 	if err != nil {
+		return err
+	}
+	current, err := source.readSettings(setupCtx)
+	if err != nil {
+		return err
+	}
+	if err := r.applySettings(current); err != nil {
 		return err
 	}
 	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
@@ -149,12 +165,25 @@ func (r *receiver) runSession(ctx context.Context) error {
 		r.invalidatedAt = conn.Conn().RemoteAddr().String()
 	} else if err == nil {
 		r.options.Logger.Info("streaming WAL", "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
-		err = streamWAL(ctx, conn, r.client, start)
+		err = r.streamWhileSynchronous(ctx, conn, start)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, start.next, err)
 	}
 	return err
+}
+
+// streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
+func (r *receiver) streamWhileSynchronous(ctx context.Context, conn *pgconn.PgConn, start cursor) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.watchSettings(ctx) })
+	group.Go(func() error {
+		defer cancel()
+		return r.streamWAL(ctx, conn, start)
+	})
+	return group.Wait()
 }
 
 // quoteSlot allows a name that starts with a digit or is a keyword.
@@ -189,9 +218,5 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 	if isEmpty {
 		return planStart(a.endOffset, source), nil
 	}
-	start, err := planResume(ctx, a, source, r.options.AllowFork)
-	if errors.Is(err, errServerBehind) && source.conn.ParameterStatus("in_hot_standby") != "on" {
-		err = fmt.Errorf("%w: %w", ErrMismatch, err)
-	}
-	return start, err
+	return planResume(ctx, a, source, r.options.AllowFork)
 }

@@ -65,12 +65,20 @@ func (s *server) queryRow(ctx context.Context, command string, columnCount int) 
 	return results[0].Rows[0], nil
 }
 
-func (s *server) showBytes(ctx context.Context, setting string) (LSN, error) {
+func (s *server) showSetting(ctx context.Context, setting string) (string, error) {
 	row, err := s.queryRow(ctx, "SHOW "+setting, 1)
+	if err != nil {
+		return "", err
+	}
+	return string(row[0]), nil
+}
+
+func (s *server) showBytes(ctx context.Context, setting string) (LSN, error) {
+	value, err := s.showSetting(ctx, setting)
 	if err != nil {
 		return 0, err
 	}
-	size, err := units.ParseBytes(binaryUnits.Replace(string(row[0])))
+	size, err := units.ParseBytes(binaryUnits.Replace(value))
 	return LSN(size), err
 }
 

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -16,13 +18,16 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
-	// statusInterval keeps wal_sender_timeout from expiring while the log stalls.
-	statusInterval = time.Second
-	// serverTimeout is how long the server may leave those reports unanswered.
-	serverTimeout = time.Minute
+	// maxStatusInterval spaces the reports that keep each end from timing out the other.
+	maxStatusInterval = time.Second
+	// logStallTimeout is how long the log may save none of the pending WAL before
+	// the receiver disconnects. A walsender that stops waits, without a timeout,
+	// for the flush of all that it sent, and PostgreSQL's shutdown waits for it.
+	logStallTimeout = 5 * time.Second
 	// postgresEpochMicroseconds is 2000-01-01 in Unix time.
 	postgresEpochMicroseconds = 946_684_800_000_000
 )
@@ -35,6 +40,11 @@ type stream struct {
 	conn     net.Conn
 	pipeline *client.Pipeline
 	buffer   []byte
+	logger   *slog.Logger
+	// serverTimeout holds the time.Duration for which the server may be silent.
+	serverTimeout *atomic.Int64
+	// pendingCount is the number of appends without a result.
+	pendingCount atomic.Int64
 
 	mutex sync.Mutex
 	// saved is the LSN to report, or 0, which PostgreSQL takes as none.
@@ -43,7 +53,9 @@ type stream struct {
 }
 
 // streamWAL returns nil when the server has sent a whole timeline, or stops.
-func streamWAL(ctx context.Context, conn *pgconn.PgConn, logClient *client.Client, start cursor) error {
+// It first waits for the results of its appends, so a receiver that left the
+// server because the log stalled stays away until the log saves again.
+func (r *receiver) streamWAL(ctx context.Context, conn *pgconn.PgConn, start cursor) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
 	hijacked, err := conn.Hijack()
 	if err != nil {
@@ -51,7 +63,7 @@ func streamWAL(ctx context.Context, conn *pgconn.PgConn, logClient *client.Clien
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: logClient.NewPipeline(ctx)}
+	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: r.client.NewPipeline(ctx), logger: r.options.Logger, serverTimeout: &r.serverTimeout}
 	context.AfterFunc(ctx, func() { s.conn.Close() })
 	if s.hasPrefix && len(s.overlap) == 0 {
 		s.reportSaved(s.next.LSN, false)
@@ -61,13 +73,17 @@ func streamWAL(ctx context.Context, conn *pgconn.PgConn, logClient *client.Clien
 	return cmp.Or(s.pipeline.Close(), err)
 }
 
+func (s *stream) getServerTimeout() time.Duration { return time.Duration(s.serverTimeout.Load()) }
+
 func (s *stream) receive(frontend *pgproto3.Frontend) error {
 	for {
-		if err := s.conn.SetReadDeadline(time.Now().Add(serverTimeout)); err != nil {
+		if err := s.conn.SetReadDeadline(time.Now().Add(s.getServerTimeout())); err != nil {
 			return err
 		}
 		received, err := frontend.Receive()
-		if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return fmt.Errorf("PostgreSQL sent nothing for %s, its wal_sender_timeout", s.getServerTimeout())
+		} else if err != nil {
 			return fmt.Errorf("receive from PostgreSQL: %w", err)
 		}
 		switch message := received.(type) {
@@ -92,11 +108,9 @@ func (s *stream) handleCopyData(data []byte) error {
 		}
 		return s.appendWAL(message.WALStart, message.WALData)
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
-		message, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
-		if err == nil && message.ReplyRequested {
-			s.reportSaved(0, false)
-		}
-		return err
+		// The next report answers it. A stopping walsender repeats its request
+		// after each reply, so replying at once would make both ends spin.
+		return nil
 	default:
 		return errors.New("PostgreSQL sent an unknown replication message")
 	}
@@ -116,7 +130,9 @@ func (s *stream) appendWAL(lsn LSN, data []byte) error {
 		var records [][]byte
 		records, data = s.advance(&s.buffer, data)
 		end := s.next.LSN
+		s.pendingCount.Add(1)
 		err := s.pipeline.AppendAt(expectedOffset, func(_ client.Offset, err error) {
+			s.pendingCount.Add(-1)
 			if err == nil {
 				s.reportSaved(end, false)
 			} else {
@@ -130,37 +146,39 @@ func (s *stream) appendWAL(lsn LSN, data []byte) error {
 	return nil
 }
 
+// reportPeriodically runs until ctx ends, or closes the connection if the log stalls.
 func (s *stream) reportPeriodically(ctx context.Context) {
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			s.reportSaved(0, true)
-		case <-ctx.Done():
+	for lastSaved, lastProgress := LSN(0), time.Now(); ctx.Err() == nil; {
+		if saved := s.reportSaved(0, true); saved > lastSaved || s.pendingCount.Load() == 0 {
+			lastSaved, lastProgress = saved, time.Now()
+		} else if time.Since(lastProgress) >= logStallTimeout {
+			s.logger.Warn("the log saves no WAL; disconnecting from PostgreSQL until it does", "timeout", logStallTimeout, "saved_lsn", saved)
+			s.conn.Close()
 			return
 		}
+		wait.Sleep(ctx, min(maxStatusInterval, s.getServerTimeout()/4))
 	}
 }
 
-// reportSaved raises the saved LSN to at least lsn, and sends it as the written,
-// flushed and applied position, so that no synchronous_commit level is told of
-// WAL that is not saved.
-func (s *stream) reportSaved(lsn LSN, requestReply bool) {
+// reportSaved raises the saved LSN to at least lsn, and sends it as the written
+// and flushed position, so that no synchronous_commit level is told of WAL that
+// is not saved. The applied position is none. It returns the saved LSN.
+func (s *stream) reportSaved(lsn LSN, requestReply bool) LSN {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.saved = max(s.saved, lsn)
 	now := time.Now()
 	status := append(make([]byte, 0, 34), pglogrepl.StandbyStatusUpdateByteID)
-	for _, field := range [...]uint64{uint64(s.saved), uint64(s.saved), uint64(s.saved), uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
+	for _, field := range [...]uint64{uint64(s.saved), uint64(s.saved), 0, uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
 		status = binary.BigEndian.AppendUint64(status, field)
 	}
 	if status = append(status, 0); requestReply {
 		status[len(status)-1] = 1
 	}
 	s.report, _ = (&pgproto3.CopyData{Data: status}).Encode(s.report[:0]) // It fails only for a gigabyte.
-	_ = s.conn.SetWriteDeadline(now.Add(serverTimeout))                   // If it fails, so does the write.
+	_ = s.conn.SetWriteDeadline(now.Add(s.getServerTimeout()))            // If it fails, so does the write.
 	if _, err := s.conn.Write(s.report); errors.Is(err, os.ErrDeadlineExceeded) {
 		s.conn.Close() // After any other failure, receive reads the server's reason.
 	}
+	return s.saved
 }

@@ -110,13 +110,13 @@ func TestPostgresTimelines(t *testing.T) {
 	second.execute("INSERT INTO commits VALUES (3)")
 	receiver.stop(syscall.SIGTERM)
 
-	// The receiver follows a standby through its promotion. The standby has
+	// The receiver waits for a standby's promotion. The standby has
 	// seen an unrelated timeline 3, so it skips that number.
 	require.NoError(t, os.WriteFile(f.getPath("third", "pg_wal", "00000003.history"), []byte("1\t0/100000\tunrelated\n"), 0o600))
 	f.grantAccess(f.getPath("third"))
 	third := f.startServer("third", synchronousSetting, "recovery_target_timeline=current", "wal_keep_size=64MB")
 	receiver = f.startReceiver(third)
-	third.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE state = 'streaming'")
+	receiver.awaitOutput("the server is a standby")
 	second.stop(syscall.SIGINT)
 	third.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (4)")
 	third.awaitCondition("pg_walfile_name(pg_current_wal_lsn()) LIKE '00000004%'")
