@@ -60,6 +60,7 @@ type Core struct {
 	// leadership is set while this witness leads the Raft group.
 	leadership    *leadership
 	transferredAt time.Time
+	authority     authority
 
 	// announced is the configuration that reactToConfiguration last handled.
 	announced   *topology.Configuration
@@ -104,9 +105,9 @@ func (c *Core) Close() error {
 // ignores a message that is malformed or that the sender may not send.
 func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error {
 	return c.runEvent(now, func() {
-		if from.IsWitness && control.Witness != nil {
-			c.handleWitnessMessage(from.Endpoint, control.Witness)
-		} else if !from.IsWitness && c.group != nil {
+		if from.IsWitness {
+			c.handleWitnessControl(from, control)
+		} else if c.group != nil {
 			c.handleNodeMessage(from, control)
 		}
 	})
@@ -117,6 +118,7 @@ func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error 
 func (c *Core) Tick(now time.Time) error {
 	return c.runEvent(now, func() {
 		c.tickCount++
+		c.tickAuthority()
 		if c.restart != nil {
 			c.tickRestart()
 			return

@@ -39,8 +39,8 @@ type detector struct {
 	roundTrip   time.Duration
 }
 
-// getVerdict returns why the primary is unreachable, or "" if it is reachable.
-func (d *detector) getVerdict() string {
+// getUnreachableReason returns why the primary is unreachable, or "" if it is reachable.
+func (d *detector) getUnreachableReason() string {
 	switch {
 	case d.primary.Boot == "":
 		return "no primary has been appointed"
@@ -63,7 +63,7 @@ func (c *Core) getPrimaryMember() *topology.Member {
 
 // getPrimaryRoundTrip returns 0 unless the primary is reachable.
 func (c *Core) getPrimaryRoundTrip() time.Duration {
-	if c.detector.getVerdict() != "" {
+	if c.detector.getUnreachableReason() != "" {
 		return 0
 	}
 	return c.detector.roundTrip
@@ -109,13 +109,13 @@ func (c *Core) tickDetector() {
 		d.timedCount, d.timedAt = nonce.Count, c.now
 	}
 	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), &wire.Control{Probe: &wire.Probe{Nonce: nonce}})
-	c.publishVerdict(true)
+	c.publishSuspicion(true)
 }
 
 func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint) {
 	if endpoint == getMemberEndpoint(c.getPrimaryMember()) {
 		c.detector.refusalCount++
-		c.publishVerdict(false)
+		c.publishSuspicion(false)
 	}
 }
 
@@ -137,7 +137,7 @@ func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
 			d.recordRoundTrip(c.now.Sub(d.timedAt))
 		}
 	}
-	c.publishVerdict(false)
+	c.publishSuspicion(false)
 }
 
 // recordRoundTrip follows a lower sample at once and a higher one slowly, since
@@ -151,14 +151,14 @@ func (d *detector) recordRoundTrip(sample time.Duration) {
 	d.timedCount = 0
 }
 
-// publishVerdict tells the leader of a new suspicion, or of a lasting one if
+// publishSuspicion tells the leader of a new suspicion, or of a lasting one if
 // repeat is true.
-func (c *Core) publishVerdict(repeat bool) {
-	verdict := c.detector.getVerdict()
-	isSuspected := verdict != ""
+func (c *Core) publishSuspicion(repeat bool) {
+	reason := c.detector.getUnreachableReason()
+	isSuspected := reason != ""
 	changed := isSuspected != c.detector.wasSuspected
 	if c.detector.wasSuspected = isSuspected; changed {
-		c.logger.Info("the primary's reachability changed", "primary", c.getPrimaryMember().Name, "reachable", !isSuspected, "reason", verdict)
+		c.logger.Info("the primary's reachability changed", "primary", c.getPrimaryMember().Name, "reachable", !isSuspected, "reason", reason)
 		c.answerVoteRequest()
 	}
 	if isSuspected && (changed || repeat) {

@@ -20,11 +20,13 @@ const (
 )
 
 // electionTimer replaces Raft's own, which draws from crypto/rand and so could
-// not be replayed from a seed.
+// not be replayed from a seed. Only a leader ticks Raft.
 type electionTimer struct {
 	remainingTicks int
-	failureCount   int
-	isCandidate    bool
+	// leaseTicks is for how long this witness still refuses to vote against its leader.
+	leaseTicks   int
+	failureCount int
+	isCandidate  bool
 }
 
 // resetElectionTimer gives witnesses in the primary's site a head start.
@@ -42,14 +44,14 @@ func (c *Core) isInPrimarySite(id ids.WitnessID) bool {
 }
 
 func (c *Core) tickGroup() {
-	if c.detector.getVerdict() == "" {
+	if c.detector.getUnreachableReason() == "" {
 		c.recordFailure(c.compactLog())
 	}
 	if c.isLeader() {
 		c.group.node.Tick()
 		return
 	}
-	c.group.node.TickQuiesced() // Expires the leader's lease, but starts no election.
+	c.group.election.leaseTicks--
 	if c.group.election.remainingTicks--; c.group.election.remainingTicks <= 0 {
 		c.resetElectionTimer(preVoteTicks)
 		// Campaign never fails. It does nothing on a learner or a removed witness.
@@ -65,6 +67,16 @@ func (c *Core) observeRaftMessage(received *raftpb.Message) {
 	fromCandidate := received.GetType() == raftpb.MsgVote && status.GetVote() == sender
 	if received.GetTerm() == status.GetTerm() && (status.Lead == sender || fromCandidate) {
 		c.resetElectionTimer(electionTicks)
+		c.group.election.leaseTicks = electionTicks
+	}
+}
+
+// expireLease lets Raft consider a request for a vote once the leader has been silent
+// for electionTicks, or has stepped down.
+func (c *Core) expireLease(received *raftpb.Message) {
+	isVoteRequest := received.GetType() == raftpb.MsgPreVote || received.GetType() == raftpb.MsgVote
+	if isVoteRequest && received.GetTerm() > c.group.term && (c.group.election.leaseTicks <= 0 || received.GetFrom() == c.group.leader) {
+		_ = c.group.node.ForgetLeader() // It does nothing on the leader.
 	}
 }
 

@@ -110,9 +110,7 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 	case received.GetType() == raftpb.MsgVoteResp && envelope.Session != c.group.session:
 	default:
 		sender.heardAt, sender.session, sender.primaryRoundTrip = c.now, envelope.Session, envelope.PrimaryRoundTrip
-		if received.GetType() == raftpb.MsgPreVote && received.GetFrom() == c.group.leader && received.GetTerm() > c.group.term {
-			_ = c.group.node.ForgetLeader() // It has stepped down, so its lease protects nothing.
-		}
+		c.expireLease(received)
 		// Step fails only for a response from a witness that is no longer a member.
 		_ = c.group.node.Step(received)
 		c.observeRaftMessage(received)

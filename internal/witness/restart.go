@@ -61,16 +61,8 @@ func (c *Core) beginRestart() {
 
 func (c *Core) tickRestart() {
 	if c.tickCount%restartQueryTicks == 1 {
-		queried := map[string]bool{c.options.Self.Name: true}
-		var endpoints []wire.Endpoint
-		for _, witness := range c.getNewestReport().Witnesses {
-			endpoints = append(endpoints, getWitnessEndpoint(witness))
-		}
-		for _, endpoint := range append(endpoints, c.options.Seeds...) {
-			if !queried[endpoint.Name] {
-				queried[endpoint.Name] = true
-				c.sendRestartQuery(endpoint, false)
-			}
+		for _, endpoint := range c.listKnownWitnesses() {
+			c.sendRestartQuery(endpoint, false)
 		}
 	}
 	c.resolveWithoutLeader()

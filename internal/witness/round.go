@@ -108,7 +108,7 @@ func (c *Core) answerVoteRequest() {
 }
 
 func (c *Core) castVote() topology.Vote {
-	return topology.Vote{Witness: c.group.id, Epoch: c.getConfiguration().Epoch, Reason: c.detector.getVerdict()}
+	return topology.Vote{Witness: c.group.id, Epoch: c.getConfiguration().Epoch, Reason: c.detector.getUnreachableReason()}
 }
 
 func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {

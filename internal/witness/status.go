@@ -63,7 +63,7 @@ func (c *Core) GetStatus() Status {
 		status.RecordedSavedOffset, status.Halted = c.replica.RecordedSaved, c.replica.Halt != nil
 	}
 	if c.group != nil && status.State != StateNotMember {
-		status.PrimaryUnreachable = c.detector.getVerdict()
+		status.PrimaryUnreachable = c.detector.getUnreachableReason()
 		if leader := c.findLeader(); leader != nil {
 			status.Leader, status.Quorum = leader.endpoint.Name, true
 		}
@@ -72,6 +72,9 @@ func (c *Core) GetStatus() Status {
 }
 
 func (c *Core) getState() State {
+	if c.isKnownNonMember() {
+		return StateNotMember
+	}
 	if c.restart != nil {
 		if len(c.getNewestReport().Witnesses) > 0 && !c.isInNewestReport() {
 			return StateNotMember

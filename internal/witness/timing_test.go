@@ -74,11 +74,11 @@ func TestDetectorNeedNotWaitForTheNextTick(t *testing.T) {
 		require.NoError(t, core.Tick(core.detector.probedAt.Add(TickInterval-time.Microsecond)))
 	}
 	delay, isBeforeTick := core.GetDetectorDelay()
-	if !isBeforeTick || core.detector.getVerdict() != "" {
-		t.Fatalf("the delay is %v and the verdict %q, expected less than a tick and none", delay, core.detector.getVerdict())
+	if !isBeforeTick || core.detector.getUnreachableReason() != "" {
+		t.Fatalf("the delay is %v and the verdict %q, expected less than a tick and none", delay, core.detector.getUnreachableReason())
 	}
 	require.NoError(t, core.TickDetector(core.now.Add(delay)))
-	if core.detector.getVerdict() == "" || core.now.Sub(start) > remaining {
-		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.detector.getVerdict(), remaining)
+	if core.detector.getUnreachableReason() == "" || core.now.Sub(start) > remaining {
+		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.detector.getUnreachableReason(), remaining)
 	}
 }

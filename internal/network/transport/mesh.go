@@ -73,7 +73,7 @@ func (m *Mesh) ServeConn(_ context.Context, conn *Conn) {
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
 	peer := wire.Peer{
 		Endpoint:  wire.Endpoint{Name: conn.Peer.Name, Address: conn.Hello.Address},
-		IsWitness: conn.Peer.Role == pki.RoleWitness, Certificate: conn.Peer.Serial,
+		IsWitness: conn.Peer.Role == pki.RoleWitness, Certificate: conn.Peer.Serial, IssuedAt: conn.Peer.IssuedAt,
 	}
 	m.wakeLink(peer.Endpoint)
 	for {

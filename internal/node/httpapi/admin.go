@@ -45,7 +45,19 @@ func (a *clusterAPI) listRoutes() []route {
 	}
 }
 
+// refuseNonMember guards the only route that admits nodes and witnesses.
+func (a *clusterAPI) refuseNonMember(peer pki.Identity) error {
+	configuration := a.self.GetConfiguration()
+	if peer.Role.IsServer() && configuration != nil && !configuration.HasProcess(peer.Name, peer.Role == pki.RoleWitness) {
+		return wire.NewError(wire.CodeForbidden, "%s %s is not a member of the cluster in epoch %d", peer.Role, peer.Name, configuration.Epoch)
+	}
+	return nil
+}
+
 func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.Request) error {
+	if err := a.refuseNonMember(getIdentity(request)); err != nil {
+		return err
+	}
 	query := newQuery(request, "known_epoch")
 	knownEpoch := ids.Epoch(query.getUint("known_epoch"))
 	if query.err != nil {

@@ -20,14 +20,16 @@ const (
 func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Control) {
 	switch {
 	case !from.IsWitness || n.halted:
-	case message.Probe != nil:
+	case message.Probe != nil && n.isMemberPeer(from.Name, true):
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
 		n.effects.SendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
 	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
 		// Witnesses whose disks were rolled back recover the configuration this way.
 		n.effects.SendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
-	case message.Announce != nil:
+	case message.Announce != nil && n.isMemberPeer(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
+	case message.Announce != nil && n.mayIntroduceMembers(from):
+		n.learnConfiguration(now, message.Announce.Configuration)
 	}
 }
 
@@ -35,6 +37,7 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if !n.learnConfiguration(now, announce.Configuration) || announce.Nonce.Boot != n.boot {
 		return
 	}
+	n.isolation = 0
 	// An answer below startEpoch comes from witnesses that lost their disks.
 	if !n.confirmed && announce.Configuration.Epoch >= n.startEpoch {
 		n.confirmed = true
@@ -49,11 +52,13 @@ func (n *Node) pollWitnesses(now time.Time) {
 	poll := &wire.Poll{Epoch: n.getEpoch()}
 	interval := pollInterval
 	if !n.confirmed || (n.primary != nil && n.primary.needsWitnessConfirmation(now)) {
-		poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
 		interval = confirmInterval
 	}
 	if !n.poll.fire(now, interval) {
 		return
+	}
+	if n.observeIsolation(interval); interval == confirmInterval || n.isolation > 0 {
+		poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
 	}
 	if n.follower.link == nil {
 		n.sendToWitnesses(&wire.Control{Poll: poll})

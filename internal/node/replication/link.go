@@ -70,6 +70,11 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 		return
 	}
 	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
+	// A change of configuration closes the established links of a removed member.
+	if !attached && link != n.follower.source && !n.isMemberPeer(link.Peer.Name, false) {
+		n.handleNonMemberMessage(now, link, message)
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Announce:
 		n.learnConfiguration(now, message.Configuration)

@@ -99,7 +99,9 @@ type Node struct {
 	maintenance    timer
 	poll           timer
 	pollCount      int
-	repairs        repairState
+	// isolation is for how long the node has polled without contact with the cluster.
+	isolation time.Duration
+	repairs   repairState
 }
 
 // NewNode returns a node that serves nothing until the witnesses confirm it.

@@ -37,6 +37,8 @@ type Configuration struct {
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a
 	// removal succeeds while a mistyped name is refused.
 	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
+	// WitnessRemovedAt is the time of the latest removal of a witness.
+	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
 	// NextID is the next unused member or witness ID.
 	NextID uint64 `json:"next_id"`
 }

@@ -20,6 +20,9 @@ func addStandby(c *Configuration, change Change) error {
 	if existing != nil && existing.Site == change.Member.Site && existing.Address == change.Member.Address {
 		return ErrAlreadyDone
 	}
+	if err := c.revokeFormerHolder(change.Member.Name, change); err != nil {
+		return err
+	}
 	return c.insertMember(change.Member, StateJoining)
 }
 

@@ -30,6 +30,9 @@ func addWitness(c *Configuration, change Change) error {
 	if existing := c.FindWitnessByName(witness.Name); existing != nil && existing.Site == witness.Site && existing.Address == witness.Address {
 		return ErrAlreadyDone
 	}
+	if err := c.revokeFormerHolder(witness.Name, change); err != nil {
+		return err
+	}
 	witness.Learner = true
 	return c.insertWitness(witness)
 }
@@ -45,7 +48,10 @@ func removeWitness(c *Configuration, change Change) error {
 		return Refuse("%s is the only voting witness; add another first", witness.Name)
 	}
 	c.Witnesses = slices.DeleteFunc(c.Witnesses, func(other Witness) bool { return other.Name == change.Name })
-	c.RemovedWitnesses = append(c.RemovedWitnesses[max(0, len(c.RemovedWitnesses)+1-MaxWitnesses):], change.Name)
+	c.RemovedWitnesses = append(c.RemovedWitnesses[max(0, len(c.RemovedWitnesses)+1-MaxTombstones):], change.Name)
+	if change.Time.After(c.WitnessRemovedAt) {
+		c.WitnessRemovedAt = change.Time.UTC()
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -15,6 +16,8 @@ type Peer struct {
 	IsWitness bool
 	// Certificate is the serial number of that certificate.
 	Certificate string
+	// IssuedAt is when that certificate was issued.
+	IssuedAt time.Time
 }
 
 // Nonce matches a reply to the request that caused it.
@@ -51,7 +54,7 @@ type ProbeReply struct {
 	Report topology.Report `json:"report"`
 }
 
-// Poll is a data node's request for the configuration. Without a nonce, a
+// Poll is a request for the configuration. Without a nonce, a
 // witness replies only if it knows an epoch above Epoch. With one, it always
 // replies, after a linearizable read.
 type Poll struct {
