@@ -76,7 +76,8 @@ func TestMeshDeliversInOrderWithTheAuthenticatedPeer(t *testing.T) {
 	for epoch := range ids.Epoch(100) {
 		pair.sendPoll(epoch)
 	}
-	peer := wire.Peer{Endpoint: wire.Endpoint{Name: "witness-1", Address: "127.0.0.1:7401"}, IsWitness: true, Certificate: pair.dialer.Credentials.GetIdentity().Serial}
+	identity := pair.dialer.Credentials.GetIdentity()
+	peer := wire.Peer{Endpoint: wire.Endpoint{Name: "witness-1", Address: "127.0.0.1:7401"}, IsWitness: true, Certificate: identity.Serial, IssuedAt: identity.IssuedAt}
 	require.WaitUntil(t, testTimeout, "every message arrives", func() bool { return len(pair.received) == 100 })
 	for epoch := range ids.Epoch(100) {
 		if actual, expected := <-pair.received, (receivedPoll{peer, epoch}); actual != expected {
