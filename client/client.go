@@ -97,7 +97,7 @@ func newClient(shared *cluster) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.unlock()
-	if release, isReleasable := c.producer.Close(ErrClosed); isReleasable {
+	if release, isReleasable := c.producer.Close(ErrClosed); isReleasable && !c.active.isWriting {
 		// This cannot block: the primary has read every request. A release that
 		// is lost costs only space in the primary's checkpoints.
 		_ = wire.WriteMessage(c.active.conn, &release)

@@ -35,8 +35,11 @@ type link struct {
 	// positive, the node has owed an answer since silenceTime.
 	unansweredCount int
 	silenceTime     time.Time
-	isWriting       bool
-	isClosed        bool
+	// isWriting is true while a goroutine is the link's one writer.
+	isWriting bool
+	// queuedFrames holds the messages other than appends that await the writer.
+	queuedFrames []byte
+	isClosed     bool
 	// bounds is the unanswered GetBounds, or nil.
 	bounds *boundsCall
 }
@@ -71,9 +74,8 @@ func (c *Client) runLink(ctx context.Context, l *link) error {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	c.mutex.Lock()
 	l.conn = conn
+	c.sendMessage(l, &wire.Locate{})
 	c.mutex.Unlock()
-	// If this write fails, the read below reports the node's reason.
-	_ = wire.WriteMessage(conn, &wire.Locate{})
 
 	buffered := bufio.NewReaderSize(conn, replyBufferBytes)
 	frames := wire.NewReader(buffered)
@@ -179,11 +181,11 @@ func (c *Client) requestNextTerm(l *link, now time.Time) {
 
 // sendMessage writes without blocking the caller, who holds the mutex.
 func (c *Client) sendMessage(l *link, message wire.Message) {
-	go func() {
-		if err := wire.WriteMessage(l.conn, message); err != nil {
-			c.handleLinkError(l, err)
-		}
-	}()
+	l.queuedFrames = message.AppendFrame(l.queuedFrames)
+	if !l.isWriting {
+		l.isWriting = true
+		go c.runWriter(l)
+	}
 }
 
 func (c *Client) handleLinkError(l *link, err error) {

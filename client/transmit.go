@@ -45,16 +45,20 @@ func (c *Client) transmitRequests() {
 	if l.unansweredCount < maxInlineRequests && c.producer.GetBufferedBytes() <= maxInlineBytes && !hasCanceledRequest {
 		c.writeRequests(l)
 	}
-	if l.isWriting = l == c.active && c.producer.HasNext(); l.isWriting {
+	if l.isWriting = c.hasOutput(l); l.isWriting {
 		go c.runWriter(l)
 	}
 	c.mutex.Unlock()
 }
 
+func (c *Client) hasOutput(l *link) bool {
+	return len(l.queuedFrames) > 0 || l == c.active && c.producer.HasNext()
+}
+
 func (c *Client) runWriter(l *link) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for l == c.active && c.producer.HasNext() {
+	for c.hasOutput(l) {
 		c.writeRequests(l)
 	}
 	l.isWriting = false
@@ -63,8 +67,9 @@ func (c *Client) runWriter(l *link) {
 // writeRequests makes one write, during which it releases the mutex.
 func (c *Client) writeRequests(l *link) {
 	pooled, _ := writeBufferPool.Get().(*[]byte)
-	buffer, requestCount := (*pooled)[:0], 0
-	for ; len(buffer) < maxWriteBytes; requestCount++ {
+	buffer, requestCount := append((*pooled)[:0], l.queuedFrames...), 0
+	l.queuedFrames = nil
+	for ; l == c.active && len(buffer) < maxWriteBytes; requestCount++ {
 		request, ok := c.producer.Next()
 		if !ok {
 			break
@@ -76,7 +81,7 @@ func (c *Client) writeRequests(l *link) {
 	if err := l.conn.Send(buffer); err != nil {
 		// The link's reader fails too, after the results that did arrive.
 		_ = l.conn.SetReadDeadline(time.Now().Add(minRedialDelay))
-	} else if onSend := c.cluster.options.Hooks.OnSend; onSend != nil {
+	} else if onSend := c.cluster.options.Hooks.OnSend; onSend != nil && requestCount > 0 {
 		onSend(requestCount, len(buffer))
 	}
 	if cap(buffer) <= 4*maxWriteBytes {

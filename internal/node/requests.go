@@ -188,6 +188,9 @@ func (c *session) watchBody(deadline time.Time) {
 		if in.bodyTimer != timer {
 			return
 		}
+		if len(in.missing) < missingBytes {
+			c.postMessage(wire.Signal(wire.TypeKeepalive), 0) // The client cannot see past its socket's buffer.
+		}
 		if isProgressing := len(in.missing) < missingBytes && time.Now().Before(deadline); isProgressing || !c.server.isBudgetAwaited() {
 			c.watchBody(deadline)
 			return
