@@ -54,7 +54,7 @@ func (c *Client) requestBounds(ctx context.Context) (boundsCall, error) {
 		if asked == nil && ctx.Err() == nil && c.active != nil && c.active.bounds == nil {
 			asked, c.active.bounds = c.active, &call
 			asked.expectAnswers(1)
-			c.sendMessage(asked, wire.Signal(wire.TypeGetBounds))
+			c.sendMessage(asked, &wire.GetBounds{})
 		}
 		return asked != nil && (call.isDone || asked != c.active)
 	})

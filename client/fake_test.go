@@ -42,7 +42,7 @@ type fakeNode struct {
 	// appends receives each request. The test answers it, or not.
 	appends  chan fakeAppend
 	reads    chan fakeRead
-	releases chan wire.Release
+	releases chan wire.CloseProducer
 }
 
 type fakeAppend struct {
@@ -67,7 +67,7 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 		}
 		node := &fakeNode{
 			cluster: f, endpoint: Endpoint{Name: name, Address: listener.Addr().String()},
-			appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.Release, 1024),
+			appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.CloseProducer, 1024),
 		}
 		f.nodes, f.location.Members = append(f.nodes, node), append(f.location.Members, wire.MemberLocation{Endpoint: node.endpoint})
 		server := &transport.Server{
@@ -147,8 +147,8 @@ func (n *fakeNode) serveClient(ctx context.Context, conn *transport.Conn) {
 		if frameType == wire.TypeAppend {
 			request, _ := wire.ParseAppend(append([]byte(nil), body...))
 			n.appends <- fakeAppend{Append: request, conn: conn}
-		} else if frameType == wire.TypeRelease {
-			release, _ := wire.ParseRelease(body)
+		} else if frameType == wire.TypeCloseProducer {
+			release, _ := wire.ParseCloseProducer(body)
 			n.releases <- release
 		} else if request, err := wire.ParseJSON[wire.Locate](body); err == nil {
 			go n.answerLocate(ctx, conn, request.MinTerm)
@@ -187,7 +187,7 @@ func (n *fakeNode) serveRead(ctx context.Context, conn *transport.Conn) {
 }
 
 func (a fakeAppend) answer(code wire.Code, offset Offset) {
-	_ = wire.WriteMessage(a.conn, &wire.AppendResult{Sequence: a.Sequence, Code: code, Offset: offset})
+	_ = wire.WriteMessage(a.conn, &wire.AppendResult{Producer: a.Producer, Sequence: a.Sequence, Code: code, Offset: offset})
 }
 
 // newReadData returns one batch of term 1 that starts at first, of which the

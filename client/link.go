@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -99,7 +98,7 @@ func (c *Client) runLink(ctx context.Context, l *link) error {
 
 func hasWholeFrame(buffered *bufio.Reader) bool {
 	data, _ := buffered.Peek(buffered.Buffered())
-	return len(data) >= wire.FrameHeaderSize && int(binary.LittleEndian.Uint32(data)) <= len(data)-wire.FrameHeaderSize
+	return wire.HasFrame(data)
 }
 
 // handleFrame takes the results of ReadFrame. An error ends the link.

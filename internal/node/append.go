@@ -57,7 +57,7 @@ func (s *Server) returnBudget(appendCount, payloadBytes int) {
 }
 
 func makeRefusal(message wire.Append, refusal *wire.Error) wire.AppendResult {
-	return wire.AppendResult{Sequence: message.Sequence, Code: refusal.Code, Message: refusal.Message}
+	return message.NewResult(refusal.Code, refusal.Message)
 }
 
 // Append stores an append and waits for its result. If ctx ends after it was
@@ -83,7 +83,7 @@ func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.Appe
 	case result := <-call.results:
 		return result
 	case <-ctx.Done():
-		return wire.AppendResult{Sequence: message.Sequence, Code: wire.CodeDeposed, Message: "the request ended before the append was saved"}
+		return message.NewResult(wire.CodeDeposed, "the request ended before the append was saved")
 	}
 }
 

@@ -173,9 +173,10 @@ func (n *testNode) connect(service wire.Service) *testClient {
 // encodeAppend returns the frame of the producer's next append.
 func (c *testClient) encodeAppend(data []byte) []byte {
 	c.sequence++
+	payload := record.Payload(nil).AppendRecord(data)
 	return (&wire.Append{
 		Producer: c.producer, Sequence: c.sequence, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset,
-		Payload: record.Payload(nil).AppendRecord(data),
+		Checksum: payload.ComputeChecksum(), Payload: payload,
 	}).AppendFrame(nil)
 }
 

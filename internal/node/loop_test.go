@@ -102,7 +102,7 @@ func TestVisitThatWaitsDuringAHungFlushStopsNoTick(t *testing.T) {
 	n.hangClientLoop(writer)
 	waiter := n.listSessions()[0]
 	holdMutex(t, &n.submissions.submitting)
-	writer.send((&wire.Release{Producer: ids.NewProducerID()}).AppendFrame(nil))
+	writer.send((&wire.CloseProducer{Producer: ids.NewProducerID()}).AppendFrame(nil))
 	require.WaitUntil(t, testTimeout, "the visit waits", func() bool {
 		isIdle := waiter.reading.TryLock()
 		if isIdle {

@@ -43,6 +43,7 @@ type inbox struct {
 	header       [wire.FrameHeaderSize]byte
 	body         *[]byte
 	bodyLength   int
+	payloadBytes int
 	discardBytes int
 	bodyTimer    *time.Timer
 }
@@ -66,8 +67,6 @@ func (in *inbox) releaseBody() {
 	}
 	in.body, in.bodyTimer = nil, nil
 }
-
-func (in *inbox) getPayloadBytes() int { return in.bodyLength - wire.AppendFixedBytes }
 
 // advanceStage finishes the current stage, or returns transport.ErrWouldBlock.
 func (c *session) advanceStage() error {
@@ -98,7 +97,10 @@ func (c *session) finishHeader() error {
 	in := &c.inbox
 	frameType, bodyLength := wire.ParseFrameHeader(in.header)
 	switch {
-	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds && frameType != wire.TypeRelease:
+	case frameType.IsIgnored() && bodyLength <= wire.MaxFrameBytes:
+		in.awaitDiscard(bodyLength)
+		return nil
+	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds && frameType != wire.TypeCloseProducer:
 		return wire.NewError(wire.CodeMalformed, "frame type %d is not valid on a client connection", frameType)
 	case frameType != wire.TypeAppend && bodyLength > maxHeadBytes:
 		return wire.NewError(wire.CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxHeadBytes)
@@ -120,7 +122,8 @@ func (c *session) finishHead() error {
 	if err != nil {
 		return err
 	}
-	payloadBytes := in.getPayloadBytes()
+	payloadBytes := len(message.Payload) + in.bodyLength - len(*in.body)
+	in.payloadBytes = payloadBytes
 	c.countRequest(message.Sequence, payloadBytes)
 	switch peer := &c.conn.Peer; {
 	case !peer.Role.Permits(pki.RoleWriter):
@@ -155,7 +158,7 @@ func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
 
 func (c *session) refuseAppend(message wire.Append, refusal *wire.Error) {
 	in := &c.inbox
-	if c.queueResult(time.Now(), new(makeRefusal(message, refusal)), in.getPayloadBytes()) {
+	if c.queueResult(time.Now(), new(makeRefusal(message, refusal)), in.payloadBytes) {
 		c.writeReplies()
 	}
 	in.awaitDiscard(in.bodyLength - len(*in.body) + len(in.missing))
@@ -196,7 +199,7 @@ func (c *session) watchBody(deadline time.Time) {
 			return
 		}
 		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
-		c.server.returnBudget(1, in.getPayloadBytes())
+		c.server.returnBudget(1, in.payloadBytes)
 		c.refuseAppend(message, wire.NewError(wire.CodeOverloaded, "%s is overloaded, and the last %d bytes of this append were slow to arrive",
 			c.server.process.Name, len(in.missing)))
 	})
@@ -230,7 +233,7 @@ func (c *session) discardInput() {
 func (c *session) abandonRequest() {
 	in := &c.inbox
 	if in.stage == stageRest {
-		c.server.returnBudget(1, in.getPayloadBytes())
+		c.server.returnBudget(1, in.payloadBytes)
 	}
 	in.awaitDiscard(discardEverything)
 }

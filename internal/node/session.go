@@ -124,27 +124,31 @@ func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
 
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
-	if frameType == wire.TypeRelease {
+	if frameType == wire.TypeCloseProducer {
 		return c.releaseProducer(body)
 	}
-	if frameType == wire.TypeGetBounds {
+	query, err := wire.ParseJSON[wire.Locate](body) // A GetBounds has only its Log.
+	if err != nil {
+		return err
+	}
+	if refusal := wire.CheckLog(query.Log); refusal != nil {
+		c.countRequest(0, 0)
+		c.postMessage(refusal, 1)
+	} else if frameType == wire.TypeGetBounds {
 		c.countRequest(0, 0)
 		c.server.updateAndSend(nil, func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
-		return nil
+	} else {
+		c.serveLocate(query.MinTerm)
 	}
-	locate, err := wire.ParseJSON[wire.Locate](body)
-	if err == nil {
-		c.serveLocate(locate.MinTerm)
-	}
-	return err
+	return nil
 }
 
 func (c *session) releaseProducer(body []byte) error {
 	if peer := &c.conn.Peer; !peer.Role.Permits(pki.RoleWriter) {
 		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and releasing a producer needs role %s", peer.Name, peer.Role, pki.RoleWriter)
 	}
-	release, err := wire.ParseRelease(body)
-	if err == nil {
+	release, err := wire.ParseCloseProducer(body)
+	if err == nil && release.Log == ids.DefaultLog {
 		c.server.awaitSubmitted() // The producer's earlier appends come first.
 		c.server.updateCore(func(time.Time) { c.server.core.ReleaseProducer(release.Producer) })
 	}

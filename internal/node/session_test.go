@@ -56,7 +56,7 @@ func TestRequestIsResumedAtEveryByte(t *testing.T) {
 		frame := client.encodeAppend(data)
 		client.send(frame[:index])
 		// A round trip gives the poller the time to read the first part alone.
-		other.send(encodeHeader(wire.TypeGetBounds, 0))
+		other.send((&wire.GetBounds{}).AppendFrame(nil))
 		other.receive(wire.TypeBounds)
 		client.send(frame[index:])
 		client.requireResult(wire.CodeOK)
@@ -198,7 +198,8 @@ func TestInvalidAppendIsRefusedAndSkipped(t *testing.T) {
 		3 * maxHeadBytes:      wire.CodeMalformed,
 		wire.AppendFixedBytes + record.MaxPayloadBytes + 1: wire.CodeTooLarge,
 	} {
-		client.send(append(encodeHeader(wire.TypeAppend, bodyLength), bytes.Repeat([]byte{0xff}, bodyLength)...))
+		payload := record.Payload(bytes.Repeat([]byte{0xff}, bodyLength-wire.AppendFixedBytes))
+		client.send((&wire.Append{Checksum: payload.ComputeChecksum(), Payload: payload}).AppendFrame(nil))
 		client.requireResult(expected)
 	}
 	client.requireSaved([]byte("valid"))
@@ -213,7 +214,7 @@ func TestInvalidFrameEndsTheConnectionWithItsCause(t *testing.T) {
 	}{
 		{encodeHeader(wire.TypeShip, 0), wire.CodeMalformed},
 		{encodeHeader(wire.TypeAppend, 0), wire.CodeMalformed},
-		{encodeHeader(wire.TypeRelease, 0), wire.CodeMalformed},
+		{encodeHeader(wire.TypeCloseProducer, 0), wire.CodeMalformed},
 		{encodeHeader(wire.TypeAppend, wire.MaxFrameBytes+1), wire.CodeTooLarge},
 		{encodeHeader(wire.TypeLocate, maxHeadBytes+1), wire.CodeMalformed},
 		{append(encodeHeader(wire.TypeLocate, 1), '{'), wire.CodeMalformed},
@@ -260,7 +261,7 @@ func TestReleasedProducerIsForgotten(t *testing.T) {
 	for range 2 {
 		require.Equal(t, "offset", client.requireResult(wire.CodeOK).Offset, 0)
 	}
-	client.send(append((&wire.Release{Producer: client.producer}).AppendFrame(nil), frame...))
+	client.send(append((&wire.CloseProducer{Producer: client.producer}).AppendFrame(nil), frame...))
 	require.Equal(t, "offset after the release", client.requireResult(wire.CodeOK).Offset, 1)
 }
 

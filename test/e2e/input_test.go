@@ -72,8 +72,8 @@ func TestBadInputIsRefusedAndAffectsNoOtherClient(t *testing.T) {
 	}
 	expectAppendSucceeds()
 
-	newAppend := func(payload []byte) []byte {
-		return (&wire.Append{Sequence: 1, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}).AppendFrame(nil)
+	newAppend := func(payload record.Payload) []byte {
+		return (&wire.Append{Sequence: 1, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Checksum: payload.ComputeChecksum(), Payload: payload}).AppendFrame(nil)
 	}
 	for _, input := range []struct {
 		name     string
@@ -82,7 +82,7 @@ func TestBadInputIsRefusedAndAffectsNoOtherClient(t *testing.T) {
 		frames   []byte
 		expected wire.Code
 	}{
-		{"unknown frame type", options.Cluster, wire.ServiceClient, wire.Signal(200).AppendFrame(nil), wire.CodeMalformed},
+		{"unknown frame type", options.Cluster, wire.ServiceClient, wire.Signal(100).AppendFrame(nil), wire.CodeMalformed},
 		{"short append", options.Cluster, wire.ServiceClient, wire.Signal(wire.TypeAppend).AppendFrame(nil), wire.CodeMalformed},
 		{"record past its payload", options.Cluster, wire.ServiceClient, newAppend([]byte{100, 'x'}), wire.CodeMalformed},
 		{"record over the limit", options.Cluster, wire.ServiceClient, newAppend(record.Payload(nil).AppendRecord(make([]byte, 16<<20+1))), wire.CodeTooLarge},

@@ -169,7 +169,7 @@ func checkNativeAppend(t *testing.T, cluster *clustertest.Cluster, dialer *trans
 	defer conn.Close()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(clustertest.Timeout)))
 	payload := record.Payload(nil).AppendRecord([]byte("native"))
-	require.NoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload}))
+	require.NoError(t, wire.WriteMessage(conn, &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Checksum: payload.ComputeChecksum(), Payload: payload}))
 	for {
 		frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
 		require.NoError(t, err)

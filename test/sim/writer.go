@@ -246,7 +246,7 @@ func (c *nodeSession) handleClosed() {}
 
 func (c *nodeSession) handleMessage(message any) bool {
 	n := c.node
-	if release, isRelease := message.(wire.Release); isRelease {
+	if release, isRelease := message.(wire.CloseProducer); isRelease {
 		n.sim.count("producer was released")
 		n.core.ReleaseProducer(release.Producer)
 		return true

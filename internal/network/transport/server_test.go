@@ -60,7 +60,9 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 		code  wire.Code
 		text  string
 	}{
-		{&wire.Hello{Protocol: 99, Cluster: server.Cluster, Service: wire.ServiceClient}, wire.CodeIncompatible, "app speaks protocol version 99, but main-1 speaks version 1"},
+		{&wire.Hello{Protocol: 99, Cluster: server.Cluster, Service: wire.ServiceClient}, wire.CodeIncompatible, "app speaks protocol version 99, but main-1 speaks version 2"},
+		// The hello of commit c337096ee795.
+		{rawFrame("\x48\x00\x00\x00\x01" + `{"protocol":1,"cluster":"ABCDEFGHIJKLMNOPQRSTUVWXYZ","service":"client"}`), wire.CodeIncompatible, "app speaks protocol version 1, but main-1 speaks version 2; upgrade the older one"},
 		{&wire.Hello{Protocol: wire.ProtocolVersion, Cluster: "OTHER", Service: wire.ServiceClient}, wire.CodeWrongCluster, "but main-1 belongs to cluster"},
 		{&wire.Hello{Protocol: wire.ProtocolVersion, Cluster: server.Cluster, Service: "backup"}, wire.CodeForbidden, "does not offer"},
 		{wire.Signal(wire.TypeGetBounds), wire.CodeMalformed, "expected a hello"},

@@ -41,6 +41,7 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	if message.Payload, recordCount, err = format.decode(body); err != nil {
 		return err
 	}
+	message.Checksum = message.Payload.ComputeChecksum()
 	if recordCount == 0 {
 		return wire.NewError(wire.CodeMalformed, "batch has no records")
 	}

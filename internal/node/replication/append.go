@@ -16,7 +16,7 @@ type Writer interface {
 	Resolve(result wire.AppendResult, payloadBytes int)
 }
 
-// Request is an append whose encoding has been validated.
+// Request is an append whose checksum and encoding have been validated.
 type Request struct {
 	wire.Append
 	writer             Writer
@@ -27,10 +27,17 @@ type Request struct {
 // NewRequest validates an append. It needs no Node, so that the cost of
 // walking the payload is paid in parallel, by the connections.
 func NewRequest(message wire.Append, writer Writer) (Request, *wire.Error) {
+	if refusal := wire.CheckLog(message.Log); refusal != nil {
+		return Request{}, refusal
+	}
+	checksum := message.Payload.ComputeChecksum()
 	recordCount, largestRecordBytes, err := message.Payload.Measure()
 	switch {
 	case len(message.Payload) > record.MaxPayloadBytes:
 		return Request{}, NewPayloadSizeError(len(message.Payload))
+	case checksum != message.Checksum:
+		return Request{}, wire.NewError(wire.CodeChecksumMismatch, "the payload of %d bytes has CRC32C %08x, but its writer computed %08x",
+			len(message.Payload), checksum, message.Checksum)
 	case err != nil:
 		return Request{}, wire.NewError(wire.CodeMalformed, "malformed append: %v", err)
 	case recordCount == 0:
@@ -49,7 +56,7 @@ func NewPayloadSizeError(payloadBytes int) *wire.Error {
 }
 
 func (r *Request) refuse(refusal *wire.Error) {
-	r.writer.Resolve(wire.AppendResult{Sequence: r.Sequence, Code: refusal.Code, Message: refusal.Message}, len(r.Payload))
+	r.writer.Resolve(r.NewResult(refusal.Code, refusal.Message), len(r.Payload))
 }
 
 // Submit starts an append. It does not keep the request's payload.
@@ -107,7 +114,7 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			UnresolvedCount: request.UnresolvedCount,
 			RecordCount:     request.recordCount,
 			Payload:         request.Payload,
-		})
+		}, request.Checksum)
 		p.awaitSaved(request, nextOffset)
 		if p.sequencer.isBatchFull() {
 			p.sealBatch(now)

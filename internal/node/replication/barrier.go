@@ -40,10 +40,11 @@ func (n *Node) ConfirmBounds(now time.Time, done func(wire.Bounds, *wire.Error))
 // that end is certain. A deposed primary would otherwise report a wrong one.
 func (p *primary) refuseWhenConfirmed(now time.Time, request *Request, refusal *wire.Error) {
 	writer, payloadBytes := request.writer, len(request.Payload)
-	result := wire.AppendResult{Sequence: request.Sequence, Code: refusal.Code, Offset: p.sequencer.getNextOffset(), Message: refusal.Message}
+	result := request.NewResult(refusal.Code, refusal.Message)
+	result.Offset = p.sequencer.getNextOffset()
 	p.addBarrier(now, result.Offset, func(failure *wire.Error) {
 		if failure != nil {
-			result = wire.AppendResult{Sequence: result.Sequence, Code: failure.Code, Message: failure.Message}
+			result.Code, result.Offset, result.Message = failure.Code, 0, failure.Message
 		}
 		writer.Resolve(result, payloadBytes)
 	})

@@ -29,7 +29,7 @@ func addProducers(t testing.TB, s *sequencer, count int) (longest time.Duration)
 	payload := record.Payload(nil).AppendRecord(nil)
 	for number := range count {
 		now := time.Now()
-		s.add(now, &record.Entry{Producer: makeProducerID(number), Sequence: 1, RecordCount: 1, Payload: payload})
+		s.add(now, &record.Entry{Producer: makeProducerID(number), Sequence: 1, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
 		longest = max(longest, time.Since(now))
 		if s.isBatchFull() || number == count-1 {
 			require.NoError(t, s.writeBatch(now, record.KindRecords))

@@ -34,10 +34,17 @@ type waitEntry struct {
 // waiter is an append that is in the log but not known to be saved.
 type waiter struct {
 	writer       Writer
+	log          ids.LogID
+	producer     ids.ProducerID
 	sequence     ids.Sequence
 	offset       ids.Offset
 	endOffset    ids.Offset
 	payloadBytes int
+}
+
+func (w *waiter) resolve(result wire.AppendResult) {
+	result.Log, result.Producer, result.Sequence = w.log, w.producer, w.sequence
+	w.writer.Resolve(result, w.payloadBytes)
 }
 
 func (p *primary) isSavedKnown() bool { return p.node.saved.Position >= p.markerEnd }
@@ -65,6 +72,8 @@ func (p *primary) advanceSaved(now time.Time) {
 func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
 	p.waiters = append(p.waiters, waiter{
 		writer:       request.writer,
+		log:          request.Log,
+		producer:     request.Producer,
 		sequence:     request.Sequence,
 		offset:       offset,
 		endOffset:    p.sequencer.getNextOffset(),
@@ -79,7 +88,7 @@ func (p *primary) resolveWaiters() {
 	count := 0
 	for ; count < len(p.waiters) && p.waiters[count].endOffset <= p.node.saved.Offset; count++ {
 		saved := &p.waiters[count]
-		saved.writer.Resolve(wire.AppendResult{Sequence: saved.sequence, Offset: saved.offset}, saved.payloadBytes)
+		saved.resolve(wire.AppendResult{Offset: saved.offset})
 	}
 	p.waiters = slices.Delete(p.waiters, 0, count)
 }
@@ -87,11 +96,7 @@ func (p *primary) resolveWaiters() {
 // abandonWaiters answers everyone who waits, when the term ends.
 func (p *primary) abandonWaiters(refusal *wire.Error) {
 	for _, unsaved := range p.waiters {
-		unsaved.writer.Resolve(wire.AppendResult{
-			Sequence: unsaved.sequence,
-			Code:     wire.CodeDeposed,
-			Message:  "the primary lost its term before the append was saved",
-		}, unsaved.payloadBytes)
+		unsaved.resolve(wire.AppendResult{Code: wire.CodeDeposed, Message: "the primary lost its term before the append was saved"})
 	}
 	p.waiters = nil
 	p.finishBarriers(refusal, func(barrier) bool { return true })

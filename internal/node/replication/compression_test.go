@@ -26,7 +26,8 @@ func newLogWithRecord(t *testing.T, data []byte) (*wal.Log, ids.Position) {
 		t.Fatal(err)
 	}
 	start := sequencer.end.Position
-	sequencer.add(time.Now(), &record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(data)})
+	payload := record.Payload(nil).AppendRecord(data)
+	sequencer.add(time.Now(), &record.Entry{RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
 	if err := sequencer.seal(time.Now(), 1<<30); err != nil {
 		t.Fatal(err)
 	}

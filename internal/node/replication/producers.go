@@ -167,7 +167,7 @@ func getLastAppend(producer *record.Producer) record.ProducerAppend {
 	return producer.Appends[len(producer.Appends)-1]
 }
 
-// ReleaseProducer handles a wire.Release. It is not logged: a successor may keep
+// ReleaseProducer handles a wire.CloseProducer. It is not logged: a successor may keep
 // the entry until it expires, which costs only space.
 func (n *Node) ReleaseProducer(id ids.ProducerID) {
 	if n.primary != nil && n.primary.sequencer.producers != nil {

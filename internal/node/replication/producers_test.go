@@ -164,7 +164,7 @@ func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
 	entry := record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(make([]byte, 1<<10))}
 	const appendCount = 1000
 	for range appendCount {
-		s.add(time.Now(), &entry)
+		s.add(time.Now(), &entry, entry.Payload.ComputeChecksum())
 		require.NoError(t, s.seal(time.Now(), 1<<10))
 	}
 	checkpointBytes := int64(len(s.log.ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.

@@ -104,6 +104,9 @@ type Cursor struct {
 
 // NewCursor starts a read at a view that CheckRequest accepted.
 func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor, *wire.Error) {
+	if refusal := wire.CheckLog(request.Log); refusal != nil {
+		return nil, refusal
+	}
 	c := &Cursor{log: log, request: request, generation: view.generation, next: view.FirstOffset, end: wire.AnyOffset}
 	if request.From != nil {
 		c.next = *request.From
@@ -150,7 +153,7 @@ func (c *Cursor) GetPendingBytes(view *ReadView) int64 {
 // MakeHeartbeat returns a message without records, or the reason to end the
 // stream.
 func (c *Cursor) MakeHeartbeat(view *ReadView) (wire.ReadData, *wire.Error) {
-	data := wire.ReadData{From: c.next, To: c.next, SavedOffset: view.Saved.Offset, Lag: view.Lag}
+	data := wire.ReadData{Log: c.request.Log, From: c.next, To: c.next, SavedOffset: view.Saved.Offset, Lag: view.Lag}
 	if view.generation != c.generation {
 		return data, newReplacedError(view)
 	}

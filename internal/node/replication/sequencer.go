@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -32,6 +33,8 @@ type sequencer struct {
 	// open is the batch being filled: room for the header, then entries.
 	open            []byte
 	openRecordCount int
+	// openChecksums holds the writer's checksum of each entry's payload.
+	openChecksums []record.Checksum
 	// end and lastChecksum describe the last sealed batch.
 	end          ids.Point
 	lastChecksum record.Checksum
@@ -65,7 +68,8 @@ func startSequencer(now time.Time, log *wal.Log, term ids.Term) (*sequencer, err
 func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offset(s.openRecordCount) }
 
 // add copies entry into the open batch.
-func (s *sequencer) add(now time.Time, entry *record.Entry) {
+func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Checksum) {
+	s.openChecksums = append(s.openChecksums, checksum)
 	s.producers.add(entry, s.getNextOffset(), now.Unix())
 	s.open = entry.AppendTo(s.open)
 	s.openRecordCount += entry.RecordCount
@@ -112,10 +116,30 @@ func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
 		UnixNano:         now.UnixNano(),
 		Kind:             kind,
 	})
-	s.end, s.lastChecksum = batch.End(), batch.Checksum
+	if err := verifyPayloads(batch, s.openChecksums); err != nil {
+		return err
+	}
+	s.end, s.lastChecksum, s.openChecksums = batch.End(), batch.Checksum, s.openChecksums[:0]
 	s.open, s.openRecordCount = s.open[:record.HeaderSize], 0
 	if cap(s.open) > maxRetainedBatchBytes {
 		s.open = make([]byte, record.HeaderSize)
 	}
 	return s.log.Append(batch.Bytes)
+}
+
+// verifyPayloads compares a sealed batch with its writers' checksums. It runs after the batch's
+// own checksum is computed, so that one of the two covers each payload at every moment.
+func verifyPayloads(batch record.Batch, checksums []record.Checksum) error {
+	entryCount := 0
+	for entry, err := range batch.Entries() {
+		if err != nil || entryCount == len(checksums) || entry.Payload.ComputeChecksum() != checksums[entryCount] {
+			break
+		}
+		entryCount++
+	}
+	if entryCount < len(checksums) {
+		return fmt.Errorf("%w: entry %d of the batch at position %d changed in memory after its checksum was verified",
+			record.ErrCorrupt, entryCount, batch.Start.Position)
+	}
+	return nil
 }

@@ -18,6 +18,12 @@ type MemberID uint64
 // WitnessID is a witness's Raft ID. It is never reused.
 type WitnessID uint64
 
+// LogID identifies a log within its cluster. It is never reused.
+type LogID uint64
+
+// DefaultLog is the ID of the log "default", which every cluster has.
+const DefaultLog LogID = 0
+
 // Offset is a dense record number that starts at 0. Control batches take none.
 type Offset uint64
 

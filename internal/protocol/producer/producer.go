@@ -116,11 +116,11 @@ func (p *Producer) Disconnect() {
 
 // Close fails every uncompleted append with cause, and disconnects for good. If
 // isReleasable, the driver should send release before it closes the connection.
-func (p *Producer) Close(cause error) (release wire.Release, isReleasable bool) {
+func (p *Producer) Close(cause error) (release wire.CloseProducer, isReleasable bool) {
 	isReleasable = p.isConnected && p.lastSequence > 0 && p.unansweredCount == 0
 	p.Cancel(nil, cause)
 	p.Disconnect()
-	return wire.Release{Producer: p.id}, isReleasable
+	return wire.CloseProducer{Producer: p.id}, isReleasable
 }
 
 // Submit queues one atomic append and copies its records. The expectedOffset
@@ -192,6 +192,7 @@ func (p *Producer) Next() (wire.Append, bool) {
 		UnresolvedCount: int(next.sequence - p.requests[0].sequence),
 		NotBefore:       next.notBefore,
 		ExpectedOffset:  next.expectedOffset,
+		Checksum:        next.checksum,
 		Payload:         next.payload,
 	}, true
 }

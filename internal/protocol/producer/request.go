@@ -34,6 +34,7 @@ type request struct {
 	expectedOffset ids.Offset
 	notBefore      ids.Offset
 	payload        record.Payload
+	checksum       record.Checksum // Of payload, extended as each call is copied.
 	calls          []call
 	recordCount    int
 	// isClosed is true if no further call may join.
@@ -83,6 +84,7 @@ func (r *request) addCall(stream *Stream, done Callback, records [][]byte, recor
 	for _, data := range records {
 		r.payload = r.payload.AppendRecord(data)
 	}
+	r.checksum = r.checksum.Extend(r.payload[start:])
 	r.recordCount += len(records)
 	r.calls = append(r.calls, call{stream: stream, done: done, recordCount: len(records), payloadBytes: len(r.payload) - start})
 }
@@ -100,7 +102,7 @@ func (r *request) removeCompletedCalls() {
 		start += call.payloadBytes
 	}
 	clear(r.calls[len(calls):])
-	r.payload, r.calls = payload, calls
+	r.payload, r.checksum, r.calls = payload, payload.ComputeChecksum(), calls
 }
 
 func (r *request) hasPendingCall() bool {

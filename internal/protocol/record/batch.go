@@ -64,8 +64,13 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Checksum is the CRC32C of a batch.
+// Checksum is the CRC32C of a batch or a payload.
 type Checksum uint32
+
+// Extend returns the checksum of the bytes that c covers, followed by data.
+func (c Checksum) Extend(data []byte) Checksum {
+	return Checksum(crc32.Update(uint32(c), castagnoli, data))
+}
 
 // Header is the decoded header of a batch.
 type Header struct {

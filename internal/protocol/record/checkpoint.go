@@ -67,7 +67,7 @@ func (c *Checkpoint) AppendTo(body []byte) []byte {
 
 // ParseCheckpointTerms decodes only the term history of a checkpoint body.
 func ParseCheckpointTerms(body []byte) (TermHistory, error) {
-	input := decoder{data: body}
+	input := Decoder{data: body}
 	terms := input.readTerms()
 	if input.failed {
 		return nil, fmt.Errorf("%w: term history extends past the checkpoint", ErrCorrupt)
@@ -80,15 +80,15 @@ func ParseCheckpointTerms(body []byte) (TermHistory, error) {
 type CheckpointReader struct {
 	ExpiredBefore  ids.Offset
 	remainingCount uint64
-	input          decoder
+	input          Decoder
 }
 
 // NewCheckpointReader returns a reader that aliases body.
 func NewCheckpointReader(body []byte) *CheckpointReader {
-	r := &CheckpointReader{input: decoder{data: body}}
+	r := &CheckpointReader{input: Decoder{data: body}}
 	r.input.readTerms()
-	r.ExpiredBefore = ids.Offset(r.input.readUvarint())
-	r.remainingCount = r.input.readUvarint()
+	r.ExpiredBefore = ids.Offset(r.input.ReadUvarint())
+	r.remainingCount = r.input.ReadUvarint()
 	return r
 }
 
@@ -107,25 +107,25 @@ func (r *CheckpointReader) ReadProducer(producer *Producer) error {
 	return nil
 }
 
-func (d *decoder) readTerms() TermHistory {
+func (d *Decoder) readTerms() TermHistory {
 	var terms TermHistory
-	for count := d.readUvarint(); count > 0 && !d.failed; count-- {
+	for count := d.ReadUvarint(); count > 0 && !d.failed; count-- {
 		terms = append(terms, TermStart{
-			Term:  ids.Term(d.readUvarint()),
-			Start: ids.Point{Position: ids.Position(d.readUvarint()), Offset: ids.Offset(d.readUvarint())},
+			Term:  ids.Term(d.ReadUvarint()),
+			Start: ids.Point{Position: ids.Position(d.ReadUvarint()), Offset: ids.Offset(d.ReadUvarint())},
 		})
 	}
 	return terms
 }
 
-func (d *decoder) readProducer(producer *Producer) {
+func (d *Decoder) readProducer(producer *Producer) {
 	producer.Appends = producer.Appends[:0]
-	copy(producer.ID[:], d.readBytes(uint64(len(producer.ID))))
-	producer.LastActive = int64(d.readUvarint())
-	for count := d.readUvarint(); count > 0 && !d.failed; count-- {
+	producer.ID = d.ReadProducerID()
+	producer.LastActive = int64(d.ReadUvarint())
+	for count := d.ReadUvarint(); count > 0 && !d.failed; count-- {
 		producer.Appends = append(producer.Appends, ProducerAppend{
-			Sequence: ids.Sequence(d.readUvarint()),
-			Offset:   ids.Offset(d.readUvarint()),
+			Sequence: ids.Sequence(d.ReadUvarint()),
+			Offset:   ids.Offset(d.ReadUvarint()),
 		})
 	}
 	d.failed = d.failed || len(producer.Appends) == 0

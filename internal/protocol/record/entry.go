@@ -17,11 +17,14 @@ func (p Payload) AppendRecord(data []byte) Payload {
 	return append(binary.AppendUvarint(p, uint64(len(data))), data...)
 }
 
+// ComputeChecksum returns the checksum with which a writer sends the payload.
+func (p Payload) ComputeChecksum() Checksum { return Checksum(0).Extend(p) }
+
 // Measure validates the payload, and returns its record count and the size of
 // its largest record.
 func (p Payload) Measure() (recordCount, largestBytes int, err error) {
-	for input := (decoder{data: p}); len(input.data) > 0; recordCount++ {
-		largestBytes = max(largestBytes, len(input.readBytes(input.readUvarint())))
+	for input := (Decoder{data: p}); len(input.data) > 0; recordCount++ {
+		largestBytes = max(largestBytes, len(input.ReadBytes(input.ReadUvarint())))
 		if input.failed {
 			return 0, 0, fmt.Errorf("%w: record %d extends past the payload", ErrCorrupt, recordCount)
 		}
@@ -31,8 +34,8 @@ func (p Payload) Measure() (recordCount, largestBytes int, err error) {
 
 // Cut returns the first record of a valid payload, aliasing it, and the rest.
 func (p Payload) Cut() (data []byte, rest Payload) {
-	input := decoder{data: p}
-	data = input.readBytes(input.readUvarint())
+	input := Decoder{data: p}
+	data = input.ReadBytes(input.ReadUvarint())
 	return data, input.data
 }
 
@@ -40,8 +43,8 @@ func (p Payload) Cut() (data []byte, rest Payload) {
 // first malformed one; Measure detects that case.
 func (p Payload) Records() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for input := (decoder{data: p}); len(input.data) > 0; {
-			data := input.readBytes(input.readUvarint())
+		for input := (Decoder{data: p}); len(input.data) > 0; {
+			data := input.ReadBytes(input.ReadUvarint())
 			if input.failed || !yield(data) {
 				return
 			}
@@ -79,13 +82,13 @@ func (b Batch) Entries() iter.Seq2[Entry, error] {
 		if b.Kind != KindRecords {
 			return
 		}
-		for input := (decoder{data: b.Body()}); len(input.data) > 0; {
+		for input := (Decoder{data: b.Body()}); len(input.data) > 0; {
 			var entry Entry
-			copy(entry.Producer[:], input.readBytes(uint64(len(entry.Producer))))
-			entry.Sequence = ids.Sequence(input.readUvarint())
-			entry.UnresolvedCount = int(input.readUvarint())
-			entry.RecordCount = int(input.readUvarint())
-			entry.Payload = input.readBytes(input.readUvarint())
+			entry.Producer = input.ReadProducerID()
+			entry.Sequence = ids.Sequence(input.ReadUvarint())
+			entry.UnresolvedCount = int(input.ReadUvarint())
+			entry.RecordCount = int(input.ReadUvarint())
+			entry.Payload = input.ReadBytes(input.ReadUvarint())
 			if input.failed {
 				yield(Entry{}, fmt.Errorf("%w: entry extends past the batch at position %d", ErrCorrupt, b.Start.Position))
 				return
@@ -114,31 +117,4 @@ func (b Batch) Records() iter.Seq2[ids.Offset, []byte] {
 			}
 		}
 	}
-}
-
-// decoder reads variable-length fields. After a read past the end it sets
-// failed and returns zero values, so that callers check once.
-type decoder struct {
-	data   []byte
-	failed bool
-}
-
-func (d *decoder) readUvarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		*d = decoder{failed: true}
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-func (d *decoder) readBytes(count uint64) []byte {
-	if count > uint64(len(d.data)) {
-		*d = decoder{failed: true}
-		return nil
-	}
-	field := d.data[:count:count]
-	d.data = d.data[count:]
-	return field
 }

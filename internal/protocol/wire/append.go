@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -13,20 +14,23 @@ const (
 	// MaxUnresolvedAppends bounds the requests that one producer has in flight,
 	// and so the offsets that deduplication remembers for it.
 	MaxUnresolvedAppends = 32
-	// AppendFixedBytes is the size of an Append body before its payload.
-	AppendFixedBytes = 16 + 4*8
+	// AppendFixedBytes is the size of an Append body before its payload, as this build
+	// encodes it. A later build may send more.
+	AppendFixedBytes = 1 + 8 + 16 + 3*8 + 4 + 1
 
-	appendResultFixedBytes = 3 * 8
+	appendResultFixedBytes  = 1 + 8 + 16 + 2*8 + 1
+	closeProducerFixedBytes = 1 + 8 + 16
 )
 
 // Append asks the primary to store records atomically, at consecutive offsets.
-// A connection carries the appends of one producer.
+// A connection may carry the appends of many producers and logs.
 //
 // The primary stores a sequence if it directly follows the producer's last
 // stored one, or if it is higher and UnresolvedCount is 0. A refusal therefore
 // also stops the requests pipelined behind it, and order is kept. A sequence
 // that is already stored is answered with its original offset.
 type Append struct {
+	Log      ids.LogID
 	Producer ids.ProducerID
 	Sequence ids.Sequence
 	// UnresolvedCount is Sequence minus the oldest sequence that the producer
@@ -39,7 +43,9 @@ type Append struct {
 	NotBefore ids.Offset
 	// ExpectedOffset is the offset that the first record must get.
 	ExpectedOffset ids.Offset
-	Payload        record.Payload
+	// Checksum is that of Payload, computed when the writer encoded it.
+	Checksum record.Checksum
+	Payload  record.Payload
 }
 
 // AppendFrame implements Message.
@@ -49,29 +55,37 @@ func (a *Append) AppendFrame(buffer []byte) []byte {
 
 // AppendPrefix appends the frame up to, but not including, the payload.
 func (a *Append) AppendPrefix(buffer []byte) []byte {
-	buffer = append(appendFrameHeader(buffer, TypeAppend, AppendFixedBytes+len(a.Payload)), a.Producer[:]...)
-	return appendFields(buffer, uint64(a.Sequence), uint64(a.UnresolvedCount), uint64(a.NotBefore), uint64(a.ExpectedOffset))
+	buffer = append(appendBinaryHeader(buffer, TypeAppend, AppendFixedBytes, len(a.Payload), a.Log), a.Producer[:]...)
+	buffer = appendFields(buffer, uint64(a.Sequence), uint64(a.NotBefore), uint64(a.ExpectedOffset))
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(a.Checksum)), byte(min(a.UnresolvedCount, math.MaxUint8)))
 }
 
 // ParseAppend decodes an Append that aliases body. It does not validate the
-// payload.
+// payload, so body may end anywhere after the fields.
 func ParseAppend(body []byte) (Append, error) {
-	if len(body) < AppendFixedBytes {
-		return Append{}, newShortFrameError("append", body, AppendFixedBytes)
-	}
-	fields := fieldReader(body[16:])
+	fields, payload, err := splitBinaryBody("append", body, AppendFixedBytes)
 	return Append{
-		Producer:        ids.ProducerID(body[:16]),
-		Sequence:        ids.Sequence(fields.readField()),
-		UnresolvedCount: int(min(fields.readField(), math.MaxInt32)),
-		NotBefore:       ids.Offset(fields.readField()),
-		ExpectedOffset:  ids.Offset(fields.readField()),
-		Payload:         body[AppendFixedBytes:],
-	}, nil
+		Log:             ids.LogID(fields.ReadUint64()),
+		Producer:        fields.ReadProducerID(),
+		Sequence:        ids.Sequence(fields.ReadUint64()),
+		NotBefore:       ids.Offset(fields.ReadUint64()),
+		ExpectedOffset:  ids.Offset(fields.ReadUint64()),
+		Checksum:        record.Checksum(fields.ReadUint32()),
+		UnresolvedCount: int(fields.ReadUint8()),
+		Payload:         payload,
+	}, err
 }
 
-// AppendResult answers one Append. Results may arrive out of order.
+// NewResult returns a result that names the append.
+func (a *Append) NewResult(code Code, message string) AppendResult {
+	return AppendResult{Log: a.Log, Producer: a.Producer, Sequence: a.Sequence, Code: code, Message: message}
+}
+
+// AppendResult answers the Append that has its Log, Producer and Sequence. Results
+// may arrive out of order.
 type AppendResult struct {
+	Log      ids.LogID
+	Producer ids.ProducerID
 	Sequence ids.Sequence
 	Code     Code
 	// Offset is that of the first record for CodeOK, the end of the log for
@@ -86,41 +100,39 @@ type AppendResult struct {
 
 // AppendFrame implements Message.
 func (r *AppendResult) AppendFrame(buffer []byte) []byte {
-	buffer = appendFrameHeader(buffer, TypeAppendResult, appendResultFixedBytes+len(r.Message))
-	return append(appendFields(buffer, uint64(r.Sequence), uint64(r.Code), uint64(r.Offset)), r.Message...)
+	buffer = append(appendBinaryHeader(buffer, TypeAppendResult, appendResultFixedBytes, len(r.Message), r.Log), r.Producer[:]...)
+	buffer = append(appendFields(buffer, uint64(r.Sequence), uint64(r.Offset)), byte(r.Code))
+	return append(buffer, r.Message...)
 }
 
 // ParseAppendResult decodes an AppendResult.
 func ParseAppendResult(body []byte) (AppendResult, error) {
-	if len(body) < appendResultFixedBytes {
-		return AppendResult{}, newShortFrameError("append result", body, appendResultFixedBytes)
-	}
-	fields := fieldReader(body)
+	fields, message, err := splitBinaryBody("append result", body, appendResultFixedBytes)
 	return AppendResult{
-		Sequence: ids.Sequence(fields.readField()),
-		Code:     Code(min(fields.readField(), math.MaxUint8)),
-		Offset:   ids.Offset(fields.readField()),
-		Message:  string(body[appendResultFixedBytes:]),
-	}, nil
+		Log:      ids.LogID(fields.ReadUint64()),
+		Producer: fields.ReadProducerID(),
+		Sequence: ids.Sequence(fields.ReadUint64()),
+		Offset:   ids.Offset(fields.ReadUint64()),
+		Code:     Code(fields.ReadUint8()),
+		Message:  string(message),
+	}, err
 }
 
-// Release tells the primary to forget a producer, and is not answered. The
+// CloseProducer tells the primary to forget a producer, and is not answered. The
 // producer must have had a result for every transmission, on every connection,
 // and must send nothing more: a later arrival would be stored as a new append.
-type Release struct {
+type CloseProducer struct {
+	Log      ids.LogID
 	Producer ids.ProducerID
 }
 
 // AppendFrame implements Message.
-func (r *Release) AppendFrame(buffer []byte) []byte {
-	return append(appendFrameHeader(buffer, TypeRelease, len(r.Producer)), r.Producer[:]...)
+func (c *CloseProducer) AppendFrame(buffer []byte) []byte {
+	return append(appendBinaryHeader(buffer, TypeCloseProducer, closeProducerFixedBytes, 0, c.Log), c.Producer[:]...)
 }
 
-// ParseRelease decodes a Release.
-func ParseRelease(body []byte) (Release, error) {
-	var release Release
-	if copy(release.Producer[:], body) < len(release.Producer) {
-		return Release{}, newShortFrameError("release", body, len(release.Producer))
-	}
-	return release, nil
+// ParseCloseProducer decodes a CloseProducer.
+func ParseCloseProducer(body []byte) (CloseProducer, error) {
+	fields, _, err := splitBinaryBody("close producer", body, closeProducerFixedBytes)
+	return CloseProducer{Log: ids.LogID(fields.ReadUint64()), Producer: fields.ReadProducerID()}, err
 }

@@ -25,7 +25,7 @@ func CompressBatches(batches []byte) []byte {
 // AppendCompressedFrame appends a frame that is parsed as s, with the batches
 // from which CompressBatches made compressed.
 func (s *Ship) AppendCompressedFrame(buffer, compressed []byte) []byte {
-	return append(s.appendFields(appendFrameHeader(buffer, TypeCompressedShip, shipFixedBytes+len(compressed))), compressed...)
+	return append(s.appendPrefix(buffer, TypeCompressedShip, len(compressed)), compressed...)
 }
 
 func decompressBatches(compressed []byte) ([]byte, error) {

@@ -1,6 +1,10 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
 
 // Code classifies the result of a request. For an append, every code except
 // CodeOK and CodeDeposed means that this transmission stored nothing; it says
@@ -55,12 +59,17 @@ const (
 	CodeIncompatible
 	// CodeInternal: the server failed for a reason given in the message.
 	CodeInternal
+	// CodeChecksumMismatch: the payload is not what the writer checksummed.
+	CodeChecksumMismatch
+	// CodeUnknownLog: the cluster has no log with the request's ID.
+	CodeUnknownLog
 )
 
 var codeNames = [...]string{
 	"ok", "deposed", "not_primary", "unavailable", "overloaded", "disk_full", "too_large", "conflict",
 	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
 	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
+	"checksum_mismatch", "unknown_log",
 }
 
 // String returns the code's name, as used in HTTP replies and metric labels.
@@ -75,11 +84,23 @@ func (c Code) String() string {
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Log is the log of the refused request, if it named one.
+	Log ids.LogID `json:"log,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// CheckLog returns the refusal of a message for a log that the cluster does not have, or nil.
+func CheckLog(log ids.LogID) *Error {
+	if log == ids.DefaultLog {
+		return nil
+	}
+	refusal := NewError(CodeUnknownLog, "log ID %d is unknown: the cluster has only the log \"default\" (ID %d)", log, ids.DefaultLog)
+	refusal.Log = log
+	return refusal
 }
 
 func (e *Error) Error() string { return e.Message }

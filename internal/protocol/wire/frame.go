@@ -1,8 +1,9 @@
 // Package wire defines epochlog's native protocol: its frames and messages.
 //
 // A frame is a little-endian u32 body length, a u8 type, and the body.
-// Messages on the data path have binary bodies; the others are JSON, so that a
-// field can be added without a new protocol version.
+// Messages on the data path have binary bodies, and the others JSON. A peer skips
+// the fields that it does not know, in both, and optional frames, so that all of
+// these can be added without a new protocol version.
 package wire
 
 import (
@@ -17,7 +18,7 @@ import (
 
 const (
 	// ProtocolVersion changes when older peers can no longer be understood.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 	// FrameHeaderSize is the encoded size of a frame's length and type.
 	FrameHeaderSize = 5
 	// MaxFrameBytes bounds the body of any frame.
@@ -38,7 +39,7 @@ const (
 	TypeAppendResult
 	TypeLocate
 	TypeLocation
-	TypeGetBounds // No body.
+	TypeGetBounds
 	TypeBounds
 
 	TypeReadRequest
@@ -56,8 +57,15 @@ const (
 	TypeRelayOrder
 	TypeRelayAttach
 
-	TypeRelease
+	TypeCloseProducer
 )
+
+// FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type
+// below it ends the connection.
+const FirstOptionalType Type = 128
+
+// IsIgnored reports whether this build skips frames of the type, on any connection.
+func (t Type) IsIgnored() bool { return t >= FirstOptionalType }
 
 // Message is a value that can be sent as a frame.
 type Message interface {
@@ -65,7 +73,7 @@ type Message interface {
 	AppendFrame(buffer []byte) []byte
 }
 
-// Signal is a message that has a type and no body.
+// Signal is a message that has a type and no body. Its receiver ignores a body.
 type Signal Type
 
 // AppendFrame implements Message.
@@ -116,14 +124,29 @@ func ParseFrameHeader(header [FrameHeaderSize]byte) (frameType Type, bodyLength 
 	return Type(header[4]), int(binary.LittleEndian.Uint32(header[:]))
 }
 
-// ReadFrame reads a whole frame of at most maxBytes. The body is valid until
-// the next read. A TypeError frame is returned as an *Error. After a temporary
-// error of the source, the next call continues the frame.
+// HasFrame reports whether ReadFrame could return without reading beyond data.
+func HasFrame(data []byte) bool {
+	for len(data) >= FrameHeaderSize {
+		frameType, bodyLength := ParseFrameHeader([FrameHeaderSize]byte(data))
+		if data = data[FrameHeaderSize:]; bodyLength > len(data) {
+			return false
+		}
+		if !frameType.IsIgnored() {
+			return true
+		}
+		data = data[bodyLength:]
+	}
+	return false
+}
+
+// ReadFrame reads a whole frame of at most maxBytes, and skips ignored frames. The
+// body is valid until the next read. A TypeError frame is returned as an *Error.
+// After a temporary error of the source, the next call continues the frame.
 func (r *Reader) ReadFrame(maxBytes int) (Type, []byte, error) {
-	if err := r.fill(r.header[:], &r.headerCount); err != nil {
+	frameType, bodyLength, err := r.readHeader()
+	if err != nil {
 		return 0, nil, err
 	}
-	frameType, bodyLength := ParseFrameHeader(r.header)
 	if bodyLength > maxBytes {
 		return frameType, nil, NewError(CodeMalformed, "frame of %d bytes exceeds the limit of %d", bodyLength, maxBytes)
 	}
@@ -143,33 +166,33 @@ func (r *Reader) ReadFrame(maxBytes int) (Type, []byte, error) {
 	return frameType, nil, failure
 }
 
+// readHeader returns the header of the next frame that is not ignored, or is too long to skip.
+func (r *Reader) readHeader() (frameType Type, bodyLength int, err error) {
+	for {
+		if err := r.fill(r.header[:], &r.headerCount); err != nil {
+			return 0, 0, err
+		}
+		if frameType, bodyLength = ParseFrameHeader(r.header); !frameType.IsIgnored() || bodyLength > MaxFrameBytes {
+			return frameType, bodyLength, nil
+		}
+		skippedBytes, err := io.CopyN(io.Discard, r.source, int64(bodyLength-r.bodyCount))
+		if r.bodyCount += int(skippedBytes); err != nil {
+			return 0, 0, r.convertEOF(err)
+		}
+		r.headerCount, r.bodyCount = 0, 0
+	}
+}
+
 // fill reads the part of destination after *byteCount.
 func (r *Reader) fill(destination []byte, byteCount *int) error {
 	count, err := io.ReadFull(r.source, destination[*byteCount:])
 	*byteCount += count
+	return r.convertEOF(err)
+}
+
+func (r *Reader) convertEOF(err error) error {
 	if errors.Is(err, io.EOF) && r.headerCount > 0 {
 		return io.ErrUnexpectedEOF
 	}
 	return err
-}
-
-// appendFields appends the fixed-size part of a binary message.
-func appendFields(buffer []byte, fields ...uint64) []byte {
-	for _, field := range fields {
-		buffer = binary.LittleEndian.AppendUint64(buffer, field)
-	}
-	return buffer
-}
-
-// fieldReader consumes the fields of a body whose length was checked.
-type fieldReader []byte
-
-func (f *fieldReader) readField() uint64 {
-	field := binary.LittleEndian.Uint64(*f)
-	*f = (*f)[8:]
-	return field
-}
-
-func newShortFrameError(name string, body []byte, minBytes int) error {
-	return NewError(CodeMalformed, "%s frame has %d bytes, expected at least %d", name, len(body), minBytes)
 }

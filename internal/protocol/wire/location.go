@@ -15,7 +15,8 @@ const MaxLocateWait = time.Second
 // primary is silent waits in this way at the likely successor, so its
 // connection is already open when that node is appointed.
 type Locate struct {
-	MinTerm ids.Term `json:"min_term,omitempty"`
+	Log     ids.LogID `json:"log,omitempty"`
+	MinTerm ids.Term  `json:"min_term,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -25,6 +26,7 @@ func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buff
 // when the term, the first successor or the switchover target changes: by any
 // node that holds a Locate, and unasked by the old and the new primary.
 type Location struct {
+	Log   ids.LogID `json:"log,omitempty"`
 	Epoch ids.Epoch `json:"epoch"`
 	Term  ids.Term  `json:"term"`
 	// IsPrimary is true if the answering process leads Term.
@@ -52,9 +54,20 @@ type MemberLocation struct {
 // AppendFrame implements Message.
 func (l *Location) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeLocation, l) }
 
+// GetBounds asks the primary for the readable range of a log.
+type GetBounds struct {
+	Log ids.LogID `json:"log,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (g *GetBounds) AppendFrame(buffer []byte) []byte {
+	return appendJSONFrame(buffer, TypeGetBounds, g)
+}
+
 // Bounds answers GetBounds, which only the primary serves. SavedOffset is
 // linearizable. A failure is an Error frame that leaves the connection open.
 type Bounds struct {
+	Log         ids.LogID  `json:"log,omitempty"`
 	FirstOffset ids.Offset `json:"first_offset"`
 	SavedOffset ids.Offset `json:"saved_offset"`
 }

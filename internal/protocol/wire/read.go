@@ -16,6 +16,7 @@ const ReadHeartbeatInterval = 500 * time.Millisecond
 // Unless it follows, it ends at the saved offset of the moment when it began;
 // on the primary that offset is linearizable.
 type ReadRequest struct {
+	Log ids.LogID `json:"log,omitempty"`
 	// From is the first offset to read. Nil means the first retained one.
 	From *ids.Offset `json:"from,omitempty"`
 	// Count, if positive, ends the stream after that many records.
@@ -64,6 +65,7 @@ func (l Lag) GetSeconds() *float64 {
 // ReadData delivers the records in [From, To). The first message of a stream,
 // and each heartbeat, has From equal to To and no batches.
 type ReadData struct {
+	Log      ids.LogID
 	From, To ids.Offset
 	// SavedOffset is the end of what the node can serve at this moment.
 	SavedOffset ids.Offset
@@ -89,7 +91,7 @@ type ReadSink interface {
 // more may be sent to its reader.
 var ErrIncompleteMessage = errors.New("a message of the read was not sent completely")
 
-const readDataFixedBytes = 6 * 8
+const readDataFixedBytes = 1 + 7*8
 
 // AppendFrame implements Message.
 func (d *ReadData) AppendFrame(buffer []byte) []byte {
@@ -98,21 +100,19 @@ func (d *ReadData) AppendFrame(buffer []byte) []byte {
 
 // AppendPrefix appends the frame up to, but not including, the batches.
 func (d *ReadData) AppendPrefix(buffer []byte) []byte {
-	return appendFields(appendFrameHeader(buffer, TypeReadData, readDataFixedBytes+len(d.Batches)),
+	return appendFields(appendBinaryHeader(buffer, TypeReadData, readDataFixedBytes, len(d.Batches), d.Log),
 		uint64(d.From), uint64(d.To), uint64(d.SavedOffset), d.Lag.Records, d.Lag.Bytes, uint64(d.Lag.Staleness))
 }
 
 // ParseReadData decodes a ReadData that aliases body.
 func ParseReadData(body []byte) (ReadData, error) {
-	if len(body) < readDataFixedBytes {
-		return ReadData{}, newShortFrameError("read data", body, readDataFixedBytes)
-	}
-	fields := fieldReader(body)
+	fields, batches, err := splitBinaryBody("read data", body, readDataFixedBytes)
 	return ReadData{
-		From:        ids.Offset(fields.readField()),
-		To:          ids.Offset(fields.readField()),
-		SavedOffset: ids.Offset(fields.readField()),
-		Lag:         Lag{Records: fields.readField(), Bytes: fields.readField(), Staleness: time.Duration(fields.readField())},
-		Batches:     body[readDataFixedBytes:],
-	}, nil
+		Log:         ids.LogID(fields.ReadUint64()),
+		From:        ids.Offset(fields.ReadUint64()),
+		To:          ids.Offset(fields.ReadUint64()),
+		SavedOffset: ids.Offset(fields.ReadUint64()),
+		Lag:         Lag{Records: fields.ReadUint64(), Bytes: fields.ReadUint64(), Staleness: time.Duration(fields.ReadUint64())},
+		Batches:     batches,
+	}, err
 }

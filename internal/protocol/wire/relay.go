@@ -5,6 +5,7 @@ import "github.com/epochlog/epochlog/internal/protocol/ids"
 // RelayOrder is how the primary makes a standby send its saved log to Target.
 // It replaces any earlier order for Target, and lasts as long as its link.
 type RelayOrder struct {
+	Log    ids.LogID    `json:"log,omitempty"`
 	Target ids.MemberID `json:"target"`
 	// Assignment is the primary's stamp when it gave the order, or 0 to stop.
 	Assignment Stamp `json:"assignment"`

@@ -15,6 +15,7 @@ type Stamp time.Duration
 // Attach opens a replication link. The standby truncates its log to the prefix
 // that it shares with Terms, and answers with Attached.
 type Attach struct {
+	Log ids.LogID `json:"log,omitempty"`
 	// Configuration names the sender as its primary.
 	Configuration *topology.Configuration `json:"configuration"`
 	Standby       ids.MemberID            `json:"standby"`
@@ -40,6 +41,7 @@ func (a *Attached) AppendFrame(buffer []byte) []byte { return appendJSONFrame(bu
 
 // Ship carries log to a standby. Without batches it is a heartbeat.
 type Ship struct {
+	Log   ids.LogID
 	Stamp Stamp
 	// Urgent is true if writes wait for this standby's flush.
 	Urgent bool
@@ -55,12 +57,13 @@ type Ship struct {
 	Batches []byte
 }
 
-// ShipPrefixBytes is the size of a Ship frame before its batches.
+// ShipPrefixBytes is the size of a Ship frame before its batches, as this build encodes it.
 const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
-	shipFixedBytes = 7 * 8
-	ackFixedBytes  = 12 * 8
+	shipFixedBytes       = 1 + 8*8
+	ackFixedBytes        = 1 + 13*8
+	repairDataFixedBytes = 1 + 8
 )
 
 // AppendFrame implements Message.
@@ -70,27 +73,29 @@ func (s *Ship) AppendFrame(buffer []byte) []byte {
 
 // AppendPrefix appends the frame up to, but not including, batches of batchBytes.
 func (s *Ship) AppendPrefix(buffer []byte, batchBytes int) []byte {
-	return s.appendFields(appendFrameHeader(buffer, TypeShip, shipFixedBytes+batchBytes))
+	return s.appendPrefix(buffer, TypeShip, batchBytes)
 }
 
-func (s *Ship) appendFields(buffer []byte) []byte {
-	return appendFields(buffer, uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
+func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte {
+	return appendFields(appendBinaryHeader(buffer, frameType, shipFixedBytes, dataBytes, s.Log),
+		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt))
 }
 
-func parseShip(body []byte, isCompressed bool) (ship *Ship, err error) {
-	if len(body) < shipFixedBytes {
-		return nil, newShortFrameError("ship", body, shipFixedBytes)
+func parseShip(body []byte, isCompressed bool) (*Ship, error) {
+	fields, batches, err := splitBinaryBody("ship", body, shipFixedBytes)
+	if err != nil {
+		return nil, err
 	}
-	fields := fieldReader(body)
-	ship = &Ship{
-		Stamp:   Stamp(fields.readField()),
-		Urgent:  fields.readField() != 0,
-		Floor:   ids.Position(fields.readField()),
-		First:   ids.Position(fields.readField()),
-		Saved:   fields.readPoint(),
-		FreshAt: Stamp(fields.readField()),
-		Batches: body[shipFixedBytes:],
+	ship := &Ship{
+		Log:     ids.LogID(fields.ReadUint64()),
+		Stamp:   Stamp(fields.ReadUint64()),
+		Urgent:  fields.ReadUint64() != 0,
+		Floor:   ids.Position(fields.ReadUint64()),
+		First:   ids.Position(fields.ReadUint64()),
+		Saved:   fields.ReadPoint(),
+		FreshAt: Stamp(fields.ReadUint64()),
+		Batches: batches,
 	}
 	if isCompressed {
 		if ship.Batches, err = decompressBatches(ship.Batches); err != nil {
@@ -102,7 +107,8 @@ func parseShip(body []byte, isCompressed bool) (ship *Ship, err error) {
 
 // Ack is a standby's progress.
 type Ack struct {
-	Stamp Stamp `json:"stamp"`
+	Log   ids.LogID `json:"log,omitempty"`
+	Stamp Stamp     `json:"stamp"`
 	// Echo is the stamp of the last message from the primary. It proves that
 	// the standby still accepted the term when that message was sent.
 	Echo      Stamp         `json:"echo"`
@@ -120,7 +126,7 @@ type Ack struct {
 
 // AppendFrame implements Message.
 func (a *Ack) AppendFrame(buffer []byte) []byte {
-	return appendFields(appendFrameHeader(buffer, TypeAck, ackFixedBytes),
+	return appendFields(appendBinaryHeader(buffer, TypeAck, ackFixedBytes, 0, a.Log),
 		uint64(a.Stamp), uint64(a.Echo),
 		uint64(a.First.Position), uint64(a.First.Offset),
 		uint64(a.Received.Position), uint64(a.Received.Offset),
@@ -129,26 +135,25 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 }
 
 func parseAck(body []byte) (*Ack, error) {
-	if len(body) < ackFixedBytes {
-		return nil, newShortFrameError("ack", body, ackFixedBytes)
-	}
-	fields := fieldReader(body)
+	fields, _, err := splitBinaryBody("ack", body, ackFixedBytes)
 	return &Ack{
-		Stamp:     Stamp(fields.readField()),
-		Echo:      Stamp(fields.readField()),
-		First:     fields.readPoint(),
-		Received:  fields.readPoint(),
-		Durable:   fields.readPoint(),
-		FreeBytes: int64(fields.readField()),
-		Staleness: time.Duration(fields.readField()),
-		Impaired:  fields.readField() != 0,
+		Log:       ids.LogID(fields.ReadUint64()),
+		Stamp:     Stamp(fields.ReadUint64()),
+		Echo:      Stamp(fields.ReadUint64()),
+		First:     fields.ReadPoint(),
+		Received:  fields.ReadPoint(),
+		Durable:   fields.ReadPoint(),
+		FreeBytes: int64(fields.ReadUint64()),
+		Staleness: time.Duration(fields.ReadUint64()),
+		Impaired:  fields.ReadUint64() != 0,
 
-		RelayAssignment: Stamp(fields.readField()),
-	}, nil
+		RelayAssignment: Stamp(fields.ReadUint64()),
+	}, err
 }
 
 // RepairRequest asks the other end of a link for its copy of a damaged range.
 type RepairRequest struct {
+	Log  ids.LogID    `json:"log,omitempty"`
 	From ids.Position `json:"from"`
 	To   ids.Position `json:"to"`
 }
@@ -160,17 +165,47 @@ func (r *RepairRequest) AppendFrame(buffer []byte) []byte {
 
 // RepairData answers RepairRequest with the first batches of the range.
 type RepairData struct {
+	Log     ids.LogID
 	Batches []byte
 }
 
 // AppendFrame implements Message.
 func (r *RepairData) AppendFrame(buffer []byte) []byte {
-	return append(appendFrameHeader(buffer, TypeRepairData, len(r.Batches)), r.Batches...)
+	return append(appendBinaryHeader(buffer, TypeRepairData, repairDataFixedBytes, len(r.Batches), r.Log), r.Batches...)
 }
 
-// ParseLinkMessage decodes a frame of a replication link, and verifies the
-// checksums of the batches in it. The message may alias body.
+func parseRepairData(body []byte) (*RepairData, error) {
+	fields, batches, err := splitBinaryBody("repair data", body, repairDataFixedBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &RepairData{Log: ids.LogID(fields.ReadUint64()), Batches: batches}, verifyBatches(batches)
+}
+
+// ParseLinkMessage decodes a frame of a replication link. It refuses an unknown log,
+// and verifies the checksums of the batches. The message may alias body.
 func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
+	message, err := decodeLinkMessage(frameType, body)
+	if err != nil {
+		return nil, err
+	}
+	if addressed, hasLog := message.(interface{ getLog() ids.LogID }); hasLog {
+		if refusal := CheckLog(addressed.getLog()); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return message, nil
+}
+
+func (a *Attach) getLog() ids.LogID        { return a.Log }
+func (a *Attached) getLog() ids.LogID      { return a.Ack.Log }
+func (s *Ship) getLog() ids.LogID          { return s.Log }
+func (a *Ack) getLog() ids.LogID           { return a.Log }
+func (r *RepairRequest) getLog() ids.LogID { return r.Log }
+func (r *RepairData) getLog() ids.LogID    { return r.Log }
+func (r *RelayOrder) getLog() ids.LogID    { return r.Log }
+
+func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 	switch frameType {
 	case TypeShip, TypeCompressedShip:
 		return parseShip(body, frameType == TypeCompressedShip)
@@ -189,7 +224,7 @@ func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
 	case TypeRepairRequest:
 		return ParseJSON[RepairRequest](body)
 	case TypeRepairData:
-		return &RepairData{Batches: body}, verifyBatches(body)
+		return parseRepairData(body)
 	default:
 		return nil, NewError(CodeMalformed, "frame type %d is not valid on a replication link", frameType)
 	}
@@ -205,15 +240,4 @@ func verifyBatches(data []byte) error {
 		}
 	}
 	return nil
-}
-
-func (f *fieldReader) readPoint() ids.Point {
-	return ids.Point{Position: ids.Position(f.readField()), Offset: ids.Offset(f.readField())}
-}
-
-func encodeFlag(flag bool) uint64 {
-	if flag {
-		return 1
-	}
-	return 0
 }

@@ -28,6 +28,11 @@ func parseMessage(frameType Type, body []byte) (Message, error) {
 	case TypeReadData:
 		message, err := ParseReadData(body)
 		return &message, err
+	case TypeCloseProducer:
+		message, err := ParseCloseProducer(body)
+		return &message, err
+	case TypeGetBounds:
+		return ParseJSON[GetBounds](body)
 	case TypeHello:
 		return ParseJSON[Hello](body)
 	case TypeError:
@@ -43,7 +48,7 @@ func parseMessage(frameType Type, body []byte) (Message, error) {
 	case TypeReadRequest:
 		return ParseJSON[ReadRequest](body)
 	default:
-		return ParseLinkMessage(frameType, body)
+		return decodeLinkMessage(frameType, body)
 	}
 }
 
@@ -65,11 +70,13 @@ func listSampleMessages() []Message {
 		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
 	}
 	return []Message{
-		&Append{Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
-		&AppendResult{Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
+		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
+		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
 		&Ship{Stamp: 2, Urgent: true, Floor: 3, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, Batches: makeBatch()},
 		&ack,
+		&CloseProducer{Log: 9, Producer: ids.ProducerID{1, 15: 2}},
+		&GetBounds{Log: 9},
 		&RepairData{Batches: makeBatch()},
 		&RepairRequest{From: 1, To: 1<<63 + 1},
 		&Hello{Protocol: ProtocolVersion, Cluster: "CLUSTER", Service: ServiceControl, Address: "[::1]:7400"},
@@ -144,6 +151,7 @@ func TestReaderResumesAtEveryByte(t *testing.T) {
 	var stream []byte
 	for _, body := range bodies {
 		stream = append(appendFrameHeader(stream, TypeShip, len(body)), body...)
+		stream = append(appendFrameHeader(stream, FirstOptionalType, len(body)), body...)
 	}
 	for pieceBytes := 1; pieceBytes <= len(stream); pieceBytes++ {
 		reader := NewReader(&interruptedReader{source: bytes.NewReader(stream), pieceBytes: pieceBytes})
@@ -164,10 +172,10 @@ func TestReaderResumesAtEveryByte(t *testing.T) {
 // A failure here means that peers of this protocol version no longer understand each other.
 func TestEncodingOfClientMessagesIsStable(t *testing.T) {
 	for expected, message := range map[string]Message{
-		"32000000 05 01000000000000000000000000000002 0300000000000000 0400000000000000 0500000000000000 ffffffffffffffff 0161": listSampleMessages()[0],
-		"1a000000 06 0100000000000000 0700000000000000 0200000000000000 6e6f":                                                   listSampleMessages()[1],
-		"31000000 0c 0100000000000000 0200000000000000 0300000000000000 0400000000000000 0500000000000000 0600000000000000 07": &ReadData{
-			From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: []byte{7},
+		"38000000 05 35 0900000000000000 01000000000000000000000000000002 0300000000000000 0500000000000000 ffffffffffffffff 06000000 04 0161": listSampleMessages()[0],
+		"2c000000 06 29 0900000000000000 03000000000000000000000000000004 0100000000000000 0200000000000000 07 6e6f":                           listSampleMessages()[1],
+		"3a000000 0c 38 0900000000000000 0100000000000000 0200000000000000 0300000000000000 0400000000000000 0500000000000000 0600000000000000 07": &ReadData{
+			Log: 9, From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: []byte{7},
 		},
 		"00000000 03": Signal(TypeKeepalive),
 		"28000000 01" + hex.EncodeToString([]byte(`{"protocol":1,"cluster":"","service":""}`)): &Hello{Protocol: 1},
@@ -193,7 +201,7 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 }
 
 func TestShortBodiesAreMalformed(t *testing.T) {
-	for _, message := range []Message{&Append{}, &AppendResult{}, &ReadData{}, &Ship{}, &Ack{}, &Hello{}, &Attach{}} {
+	for _, message := range []Message{&Append{}, &AppendResult{}, &ReadData{}, &Ship{}, &Ack{}, &CloseProducer{}, &RepairData{}, &Hello{}, &Attach{}} {
 		frame := message.AppendFrame(nil)
 		for length := FrameHeaderSize; length < len(frame); length++ {
 			_, err := parseFrame(frame[:length])
@@ -214,16 +222,14 @@ func TestEveryBitFlipInShippedLogIsDetected(t *testing.T) {
 }
 
 func TestOversizedFieldsDoNotWrapToValidValues(t *testing.T) {
-	if result, _ := ParseAppendResult(appendFields(nil, 1, 256, 2)); result.Code == CodeOK {
-		t.Error("code 256 was read as CodeOK")
-	}
-	if request, _ := ParseAppend(appendFields(make([]byte, 16), 1, 1<<63, 0, 0)); request.UnresolvedCount < MaxUnresolvedAppends {
-		t.Errorf("UnresolvedCount 2^63 was read as %d", request.UnresolvedCount)
+	frame := (&Append{UnresolvedCount: 256}).AppendFrame(nil)
+	if request, err := ParseAppend(frame[FrameHeaderSize:]); err != nil || request.UnresolvedCount < MaxUnresolvedAppends {
+		t.Errorf("UnresolvedCount 256 was read as %d, %v", request.UnresolvedCount, err)
 	}
 }
 
 func TestEveryCodeHasItsName(t *testing.T) {
-	for code, expected := range map[Code]string{CodeOK: "ok", CodeConflict: "conflict", CodeRemoved: "removed", CodeInternal: "internal", 255: "code_255"} {
+	for code, expected := range map[Code]string{CodeOK: "ok", CodeConflict: "conflict", CodeRemoved: "removed", CodeInternal: "internal", CodeUnknownLog: "unknown_log", 255: "code_255"} {
 		if actual := code.String(); actual != expected {
 			t.Errorf("code %d is named %q, expected %q", code, actual, expected)
 		}
@@ -260,6 +266,13 @@ func FuzzReadFrame(f *testing.F) {
 		const maxBytes = 256
 		var consumed []byte
 		for reader := NewReader(bytes.NewReader(stream)); ; {
+			for rest := stream[len(consumed):]; len(rest) >= FrameHeaderSize; rest = stream[len(consumed):] {
+				frameType, bodyLength := ParseFrameHeader([FrameHeaderSize]byte(rest))
+				if !frameType.IsIgnored() || FrameHeaderSize+bodyLength > len(rest) {
+					break
+				}
+				consumed = append(consumed, rest[:FrameHeaderSize+bodyLength]...)
+			}
 			frameType, body, err := reader.ReadFrame(maxBytes)
 			if err != nil {
 				if errors.Is(err, io.EOF) != (len(consumed) == len(stream)) {
