@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/poller"
 )
 
 const (
@@ -29,28 +29,28 @@ const (
 // See journal/event-loops.md.
 type eventLoop struct {
 	server        *Server
-	poller        *transport.Poller
+	poller        *poller.Poller
 	maxFlushBytes int64
 	state         atomic.Int32
 	flushCount    atomic.Uint64
 
 	// Only pollIfStalled uses the remaining fields.
 	observedFlushCount uint64
-	stallRound         *transport.Round
+	stallRound         *poller.EventBatch
 }
 
 func (s *Server) newEventLoop(maxFlushBytes int64, afterVisits func()) (*eventLoop, error) {
-	poller, err := transport.NewPoller(afterVisits)
+	connections, err := poller.New(afterVisits)
 	if err != nil {
 		return nil, err
 	}
-	return &eventLoop{server: s, poller: poller, maxFlushBytes: maxFlushBytes, stallRound: poller.NewRound()}, nil
+	return &eventLoop{server: s, poller: connections, maxFlushBytes: maxFlushBytes, stallRound: connections.NewEventBatch()}, nil
 }
 
 func (l *eventLoop) run() {
-	for round := l.poller.NewRound(); round.Await(l.server.flusher.getMaxSpin()); l.state.Store(loopWaiting) {
+	for round := l.poller.NewEventBatch(); round.Await(l.server.flusher.getMaxSpin()); l.state.Store(loopWaiting) {
 		l.state.Store(loopReading)
-		round.Visit()
+		round.ReadConnections()
 		if l.state.Swap(loopFlushing) == loopOwesFlush {
 			l.flushCount.Add(1)
 			l.server.flushInline(l.maxFlushBytes)

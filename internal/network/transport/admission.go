@@ -3,9 +3,7 @@ package transport
 import (
 	"cmp"
 	"container/list"
-	"math"
 	"sync"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -50,9 +48,7 @@ type tableEntry struct {
 // computeConnectionLimit lowers the configured limit to what RLIMIT_NOFILE allows, so that
 // clients can never take the descriptors that the log needs.
 func computeConnectionLimit(configured int) (int, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	descriptorCount, err := getDescriptorLimit()
 	return min(cmp.Or(configured, DefaultMaxConnections), max(descriptorCount-reservedDescriptors, descriptorCount/4)), err
 }
 

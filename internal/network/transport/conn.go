@@ -30,9 +30,15 @@ const (
 	bulkInputBytes   = 256 << 10
 )
 
-// Conn is an authenticated connection of the native protocol.
+// tlsConn keeps the Write of crypto/tls, which bypasses the sender, within this package.
+type tlsConn = tls.Conn
+
+// Conn is an authenticated connection of the native protocol. Any goroutine may write to it,
+// and one at a time may read.
 type Conn struct {
-	*tls.Conn
+	*tlsConn
+	sender sender
+
 	Peer   pki.Identity
 	Hello  wire.Hello
 	Frames *wire.Reader
@@ -53,9 +59,9 @@ func (c *Conn) BufferInput() {
 // Refuse sends failure as the last frame and closes the connection. It blocks for up to a
 // second, and no other goroutine may be reading.
 func (c *Conn) Refuse(failure *wire.Error) {
-	_ = c.SetWriteDeadline(time.Now().Add(drainTimeout))
+	defer time.AfterFunc(drainTimeout, func() { _ = c.Close() }).Stop()
 	if wire.WriteMessage(c, failure) == nil {
-		drainConnection(c.Conn)
+		drainConnection(c.tlsConn)
 	}
 	_ = c.Close()
 }

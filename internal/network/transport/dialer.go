@@ -46,7 +46,7 @@ func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.
 		return nil, err
 	}
 	conn := &Conn{
-		Conn: connection, Peer: peer, Frames: wire.NewReader(connection),
+		tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection),
 		Hello: wire.Hello{Protocol: wire.ProtocolVersion, Cluster: d.Cluster, Service: service, Address: d.Address},
 	}
 	if service != wire.ServiceControl && peer.Role != pki.RoleNode {

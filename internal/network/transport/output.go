@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 )
 
@@ -9,7 +10,7 @@ import (
 // polled socket keeps for a peer that does not read, beyond what Send and TrySend were given.
 const maxPooledOutputBytes = 2 << 20
 
-var errOutputFull = errors.New("the peer reads none of the output that it causes")
+var errOutputFull = fmt.Errorf("output buffer exceeded %d bytes: peer is not reading", maxPooledOutputBytes)
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -51,48 +52,16 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 	for sentBytes < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.getStream().write(data[sentBytes:], true)
+		byteCount, err = s.getStream().WriteSome(data[sentBytes:], true)
 		sentBytes += byteCount
 	}
 	return sentBytes, err
 }
 
-// Send writes parts with one system call, blocking until the kernel has taken them.
-//
-// Send, TrySend and FinishSend must be used by one goroutine at a time.
-func (c *Conn) Send(parts ...[]byte) error {
-	for _, part := range parts {
-		for len(part) > 0 {
-			// A very large part goes out in pieces, to bound the copy.
-			piece := part[:min(len(part), maxPooledOutputBytes/2)]
-			if err := c.encrypt(piece); err != nil {
-				return err
-			}
-			if part = part[len(piece):]; len(part) > 0 {
-				if err := c.FinishSend(); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return c.FinishSend()
-}
-
-// TrySend is Send without blocking. Unless isComplete, the caller must arrange for FinishSend.
-func (c *Conn) TrySend(data []byte) (isComplete bool, err error) {
-	if err := c.encrypt(data); err != nil {
-		return false, err
-	}
-	s := c.getSocket()
-	s.output.mutex.Lock()
-	defer s.output.mutex.Unlock()
-	return s.tryFlush()
-}
-
 // tryFlush sends as much pending output as fits. The caller holds output.mutex.
 func (s *socket) tryFlush() (isComplete bool, err error) {
 	pending := s.output.pending
-	byteCount, err := s.getStream().write(*pending, false)
+	byteCount, err := s.getStream().WriteSome(*pending, false)
 	if errors.Is(err, ErrWouldBlock) {
 		err = nil
 	}
@@ -103,9 +72,8 @@ func (s *socket) tryFlush() (isComplete bool, err error) {
 	return true, nil
 }
 
-// FinishSend blocks until the kernel has taken what TrySend left.
-func (c *Conn) FinishSend() error {
-	s := c.getSocket()
+// flush blocks until the kernel has taken the pending output.
+func (s *socket) flush() error {
 	s.output.mutex.Lock()
 	defer s.output.mutex.Unlock()
 	if s.output.pending == nil {
@@ -128,16 +96,6 @@ func (c *Conn) FinishSend() error {
 func (c *Conn) getSocket() *socket {
 	underlying, _ := c.NetConn().(*socket)
 	return underlying
-}
-
-func (c *Conn) encrypt(data []byte) error {
-	collected := &c.getSocket().output
-	collected.mutex.Lock()
-	collected.startCollecting()
-	collected.requestedBytes += len(data)
-	collected.mutex.Unlock()
-	_, err := c.Write(data)
-	return err
 }
 
 func (o *output) startCollecting() {

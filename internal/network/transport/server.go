@@ -156,7 +156,7 @@ func (a *acceptor) establishConnection(ctx context.Context, accepted *socket) er
 		return err
 	}
 	if state.NegotiatedProtocol == nativeProtocol {
-		return a.establishNative(ctx, accepted, &Conn{Conn: connection, Peer: peer, Frames: wire.NewReader(connection)})
+		return a.establishNative(ctx, accepted, &Conn{tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection)})
 	}
 	return a.establishHTTP(accepted, connection, peer)
 }

@@ -71,7 +71,7 @@ func TestBadHelloIsExplainedOnBothSides(t *testing.T) {
 	} {
 		connection, err := server.newDialer(pki.RoleWriter, "app").dialTLS(t.Context(), server.endpoint, nativeProtocol)
 		require.NoError(t, err)
-		conn := &Conn{Conn: connection.(*tls.Conn), Frames: wire.NewReader(connection)}
+		conn := &Conn{tlsConn: connection.(*tls.Conn), Frames: wire.NewReader(connection)}
 		// The refusal must survive requests that were pipelined behind the hello.
 		pipelined := (&wire.Append{Payload: make([]byte, 100_000)}).AppendFrame(test.hello.AppendFrame(nil))
 		requireRefusal(t, exchangeMessage(conn, rawFrame(pipelined)), test.code, test.text)

@@ -18,7 +18,7 @@ type socket struct {
 	closed  atomic.Bool
 	runtime *runtimeStream
 	// polled, if set, has replaced runtime and Conn.
-	polled atomic.Pointer[polledStream]
+	polled atomic.Pointer[PolledStream]
 	output output
 	// input, if set, buffers reads.
 	input *bufio.Reader
@@ -37,9 +37,9 @@ func newSocket(connection net.Conn) (*socket, error) {
 	return &socket{Conn: connection, runtime: stream}, nil
 }
 
-func (s *socket) getStream() stream {
+func (s *socket) getStream() Stream {
 	if polled := s.polled.Load(); polled != nil {
-		return polled
+		return *polled
 	}
 	return s.runtime
 }
@@ -71,7 +71,7 @@ func (s *socket) Close() error {
 	}
 	err := s.Conn.Close()
 	if polled := s.polled.Load(); polled != nil {
-		polled.close()
+		(*polled).Close()
 		return nil
 	}
 	return err

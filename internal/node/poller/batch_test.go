@@ -1,4 +1,4 @@
-package transport
+package poller
 
 import (
 	"sync"
@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/transport"
 )
 
-func TestSplitRoundsKeepInputInOrderAndVisitsExclusive(t *testing.T) {
+func TestSplitBatchesKeepInputInOrderAndReadsExclusive(t *testing.T) {
 	server := startPolledServer(t)
-	// Their overhead alone makes a round of all of them too costly for one goroutine.
-	const connectionCount, pieceBytes = maxInlineCost/visitOverheadBytes + 8, 1021
-	clients, connections := make([]*Conn, connectionCount), make([]*polledConn, connectionCount)
+	// Their overhead alone makes a batch of all of them too costly for one goroutine.
+	const connectionCount, pieceBytes = maxInlineCost/readOverheadBytes + 8, 1021
+	clients, connections := make([]*testClient, connectionCount), make([]*polledConn, connectionCount)
 	for index := range clients {
 		clients[index], connections[index] = server.connectPair(t)
 	}
@@ -21,11 +22,11 @@ func TestSplitRoundsKeepInputInOrderAndVisitsExclusive(t *testing.T) {
 	defer running.Wait()
 	defer isFinished.Store(true)
 	running.Go(func() { // A second poll, as during a slow flush.
-		for round := server.poller.NewRound(); !isFinished.Load(); {
+		for batch := server.poller.NewEventBatch(); !isFinished.Load(); {
 			for _, polled := range connections {
 				polled.RequestPoll()
 			}
-			round.PollInBackground()
+			batch.PollInBackground()
 		}
 	})
 	data := makeData(64*pieceBytes + connectionCount)
@@ -35,8 +36,8 @@ func TestSplitRoundsKeepInputInOrderAndVisitsExclusive(t *testing.T) {
 		}
 	}
 	for index, polled := range connections {
-		polled.awaitInput(t, data[index:][:64*pieceBytes], ErrWouldBlock)
-		require.Equal(t, "the count of overlapping visits", polled.overlapCount.Load(), 0)
+		polled.awaitInput(t, data[index:][:64*pieceBytes], transport.ErrWouldBlock)
+		require.Equal(t, "the count of overlapping reads", polled.overlapCount.Load(), 0)
 	}
 }
 
@@ -66,9 +67,9 @@ func TestBusyConnectionStarvesNoOther(t *testing.T) {
 	busy.RequestPoll()
 	require.WaitUntil(t, testTimeout, "the connection is busy", func() bool { return readCount.Load() > 100 })
 	require.NoError(t, client.Send([]byte("data")))
-	polled.awaitInput(t, []byte("data"), ErrWouldBlock)
+	polled.awaitInput(t, []byte("data"), transport.ErrWouldBlock)
 	previousCount := readCount.Load()
-	require.WaitUntil(t, testTimeout, "the busy connection gets further visits", func() bool {
-		return readCount.Load() > previousCount+2*maxVisitBytes/readBytes
+	require.WaitUntil(t, testTimeout, "the busy connection gets further reads", func() bool {
+		return readCount.Load() > previousCount+2*maxReadBytes/readBytes
 	})
 }

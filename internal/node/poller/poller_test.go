@@ -1,40 +1,74 @@
-package transport
+package poller
 
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"go.uber.org/goleak"
+
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
+const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
 // polledServer collects the input of its connections on a Poller.
 type polledServer struct {
-	*testServer
-	poller   *Poller
-	dialer   *Dialer
-	accepted chan *polledConn
+	poller    *Poller
+	authority *pkitest.Authority
+	address   string
+	accepted  chan *polledConn
+}
+
+// testClient is the client's end of a connection, with access to the socket under TLS.
+type testClient struct {
+	*tls.Conn
+	socket *clientSocket
+}
+
+type clientSocket struct {
+	*net.TCPConn
+	// captured, if set, receives the ciphertext instead of the peer.
+	captured *bytes.Buffer
+}
+
+func (s *clientSocket) Write(data []byte) (int, error) {
+	if s.captured != nil {
+		return s.captured.Write(data)
+	}
+	return s.TCPConn.Write(data)
+}
+
+func (c *testClient) Send(data []byte) error {
+	_, err := c.Write(data)
+	return err
 }
 
 // polledConn is the server's end of a connection.
 type polledConn struct {
-	*Conn
-	visits chan struct{}
-	// readHook, if set, replaces the reads of a visit.
-	readHook                   atomic.Pointer[func()]
-	visitorCount, overlapCount atomic.Int32
+	*transport.Conn
+	stream *polledStream
+	reads  chan struct{}
+	// readHook, if set, replaces the reads of readInput.
+	readHook                  atomic.Pointer[func()]
+	readerCount, overlapCount atomic.Int32
 
 	mutex sync.Mutex
 	input []byte
@@ -43,12 +77,12 @@ type polledConn struct {
 
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
-	poller, err := NewPoller(func() {})
+	poller, err := New(func() {})
 	require.NoError(t, err)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for round := poller.NewRound(); round.Await(time.Millisecond); {
-			round.Visit()
+		for batch := poller.NewEventBatch(); batch.Await(time.Millisecond); {
+			batch.ReadConnections()
 		}
 	})
 	t.Cleanup(func() {
@@ -56,37 +90,46 @@ func startPolledServer(t *testing.T) *polledServer {
 		running.Wait()
 		poller.Close()
 	})
-	s := &polledServer{testServer: newTestServer(t, pkitest.NewAuthority(t)), poller: poller, accepted: make(chan *polledConn, 1)}
-	s.dialer = s.newDialer(pki.RoleWriter, "writer")
-	s.Services[wire.ServiceClient] = func(ctx context.Context, conn *Conn) {
-		polled := &polledConn{Conn: conn, visits: make(chan struct{}, 1)}
-		if err := poller.Add(conn, polled.readInput); err != nil {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	s := &polledServer{poller: poller, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}
+	server := transport.Server{Credentials: s.authority.IssueCredentials(pki.RoleNode, "main-1"), Cluster: s.authority.Cluster}
+	server.Services = map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: func(ctx context.Context, conn *transport.Conn) {
+		polled := &polledConn{Conn: conn, reads: make(chan struct{}, 1)}
+		var err error
+		if polled.stream, err = poller.addStream(conn, polled.readInput); err != nil {
 			t.Error(err)
 		}
 		s.accepted <- polled
 		<-ctx.Done()
-	}
-	s.start(t)
+	}}
+	served := make(chan error)
+	go func() { served <- server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
 	return s
 }
 
-// connectPair returns once the poller has visited the connection for the first time.
-func (s *polledServer) connectPair(t *testing.T) (client *Conn, polled *polledConn) {
+// connectPair returns once the poller has read the connection for the first time.
+func (s *polledServer) connectPair(t *testing.T) (client *testClient, polled *polledConn) {
 	t.Helper()
-	client, err := s.dialer.Dial(t.Context(), s.endpoint, wire.ServiceClient)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", s.address)
 	require.NoError(t, err)
-	t.Cleanup(func() { client.Close() })
+	socket, config := &clientSocket{TCPConn: connection.(*net.TCPConn)}, s.authority.IssueCredentials(pki.RoleWriter, "writer").NewClientTLS("main-1")
+	config.NextProtos = []string{"epochlog"}
+	client = &testClient{Conn: tls.Client(socket, config), socket: socket}
+	require.NoError(t, wire.WriteMessage(client, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: s.authority.Cluster, Service: wire.ServiceClient}))
+	t.Cleanup(func() { client.socket.Close() })
 	require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	polled = <-s.accepted
-	polled.awaitVisit(t)
+	polled.awaitRead(t)
 	return client, polled
 }
 
 func (c *polledConn) readInput() {
-	if c.visitorCount.Add(1) > 1 {
+	if c.readerCount.Add(1) > 1 {
 		c.overlapCount.Add(1)
 	}
-	defer c.visitorCount.Add(-1)
+	defer c.readerCount.Add(-1)
 	if hook := c.readHook.Load(); hook != nil {
 		(*hook)()
 		return
@@ -95,19 +138,19 @@ func (c *polledConn) readInput() {
 	c.mutex.Lock()
 	c.input, c.err = append(c.input, input...), err
 	c.mutex.Unlock()
-	wait.Notify(c.visits)
+	wait.Notify(c.reads)
 }
 
-func (c *polledConn) awaitVisit(t *testing.T) {
+func (c *polledConn) awaitRead(t *testing.T) {
 	t.Helper()
 	select {
-	case <-c.visits:
+	case <-c.reads:
 	case <-time.After(testTimeout):
-		t.Fatal("the poller did not finish a visit")
+		t.Fatal("the poller did not finish a read")
 	}
 }
 
-// awaitInput waits for the result of io.ReadAll over all visits.
+// awaitInput waits for the result of io.ReadAll over all reads.
 func (c *polledConn) awaitInput(t *testing.T, expected []byte, expectedErr error) {
 	t.Helper()
 	require.WaitUntil(t, testTimeout, "the expected input is read", func() bool {
@@ -124,12 +167,12 @@ func makeData(length int) []byte {
 }
 
 // takeCiphertext encrypts data without sending it.
-func takeCiphertext(t *testing.T, conn *Conn, data []byte) []byte {
+func takeCiphertext(t *testing.T, client *testClient, data []byte) []byte {
 	t.Helper()
-	require.NoError(t, conn.encrypt(data))
-	collected := &conn.getSocket().output
-	defer collected.release()
-	return bytes.Clone(*collected.pending)
+	client.socket.captured = new(bytes.Buffer)
+	defer func() { client.socket.captured = nil }()
+	require.NoError(t, client.Send(data))
+	return client.socket.captured.Bytes()
 }
 
 func TestPolledReadResumesAtEveryByteOfARecord(t *testing.T) {
@@ -138,15 +181,15 @@ func TestPolledReadResumesAtEveryByteOfARecord(t *testing.T) {
 	for _, value := range takeCiphertext(t, client, expected) {
 		_, err := client.NetConn().Write([]byte{value})
 		require.NoError(t, err)
-		polled.awaitVisit(t)
+		polled.awaitRead(t)
 	}
-	polled.awaitInput(t, expected, ErrWouldBlock)
+	polled.awaitInput(t, expected, transport.ErrWouldBlock)
 }
 
 func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 	server := startPolledServer(t)
-	for _, length := range []int{0, 1, maxVisitBytes, 8 * maxVisitBytes} {
-		// The poller is held in a visit, so that input and its end arrive as one event.
+	for _, length := range []int{0, 1, maxReadBytes, 8 * maxReadBytes} {
+		// The poller is held in a read, so that input and its end arrive as one event.
 		_, holder := server.connectPair(t)
 		client, polled := server.connectPair(t)
 		holder.mutex.Lock()
@@ -154,7 +197,7 @@ func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 		expected := makeData(length)
 		require.NoError(t, client.Send(expected[:min(length, 1)]))
 		finish := func() {
-			require.NoError(t, client.getSocket().Conn.(*net.TCPConn).CloseWrite())
+			require.NoError(t, client.socket.CloseWrite())
 		}
 		if length <= 1 {
 			finish()
@@ -176,7 +219,7 @@ func TestFinishSendCompletesTrySendInOrder(t *testing.T) {
 		isComplete, err = polled.TrySend(piece)
 		require.NoError(t, err)
 	}
-	last := makeData(3 * maxPooledOutputBytes)
+	last := makeData(6 << 20)
 	expected = append(expected, last...)
 	sent := make(chan error)
 	go func() { sent <- errors.Join(polled.FinishSend(), polled.Send(last[:1], last[1:])) }()
@@ -202,9 +245,9 @@ func TestCloseEndsBlockedSend(t *testing.T) {
 // fillSocket writes until the kernel takes no more, and leaves no output pending.
 func fillSocket(t *testing.T, polled *polledConn) {
 	t.Helper()
-	stream := polled.getSocket().polled.Load()
+	stream := polled.stream
 	for data := make([]byte, 64<<10); ; {
-		if _, err := stream.write(data, false); errors.Is(err, ErrWouldBlock) {
+		if _, err := stream.WriteSome(data, false); errors.Is(err, transport.ErrWouldBlock) {
 			break
 		} else if err != nil {
 			t.Fatal(err)
@@ -213,7 +256,7 @@ func fillSocket(t *testing.T, polled *polledConn) {
 	// Acknowledgements may still free some space. A smaller buffer stays full.
 	require.NoError(t, syscall.SetsockoptInt(stream.descriptor, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1))
 	for {
-		if _, err := stream.write([]byte{0}, false); err != nil {
+		if _, err := stream.WriteSome([]byte{0}, false); err != nil {
 			return
 		}
 	}
@@ -231,7 +274,7 @@ func TestWriteFromTheReadPathDoesNotBlockThePoller(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the read fails", func() bool {
 		polled.mutex.Lock()
 		defer polled.mutex.Unlock()
-		return !errors.Is(polled.err, ErrWouldBlock)
+		return !errors.Is(polled.err, transport.ErrWouldBlock)
 	})
 	server.connectPair(t)
 }
@@ -240,12 +283,12 @@ func TestOutputOfAPolledSocketIsBounded(t *testing.T) {
 	_, polled := startPolledServer(t).connectPair(t)
 	fillSocket(t, polled)
 	data := make([]byte, 16<<10)
-	for range 2 * maxPooledOutputBytes / len(data) {
-		if _, err := polled.Write(data); errors.Is(err, errOutputFull) {
+	for range 4 << 20 / len(data) {
+		if _, err := polled.NetConn().Write(data); err != nil && strings.Contains(err.Error(), "peer is not reading") {
 			return
 		}
 	}
-	t.Fatal("no write failed with errOutputFull")
+	t.Fatal("no write failed for a full output buffer")
 }
 
 func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
@@ -260,8 +303,8 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 			t.Fatalf("error is %v, expected net.ErrClosed", err)
 		}
 		require.NoError(t, client.Send([]byte("data")))
-		polled.awaitInput(t, []byte("data"), ErrWouldBlock)
-		client.Close()
+		polled.awaitInput(t, []byte("data"), transport.ErrWouldBlock)
+		client.socket.Close()
 		closed = polled
 	}
 }

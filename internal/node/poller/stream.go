@@ -1,21 +1,22 @@
-package transport
+package poller
 
 import (
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochlog/epochlog/internal/network/rawio"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// maxVisitBytes is the input of one connection after which the others get a turn.
-const maxVisitBytes = 256 << 10
+// maxReadBytes is the input of one connection after which the others get a turn.
+const maxReadBytes = 256 << 10
 
-// polledStream is a socket that a Poller watches.
+// polledStream is the transport.PolledStream of a socket that a Poller watches.
 type polledStream struct {
 	poller     *Poller
 	onReadable func()
@@ -27,18 +28,18 @@ type polledStream struct {
 	descriptor int
 	isClosed   bool
 
-	// eventCount counts the events that no finished visit covers. The goroutine that raises it
-	// from 0 visits, and only that one uses isDrained and visitBytes.
+	// eventCount counts the events that no finished read covers. The goroutine that raises it
+	// from 0 reads, and only that one uses isDrained and readBytes.
 	eventCount atomic.Int32
 	isDrained  bool
-	visitBytes int
+	readBytes  int
 	isHungUp   atomic.Bool
-	// lastVisitBytes predicts the cost of the next visit.
-	lastVisitBytes atomic.Int32
+	// lastReadBytes predicts the cost of the next read.
+	lastReadBytes atomic.Int32
 }
 
-// noteEvents reports whether the caller must call visit.
-func (s *polledStream) noteEvents(events uint32) (mustVisit bool) {
+// noteEvents reports whether the caller must call handleReadable.
+func (s *polledStream) noteEvents(events uint32) (mustRead bool) {
 	if events&(unix.EPOLLOUT|unix.EPOLLERR|unix.EPOLLHUP) != 0 {
 		s.signalWritable()
 	}
@@ -48,12 +49,12 @@ func (s *polledStream) noteEvents(events uint32) (mustVisit bool) {
 	return s.eventCount.Add(1) == 1
 }
 
-// visit calls onReadable. If an event arrived meanwhile, or input is left, it must be called again.
-func (s *polledStream) visit() (hasNewEvents bool) {
+// handleReadable calls onReadable. If an event arrived meanwhile, or input is left, it must be called again.
+func (s *polledStream) handleReadable() (hasNewEvents bool) {
 	eventCount := s.eventCount.Load()
-	s.isDrained, s.visitBytes = false, 0
+	s.isDrained, s.readBytes = false, 0
 	s.onReadable()
-	s.lastVisitBytes.Store(int32(s.visitBytes))
+	s.lastReadBytes.Store(int32(s.readBytes))
 	return s.eventCount.Add(-eventCount) > 0
 }
 
@@ -61,37 +62,37 @@ func (s *polledStream) signalWritable() { wait.Notify(s.writable) }
 
 func (s *polledStream) Read(buffer []byte) (int, error) {
 	if s.isDrained {
-		return 0, ErrWouldBlock
+		return 0, transport.ErrWouldBlock
 	}
-	if s.visitBytes >= maxVisitBytes {
+	if s.readBytes >= maxReadBytes {
 		s.eventCount.Add(1) // The input that is left causes no event.
-		return 0, ErrWouldBlock
+		return 0, transport.ErrWouldBlock
 	}
-	byteCount, err := s.transfer(syscall.SYS_READ, buffer)
-	s.visitBytes += byteCount
+	byteCount, err := s.transfer(rawio.Read, buffer)
+	s.readBytes += byteCount
 	// After a short read, more input causes a new event. An end that has already been reported
 	// does not, so it must be read.
 	s.isDrained = byteCount < len(buffer) && !s.isHungUp.Load()
 	return byteCount, err
 }
 
-func (s *polledStream) write(data []byte, mayWait bool) (int, error) {
+func (s *polledStream) WriteSome(data []byte, mayWait bool) (int, error) {
 	for {
-		byteCount, err := s.transfer(syscall.SYS_WRITE, data)
-		if !mayWait || !errors.Is(err, ErrWouldBlock) {
+		byteCount, err := s.transfer(rawio.Write, data)
+		if !mayWait || !errors.Is(err, transport.ErrWouldBlock) {
 			return byteCount, err
 		}
 		<-s.writable
 	}
 }
 
-func (s *polledStream) transfer(call uintptr, buffer []byte) (int, error) {
+func (s *polledStream) transfer(call func(uintptr, []byte) (int, error), buffer []byte) (int, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isClosed {
 		return 0, net.ErrClosed
 	}
-	return transferRaw(call, uintptr(s.descriptor), buffer)
+	return call(uintptr(s.descriptor), buffer)
 }
 
 func (s *polledStream) arm(operation int) error {
@@ -107,7 +108,11 @@ func (s *polledStream) arm(operation int) error {
 	return s.poller.epoll.control(operation, s.descriptor, pollEvents)
 }
 
-func (s *polledStream) close() {
+func (s *polledStream) RequestPoll() {
+	_ = s.arm(unix.EPOLL_CTL_MOD) // Fails only once it is closed.
+}
+
+func (s *polledStream) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed {

@@ -1,4 +1,4 @@
-package transport
+package poller
 
 import (
 	"errors"

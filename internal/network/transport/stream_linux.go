@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/epochlog/epochlog/internal/network/rawio"
+)
+
+// runtimeStream waits on the Go runtime's network poller.
+type runtimeStream struct {
+	raw            syscall.RawConn
+	reader, writer transfer
+}
+
+// transfer holds the arguments and results of a call, so that making it allocates nothing.
+type transfer struct {
+	mutex     sync.Mutex
+	call      func(descriptor uintptr, buffer []byte) (int, error)
+	buffer    []byte
+	mayWait   bool
+	byteCount int
+	err       error
+	// attempt is the method value of attemptOnce.
+	attempt func(descriptor uintptr) (isDone bool)
+}
+
+func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
+	source, ok := connection.(syscall.Conn)
+	if !ok {
+		return nil, errors.New("the connection is not a socket")
+	}
+	raw, err := source.SyscallConn()
+	s := &runtimeStream{raw: raw, reader: transfer{call: rawio.Read}, writer: transfer{call: rawio.Write}}
+	s.reader.attempt, s.writer.attempt = s.reader.attemptOnce, s.writer.attemptOnce
+	return s, err
+}
+
+func (s *runtimeStream) Read(buffer []byte) (int, error) {
+	return s.reader.run(s.raw.Read, buffer, true)
+}
+
+func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {
+	return s.writer.run(s.raw.Write, data, mayWait)
+}
+
+func (t *transfer) run(poll func(attempt func(uintptr) bool) error, buffer []byte, mayWait bool) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.buffer, t.mayWait = buffer, mayWait
+	err := poll(t.attempt)
+	t.buffer = nil
+	if err != nil {
+		return 0, err
+	}
+	return t.byteCount, t.err
+}
+
+func (t *transfer) attemptOnce(descriptor uintptr) (isDone bool) {
+	t.byteCount, t.err = t.call(descriptor, t.buffer)
+	return !t.mayWait || !errors.Is(t.err, ErrWouldBlock)
+}

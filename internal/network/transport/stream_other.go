@@ -1,0 +1,19 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+// runtimeStream uses the blocking calls of a net.Conn, so TrySend leaves everything to FinishSend.
+type runtimeStream struct{ net.Conn }
+
+func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
+	return &runtimeStream{connection}, nil
+}
+
+func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {
+	if !mayWait {
+		return 0, ErrWouldBlock
+	}
+	return s.Write(data)
+}
