@@ -40,9 +40,10 @@ func newPostgresRestoreCommand() *cobra.Command {
 		Short: "Rebuild one WAL file; use it as restore_command",
 		Long: `Rebuild the WAL segment or timeline history file named FILE at PATH.
 
-The exit status is 1 only if FILE is beyond the end of the WAL. Every other
-failure gives status 200, on which PostgreSQL aborts recovery instead of opening
-the database without the remaining commits.
+The exit status is 1 only if FILE is beyond the end of the WAL, or is the last
+segment and the server's own copy has all of its WAL. Every other failure gives
+status 200, on which PostgreSQL aborts recovery instead of opening the database
+without the remaining commits.
 
 During a recovery, a background process reads the following segments ahead.`,
 		Example: `  restore_command = 'epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
@@ -69,7 +70,7 @@ During a recovery, a background process reads the following segments ahead.`,
 	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
 	flags.StringVar(&options.Site, "site", "", "read from any node of the site with this `name`")
 	flags.BoolVar(&options.AllowStale, "allow-stale", false, "end where --node's copy ends, without a primary to confirm it; commits that it lacks are lost")
-	flags.BoolVar(&options.SkipPartial, "skip-partial", false, "serve only complete segments, as a standby that also streams needs")
+	flags.BoolVar(&options.SkipPartial, "skip-partial", false, "serve only complete segments; ignored in a recovery, which needs every commit")
 	flags.Var((*units.Duration)(&options.Timeout), "timeout", "abort when the cluster does not answer for this long")
 	flags.BoolVar(&isReadAhead, readAheadFlag, false, "")
 	flags.Lookup(readAheadFlag).Hidden = true

@@ -32,9 +32,11 @@ type archive struct {
 	database
 	client *client.Client
 	source Source
-	// first and last are the chunks at firstOffset and endOffset - 1.
+	// first is the chunk at firstOffset, and last is the last one before endOffset.
 	first, last            chunk
 	firstOffset, endOffset client.Offset
+	// fencedTimeline, if not 0, is the newest timeline whose servers are refused.
+	fencedTimeline Timeline
 	// history is that of the last chunk's timeline, from which all earlier
 	// timelines in the log descend.
 	history history
@@ -50,11 +52,18 @@ func openArchive(ctx context.Context, logClient *client.Client, source Source) (
 	if err != nil {
 		return a, err
 	}
-	if a.last, err = a.readChunk(ctx, a.endOffset-1); err != nil {
-		return nil, err
+	if a.last, a.fencedTimeline, err = a.readBackward(ctx, a.endOffset); err != nil {
+		return a, err
 	}
-	if a.database = a.last.database; a.last.sectionOffset < a.firstOffset {
-		return a, errNoWholeSection
+	if a.fencedTimeline < a.last.Timeline {
+		a.fencedTimeline = 0 // The receiver moved to a later timeline before the fence was saved.
+	}
+	for a.database = a.last.database; a.last.sectionOffset < a.firstOffset; {
+		if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
+			return a, errNoWholeSection
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	var section chunk
 	if a.last.Timeline > 1 { // Timeline 1 has no history.
@@ -67,9 +76,10 @@ func openArchive(ctx context.Context, logClient *client.Client, source Source) (
 }
 
 func (a *archive) findBounds(ctx context.Context) error {
+	var bounds client.Bounds
+	var err error
 	if !a.source.AllowStale {
-		bounds, err := a.getBounds(ctx)
-		if err != nil {
+		if bounds, err = a.getBounds(ctx); err != nil {
 			return fmt.Errorf("ask the primary where the log ends: %w", err)
 		}
 		if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
@@ -88,9 +98,35 @@ func (a *archive) findBounds(ctx context.Context) error {
 	if a.source.AllowStale {
 		a.endOffset = reader.GetSavedOffset()
 	}
-	a.firstOffset = record.Offset
-	a.first, err = parseChunkCopy(record)
-	return err
+	// A log of other records is refused at once, instead of being searched for WAL.
+	if _, err := parseChunk(record); err != nil && !a.source.AllowStale && record.Offset >= bounds.FirstOffset {
+		return err
+	}
+	return a.findFirstChunk(ctx, record)
+}
+
+// findFirstChunk starts the archive at the first chunk of a section from record on.
+func (a *archive) findFirstChunk(ctx context.Context, record client.Record) error {
+	var reader *client.Reader
+	for {
+		first, err := parseChunk(record)
+		switch {
+		case err != nil && !errors.Is(err, errStrayRecord):
+			return err
+		case first.kind.isWAL():
+			first.data = bytes.Clone(first.data)
+			a.first, a.firstOffset = first, record.Offset
+			return nil
+		case record.Offset+1 >= a.endOffset:
+			return errEmptyLog
+		case reader == nil:
+			reader = a.newReader(new(record.Offset+1), uint64(a.endOffset-record.Offset-1))
+			defer reader.Close()
+		}
+		if record, err = reader.Next(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
@@ -114,19 +150,66 @@ func (a *archive) newReader(from *client.Offset, count uint64) *client.Reader {
 	return a.client.NewReader(options)
 }
 
+// readChunk returns the last chunk of a section that is at or before offset.
 func (a *archive) readChunk(ctx context.Context, offset client.Offset) (chunk, error) {
-	reader := a.newReader(&offset, 1)
-	defer reader.Close()
-	record, err := reader.Next(ctx)
-	if err != nil {
-		return chunk{}, err
-	}
-	return parseChunkCopy(record)
+	found, _, err := a.readBackward(ctx, offset+1)
+	return found, err
 }
 
-func parseChunkCopy(record client.Record) (chunk, error) {
-	record.Data = bytes.Clone(record.Data)
-	return parseChunk(record)
+// readBackward returns the last chunk of a section before end, and the timeline
+// that the records between them leave fenced. Each read is twice as long as the
+// previous one, so the cost is linear in the number of those records.
+func (a *archive) readBackward(ctx context.Context, end client.Offset) (chunk, Timeline, error) {
+	var later tail
+	for count := client.Offset(1); end > a.firstOffset; count *= 2 {
+		start := end - min(count, end-a.firstOffset)
+		current, err := a.readTail(ctx, start, end)
+		if err != nil {
+			return chunk{}, 0, err
+		}
+		if !later.isLifted {
+			later.fencedTimeline, later.isLifted = max(later.fencedTimeline, current.fencedTimeline), current.isLifted
+		}
+		if current.last.kind.isWAL() {
+			return current.last, later.fencedTimeline, nil
+		}
+		end = start
+	}
+	return chunk{}, 0, errEmptyLog
+}
+
+// tail is the last chunk of a section in a range of records, if there is one,
+// and the effect of the fences after it.
+type tail struct {
+	last           chunk
+	fencedTimeline Timeline
+	// isLifted is true if no fence before the range counts.
+	isLifted bool
+}
+
+func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail, error) {
+	reader := a.newReader(&start, uint64(end-start))
+	defer reader.Close()
+	var found tail
+	for range end - start {
+		record, err := reader.Next(ctx)
+		if err != nil {
+			return tail{}, err
+		}
+		switch current, err := parseChunk(record); {
+		case errors.Is(err, errStrayRecord):
+		case err != nil:
+			return tail{}, err
+		case current.kind == kindFence:
+			found.fencedTimeline = max(found.fencedTimeline, current.Timeline)
+		case current.kind == kindLift:
+			found.fencedTimeline, found.isLifted = 0, true
+		default:
+			current.data = append(found.last.data[:0], current.data...)
+			found = tail{last: current}
+		}
+	}
+	return found, nil
 }
 
 // copySpan writes the WAL of part, which lies within one segment, as far as the
@@ -153,6 +236,7 @@ func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LS
 		}
 		current, err := parseChunk(record)
 		switch {
+		case errors.Is(err, errStrayRecord) || err == nil && !current.kind.isWAL():
 		case err != nil:
 			return 0, err
 		case current.database != a.database || current.Timeline != part.timeline || current.LSN > next.LSN:

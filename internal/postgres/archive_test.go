@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/epochlog/epochlog/client"
@@ -71,5 +72,63 @@ func TestRestoreRebuildsEverySegment(t *testing.T) {
 	}
 	if err := Restore(t.Context(), logClient, RestoreOptions{SkipPartial: true}, "00000002000000000000000A", path); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("the partial segment gave %v with SkipPartial, expected ErrNotFound", err)
+	}
+}
+
+func TestArchiveSkipsStrayRecordsAndTracksFences(t *testing.T) {
+	const segmentBytes = 1 << 20
+	cluster := clustertest.Start(t, nil)
+	logClient, wal := cluster.NewClient(), make([]byte, 6*segmentBytes+500)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(wal)
+	c := &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: segmentBytes}}
+	appendOthers := func(records ...[]byte) {
+		offset, err := logClient.Append(t.Context(), records...)
+		cluster.Must(err)
+		c.offset = offset + client.Offset(len(records))
+	}
+	strays := slices.Repeat([][]byte{[]byte("hello"), nil, []byte("PGWL is how this line of text starts, by chance")}, 100)
+	fence, laterFence, lift := c.encodeMarker(kindFence, 1), c.encodeMarker(kindFence, 2), c.encodeMarker(kindLift, 1)
+	for end := 1.5 * segmentBytes; int(c.next.LSN) < len(wal); end += 0.5 * segmentBytes {
+		writeWAL(cluster, logClient, c, wal[c.next.LSN:min(int(end), len(wal))])
+		appendOthers(append(strays, fence, lift)...)
+	}
+	for index, step := range []struct {
+		records  [][]byte
+		expected Timeline
+	}{{strays, 0}, {[][]byte{fence}, 1}, {strays, 1}, {[][]byte{laterFence, fence}, 2}, {[][]byte{lift}, 0}, {strays, 0}, {[][]byte{fence}, 1}} {
+		appendOthers(step.records...)
+		a, err := openArchive(t.Context(), logClient, Source{})
+		if err != nil || a.fencedTimeline != step.expected || a.last.getEnd() != c.next {
+			t.Fatalf("step %d: the archive is %+v with error %v, expected fenced timeline %d and the end %s", index, a, err, step.expected, c.next)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "segment")
+	for segment := 1; segment <= 6; segment++ {
+		cluster.Must(Restore(t.Context(), logClient, RestoreOptions{}, fmt.Sprintf("%08X%016X", 1, segment), path))
+		expected := make([]byte, segmentBytes)
+		copy(expected, wal[segment*segmentBytes:])
+		if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("segment %d differs from the WAL that was written (error: %v)", segment, err)
+		}
+	}
+}
+
+func TestRecordsAfterAnAbortedRecordAreNotAbandoned(t *testing.T) {
+	const pageBytes, startLSN, recordLSN = 8192, 1 << 20, 2<<20 - 2*8192 + 64
+	cluster := clustertest.Start(t, nil)
+	logClient, wal := cluster.NewClient(), make([]byte, 2<<20+2*pageBytes+100)
+	binary.NativeEndian.PutUint32(wal[recordLSN:], 1<<20)
+	lastPage := len(wal) - 100
+	for page := startLSN; page < lastPage; page += pageBytes {
+		binary.NativeEndian.PutUint16(wal[page+pageFlagsIndex:], flagContinuation)
+	}
+	c := &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: startLSN}}
+	for _, end := range []int{lastPage, len(wal)} {
+		writeWAL(cluster, logClient, c, wal[c.next.LSN:end])
+		a, err := openArchive(t.Context(), logClient, Source{})
+		cluster.Must(err)
+		if actual, err := a.hasRecordAfter(t.Context(), recordLSN, pageBytes); err != nil || actual != (end > lastPage) {
+			t.Errorf("with WAL up to %d, hasRecordAfter is %t with error %v", end, actual, err)
+		}
 	}
 }

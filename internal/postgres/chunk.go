@@ -1,21 +1,25 @@
 // Package postgres stores a PostgreSQL database's WAL in an epochlog log, and
 // rebuilds WAL files from it. It reaches the log only through the public client.
 //
-// The log holds one database's WAL and nothing else, ordered by timeline and
-// LSN. A section is the part of one WAL segment that was written on one
+// The log holds one database's WAL, ordered by timeline and LSN.
+// A section is the part of one WAL segment that was written on one
 // timeline. It starts with a record that holds the timeline's history file, so
 // the log can be trimmed at any section, and continues with records of WAL.
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8
-//	 5  kind            u8   1 starts a section, 2 is WAL
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4
+//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence, 4 lifts it
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
 //	 7  reserved        u8   zero
 //	 8  system ID       u64
 //	16  timeline        u32
 //	20  LSN             u64  of the first byte of WAL
 //	28  section offset  u64  of the log record that starts this section
+//
+// A fence and its lifting are only a header, whose LSN and section offset are
+// zero; see [Fence]. Readers skip records of other writers, which a log accepted
+// until it had a kind.
 package postgres
 
 import (
@@ -31,9 +35,10 @@ import (
 )
 
 const (
-	magic         = "PGWL"
-	formatVersion = 1
-	headerBytes   = 36
+	magic       = "PGWL"
+	headerBytes = 36
+	// formatVersion is the newest version. Each kind is written in the version that introduced it.
+	formatVersion = 2
 	// PostgreSQL allows segments of 1 MiB to 1 GiB.
 	minSegmentShift, maxSegmentShift = 20, 30
 )
@@ -41,6 +46,9 @@ const (
 // ErrMismatch marks a log that does not belong with the database or backup at
 // hand. No retry can change that.
 var ErrMismatch = errors.New("the log does not match the database")
+
+// errStrayRecord marks a record that no receiver wrote.
+var errStrayRecord = errors.New("not PostgreSQL WAL")
 
 // LSN is a byte position in a database's WAL.
 type LSN = pglogrepl.LSN
@@ -83,7 +91,19 @@ type kind uint8
 const (
 	kindSection kind = iota + 1
 	kindWAL
+	kindFence
+	kindLift
 )
+
+// isWAL reports whether the kind belongs to a section.
+func (k kind) isWAL() bool { return k == kindSection || k == kindWAL }
+
+func (k kind) getVersion() byte {
+	if k.isWAL() {
+		return 1
+	}
+	return formatVersion
+}
 
 // chunk is one record of the log.
 type chunk struct {
@@ -110,7 +130,7 @@ func (c *chunk) getSegment() Position {
 }
 
 func (c *chunk) appendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, magic...), formatVersion, byte(c.kind), byte(bits.TrailingZeros64(uint64(c.segmentBytes))), 0)
+	buffer = append(append(buffer, magic...), c.kind.getVersion(), byte(c.kind), byte(bits.TrailingZeros64(uint64(c.segmentBytes))), 0)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.systemID))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(c.Timeline))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.LSN))
@@ -120,11 +140,12 @@ func (c *chunk) appendTo(buffer []byte) []byte {
 // parseChunk decodes a chunk that aliases the record's data.
 func parseChunk(record client.Record) (chunk, error) {
 	data := record.Data
-	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
-		return chunk{}, fmt.Errorf("%w: the record at offset %d is not PostgreSQL WAL, and the log must hold nothing else", ErrMismatch, record.Offset)
+	// Text can start with the magic, but has no zero byte.
+	if len(data) < headerBytes || string(data[:len(magic)]) != magic || data[7] != 0 {
+		return chunk{}, fmt.Errorf("%w: the record at offset %d is %w", ErrMismatch, record.Offset, errStrayRecord)
 	}
-	if data[4] != formatVersion {
-		return chunk{}, fmt.Errorf("%w: the record at offset %d has format version %d, expected %d", ErrMismatch, record.Offset, data[4], formatVersion)
+	if data[4] > formatVersion {
+		return chunk{}, fmt.Errorf("%w: the record at offset %d has format version %d, expected at most %d", ErrMismatch, record.Offset, data[4], formatVersion)
 	}
 	parsed := chunk{
 		database:      database{systemID: SystemID(binary.LittleEndian.Uint64(data[8:])), segmentBytes: 1 << data[6]},
@@ -133,7 +154,8 @@ func parseChunk(record client.Record) (chunk, error) {
 		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
 		data:          data[headerBytes:],
 	}
-	if parsed.kind != kindSection && parsed.kind != kindWAL || data[6] < minSegmentShift || data[6] > maxSegmentShift ||
+	if parsed.kind < kindSection || parsed.kind > kindLift || data[4] != parsed.kind.getVersion() ||
+		data[6] < minSegmentShift || data[6] > maxSegmentShift ||
 		parsed.sectionOffset > record.Offset || parsed.getEnd().LSN-parsed.getSegment().LSN > parsed.segmentBytes {
 		return chunk{}, fmt.Errorf("%w: the record at offset %d has an invalid header", ErrMismatch, record.Offset)
 	}

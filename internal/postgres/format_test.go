@@ -23,6 +23,20 @@ func TestChunkFormatVersion1(t *testing.T) {
 	}
 }
 
+func TestFenceFormatVersion2(t *testing.T) {
+	for markerKind, prefix := range map[kind]string{kindFence: "5047574c02031400", kindLift: "5047574c02041400"} {
+		stored, _ := hex.DecodeString(prefix + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
+		actual, err := parseChunk(client.Record{Offset: 9, Data: stored})
+		if err != nil || actual.kind != markerKind || actual.Timeline != 3 || !bytes.Equal(testDatabase.encodeMarker(markerKind, 3), stored) {
+			t.Errorf("chunk is %+v with error %v, expected kind %d for timeline 3", actual, err, markerKind)
+		}
+		stored[4]++
+		if _, err := parseChunk(client.Record{Data: stored}); !errors.Is(err, ErrMismatch) || errors.Is(err, errStrayRecord) {
+			t.Errorf("version 3 gave error %v, expected a refusal that readers do not skip", err)
+		}
+	}
+}
+
 func TestCursorStartsASectionAtEachSegment(t *testing.T) {
 	c := cursor{database: testDatabase, next: Position{Timeline: 2, LSN: 1<<20 - 2}, offset: 10, sectionOffset: 4, isInSection: true, historyFile: []byte("history")}
 	var actual []chunk

@@ -2,14 +2,17 @@ package postgres
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/epochlog/epochlog/client"
@@ -19,12 +22,17 @@ import (
 // error of Restore that may end a recovery; any other must abort it.
 var ErrNotFound = errors.New("beyond the end of the WAL in the log")
 
+var errOwnSegment = fmt.Errorf("in pg_wal, with all that is not %w", ErrNotFound)
+
+const compareBlockBytes = 256 << 10
+
 var fileNamePattern = regexp.MustCompile(`^([0-9A-F]{8})(?:\.history|([0-9A-F]{8})([0-9A-F]{8}))$`)
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Source
-	// SkipPartial treats a segment that is not yet complete as not found.
+	// SkipPartial treats a segment that is not yet complete as not found. It has no
+	// effect in a recovery, which may end at any moment and must have every commit.
 	SkipPartial bool
 	// DataDirectory, if it holds a database, must be the one that wrote the WAL.
 	DataDirectory string
@@ -101,7 +109,57 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if err != nil {
 		return err
 	}
-	return a.restoreSegment(ctx, start, options.SkipPartial, path)
+	if !isRecovering(options.DataDirectory) {
+		return a.restoreSegment(ctx, start, options.SkipPartial, path)
+	}
+	if err := a.restoreSegment(ctx, start, false, path); err != nil || a.hasCompleteSegment(start) || start.Timeline != a.last.Timeline {
+		return err
+	}
+	return preferOwnSegment(filepath.Join(options.DataDirectory, "pg_wal", name), path, int64(a.last.getEnd().LSN-start.LSN))
+}
+
+// isRecovering reports whether a server in directory would run restore_command.
+func isRecovering(directory string) bool {
+	return slices.ContainsFunc([]string{"standby.signal", "recovery.signal"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(directory, name))
+		return err == nil
+	})
+}
+
+// preferOwnSegment removes the partial segment at path and returns ErrNotFound if
+// the server's own file already has its walBytes of WAL. PostgreSQL would replace
+// that file, and a standby that streams may have replayed more of it than the log holds.
+func preferOwnSegment(ownPath, path string, walBytes int64) error {
+	own, err := os.Open(ownPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer own.Close()
+	restored, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer restored.Close()
+	ownInfo, ownErr := own.Stat()
+	restoredInfo, err := restored.Stat()
+	if err = errors.Join(ownErr, err); err != nil || os.SameFile(ownInfo, restoredInfo) || ownInfo.Size() != restoredInfo.Size() {
+		return err
+	}
+	ownBlock, restoredBlock := make([]byte, compareBlockBytes), make([]byte, compareBlockBytes)
+	for ; walBytes > 0; walBytes -= compareBlockBytes {
+		count := min(walBytes, compareBlockBytes)
+		_, ownErr := io.ReadFull(own, ownBlock[:count])
+		_, err := io.ReadFull(restored, restoredBlock[:count])
+		if err = errors.Join(ownErr, err); err != nil || !bytes.Equal(ownBlock[:count], restoredBlock[:count]) {
+			return err
+		}
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return errOwnSegment
 }
 
 // openDatabaseArchive opens the WAL of the database in directory.

@@ -3,14 +3,10 @@ package postgres
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/epochlog/epochlog/client"
 )
-
-// Sizes of the headers of a WAL page, and of a segment's first page.
-const pageHeaderBytes, longPageHeaderBytes = 24, 40
 
 // cursor is the point at which WAL continues the log.
 type cursor struct {
@@ -29,6 +25,9 @@ type cursor struct {
 	overlap []byte
 	// hasPrefix is true if the log holds the WAL just before next.
 	hasPrefix bool
+	// fencedTimeline, if not 0, is repeated as a fence after each append. A promoted
+	// server may send more WAL of the old timeline, which must stay fenced.
+	fencedTimeline Timeline
 }
 
 // planStart returns the cursor for an empty log: the first byte of the oldest
@@ -45,6 +44,10 @@ func planResume(ctx context.Context, a *archive, source *server, allowFork bool)
 	end := a.last.getEnd()
 	if a.segmentBytes != source.segmentBytes {
 		return cursor{}, fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
+	}
+	if source.flushed.Timeline <= a.fencedTimeline {
+		return cursor{}, fmt.Errorf("timeline %d is fenced for a promotion, and the server is on timeline %d; connect the receiver to the promoted server, "+
+			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, source.flushed.Timeline)
 	}
 	// A log that has released its history is taken to share the server's.
 	index := source.history.find(end.Timeline)
@@ -77,6 +80,9 @@ func planResume(ctx context.Context, a *archive, source *server, allowFork bool)
 		}
 	}
 	resumed.historyFile = source.history[index].file
+	if resumed.next.Timeline <= a.fencedTimeline {
+		resumed.fencedTimeline = a.fencedTimeline
+	}
 	return resumed, nil
 }
 
@@ -84,36 +90,13 @@ func planResume(ctx context.Context, a *archive, source *server, allowFork bool)
 // since it may be a commit that the new timeline would hide from a restore. A
 // partial record is normal: it is where every recovery from the log ends.
 func (a *archive) checkAbandonedWAL(ctx context.Context, branchLSN, pageBytes LSN) error {
-	end := a.last.getEnd()
-	getHeaderBytes := func(lsn LSN) LSN {
-		if lsn%a.segmentBytes == 0 {
-			return longPageHeaderBytes
-		} else if lsn%pageBytes == 0 {
-			return pageHeaderBytes
-		}
-		return 0
-	}
-	// A record starts with its length, which is never split between pages.
-	lsn := branchLSN + getHeaderBytes(branchLSN)
-	if end.LSN < lsn+4 {
-		return nil
-	}
-	var length bytes.Buffer
-	if _, err := a.copySpan(ctx, span{timeline: end.Timeline, begin: lsn, end: lsn + 4}, &length); err != nil {
+	if isAbandoned, err := a.hasRecordAfter(ctx, branchLSN, pageBytes); err != nil || !isAbandoned {
 		return err
 	}
-	if length.Len() == 4 {
-		for remaining := LSN(binary.NativeEndian.Uint32(length.Bytes())); remaining > 0; {
-			lsn += getHeaderBytes(lsn)
-			step := min(remaining, pageBytes-lsn%pageBytes)
-			lsn, remaining = lsn+step, remaining-step
-		}
-	}
-	if lsn > end.LSN {
-		return nil
-	}
-	return fmt.Errorf("%w: it ends at %s, but the server left that timeline at %s and lacks transactions that may have committed; "+
-		"if that is intended, as after point-in-time recovery, pass --allow-fork", ErrMismatch, end, branchLSN)
+	end := a.last.getEnd()
+	return fmt.Errorf("%w: it ends at %s, but the server left that timeline at %s, and following it would LOSE the transactions that committed "+
+		"in those %d bytes of WAL; to keep them, stop this server and restore a base backup from the log; "+
+		"only to discard them, as after point-in-time recovery, pass --allow-fork", ErrMismatch, end, branchLSN, end.LSN-branchLSN)
 }
 
 // getStreamStart returns the LSN from which the server must send.
@@ -146,6 +129,9 @@ func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []
 	encoded.kind, encoded.sectionOffset, encoded.data = kindWAL, c.sectionOffset, data[:count]
 	*buffer = encoded.appendTo((*buffer)[:0])
 	records = append(records, *buffer)
+	if c.fencedTimeline != 0 {
+		records = append(records, c.encodeMarker(kindFence, c.fencedTimeline))
+	}
 	c.next, c.offset = encoded.getEnd(), c.offset+client.Offset(len(records))
 	c.isInSection = c.next.LSN%c.segmentBytes != 0
 	return records, data[count:]

@@ -91,10 +91,12 @@ func (a *archive) extendStart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if extended.first, err = parseChunkCopy(record); err != nil {
+	if err := extended.findFirstChunk(ctx, record); err != nil {
 		return err
 	}
-	extended.firstOffset = record.Offset
+	if extended.firstOffset >= a.firstOffset {
+		return client.ErrReleased // None of that node's earlier records is WAL.
+	}
 	*a = extended
 	return nil
 }

@@ -201,7 +201,15 @@ func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 
 	primary.execute("SELECT pg_create_logical_replication_slot('logical', 'pgoutput')")
 	f.startReceiver(primary, "--slot", "logical").expectFailure("logical replication slot")
+}
 
+func TestPostgresReceiverRefusesALogOfOtherRecords(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
 	f.cluster.MustRun("hello\n", "append")
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
 	f.startReceiver(primary).expectFailure("is not PostgreSQL WAL")
+	primary.awaitCondition("count(*) = 0 FROM pg_replication_slots")
+	f.cluster.MustRun("hello\n", "append")
 }

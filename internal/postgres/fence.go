@@ -1,0 +1,222 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const replayPollInterval = 100 * time.Millisecond
+
+// ErrNotFenced marks a failure of Fence that left the log unchanged.
+var ErrNotFenced = errors.New("nothing was fenced")
+
+// FenceOptions configures Fence.
+type FenceOptions struct {
+	// DSN, if set, is the libpq connection string of the replica that will be promoted.
+	DSN string
+	// ApplicationName is the receiver's name in synchronous_standby_names.
+	ApplicationName string
+}
+
+// FenceState is the log's end, and the timeline that is fenced there.
+type FenceState struct {
+	// Timeline and LSN are the end of the log's WAL.
+	Timeline Timeline `json:"timeline"`
+	LSN      string   `json:"lsn"`
+	// FencedTimeline is the newest timeline whose servers are refused, or 0.
+	FencedTimeline Timeline `json:"fenced_timeline"`
+}
+
+func (a *archive) getFenceState() FenceState {
+	return FenceState{Timeline: a.last.Timeline, LSN: a.last.getEnd().LSN.String(), FencedTimeline: a.fencedTimeline}
+}
+
+// encodeMarker returns a record of kindFence or kindLift.
+func (d database) encodeMarker(markerKind kind, timeline Timeline) []byte {
+	return (&chunk{database: d, Position: Position{Timeline: timeline}, kind: markerKind}).appendTo(nil)
+}
+
+// Fence saves a record after which the log takes no WAL from a server on the
+// current timeline, so that server's commits no longer return. If options names
+// a replica, Fence then waits until it has replayed all WAL in the log.
+//
+// The record is appended without a condition, so a busy receiver cannot starve
+// it. A receiver's appends are conditional on their offsets: each one after the
+// fence is refused, and the receiver finds the fence when it rereads the log's end.
+func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) (FenceState, error) {
+	var candidate *replica
+	a, err := openArchive(ctx, logClient, Source{})
+	if err == nil && options.DSN != "" {
+		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
+			defer candidate.conn.Conn().Close()
+			err = candidate.checkPromotable(ctx, a, options.ApplicationName)
+		}
+	}
+	if err != nil {
+		return FenceState{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
+	}
+	timeline := a.last.Timeline
+	if candidate != nil {
+		// The replica may follow a promoted server that no receiver has reached yet.
+		timeline = max(timeline, candidate.flushed.Timeline)
+	}
+	if a.fencedTimeline < timeline {
+		if _, err := logClient.Append(ctx, a.encodeMarker(kindFence, timeline)); err != nil {
+			return FenceState{}, fmt.Errorf("save the fence: %w", err)
+		}
+	}
+	state, err := awaitReplay(ctx, logClient, timeline, candidate)
+	if err != nil {
+		return state, fmt.Errorf("do not promote: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`", err)
+	}
+	return state, nil
+}
+
+// awaitReplay returns once timeline is fenced and candidate, if not nil, has
+// replayed the log. It confirms the log's end after the replica has reached it.
+func awaitReplay(ctx context.Context, logClient *client.Client, timeline Timeline, candidate *replica) (FenceState, error) {
+	var replayedEnd Position
+	for {
+		a, err := openArchive(ctx, logClient, Source{})
+		switch {
+		case err != nil:
+			return FenceState{}, err
+		case a.last.Timeline > timeline:
+			return FenceState{}, fmt.Errorf("another server was promoted, and the log has moved from timeline %d to %d", timeline, a.last.Timeline)
+		case a.fencedTimeline < timeline:
+			return FenceState{}, fmt.Errorf("the fence of timeline %d was lifted", timeline)
+		case candidate == nil || replayedEnd == a.last.getEnd():
+			return a.getFenceState(), nil
+		}
+		if err := candidate.awaitEnd(ctx, a); err != nil {
+			return FenceState{}, err
+		}
+		replayedEnd = a.last.getEnd()
+	}
+}
+
+// LiftFence lets servers on the log's timeline append again. No returned COMMIT
+// is at risk if one was promoted meanwhile: its commits wait for a receiver,
+// which refuses it once the log has a record that it lacks.
+func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error) {
+	a, err := openArchive(ctx, logClient, Source{})
+	if err != nil {
+		return FenceState{}, err
+	}
+	if a.fencedTimeline != 0 {
+		// The condition keeps this from lifting a fence that it has not seen.
+		if _, err := logClient.AppendAt(ctx, a.endOffset, a.encodeMarker(kindLift, a.fencedTimeline)); err != nil {
+			return FenceState{}, fmt.Errorf("lift the fence: %w", err)
+		}
+		a.fencedTimeline = 0
+	}
+	return a.getFenceState(), nil
+}
+
+// replica is a hot standby, on a connection that takes both SQL and replication commands.
+type replica struct {
+	server
+	replayedLSN LSN
+}
+
+func connectReplica(ctx context.Context, dsn string) (*replica, error) {
+	config, err := ParseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	if config.Database == "" {
+		config.Database = "postgres"
+	}
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", "epochlog fence"
+	config.ValidateConnect = nil
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	return &replica{server: server{conn: conn}}, err
+}
+
+// readProgress reads the replay position before the timeline, so that the
+// position is always within the timeline's history.
+func (r *replica) readProgress(ctx context.Context) error {
+	row, err := r.queryRow(ctx, "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.pg_last_wal_replay_lsn()", 2)
+	if err != nil {
+		return err
+	}
+	if string(row[0]) != "t" {
+		return errors.New("the server is not in recovery, so it is not a replica that can be promoted")
+	}
+	if r.replayedLSN, err = pglogrepl.ParseLSN(string(row[1])); err != nil {
+		return err
+	}
+	return r.describe(ctx)
+}
+
+// checkPromotable refuses a replica that would, once promoted, return a COMMIT
+// that the log lacks.
+func (r *replica) checkPromotable(ctx context.Context, a *archive, receiverName string) error {
+	if err := r.readProgress(ctx); err != nil {
+		return err
+	}
+	if err := a.checkSystemID(r.systemID); err != nil {
+		return err
+	}
+	current, err := r.readSettings(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.checkSynchronous(receiverName); err != nil {
+		return fmt.Errorf("after this replica's promotion, %w", err)
+	}
+	_, err = r.hasReplayed(ctx, a)
+	return err
+}
+
+// hasReplayed reports whether the replica has replayed every whole record of the
+// archive. It fails if the replica never can.
+func (r *replica) hasReplayed(ctx context.Context, a *archive) (bool, error) {
+	if !r.history.descendsFrom(a.history) {
+		if !a.history.descendsFrom(r.history) {
+			return false, fmt.Errorf("%w: the replica's timeline %d is on another branch than the log's timeline %d", ErrMismatch, r.flushed.Timeline, a.last.Timeline)
+		}
+		return false, nil
+	}
+	last := r.history[len(a.history)-1]
+	if reached := min(r.replayedLSN, last.end); reached < last.begin {
+		return false, nil
+	} else if isBehind, err := a.hasRecordAfter(ctx, reached, r.pageBytes); err != nil || !isBehind {
+		return err == nil, err
+	}
+	if r.replayedLSN >= last.end {
+		return false, fmt.Errorf("%w: it ends at %s, but the replica left that timeline at %s and lacks transactions that may have committed", ErrMismatch, a.last.getEnd(), last.end)
+	}
+	return false, nil
+}
+
+// awaitEnd reads the log only when the replica's position has stopped changing.
+func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
+	var checked Position
+	for {
+		previousLSN := r.replayedLSN
+		err := r.readProgress(ctx)
+		if current := (Position{Timeline: r.flushed.Timeline, LSN: r.replayedLSN}); err == nil && current != checked && (current.LSN == previousLSN || current.LSN >= a.last.getEnd().LSN) {
+			var isDone bool
+			if isDone, err = r.hasReplayed(ctx, a); isDone {
+				return nil
+			}
+			checked = current
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("the replica has replayed up to %s, and the log ends at %s (it needs restore-wal as its restore_command, and a recovery that is not paused or delayed): %w",
+				r.replayedLSN, a.last.getEnd(), context.Cause(ctx))
+		} else if err != nil {
+			return err
+		}
+		wait.Sleep(ctx, replayPollInterval)
+	}
+}
