@@ -79,7 +79,12 @@ func newPostgresTrimCommand() *cobra.Command {
 		Use:   "trim BACKUP_DIRECTORY",
 		Short: "Discard the WAL before a base backup",
 		Long: `Discard the WAL before the base backup that pg_basebackup wrote to
-BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
+BACKUP_DIRECTORY, as plain files or tar archives. Older backups can no longer be
+restored afterwards.
+
+It first reads the whole backup, and refuses unless every file matches the
+manifest, the backup's database wrote this log, and the log holds the WAL up to
+the backup's end. It asks for confirmation only at a terminal.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			logClient, err := openClient(command)
@@ -88,13 +93,21 @@ BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
 			}
 			defer logClient.Close()
 			plan, err := postgres.PlanTrim(command.Context(), logClient, source, arguments[0])
-			if errors.Is(err, postgres.ErrMismatch) {
+			if errors.Is(err, postgres.ErrMismatch) || errors.Is(err, postgres.ErrInvalidBackup) {
 				return withExitStatus(exitRefused, err)
 			} else if err != nil {
 				return err
 			}
 			verb := "Would trim"
 			if !isDryRun {
+				// Like trim, it is a script's routine, and its argument names what must stay.
+				if plan.RecordCount > 0 && isTerminal(command.InOrStdin()) {
+					question := fmt.Sprintf("The backup is complete. Discard %d records, the WAL before %s on timeline %d, which every older backup needs?",
+						plan.RecordCount, plan.LSN, plan.Timeline)
+					if err := confirmAction(command, question); err != nil {
+						return err
+					}
+				}
 				ctx, cancel := context.WithTimeout(command.Context(), source.Timeout)
 				defer cancel()
 				if err := logClient.Trim(ctx, plan.Offset); err != nil {
@@ -108,7 +121,8 @@ BACKUP_DIRECTORY. Older backups can no longer be restored afterwards.`,
 		},
 	}
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show the offset and change nothing")
-	command.Flags().Var((*units.Duration)(&source.Timeout), "timeout", "fail when the cluster does not answer for this long")
+	command.Flags().Var((*units.Duration)(&source.Timeout), "timeout", "fail when the cluster does not answer, or the log does not reach the backup's end, for this long")
+	addYesFlag(command)
 	addJSONFlag(command)
 	return command
 }

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"os"
-	"path/filepath"
 	"reflect"
 	"testing"
 
@@ -80,22 +78,6 @@ func TestHistory(t *testing.T) {
 	for _, invalid := range []string{"1\n", "x\t0/100\n", "4\t0/100\n", "2\t0/100\n1\t0/200\n"} {
 		if _, err := parseHistory(4, []byte(invalid)); !errors.Is(err, ErrMismatch) {
 			t.Errorf("history %q gave error %v, expected ErrMismatch", invalid, err)
-		}
-	}
-}
-
-func TestReadBackupStart(t *testing.T) {
-	for name, content := range map[string]string{
-		"backup_label":    "START WAL LOCATION: 1/A000028 (file 0000000B000000010000000A)\r\nSTART TIMELINE: 11\r\n",
-		"backup_manifest": `{"WAL-Ranges": [{"Timeline": 12, "Start-LSN": "1/B000000"}, {"Timeline": 11, "Start-LSN": "1/A000028"}]}`,
-	} {
-		directory := t.TempDir()
-		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		expected := Position{Timeline: 11, LSN: 0x1_0A00_0028}
-		if actual, err := readBackupStart(directory); err != nil || actual != expected {
-			t.Errorf("%s: start is %v with error %v, expected %v", name, actual, err, expected)
 		}
 	}
 }

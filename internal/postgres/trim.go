@@ -1,22 +1,25 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"regexp"
-	"strconv"
-
-	"github.com/jackc/pglogrepl"
+	"io"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
-var backupLabelPattern = regexp.MustCompile(`(?m)^START WAL LOCATION: ([0-9A-F]+/[0-9A-F]+) \(file ([0-9A-F]{8})`)
+const (
+	// A checkpoint record is a record header, a marker, a one-byte length and that much data.
+	checkpointLengthOffset, checkpointDataOffset, maxCheckpointBytes = 25, 26, 255
+	// pageBytesOffset is where a segment's first page header has wal_block_size.
+	pageBytesOffset = 36
+	// catchUpPollInterval spaces the checks of whether the log has reached a backup's end.
+	catchUpPollInterval = 100 * time.Millisecond
+)
 
 // TrimPlan says where the WAL that a base backup needs begins.
 type TrimPlan struct {
@@ -28,75 +31,124 @@ type TrimPlan struct {
 	LSN         string   `json:"lsn"`
 }
 
-// PlanTrim returns the offset before which a base backup needs no record. It
-// fails unless the log holds the start of the backup's WAL, since trimming for
-// a backup that cannot be restored would leave none that can.
+// PlanTrim returns the offset before which a base backup needs no record.
+// Trimming for a backup that cannot be restored would leave none that can, so
+// it first proves that the backup's files are complete, that its database wrote
+// the log, and that the log holds the WAL that makes it consistent.
 func PlanTrim(ctx context.Context, logClient *client.Client, source Source, backupDirectory string) (TrimPlan, error) {
-	start, err := readBackupStart(backupDirectory)
-	if err != nil {
-		return TrimPlan{}, fmt.Errorf("read the base backup in %s: %w", backupDirectory, err)
-	}
-	a, err := openDatabaseArchive(ctx, logClient, source, backupDirectory)
+	b, err := verifyBackup(ctx, backupDirectory)
 	if err != nil {
 		return TrimPlan{}, err
 	}
-	index := a.history.find(start.Timeline)
-	if index < 0 || start.LSN < a.history[index].begin || start.LSN >= a.history[index].end {
-		return TrimPlan{}, fmt.Errorf("%w: the backup starts at %s, which does not lead to the log's end at %s", ErrMismatch, start, a.last.getEnd())
+	a, err := waitForBackupEnd(ctx, logClient, source, b)
+	if err != nil {
+		return TrimPlan{}, err
 	}
-	if start.compare(a.last.getEnd()) >= 0 {
-		return TrimPlan{}, fmt.Errorf("%w yet: it ends at %s, and the backup starts at %s; wait for the receiver to catch up", ErrMismatch, a.last.getEnd(), start)
+	// Recovery reads whole segments, and the first may begin on an ancestor.
+	from := a.getSegmentStart(b.getStart().LSN)
+	needed := Position{Timeline: a.history.listSpans(len(a.history)-1, from, from+1)[0].timeline, LSN: from}
+	if err = a.copyWAL(ctx, from, b.getEnd().LSN, io.Discard); err == nil {
+		err = a.checkCheckpoint(ctx, b)
 	}
-	// Recovery reads whole segments, and this one may begin on an ancestor.
-	part := a.history.listSpans(index, a.getSegmentStart(start.LSN), start.LSN+1)[0]
-	needed := Position{Timeline: part.timeline, LSN: part.begin}
-	offset, isFound, err := a.findSection(ctx, needed)
 	if err != nil {
 		return TrimPlan{}, fmt.Errorf("the backup cannot be restored from this log: %w", err)
 	}
-	if !isFound {
-		return TrimPlan{}, fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, needed)
+	offset, _, err := a.findSection(ctx, needed) // copyWAL has read it.
+	if err != nil {
+		return TrimPlan{}, err
 	}
 	return TrimPlan{Offset: offset, RecordCount: uint64(offset - a.firstOffset), Timeline: needed.Timeline, LSN: needed.LSN.String()}, nil
 }
 
-// readBackupStart reads backup_label, or backup_manifest for a tar backup.
-func readBackupStart(directory string) (Position, error) {
-	label, err := os.ReadFile(filepath.Join(directory, "backup_label"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return readManifestStart(directory)
-	} else if err != nil {
-		return Position{}, err
+// waitForBackupEnd opens the archive once it reaches the end of a backup that is
+// on its history. pg_basebackup returns without waiting for the receiver.
+func waitForBackupEnd(ctx context.Context, logClient *client.Client, source Source, b *backup) (*archive, error) {
+	for deadline := time.Now().Add(source.Timeout); ; wait.Sleep(ctx, catchUpPollInterval) {
+		a, err := openArchive(ctx, logClient, source)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.checkSystemID(b.getSystemID()); err != nil {
+			return nil, err
+		}
+		for _, part := range b.ranges {
+			if index := a.history.find(part.timeline); index < 0 || part.begin < a.history[index].begin || part.end > a.history[index].end {
+				return nil, fmt.Errorf("%w: the backup needs the WAL from %s to %s on timeline %d, which does not lead to the log's end at %s",
+					ErrMismatch, part.begin, part.end, part.timeline, a.last.getEnd())
+			}
+		}
+		if b.getEnd().compare(a.last.getEnd()) <= 0 {
+			return a, nil
+		} else if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w yet: after %s it ends at %s, and the backup needs the WAL up to %s; check that the receiver is running",
+				ErrMismatch, source.Timeout, a.last.getEnd(), b.getEnd())
+		}
 	}
-	match := backupLabelPattern.FindSubmatch(label)
-	if match == nil {
-		return Position{}, errors.New("backup_label has no START WAL LOCATION")
-	}
-	timeline, _ := strconv.ParseUint(string(match[2]), 16, 32) // The pattern admits only valid numbers.
-	lsn, err := pglogrepl.ParseLSN(string(match[1]))
-	return Position{Timeline: Timeline(timeline), LSN: lsn}, err
 }
 
-func readManifestStart(directory string) (Position, error) {
-	content, err := os.ReadFile(filepath.Join(directory, "backup_manifest"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Position{}, errors.New("the directory has neither backup_label nor backup_manifest")
-	} else if err != nil {
-		return Position{}, err
+// copyWAL writes all of [from, to), as the log's last timeline sees it.
+func (a *archive) copyWAL(ctx context.Context, from, to LSN, output io.Writer) error {
+	for end := from; from < to; from = end {
+		end = min(to, a.getSegmentStart(from)+a.segmentBytes)
+		for _, part := range a.history.listSpans(len(a.history)-1, from, end) {
+			if reached, err := a.copySpan(ctx, part, output); err != nil {
+				return err
+			} else if reached < part.end {
+				return fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
+			}
+		}
 	}
-	var manifest struct {
-		Ranges []struct {
-			Timeline Timeline `json:"Timeline"`
-			StartLSN string   `json:"Start-LSN"`
-		} `json:"WAL-Ranges"`
+	return nil
+}
+
+// checkCheckpoint compares the checkpoint in the backup's pg_control with the
+// log's record at its LSN. A copy of the database, such as a test restore, has
+// the same system ID and may reuse timeline numbers, but not that record.
+func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
+	lsn := b.getCheckpointLSN()
+	record, err := a.readRecordPrefix(ctx, lsn, checkpointDataOffset+maxCheckpointBytes)
+	if err != nil {
+		return err
 	}
-	if err := json.Unmarshal(content, &manifest); err != nil {
-		return Position{}, fmt.Errorf("backup_manifest: %w", err)
+	if len(record) > checkpointDataOffset {
+		count, data := int(record[checkpointLengthOffset]), record[checkpointDataOffset:]
+		isWhole := count > 0 && count <= len(data) && int(binary.NativeEndian.Uint32(record)) == checkpointDataOffset+count
+		if isWhole && bytes.HasPrefix(b.control[controlCheckpointOffset:], data[:count]) {
+			return nil
+		}
 	}
-	if len(manifest.Ranges) == 0 {
-		return Position{}, errors.New("backup_manifest has no WAL-Ranges")
+	return fmt.Errorf("%w: it lacks the backup's checkpoint at %s, so the backup is of a copy that diverged", ErrMismatch, lsn)
+}
+
+// readRecordPrefix returns count bytes of WAL from lsn on, without page headers,
+// or fewer at the end of the log.
+func (a *archive) readRecordPrefix(ctx context.Context, lsn, count LSN) ([]byte, error) {
+	var output bytes.Buffer
+	segmentStart := a.getSegmentStart(lsn)
+	if err := a.copyWAL(ctx, segmentStart+pageBytesOffset, segmentStart+pageBytesOffset+4, &output); err != nil {
+		return nil, err
 	}
-	oldest := manifest.Ranges[len(manifest.Ranges)-1] // PostgreSQL lists the newest timeline first.
-	lsn, err := pglogrepl.ParseLSN(oldest.StartLSN)
-	return Position{Timeline: oldest.Timeline, LSN: lsn}, err
+	pageBytes := LSN(binary.NativeEndian.Uint32(output.Next(4)))
+	if pageBytes <= longPageHeaderBytes {
+		return nil, fmt.Errorf("%w: the segment at %s has a page size of %d bytes", ErrMismatch, segmentStart, pageBytes)
+	}
+	for count > 0 && lsn < a.last.getEnd().LSN {
+		lsn += a.getPageHeaderBytes(lsn, pageBytes)
+		step := min(count, pageBytes-lsn%pageBytes)
+		if err := a.copyWAL(ctx, lsn, min(lsn+step, a.last.getEnd().LSN), &output); err != nil {
+			return nil, err
+		}
+		lsn, count = lsn+step, count-step
+	}
+	return output.Bytes(), nil
+}
+
+// getPageHeaderBytes returns the size of the page header that starts at lsn, or 0.
+func (d database) getPageHeaderBytes(lsn, pageBytes LSN) LSN {
+	if lsn%d.segmentBytes == 0 {
+		return longPageHeaderBytes
+	} else if lsn%pageBytes == 0 {
+		return pageHeaderBytes
+	}
+	return 0
 }
