@@ -61,7 +61,7 @@ func newCluster(options Options) (*cluster, error) {
 	credentials.SetRevocations(options.Revocations)
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
-	shared := &cluster{options: options, extraLinkLimit: maxExtraLinks, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster}}
+	shared := &cluster{options: options, extraLinkLimit: maxExtraLinks, dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind}}
 	shared.view.Store(&view{candidates: options.Nodes})
 	return shared, nil
 }

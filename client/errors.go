@@ -33,6 +33,8 @@ var (
 	ErrUnavailable error = wire.NewError(wire.CodeUnavailable, "the node is unavailable")
 	// ErrForbidden means that the certificate's role does not permit the call.
 	ErrForbidden error = wire.NewError(wire.CodeForbidden, "the certificate's role does not permit the request")
+	// ErrWrongKind means that the log is reserved for PostgreSQL's WAL, or cannot be.
+	ErrWrongKind error = wire.NewError(wire.CodeWrongKind, "the log's kind does not admit this writer")
 	// ErrReleased means that the offset is before the first retained one.
 	ErrReleased error = wire.NewError(wire.CodeReleased, "the offset is released")
 	// ErrOutOfRange means that the offset is beyond the saved offset.

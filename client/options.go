@@ -13,7 +13,12 @@ import (
 // DefaultBufferBytes is the default of Options.BufferBytes.
 const DefaultBufferBytes = 16 << 20
 
+// LogKindPostgres is the kind of a log that holds a PostgreSQL database's WAL.
+const LogKindPostgres = topology.LogKindPostgres
+
 type (
+	// LogKind says what a log holds.
+	LogKind = topology.LogKind
 	// ClusterID identifies a cluster.
 	ClusterID = ids.ClusterID
 	// Endpoint is the Name and Address of a node or witness.
@@ -34,6 +39,10 @@ type Options struct {
 	Witnesses []Endpoint
 	// Revocations are certificates that no server may present.
 	Revocations []Revocation
+	// LogKind is empty for an application. With [LogKindPostgres], which the
+	// `epochlog postgres` commands set, the first append reserves an empty log for
+	// such clients, and the appends of any other then fail with [ErrWrongKind].
+	LogKind LogKind
 	// BufferBytes bounds the memory of appends that await their outcome. At
 	// the bound, new appends block. One append may exceed it, if it is alone.
 	BufferBytes int

@@ -30,7 +30,11 @@ const (
 // Trim blocks until the witnesses have committed the change or ctx ends. An
 // error matches [ErrRefused] or [ErrUnknown].
 func (c *Client) Trim(ctx context.Context, offset Offset) error {
-	body, err := json.Marshal(map[string]any{"offset": offset, "request_id": ids.NewRequestID()})
+	body, err := json.Marshal(struct {
+		Offset  Offset        `json:"offset"`
+		Request ids.RequestID `json:"request_id"`
+		LogKind LogKind       `json:"log_kind,omitempty"`
+	}{offset, ids.NewRequestID(), c.cluster.options.LogKind})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}

@@ -18,6 +18,9 @@ func newTrimCommand() *cobra.Command {
 a whole segment at a time, once no standby needs them. OFFSET may not exceed the
 saved offset.
 
+A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
+receiver is connected. Otherwise use "epochlog postgres trim".
+
 It needs the admin role or, if the policy is history_until_trim, the writer role.
 It asks for confirmation only at a terminal.`,
 		Args: cobra.ExactArgs(1),

@@ -213,6 +213,7 @@ func (c *session) finishAppend() {
 		c.refuseAppend(message, refusal)
 		return
 	}
+	request.LogKind = c.conn.Hello.LogKind
 	c.server.submissions.push(&request, c.inbox.body)
 	c.inbox.body = nil
 	c.inbox.awaitHeader()

@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -58,6 +59,10 @@ func (s *Server) serveSession(ctx context.Context, conn *transport.Conn) {
 	if err := s.clientLoop.poller.Add(conn, c.readRequests); err != nil {
 		s.logger.Debug("cannot poll a client connection", "error", err)
 		return
+	}
+	if conn.Hello.LogKind == topology.LogKindPostgres {
+		s.updateCore(func(time.Time) { s.core.CountReceivers(1) })
+		defer s.updateCore(func(time.Time) { s.core.CountReceivers(-1) })
 	}
 	s.sessions.add(c)
 	s.metrics.sessionCount.Inc()

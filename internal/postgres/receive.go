@@ -129,7 +129,7 @@ func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
 
 func isPermanent(err error) bool {
 	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
-		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrTooLarge)
+		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) || errors.Is(err, client.ErrTooLarge)
 }
 
 // hasSQLState reports whether err is PostgreSQL's, with one of the codes or classes.

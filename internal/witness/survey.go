@@ -33,7 +33,7 @@ type MemberEvidence struct {
 func (c *Core) surveyCluster(pending *submission) bool {
 	change := pending.request.Change
 	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset()
-	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved {
+	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved && !c.getConfiguration().IsStartOver(change) {
 		return true
 	}
 	if !c.isRoundCurrent(pending.round) {
@@ -53,7 +53,7 @@ func (c *Core) getKnownSavedOffset() ids.Offset {
 // checkChange adds the survey's evidence to change, and applies it with the
 // checks that topology.Apply lacks the facts for.
 func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Configuration, error) {
-	if change.Kind.IsOverride() {
+	if change.Kind.IsOverride() || c.getConfiguration().IsStartOver(*change) {
 		change.Evidence = c.collectEvidence(survey)
 	}
 	if c.replica.Halt != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -21,6 +22,8 @@ type Dialer struct {
 	Cluster     ids.ClusterID
 	// Address is where this process accepts connections, if it does.
 	Address string
+	// LogKind is what a client declares in its Hello, if anything.
+	LogKind topology.LogKind
 	// LinkEmulator, if set, is the proxy through which a development cluster dials.
 	LinkEmulator string
 }
@@ -47,7 +50,7 @@ func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.
 	}
 	conn := &Conn{
 		tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection),
-		Hello: wire.Hello{Protocol: wire.ProtocolVersion, Cluster: d.Cluster, Service: service, Address: d.Address},
+		Hello: wire.Hello{Protocol: wire.ProtocolVersion, Cluster: d.Cluster, Service: service, Address: d.Address, LogKind: d.LogKind},
 	}
 	if service != wire.ServiceControl && peer.Role != pki.RoleNode {
 		err = wire.NewError(wire.CodeForbidden, "%s at %s is a %s, but the %s service needs a data node", peer.Name, endpoint.Address, peer.Role, service)

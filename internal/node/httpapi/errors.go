@@ -44,6 +44,7 @@ var statusByCode = map[wire.Code]int{
 	wire.CodeDiskFull:         http.StatusInsufficientStorage,
 	wire.CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	wire.CodeConflict:         http.StatusConflict,
+	wire.CodeWrongKind:        http.StatusConflict,
 	wire.CodeOutOfOrder:       http.StatusConflict,
 	wire.CodeExpired:          http.StatusConflict,
 	wire.CodeStaleSequence:    http.StatusConflict,

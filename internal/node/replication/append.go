@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type Writer interface {
 // Request is an append whose checksum and encoding have been validated.
 type Request struct {
 	wire.Append
+	// LogKind is the kind of log that the writer declared, if any.
+	LogKind            topology.LogKind
 	writer             Writer
 	recordCount        int
 	largestRecordBytes int
@@ -92,7 +95,7 @@ func (n *Node) EndSubmissions(now time.Time) {
 func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	nextOffset := p.sequencer.getNextOffset()
 	code, storedOffset, isDuplicate := p.sequencer.producers.classifyAppend(&request.Append)
-	switch {
+	switch kindRefusal := p.checkWriterKind(request); {
 	case isDuplicate:
 		p.awaitSaved(request, storedOffset)
 		p.resolveWaiters()
@@ -101,6 +104,8 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeExpired, "the producer's deduplication state has expired"))
 	case code != wire.CodeOK:
 		request.refuse(wire.NewError(code, "sequence %d cannot be stored: %s", request.Sequence, code))
+	case kindRefusal != nil:
+		request.refuse(kindRefusal)
 	case request.ExpectedOffset != wire.AnyOffset && request.ExpectedOffset != nextOffset:
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeConflict,
 			"expected offset %d, but the next offset is %d", request.ExpectedOffset, nextOffset))

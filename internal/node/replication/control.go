@@ -92,14 +92,15 @@ func (n *Node) sendToWitnesses(message *wire.Control) {
 func (n *Node) getReport(now time.Time) topology.Report {
 	state := n.log.GetState()
 	report := topology.Report{
-		Process:   n.getProcess(),
-		Epoch:     n.getEpoch(),
-		Confirmed: n.member != nil,
-		Healthy:   n.isHealthy(now),
-		Damaged:   n.isDamaged(),
-		LastTerm:  state.Terms.LastTerm(),
-		First:     state.First,
-		End:       state.End,
+		Process:     n.getProcess(),
+		Epoch:       n.getEpoch(),
+		Confirmed:   n.member != nil,
+		Healthy:     n.isHealthy(now),
+		Damaged:     n.isDamaged(),
+		HasReceiver: n.receiverCount > 0,
+		LastTerm:    state.Terms.LastTerm(),
+		First:       state.First,
+		End:         state.End,
 	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved

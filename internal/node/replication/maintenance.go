@@ -23,6 +23,7 @@ func (p *primary) runMaintenance(now time.Time) {
 	if p.node.GetUnflushedBytes() > 0 {
 		p.node.effects.RequestFlush() // Repeats one that found no space.
 	}
+	p.reviewLogKind()
 	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
 		p.proposeChange(change)
 	}
@@ -33,6 +34,9 @@ func (p *primary) runMaintenance(now time.Time) {
 // set, that the primary should propose. It is derived afresh each time, so a
 // lost or superseded proposal needs no bookkeeping.
 func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
+	if p.pendingLogKind != topology.LogKindUnknown {
+		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.pendingLogKind}, true
+	}
 	if s, reason := p.findExcessiveHold(now); s != nil {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: reason}, true
 	}

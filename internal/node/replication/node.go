@@ -98,6 +98,7 @@ type Node struct {
 	flushStartedAt time.Time
 	maintenance    timer
 	poll           timer
+	receiverCount  int
 	pollCount      int
 	// isolation is for how long the node has polled without contact with the cluster.
 	isolation time.Duration

@@ -35,6 +35,8 @@ type primary struct {
 
 	writeRate rateMeter
 	pacer     catchUpPacer
+	// pendingLogKind, if known, is the kind that this primary enforces and proposes.
+	pendingLogKind topology.LogKind
 	// switchoverSince is when the pending switchover request was first seen.
 	switchoverSince time.Time
 }
@@ -73,6 +75,7 @@ func (p *primary) handleConfiguration(now time.Time) {
 	} else if p.switchoverSince.IsZero() {
 		p.switchoverSince = now
 	}
+	p.reviewLogKind()
 	p.updateStandbys(now, configuration)
 	p.reviewCommitSet(now)
 }

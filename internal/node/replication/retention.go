@@ -43,6 +43,9 @@ func (s *standby) getHeldBytes() int64 {
 
 // findWindowStart returns the position at which this node's history begins.
 func (n *Node) findWindowStart(now time.Time) ids.Position {
+	if n.GetConfiguration().LogKind == topology.LogKindUnknown {
+		return n.log.GetState().First.Position // It may be WAL, to which no window applies.
+	}
 	trimLimit := n.log.FindReleaseLimit(n.GetConfiguration().TrimOffset)
 	findLimit := func(window topology.HistoryWindow) ids.Position {
 		switch {

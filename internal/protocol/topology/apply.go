@@ -60,6 +60,7 @@ var rules = map[Kind]rule{
 	KindFinishJoin:       {OriginPrimary, finishJoin},
 	KindDropHold:         {OriginPrimary, dropHold},
 	KindRejoin:           {OriginPrimary, rejoinMember},
+	KindSetLogKind:       {OriginPrimary, setLogKind},
 	KindSwitchover:       {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover: {OriginPrimary, cancelSwitchover},
 

@@ -53,6 +53,8 @@ const (
 	KindDropHold Kind = "drop_hold"
 	// KindRejoin makes member Name, which needs a resync, joining.
 	KindRejoin Kind = "rejoin"
+	// KindSetLogKind sets the log's kind to LogKind.
+	KindSetLogKind Kind = "set_log_kind"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
 	// KindCancelSwitchover clears a switchover target that is not healthy.
@@ -124,7 +126,9 @@ type Change struct {
 	Proposer   Process    `json:"proposer,omitzero"`
 	CommitSet  []Process  `json:"commit_set,omitempty"`
 	Successor  Process    `json:"successor,omitzero"`
-	// Evidence is set by a witness, for changes that depose a primary.
+	// LogKind, in a trim, is the kind of log for which Offset was computed.
+	LogKind LogKind `json:"log_kind,omitempty"`
+	// Evidence is set by a witness, for changes that depose a primary or start a log over.
 	Evidence *Evidence `json:"evidence,omitempty"`
 }
 
@@ -159,6 +163,8 @@ type Report struct {
 	Healthy bool `json:"healthy"`
 	// Damaged is true while the node knows of unrepaired damage in its log.
 	Damaged bool `json:"damaged,omitempty"`
+	// HasReceiver is true while a client that declares LogKindPostgres is connected.
+	HasReceiver bool `json:"has_receiver,omitempty"`
 	// LastTerm, First and End describe its log.
 	LastTerm ids.Term  `json:"last_term"`
 	First    ids.Point `json:"first"`

@@ -23,6 +23,7 @@ type Configuration struct {
 	Witnesses  []Witness   `json:"witnesses"`
 	Tombstones []Tombstone `json:"tombstones,omitempty"`
 	Policy     Policy      `json:"policy"`
+	LogKind    LogKind     `json:"log_kind,omitempty"`
 	// TrimOffset is the offset before which the application discarded history.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// SwitchoverTarget is the member to which an operator asked the primary to

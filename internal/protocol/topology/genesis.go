@@ -14,7 +14,7 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 	if err := policy.Validate(); err != nil {
 		return nil, err
 	}
-	genesis := &Configuration{Cluster: cluster, Epoch: 1, Policy: policy, NextID: 1}
+	genesis := &Configuration{Cluster: cluster, Epoch: 1, Policy: policy, LogKind: LogKindRecords, NextID: 1}
 	for _, member := range members {
 		if err := genesis.insertMember(member, StateActive); err != nil {
 			return nil, err

@@ -61,6 +61,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("set %s of %s to %s", change.Key, change.Name, strings.TrimSpace(change.Value))
 	case KindTrim:
 		return fmt.Sprintf("trimmed history before offset %d", change.Offset)
+	case KindSetLogKind:
+		return fmt.Sprintf("set the log's kind to %s", change.LogKind)
 	case KindPauseFailover:
 		if change.Until.IsZero() {
 			return "resumed failover"

@@ -69,6 +69,9 @@ func setPolicy(c *Configuration, change Change) error {
 	if err := c.Policy.Validate(); err != nil {
 		return err
 	}
+	if err := c.checkHistoryWindow(); err != nil {
+		return err
+	}
 	if c.Policy == previous {
 		return ErrAlreadyDone
 	}
@@ -158,6 +161,11 @@ func trimHistory(c *Configuration, change Change) error {
 	// Under any other window, the operator has promised that history to its readers.
 	if change.ByWriter && !c.Policy.History.UntilTrim {
 		return Refuse("trim requires role admin, because history_until_trim is not set; with it, role writer may trim too")
+	}
+	if c.IsStartOver(change) {
+		if err := c.checkStartOver(change); err != nil {
+			return err
+		}
 	}
 	c.TrimOffset = change.Offset
 	return nil

@@ -63,13 +63,15 @@ const (
 	CodeChecksumMismatch
 	// CodeUnknownLog: the cluster has no log with the request's ID.
 	CodeUnknownLog
+	// CodeWrongKind: the log's kind does not admit this writer.
+	CodeWrongKind
 )
 
 var codeNames = [...]string{
 	"ok", "deposed", "not_primary", "unavailable", "overloaded", "disk_full", "too_large", "conflict",
 	"out_of_order", "expired", "stale_sequence", "out_of_range", "released", "damaged", "lagging",
 	"diverged", "removed", "malformed", "forbidden", "wrong_cluster", "incompatible", "internal",
-	"checksum_mismatch", "unknown_log",
+	"checksum_mismatch", "unknown_log", "wrong_kind",
 }
 
 // String returns the code's name, as used in HTTP replies and metric labels.

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/epochlog/epochlog/internal/protocol/ids"
+import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
 
 // Service selects what a connection carries.
 type Service string
@@ -24,6 +27,8 @@ type Hello struct {
 	Protocol int           `json:"protocol"`
 	Cluster  ids.ClusterID `json:"cluster"`
 	Service  Service       `json:"service"`
+	// LogKind is set by a client that writes only to a log of that kind.
+	LogKind topology.LogKind `json:"log_kind,omitempty"`
 	// Address is where a dialing node or witness accepts connections.
 	Address string `json:"address,omitempty"`
 }

@@ -1,0 +1,83 @@
+package replication
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// walRecordPrefix starts every record that a receiver wrote before logs had kinds.
+const walRecordPrefix = "PGWL\x01"
+
+// CountReceivers adds delta to the number of connections that declare
+// topology.LogKindPostgres. While there is one, the log cannot be started over.
+func (n *Node) CountReceivers(delta int) { n.receiverCount += delta }
+
+// checkWriterKind returns why the log does not take request, or nil.
+//
+// The first receiver claims an empty log. From then on other writers are refused,
+// and the receiver waits until the kind is committed. The proposal is valid only
+// in this epoch, so no primary ever inherits WAL without the kind.
+func (p *primary) checkWriterKind(request *Request) *wire.Error {
+	committed := p.node.GetConfiguration().LogKind
+	isReceiver := request.LogKind == topology.LogKindPostgres
+	if isReceiver && committed != topology.LogKindPostgres && p.sequencer.getNextOffset() <= p.node.getUntrimmedOffset() {
+		p.pendingLogKind = topology.LogKindPostgres
+	}
+	switch kind := cmp.Or(p.pendingLogKind, committed); {
+	case !isReceiver && kind == topology.LogKindPostgres:
+		return wire.NewError(wire.CodeWrongKind, "the log holds PostgreSQL WAL, and only `epochlog postgres receive` may append to it")
+	case !isReceiver || committed == topology.LogKindPostgres:
+		return nil
+	case kind == topology.LogKindRecords:
+		return wire.NewError(wire.CodeWrongKind, "the log holds records of other writers, and PostgreSQL WAL needs an empty log")
+	default:
+		return wire.NewError(wire.CodeUnavailable, "the log's kind waits for a majority of the witnesses")
+	}
+}
+
+// getUntrimmedOffset returns the first offset that is neither released nor trimmed.
+func (n *Node) getUntrimmedOffset() ids.Offset {
+	return max(n.log.GetState().First.Offset, n.GetConfiguration().TrimOffset)
+}
+
+// reviewLogKind classifies a log of unknown kind, and forgets a kind that is committed.
+func (p *primary) reviewLogKind() {
+	switch committed := p.node.GetConfiguration().LogKind; {
+	case committed == p.pendingLogKind && committed != topology.LogKindUnknown, committed == topology.LogKindPostgres:
+		p.pendingLogKind = topology.LogKindUnknown
+	case committed == topology.LogKindUnknown && p.pendingLogKind == topology.LogKindUnknown:
+		p.pendingLogKind = p.classifyLog()
+	}
+}
+
+// classifyLog goes by the first record, since a receiver never started after
+// another writer's. The kind stays unknown while that record is damaged.
+func (p *primary) classifyLog() topology.LogKind {
+	log, first := p.node.log, p.node.getUntrimmedOffset()
+	if first >= p.sequencer.end.Offset {
+		return topology.LogKindRecords
+	}
+	start, err := log.Seek(first)
+	if err != nil {
+		return topology.LogKindUnknown
+	}
+	encoded, err := log.Read(nil, start.Position, p.sequencer.end.Position, 0)
+	if err != nil {
+		return topology.LogKindUnknown
+	}
+	batch, err := record.Parse(encoded)
+	if err != nil {
+		return topology.LogKindUnknown
+	}
+	for offset, data := range batch.Records() {
+		if offset == first && bytes.HasPrefix(data, []byte(walRecordPrefix)) {
+			return topology.LogKindPostgres
+		}
+	}
+	return topology.LogKindRecords
+}
