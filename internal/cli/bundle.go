@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/operations/provision"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // runningProcessKey marks the context of a command whose new process already
@@ -20,8 +21,9 @@ type runningProcessKey struct{}
 
 // prepareBundle checks, before a change adds a process, that its bundle can be
 // written. Once the change is committed, writeBundle writes it, if the context
-// names the authority.
-func prepareBundle(command *cobra.Command, role pki.Role, node config.Node) (writeBundle func(*changeReport) error, err error) {
+// names the authority. If that will hold a new certificate, it makes the change revoke
+// those of a removed process of the same name.
+func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Role, node config.Node) (writeBundle func(*changeReport) error, err error) {
 	clientContext, err := loadContext(command)
 	if err != nil {
 		return nil, err
@@ -29,7 +31,10 @@ func prepareBundle(command *cobra.Command, role pki.Role, node config.Node) (wri
 	issuer, openErr := provision.OpenIssuer(clientContext)
 	switch {
 	case openErr == nil:
-		err = issuer.CheckProcess(role, node)
+		if err = issuer.CheckProcess(role, node); issuer.CanSign() {
+			// This clock, not a witness's, stamped the certificates and will stamp the next one.
+			change.Revocation = topology.Revocation{Name: node.Name, IssuedBefore: time.Now()}
+		}
 		writeBundle = func(report *changeReport) error { return writeNewBundle(command, report, issuer, role, node) }
 	case errors.Is(openErr, provision.ErrNoAuthority):
 		err = provision.ValidateBundleName(node.Name)
@@ -47,7 +52,7 @@ func prepareBundle(command *cobra.Command, role pki.Role, node config.Node) (wri
 }
 
 func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provision.Issuer, role pki.Role, node config.Node) error {
-	issuer.KeepsCertificates = report.Epoch == report.PreviousEpoch
+	issuer.KeepsCertificates, issuer.Revocations = report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
 	bundle, err := issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
 	if err != nil {
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)

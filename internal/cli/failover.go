@@ -41,22 +41,26 @@ returns, it quarantines them.`,
 	flags := addChangeFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 		if allowDataLoss {
-			return flags.runChange(command, client, topology.Change{Kind: topology.KindAllowDataLoss}, nil)
+			return runOverride(command, client, flags, topology.KindAllowDataLoss)
 		}
-		return runTrustDisks(command, client, flags)
+		return runOverride(command, client, flags, topology.KindTrustDisks)
 	})
 	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())
 	return command
 }
 
-// runTrustDisks first restores the witness majority, if restarted witnesses wait
-// for one that is down: without a majority no change can be committed.
-func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFlags) error {
+// runOverride first restores the witness majority, if restarted witnesses wait for
+// one that is down or have lost their disks: without a majority no change can be committed.
+func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlags, kind topology.Kind) error {
 	status, err := client.GetStatus(command.Context())
 	if err != nil {
 		return withExitStatus(exitRefused, err)
 	}
-	if outcome := admin.PlanWitnessOverride(status); outcome != nil {
+	outcome, err := admin.PlanWitnessOverride(status, kind == topology.KindAllowDataLoss)
+	if err != nil {
+		return withExitStatus(exitRefused, err)
+	}
+	if outcome != nil {
 		if flags.ifEpoch != 0 && flags.ifEpoch != uint64(status.Epoch) {
 			return withExitStatus(exitRefused, fmt.Errorf("--if-epoch is %d, but the newest known epoch is %d", flags.ifEpoch, status.Epoch))
 		}
@@ -74,7 +78,7 @@ func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFl
 		if status, err = client.OverrideWitnesses(ctx, status); err != nil {
 			return withExitStatus(exitUnknown, err)
 		}
-		if !admin.NeedsTrustDisks(status) {
+		if !admin.NeedsOverride(status, kind) {
 			return printReport(command, outcome, func(output io.Writer) {
 				fmt.Fprintln(output, "Done: the witnesses have a majority again")
 				writeFindings(output, status.Findings)
@@ -82,7 +86,7 @@ func runTrustDisks(command *cobra.Command, client *admin.Client, flags *changeFl
 		}
 		printProgress(command, "The witnesses have a majority again, and need a further override.")
 	}
-	return flags.runChange(command, client, topology.Change{Kind: topology.KindTrustDisks}, nil)
+	return flags.runChange(command, client, topology.Change{Kind: kind}, nil)
 }
 
 func newFailoverPauseCommand() *cobra.Command {

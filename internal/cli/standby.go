@@ -45,11 +45,12 @@ command returns. Repeating the command is safe.`,
 			}
 			member.History = &window
 		}
-		writeBundle, err := prepareBundle(command, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
+		addition := topology.Change{Kind: topology.KindAddStandby, Member: member}
+		writeBundle, err := prepareBundle(command, &addition, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
 		if err != nil {
 			return err
 		}
-		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddStandby, Member: member}, writeBundle)
+		return flags.runChange(command, client, addition, writeBundle)
 	})
 	return command
 }

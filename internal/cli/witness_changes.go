@@ -21,8 +21,10 @@ func addWitnessFlags(command *cobra.Command) *topology.Witness {
 	return added
 }
 
-func prepareWitnessBundle(command *cobra.Command, added *topology.Witness) (writeBundle func(*changeReport) error, err error) {
-	return prepareBundle(command, pki.RoleWitness, config.Node{Name: added.Name, Site: added.Site, Address: added.Address})
+func prepareWitnessAddition(command *cobra.Command, added *topology.Witness) (addition topology.Change, writeBundle func(*changeReport) error, err error) {
+	addition = topology.Change{Kind: topology.KindAddWitness, Witness: *added}
+	writeBundle, err = prepareBundle(command, &addition, pki.RoleWitness, config.Node{Name: added.Name, Site: added.Site, Address: added.Address})
+	return addition, writeBundle, err
 }
 
 func newWitnessAddCommand() *cobra.Command {
@@ -39,11 +41,11 @@ witness's bundle. Repeating the command is safe.`,
 	flags := addChangeFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		added.Name = arguments[0]
-		writeBundle, err := prepareWitnessBundle(command, added)
+		addition, writeBundle, err := prepareWitnessAddition(command, added)
 		if err != nil {
 			return err
 		}
-		return flags.runChange(command, client, topology.Change{Kind: topology.KindAddWitness, Witness: *added}, writeBundle)
+		return flags.runChange(command, client, addition, writeBundle)
 	})
 	return command
 }
@@ -106,7 +108,7 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 		return withExitStatus(exitRefused, fmt.Errorf("no witness is named %q", oldName))
 	}
 	added.Site = cmp.Or(added.Site, model.Site)
-	writeBundle, err := prepareWitnessBundle(command, added)
+	addition, writeBundle, err := prepareWitnessAddition(command, added)
 	if err != nil {
 		return err
 	}
@@ -121,7 +123,6 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 		}
 	}
 	flags.wait, flags.isStep = true, true
-	addition := topology.Change{Kind: topology.KindAddWitness, Witness: *added}
 	if report.Add, err = flags.executeChange(command, client, addition, writeBundle); err != nil {
 		if report.Add != nil {
 			return fmt.Errorf("%w; %s is not removed until you repeat the command", err, oldName)

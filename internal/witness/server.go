@@ -199,6 +199,16 @@ func (s *Server) TrustDisks() (wasWaiting bool, err error) {
 	return wasWaiting, err
 }
 
+// RestoreConfiguration calls Core.RestoreConfiguration. It affects this witness only.
+func (s *Server) RestoreConfiguration(restored *topology.Configuration, actor string) (wasWaiting bool, err error) {
+	// A refusal must not stop the server, and the next tick returns a disk's error again.
+	_ = s.runEvent(func(now time.Time) error {
+		wasWaiting, err = s.core.RestoreConfiguration(now, restored, actor)
+		return nil
+	})
+	return wasWaiting, err
+}
+
 // GetConfiguration returns the newest configuration that this witness has
 // applied, or nil if its disk is empty.
 func (s *Server) GetConfiguration() *topology.Configuration { return s.configuration.Load() }

@@ -57,7 +57,7 @@ func (s Status) IsVoting() bool {
 // GetStatus returns this witness's view as of its last event.
 func (c *Core) GetStatus() Status {
 	found := c.findBlocker()
-	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks(), WaitingFor: found.description, Command: found.command}
+	status := Status{Name: c.options.Self.Name, State: c.getState(), NeedsTrustDisks: c.needsTrustDisks() || c.needsConfiguration(), WaitingFor: found.description, Command: found.command}
 	if c.replica != nil {
 		status.Epoch, status.Term = c.getConfiguration().Epoch, c.getConfiguration().Term
 		status.RecordedSavedOffset, status.Halted = c.replica.RecordedSaved, c.replica.Halt != nil
@@ -118,6 +118,9 @@ func (c *Core) describeRestart() blocker {
 	found := blocker{description: name + " restarted, and waits to be admitted by the other witnesses"}
 	if c.isAdmissionExpected() {
 		return found
+	}
+	if c.needsConfiguration() {
+		return blocker{name + " has an empty disk, and reaches no witness that has a configuration", commandTrustDisks}
 	}
 	if c.replica == nil {
 		found.description = name + " has an empty disk, and waits for a majority of the other witnesses to elect a leader"

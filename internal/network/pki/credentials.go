@@ -91,7 +91,7 @@ func (c *Credentials) getSnapshot() *snapshot {
 func (c *Credentials) reloadFiles() error {
 	authority, authorityError := os.ReadFile(c.files.Authority)
 	certificate, certificateError := os.ReadFile(c.files.Certificate)
-	key, keyError := os.ReadFile(c.files.Key)
+	key, keyError := ReadKeyFile(c.files.Key)
 	if err := errors.Join(authorityError, certificateError, keyError); err != nil {
 		return err
 	}

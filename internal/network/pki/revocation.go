@@ -72,6 +72,11 @@ func (l *revocationList) checkIdentity(peer Identity) error {
 	return checkRevocations(l.revocations, &peer)
 }
 
+// IsRevoked reports whether one of revocations covers the certificate.
+func (i *Identity) IsRevoked(revocations []topology.Revocation) bool {
+	return checkRevocations(revocations, i) != nil
+}
+
 func checkRevocations(revocations []topology.Revocation, peer *Identity) error {
 	for _, revocation := range revocations {
 		if revocation.Serial == peer.Serial || revocation.Name == peer.Name && peer.IssuedAt.Before(revocation.IssuedBefore) {

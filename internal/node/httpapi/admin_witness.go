@@ -93,7 +93,7 @@ func (a *witnessAdminAPI) executeChange(writer http.ResponseWriter, request *htt
 	defer cancel()
 	outcome, err := a.client.ExecuteChange(ctx, a.server, change)
 	if refusal, found := errors.AsType[*topology.RefusalError](err); found {
-		return &Error{Status: http.StatusConflict, Code: "refused", Message: refusal.Reason}
+		return newRefusalError(refusal)
 	}
 	if errors.Is(err, witness.ErrUnavailable) {
 		return newError(wire.CodeUnavailable, err.Error())
@@ -105,12 +105,30 @@ func (a *witnessAdminAPI) executeChange(writer http.ResponseWriter, request *htt
 }
 
 func (a *witnessAdminAPI) handleTrustDisks(writer http.ResponseWriter, request *http.Request) error {
-	if err := readChangeBody(writer, request, &struct{}{}); err != nil {
+	var body admin.TrustDisksRequest
+	if err := readChangeBody(writer, request, &body); err != nil {
 		return err
 	}
-	wasWaiting, err := a.server.TrustDisks()
-	if err != nil {
+	wasWaiting, err := a.trustDisks(request, body)
+	if refusal, found := errors.AsType[*topology.RefusalError](err); found {
+		return newRefusalError(refusal)
+	} else if err != nil {
 		return err
 	}
 	return writeJSON(writer, admin.TrustDisksResult{WasWaiting: wasWaiting})
+}
+
+func (a *witnessAdminAPI) trustDisks(request *http.Request, body admin.TrustDisksRequest) (wasWaiting bool, err error) {
+	if body.Restore == nil {
+		return a.server.TrustDisks()
+	}
+	restored, err := a.client.FetchConfiguration(request.Context(), *body.Restore)
+	if err != nil {
+		return false, err
+	}
+	return a.server.RestoreConfiguration(restored, getIdentity(request).Name)
+}
+
+func newRefusalError(refusal *topology.RefusalError) *Error {
+	return &Error{Status: http.StatusConflict, Code: "refused", Message: refusal.Reason}
 }

@@ -204,7 +204,19 @@ paths:
       x-served-by: [witness]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                restore:
+                  description: The data node whose configuration a witness continues from if it finds only empty disks.
+                  type: object
+                  required: [node, epoch]
+                  properties:
+                    node: {$ref: "#/components/schemas/Endpoint"}
+                    epoch: {type: integer, description: The request is refused if the node has another epoch.}
       responses:
         "200":
           description: Whether the witness needed the override.

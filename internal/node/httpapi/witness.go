@@ -16,6 +16,7 @@ import (
 type Witness interface {
 	admin.Committer
 	TrustDisks() (wasWaiting bool, err error)
+	RestoreConfiguration(restored *topology.Configuration, actor string) (wasWaiting bool, err error)
 	GetStatus() witness.Status
 	GetHistory() []topology.HistoryEntry
 	GetConfiguration() *topology.Configuration

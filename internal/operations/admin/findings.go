@@ -181,15 +181,22 @@ func (l *findingList) diagnoseWitnesses(status *Status) {
 }
 
 func describeMissingMajority(status *Status) string {
-	var unreachable []string
+	var unreachable, waiting []string
 	for _, witness := range status.Witnesses {
 		if !witness.Reachable {
 			unreachable = append(unreachable, witness.Name)
+		} else if witness.NeedsTrustDisks {
+			waiting = append(waiting, witness.Name)
 		}
 	}
 	advice := "the witnesses cannot reach each other, or an election is in progress"
-	if len(unreachable) > 0 {
+	switch {
+	case len(unreachable) > 0:
 		advice = "start or reconnect " + formatNames(unreachable)
+	case AreWitnessDisksEmpty(status):
+		advice = "every witness has an empty disk, so the configuration must be restored from the data nodes"
+	case len(waiting) > 0:
+		advice = formatNames(waiting) + " restarted, and cannot be admitted without an override"
 	}
 	configuration := status.Configuration
 	return fmt.Sprintf("changes and failover wait for a witness majority (%d of %d voting, %d needed); %s",

@@ -5,7 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
+
+// TrustDisksRequest is the body of a POST to PathTrustDisks.
+type TrustDisksRequest struct {
+	// Restore is set if every witness's disk is empty.
+	Restore *RestoreSource `json:"restore,omitempty"`
+}
 
 // TrustDisksResult is the response of PathTrustDisks.
 type TrustDisksResult struct {
@@ -15,7 +23,14 @@ type TrustDisksResult struct {
 
 // PlanWitnessOverride describes what OverrideWitnesses would do, or returns nil
 // if no restarted witness waits for another. This override spends no epoch.
-func PlanWitnessOverride(status *Status) *Outcome {
+func PlanWitnessOverride(status *Status, allowsDataLoss bool) (*Outcome, error) {
+	if AreWitnessDisksEmpty(status) {
+		return planRestore(status, allowsDataLoss)
+	}
+	return planWaiver(status), nil
+}
+
+func planWaiver(status *Status) *Outcome {
 	var waiting, missing, epochs []string
 	for _, witness := range status.Witnesses {
 		if witness.NeedsTrustDisks {
@@ -45,11 +60,15 @@ func PlanWitnessOverride(status *Status) *Outcome {
 // status. It returns once the group has a majority and has either found a
 // primary or said why it cannot appoint one.
 func (c *Client) OverrideWitnesses(ctx context.Context, status *Status) (*Status, error) {
-	for _, witness := range status.Witnesses {
-		if !witness.NeedsTrustDisks {
+	var request TrustDisksRequest
+	if AreWitnessDisksEmpty(status) {
+		request.Restore = findRestoreSource(status)
+	}
+	for _, witness := range listReachableWitnesses(status) {
+		if !witness.NeedsTrustDisks && request.Restore == nil {
 			continue
 		}
-		if err := c.callEndpoint(ctx, requestTimeout, witness.Address, PathTrustDisks, struct{}{}, &TrustDisksResult{}); err != nil {
+		if err := c.callEndpoint(ctx, requestTimeout, witness.Address, PathTrustDisks, request, &TrustDisksResult{}); err != nil {
 			return nil, fmt.Errorf("witness %s: %w", witness.Name, err)
 		}
 	}
@@ -67,10 +86,11 @@ func (c *Client) OverrideWitnesses(ctx context.Context, status *Status) (*Status
 	return c.GetStatus(ctx)
 }
 
-// NeedsTrustDisks reports whether the witness leader asks for that override.
-func NeedsTrustDisks(status *Status) bool {
+// NeedsOverride reports whether the witness leader asks for an override that kind covers.
+func NeedsOverride(status *Status, kind topology.Kind) bool {
 	leader := findWitnessLeader(status)
-	return leader != nil && strings.HasSuffix(leader.report.Command, "--trust-disks")
+	return leader != nil && (strings.HasSuffix(leader.report.Command, "--trust-disks") ||
+		kind == topology.KindAllowDataLoss && strings.HasSuffix(leader.report.Command, "--allow-data-loss"))
 }
 
 func findWitnessLeader(status *Status) *WitnessStatus {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -72,6 +73,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	if result.AlreadyDone {
 		return plan.Outcome
 	}
+	plan.describeNameReuse(change.Member.Name + change.Witness.Name)
 	switch change.Kind {
 	case topology.KindAddStandby:
 		plan.describeJoin(change.Member.Name)
@@ -113,6 +115,17 @@ func getRetainedBytes(node *wire.NodeStatus) int64 {
 		return 0
 	}
 	return int64(node.Report.End.Position - node.Report.First.Position)
+}
+
+// describeNameReuse says what becomes of a removed process when its name is added again.
+func (p planner) describeNameReuse(name string) {
+	switch {
+	case !p.previous.WasRemoved(name):
+	case p.change.Revocation.Name == name:
+		p.addNote("the earlier certificates of %s are revoked, so it must run from the new bundle", name)
+	default:
+		p.addNote("no new certificate is issued, so the earlier ones of %[1]s speak for the cluster again; to prevent that, run 'epochlog cert revoke %[1]s' first", name)
+	}
 }
 
 func (p planner) describeJoin(name string) {
@@ -257,6 +270,9 @@ func (p planner) describeOverride() {
 		p.addRisk("if the disk of %s was restored from an older image, records saved from offset %d on are lost", evidence.Appointee, evidence.EndOffset)
 	} else {
 		p.addRisk("any record saved from offset %d on is lost, and its offset is used again", evidence.EndOffset)
+	}
+	if warning := cmp.Or(describeLivePrimary(p.status), describeSilentPrimary(p.status)); warning != "" {
+		p.addRisk("%s", warning)
 	}
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
 	if countSpareMembers(p.status, p.next) < 0 {

@@ -77,10 +77,8 @@ func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Out
 	// The operator may reach a primary that a partition hides from the witnesses.
 	status, statusErr := c.GetStatus(ctx)
 	outcome, err := c.retryRequest(ctx, request)
-	if err == nil && statusErr == nil && status.Writable && outcome.Evidence != nil {
-		outcome.Risks = append(outcome.Risks, fmt.Sprintf(
-			"%s STILL ACCEPTS WRITES, at offset %d; whatever it saves until it learns of the new term is lost too, so stop it",
-			status.Primary, *status.SavedOffset))
+	if err == nil && statusErr == nil && outcome.Evidence != nil {
+		outcome.Risks = mergeLivePrimary(outcome.Risks, status)
 	}
 	return outcome, err
 }

@@ -39,6 +39,8 @@ type Bundle struct {
 	// SigningRequest is the file for an external authority to sign. The certificate belongs
 	// beside it, as certificate.pem.
 	SigningRequest string `json:"signing_request,omitempty"`
+
+	isRevoked bool
 }
 
 // Issuer writes bundles for an existing cluster.
@@ -48,6 +50,8 @@ type Issuer struct {
 	// KeepsCertificates makes AddProcess keep a certificate that already covers the hosts. Set it
 	// when repeating a change: the bundle may be deployed, and must match what is in use.
 	KeepsCertificates bool
+	// Revocations names the certificates that are replaced even so.
+	Revocations []topology.Revocation
 
 	context  *config.Context
 	rootsPEM []byte
@@ -65,7 +69,7 @@ func OpenIssuer(context *config.Context) (*Issuer, error) {
 		return nil, fmt.Errorf("%w (%w)", ErrNoAuthority, err)
 	}
 	issuer := &Issuer{context: context, rootsPEM: rootsPEM}
-	keyPEM, err := os.ReadFile(filepath.Join(context.AuthorityDirectory, keyFileName))
+	keyPEM, err := pki.ReadKeyFile(filepath.Join(context.AuthorityDirectory, keyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return issuer, nil
 	}
@@ -77,6 +81,9 @@ func OpenIssuer(context *config.Context) (*Issuer, error) {
 	}
 	return issuer, nil
 }
+
+// CanSign reports whether the issuer has the authority's key, and so writes certificates.
+func (i *Issuer) CanSign() bool { return i.authority != nil }
 
 // GetBundleDirectory returns the directory of the named bundle in the cluster directory.
 func (i *Issuer) GetBundleDirectory(name string) string {
@@ -134,7 +141,7 @@ func (i *Issuer) AddProcess(role pki.Role, node config.Node, witnesses []wire.En
 	}
 	process.Witnesses = witnesses
 	bundle := previous
-	if !i.KeepsCertificates || len(addedHosts) > 0 {
+	if !i.KeepsCertificates || previous.isRevoked || len(addedHosts) > 0 {
 		if bundle, err = i.writeCredentials(directory, pki.Request{Role: role, Name: node.Name, Hosts: append(previousHosts, addedHosts...)}); err != nil {
 			return Bundle{}, err
 		}
@@ -236,7 +243,10 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	for _, address := range chain[0].IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	return Bundle{Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: identity.NotAfter}, hosts, nil
+	return Bundle{
+		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: identity.NotAfter,
+		isRevoked: identity.IsRevoked(i.Revocations),
+	}, hosts, nil
 }
 
 func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle, error) {

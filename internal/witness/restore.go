@@ -1,0 +1,65 @@
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// restoredEpochShift derives a restored log's Raft term and index from its epoch. They are
+// then above those of any disk that returns later with an older configuration, so Raft
+// replaces that disk's log, and witnesses that restore one epoch hold identical logs.
+const restoredEpochShift = 32
+
+// hasOnlyEmptyReports reports whether this disk and every disk that has reported are empty.
+func (c *Core) hasOnlyEmptyReports() bool {
+	return c.restart != nil && len(c.getNewestReport().Witnesses) == 0
+}
+
+func (c *Core) needsConfiguration() bool {
+	return c.hasOnlyEmptyReports() && c.hasElapsed(c.restart.since, reportTimeout)
+}
+
+// RestoreConfiguration lets a witness with an empty disk continue from restored, a data
+// node's configuration, unless another witness reports a log. Earlier history is lost.
+func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configuration, actor string) (wasWaiting bool, err error) {
+	if !c.hasOnlyEmptyReports() {
+		// Another witness was restored a moment ago, and this one copies its log.
+		wasWaiting = c.restart != nil && c.replica == nil
+		return wasWaiting, c.runEvent(now, func() {
+			if wasWaiting {
+				c.restart.trusted = true
+			}
+		})
+	}
+	if err := c.checkRestored(restored); err != nil {
+		return false, err
+	}
+	position := uint64(restored.Epoch) << restoredEpochShift
+	first := &state{Configuration: restored, index: position, term: position}
+	first.appendHistory(topology.HistoryEntry{
+		Epoch: restored.Epoch, Term: restored.Term, Change: topology.Change{Kind: topology.KindAdopt, Actor: actor},
+		Summary: fmt.Sprintf("restored epoch %d from a data node; the witnesses had lost their disks and the earlier history", restored.Epoch),
+	})
+	return true, c.runEvent(now, func() {
+		c.logger.Warn("an operator restored the configuration from a data node", "epoch", restored.Epoch, "actor", actor)
+		c.recordFailure(c.joinGroup(&image{Term: new(position), Commit: new(position), Snapshot: first.encodeSnapshot()}))
+	})
+}
+
+func (c *Core) checkRestored(restored *topology.Configuration) error {
+	self := restored.FindWitnessByName(c.options.Self.Name)
+	switch {
+	case restored.Cluster != c.options.Cluster:
+		return topology.Refuse("the configuration belongs to cluster %.64q, not %s", restored.Cluster, c.options.Cluster)
+	case restored.Epoch == 0 || restored.Epoch >= 1<<(restoredEpochShift-1):
+		return topology.Refuse("epoch %d is outside the range that can be restored, 1 to %d", restored.Epoch, 1<<(restoredEpochShift-1)-1)
+	case self == nil || getWitnessEndpoint(*self) != c.options.Self:
+		return topology.Refuse("%s at %s is not a witness in epoch %d", c.options.Self.Name, c.options.Self.Address, restored.Epoch)
+	}
+	if err := restored.Validate(); err != nil {
+		return topology.Refuse("epoch %d is invalid: %v", restored.Epoch, err)
+	}
+	return nil
+}
