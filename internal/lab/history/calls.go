@@ -32,13 +32,14 @@ type AppendCall struct {
 	ExpectedOffset *ids.Offset
 	number         uint64
 	count          uint8
+	digests        []digest
 }
 
 // BeginCall must precede a read or a query of the saved offset.
 func (c *Checker) BeginCall() Call { return Call{start: time.Now(), floor: c.GetFloor()} }
 
-// BeginAppend must precede an append. It writes an identity and a checksum
-// into each of records: 1 to MaxRecordCount of at least MinRecordBytes.
+// BeginAppend must precede an append. It takes 1 to MaxRecordCount records, and
+// writes an identity and a checksum into each that has at least MinRecordBytes.
 func (c *Checker) BeginAppend(records ...[]byte) AppendCall {
 	c.mutex.Lock()
 	c.lastNumber++
@@ -46,6 +47,7 @@ func (c *Checker) BeginAppend(records ...[]byte) AppendCall {
 	c.mutex.Unlock()
 	for index, data := range records {
 		recordIdentity{runID: c.runID, number: call.number, index: uint8(index), count: call.count}.encode(data)
+		call.digests = append(call.digests, getDigest(data))
 	}
 	return call
 }
@@ -62,8 +64,11 @@ func (c *Checker) RecordSaved(call AppendCall, offset ids.Offset) {
 	if expected := call.ExpectedOffset; expected != nil {
 		c.report.check(PromiseRightAnswers, offset == *expected, "conditional append %d received offset %d, expected %d", call.number, offset, *expected)
 	}
-	if offset >= c.options.StartOffset {
-		c.locateAppend(call.number, call.count, offset, flagAcknowledged, "its acknowledgement")
+	if offset >= c.options.StartOffset && c.locateAppend(call.number, call.count, offset, flagAcknowledged, "its acknowledgement") {
+		for index, sent := range call.digests {
+			c.compareDigest(offset+ids.Offset(index), sent, "the writer")
+			c.report.MaxRecordBytes = max(c.report.MaxRecordBytes, sent.getLength())
+		}
 	}
 	c.lastSavedNumber = max(c.lastSavedNumber, call.number)
 }
@@ -94,6 +99,11 @@ func (c *Checker) RecordUnknown(call AppendCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.Unknown++
+	for _, sent := range call.digests {
+		if sent.getLength() < MinRecordBytes {
+			c.unknownShortCount++
+		}
+	}
 	c.recordWait(call, true)
 }
 
@@ -124,14 +134,34 @@ func (c *Checker) RecordRead(node string, expectedOffset, offset ids.Offset, dat
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.RecordsRead++
-	sent := intact && id.runID == c.runID && id.number <= c.lastNumber && offset >= c.options.StartOffset+ids.Offset(id.index)
-	if c.report.countCheck(PromiseReadsArePrefix, sent && offset == expectedOffset) {
-		c.report.describeViolation(PromiseReadsArePrefix, "%s returned %d bytes at offset %d (expected offset %d, intact %t, sent by this run %t)",
-			node, len(data), offset, expectedOffset, intact, sent)
+	isShort := len(data) < MinRecordBytes
+	if c.report.countCheck(PromiseBytesIntact, intact || isShort) {
+		c.report.describeViolation(PromiseBytesIntact, "%s returned %d bytes at offset %d that do not match their checksum", node, len(data), offset)
+		return
 	}
-	if sent {
+	sent := (isShort || id.runID == c.runID && id.number <= c.lastNumber) && offset >= c.options.StartOffset+ids.Offset(id.index)
+	if c.report.countCheck(PromiseReadsArePrefix, sent && offset == expectedOffset) {
+		c.report.describeViolation(PromiseReadsArePrefix, "%s returned %d bytes at offset %d (expected offset %d, sent by this run %t)",
+			node, len(data), offset, expectedOffset, sent)
+	}
+	if !sent || !c.raiseFloor(offset+1, node) {
+		return
+	}
+	if !isShort {
 		c.locateAppend(id.number, id.count, offset-ids.Offset(id.index), 0, node)
-		*c.getOffsetSlot(offset) |= flagRead
+	}
+	c.compareDigest(offset, getDigest(data), node)
+	*c.getOffsetSlot(offset) |= flagRead
+}
+
+// compareDigest checks that the writer and every reader have the same bytes for
+// offset. A read may come before the acknowledgement.
+func (c *Checker) compareDigest(offset ids.Offset, actual digest, source string) {
+	slot := c.digests.getSlot(uint64(offset - c.options.StartOffset))
+	if *slot == 0 {
+		*slot = uint64(actual)
+	} else if c.report.countCheck(PromiseBytesIntact, digest(*slot) == actual) {
+		c.report.describeViolation(PromiseBytesIntact, "%s has %v at offset %d, which held %v", source, actual, offset, digest(*slot))
 	}
 }
 
@@ -175,9 +205,9 @@ func (c *Checker) markRefused(call AppendCall) {
 
 // locateAppend records that source showed an append at firstOffset. Atomicity
 // makes one record evidence for the offsets of all the others.
-func (c *Checker) locateAppend(number uint64, count uint8, firstOffset ids.Offset, flags uint64, source string) {
+func (c *Checker) locateAppend(number uint64, count uint8, firstOffset ids.Offset, flags uint64, source string) (plausible bool) {
 	if !c.raiseFloor(firstOffset+ids.Offset(count), source) {
-		return
+		return false
 	}
 	slot := c.appends.getSlot(number)
 	if *slot == 0 {
@@ -202,6 +232,7 @@ func (c *Checker) locateAppend(number uint64, count uint8, firstOffset ids.Offse
 		}
 		*slot |= flags
 	}
+	return true
 }
 
 func (c *Checker) getOffsetSlot(offset ids.Offset) *uint64 {
@@ -222,16 +253,22 @@ func (c *Checker) checkFailedPipelines() {
 }
 
 func (c *Checker) checkOffsets(firstRetained ids.Offset) {
+	unattributedCount := 0
 	for offset := c.options.StartOffset; offset < c.floor; offset++ {
 		slot := *c.getOffsetSlot(offset)
 		if slot&flagReportedEnd != 0 {
 			c.report.check(PromiseRightAnswers, uint8(slot) == 0, "the log was said to end at offset %d, inside an atomic append", offset)
 		}
 		wasRead := slot&flagRead != 0
+		if wasRead && slot&valueMask == 0 {
+			unattributedCount++
+		}
 		if !wasRead && offset < firstRetained {
 			c.report.ReleasedUnread++
 		} else if c.report.countCheck(PromiseSurvivesFailover, wasRead) {
 			c.report.describeViolation(PromiseSurvivesFailover, "offset %d was saved, but no node returned it", offset)
 		}
 	}
+	c.report.check(PromiseStoredOnce, unattributedCount <= c.unknownShortCount,
+		"the log has %d short records that were not acknowledged, but only %d had an unknown outcome", unattributedCount, c.unknownShortCount)
 }

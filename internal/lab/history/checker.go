@@ -21,7 +21,7 @@ import (
 
 // Options configures a Checker.
 type Options struct {
-	// Directory holds two unlinked files that grow by 16 bytes for each record.
+	// Directory holds three unlinked files that grow by 24 bytes for each record.
 	Directory string
 	// StartOffset is the saved offset before the run. The run must be the only
 	// writer from there on.
@@ -48,7 +48,9 @@ type Checker struct {
 	// lastNumber and lastSavedNumber are the latest append that was called, and
 	// the latest that was acknowledged. Numbers start at 1.
 	lastNumber, lastSavedNumber uint64
-	offsets, appends            *table
+	offsets, appends, digests   *table
+	// unknownShortCount counts the records without an identity in appends of unknown outcome.
+	unknownShortCount int
 	// failedPipelines holds the append numbers of each, in order of submission.
 	failedPipelines [][]uint64
 
@@ -66,9 +68,13 @@ func NewChecker(options Options) (*Checker, error) {
 	if err != nil {
 		return nil, errors.Join(err, offsets.close())
 	}
+	digests, err := newTable(options.Directory)
+	if err != nil {
+		return nil, errors.Join(err, offsets.close(), appends.close())
+	}
 	return &Checker{
 		options: options, runID: rand.Uint64(), report: newReport(), floor: options.StartOffset,
-		offsets: offsets, appends: appends, cluster: newClusterState(),
+		offsets: offsets, appends: appends, digests: digests, cluster: newClusterState(),
 	}, nil
 }
 
@@ -100,10 +106,11 @@ func (c *Checker) Finish(firstRetained ids.Offset) (*Report, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.checkEpochs()
+	c.checkReleases()
 	if !c.options.ExternalWriter {
 		c.checkOffsets(firstRetained)
 		c.checkFailedPipelines()
 		c.checkAsyncChanges()
 	}
-	return &c.report, errors.Join(c.offsets.close(), c.appends.close())
+	return &c.report, errors.Join(c.offsets.close(), c.appends.close(), c.digests.close())
 }

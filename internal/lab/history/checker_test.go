@@ -111,6 +111,16 @@ func (s *script) sampleNode(member ids.MemberID, update func(*Sample, *wire.Node
 	s.RecordSample(sample)
 }
 
+func (s *script) setWindow(byteCount int64) {
+	s.commitChange(topology.Change{Kind: topology.KindSetPolicy}, func(c *topology.Configuration) { c.Policy.History.Bytes = byteCount })
+}
+
+func (s *script) sampleLogRange(first, saved ids.Position) {
+	s.sampleNode(4, func(_ *Sample, status *wire.NodeStatus) {
+		status.Report.First, status.Report.Saved.Position = ids.Point{Offset: ids.Offset(first), Position: first}, saved
+	})
+}
+
 func keepStatus(*Sample, *wire.NodeStatus) {}
 
 func leadTerm(_ *Sample, status *wire.NodeStatus) { status.Primary = &wire.PrimaryStatus{} }
@@ -121,16 +131,25 @@ func TestCorrectHistoryPassesAndExercisesEveryPromise(t *testing.T) {
 	s := newScript(t)
 	s.saveAppend()
 	s.RecordAsyncChange("add", Interval{Start: time.Now(), End: time.Now()})
+	s.RecordAsyncSlowdown("slow disk", Interval{Start: time.Now(), End: time.Now()})
+	s.setWindow(100)
+	s.sampleLogRange(0, 140)
+	s.setWindow(200)
+	s.sampleLogRange(50, 150)
 	unknown, refused, atomic := s.sendAppend(1), s.sendAppend(1), s.sendAppend(3)
 	s.RecordUnknown(unknown.AppendCall)
 	s.RecordRefused(refused.AppendCall)
 	s.RecordFault("a", EffectStopped)
 	s.sampleNode(2, func(sample *Sample, _ *wire.NodeStatus) { sample.HaltedNodes = []string{"a"} })
-	s.failOver(2, majority...)
+	s.failOver(2, topology.Vote{Witness: 5, Epoch: 4}, topology.Vote{Witness: 6, Epoch: 4})
 	s.readAppend(atomic, 2)
 	s.readAppend(unknown, 1)
 	s.RecordSaved(atomic.AppendCall, 2)
 	s.RecordSavedOffset(s.BeginCall(), 5)
+	s.RecordUnknown(s.BeginAppend([]byte("short")))
+	s.RecordRead("d", 5, 5, []byte("short"))
+	s.RecordSaved(s.BeginAppend(nil), 6)
+	s.RecordRead("d", 6, 6, nil)
 	s.RecordFault("d", EffectDiskReplaced)
 	s.dropHold()
 	s.removeAsyncStandby()
@@ -216,10 +235,32 @@ var violations = []struct {
 		s.commitChange(topology.Change{}, func(c *topology.Configuration) { c.Members = members })
 	}},
 	{"gap in a stream", 7, "expected offset 0", func(s *script) { s.RecordRead("d", 0, 1, s.sendAppend(1).records[0]) }},
-	{"damaged record", 7, "intact false", func(s *script) {
+	{"damaged record", 12, "do not match their checksum", func(s *script) {
 		data := s.sendAppend(1).records[0]
 		data[5]++
 		s.RecordRead("d", 0, 0, data)
+	}},
+	{"short record changed", 12, "which held 1 bytes", func(s *script) {
+		s.RecordSaved(s.BeginAppend([]byte("a")), 0)
+		s.RecordRead("d", 0, 0, []byte("b"))
+	}},
+	{"record emptied before its acknowledgement", 12, "which held 0 bytes", func(s *script) {
+		sent := s.sendAppend(1)
+		s.RecordRead("d", 0, 0, nil)
+		s.RecordSaved(sent.AppendCall, 0)
+	}},
+	{"refused short record appears", 10, "1 short records that were not acknowledged", func(s *script) {
+		s.RecordRefused(s.BeginAppend(nil))
+		s.RecordRead("d", 0, 0, nil)
+	}},
+	{"refusal beside a slow async standby", 13, "appends failed", func(s *script) {
+		s.RecordAsyncSlowdown("slow disk", Interval{Start: time.Now()})
+		s.RecordRefused(s.sendAppend(1).AppendCall)
+	}},
+	{"release inside the window", 14, "keeps 99 bytes", func(s *script) {
+		s.setWindow(100)
+		s.sampleLogRange(0, 140)
+		s.sampleLogRange(51, 150)
 	}},
 	{"unsaved record served", 7, "which held append 1", func(s *script) {
 		s.readAppend(s.sendAppend(1), 0)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 )
 
@@ -13,8 +14,10 @@ import (
 //	20  index          u8   in its atomic append
 //	21  count          u8   of records in that append
 //	22  filler
+//
+// A shorter record has no identity. Only its digest ties it to its append.
 const (
-	// MinRecordBytes is the size of the smallest record that can be checked.
+	// MinRecordBytes is the size of the smallest record that has an identity.
 	MinRecordBytes = 22
 	// MaxRecordCount bounds the records of one atomic append.
 	MaxRecordCount = 255
@@ -29,7 +32,11 @@ type recordIdentity struct {
 	index, count uint8
 }
 
+// encode leaves a record shorter than MinRecordBytes unchanged.
 func (id recordIdentity) encode(data []byte) {
+	if len(data) < MinRecordBytes {
+		return
+	}
 	binary.LittleEndian.PutUint64(data[4:], id.runID)
 	binary.LittleEndian.PutUint64(data[12:], id.number)
 	data[20], data[21] = id.index, id.count
@@ -46,4 +53,22 @@ func decodeIdentity(data []byte) (id recordIdentity, intact bool) {
 		index:  data[20],
 		count:  data[21],
 	}, true
+}
+
+// digest is a record's length plus one, and a checksum of its bytes. It is never 0.
+type digest uint64
+
+// getDigest uses the checksum inside a record that has one, so data must be intact.
+func getDigest(data []byte) digest {
+	length := digest(len(data)+1) << 32
+	if len(data) < MinRecordBytes {
+		return length | digest(crc32.Checksum(data, castagnoli))
+	}
+	return length | digest(binary.LittleEndian.Uint32(data))
+}
+
+func (d digest) getLength() int { return int(d>>32) - 1 }
+
+func (d digest) String() string {
+	return fmt.Sprintf("%d bytes with checksum %08x", d.getLength(), uint32(d))
 }

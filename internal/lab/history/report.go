@@ -22,6 +22,9 @@ const (
 	PromiseNoResyncAfterPause
 	PromiseStoredOnce
 	PromiseRightAnswers
+	PromiseBytesIntact
+	PromiseAsyncLags
+	PromiseHistoryKept
 )
 
 var promiseDescriptions = [...]string{
@@ -36,6 +39,9 @@ var promiseDescriptions = [...]string{
 	"a paused standby never needs a resync",
 	"a retry is stored once, and a refused append never",
 	"faults cost time, never a right answer",
+	"a record is read back with the bytes that were passed",
+	"a slow async standby does not delay commits",
+	"no routine change removes log that a history window covers",
 }
 
 const maxExampleCount = 5
@@ -66,6 +72,8 @@ type Counts struct {
 	Epochs         uint64 `json:"epochs"`
 	// Faults counts one for each process that a fault affected.
 	Faults uint64 `json:"faults"`
+	// MaxRecordBytes is the size of the largest saved record.
+	MaxRecordBytes int `json:"max_record_bytes"`
 	// The share of the HTTP interface, which the caller fills in.
 	HTTPAppends     uint64 `json:"http_appends"`
 	HTTPRetries     uint64 `json:"http_retries"`

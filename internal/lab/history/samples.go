@@ -54,10 +54,12 @@ type clusterState struct {
 	floors    []Call
 	processes map[string]process
 	removals  map[ids.MemberID]removal
+	logStarts map[string]logStart
+	releases  []release
 }
 
 func newClusterState() clusterState {
-	return clusterState{processes: map[string]process{}, removals: map[ids.MemberID]removal{}}
+	return clusterState{processes: map[string]process{}, removals: map[ids.MemberID]removal{}, logStarts: map[string]logStart{}}
 }
 
 // findFloorAt returns an offset that was saved by moment.
@@ -93,6 +95,7 @@ func (c *Checker) RecordSample(sample *Sample) {
 	for index := range sample.Nodes {
 		status := &sample.Nodes[index]
 		c.checkReadableNode(sample, status)
+		c.cluster.recordLogStart(sample.Configuration, status)
 		c.checkHolds(sample, status)
 		c.checkRemovedNode(sample, status)
 		if sample.Stable && slices.Contains(sample.Configuration.CommitSet, status.Report.Process) {

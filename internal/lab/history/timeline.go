@@ -36,6 +36,7 @@ type Fault struct {
 }
 
 type asyncChange struct {
+	promise     Promise
 	description string
 	Interval
 }
@@ -68,7 +69,15 @@ func (c *Checker) RecordFault(node string, effect Effect) (end func()) {
 func (c *Checker) RecordAsyncChange(description string, interval Interval) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.timeline.asyncChanges = append(c.timeline.asyncChanges, asyncChange{description, interval})
+	c.timeline.asyncChanges = append(c.timeline.asyncChanges, asyncChange{PromiseAsyncChangeWithoutPause, description, interval})
+}
+
+// RecordAsyncSlowdown records that async standbys had slow disks or links during
+// interval, while the cluster had no other fault.
+func (c *Checker) RecordAsyncSlowdown(description string, interval Interval) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timeline.asyncChanges = append(c.timeline.asyncChanges, asyncChange{PromiseAsyncLags, description, interval})
 }
 
 func (t *timeline) hasFault(node string, interval Interval, effects ...Effect) bool {
@@ -100,11 +109,11 @@ func (c *Checker) checkAsyncChanges() {
 		if index >= 0 {
 			pause = c.timeline.pauses[index]
 		}
-		c.report.check(PromiseAsyncChangeWithoutPause, index < 0, "during %q, appends failed or waited over %v from %s to %s",
+		c.report.check(change.promise, index < 0, "during %q, appends failed or waited over %v from %s to %s",
 			change.description, c.options.MaxPause, formatTime(pause.Start), formatTime(pause.End))
 		newTerm := slices.ContainsFunc(c.cluster.epochs, func(epoch Epoch) bool {
 			return epoch.startsTerm() && change.overlaps(Interval{Start: epoch.Change.Time, End: epoch.Change.Time})
 		})
-		c.report.check(PromiseAsyncChangeWithoutPause, !newTerm, "a new term began during %q", change.description)
+		c.report.check(change.promise, !newTerm, "a new term began during %q", change.description)
 	}
 }
