@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,9 +16,11 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	options := bench.Options{Size: 1024, Duration: 10 * time.Second, Timeout: 30 * time.Second}
+	options := bench.Options{Size: 1024, LargeSize: 16 << 20, Duration: 10 * time.Second, Timeout: 30 * time.Second}
+	bursts := bench.DefaultBursts
 	var verifyNode string
-	var hasTimeline bool
+	var hasTimeline, isBursty bool
+	var clientCount int
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Offer load, measure latency, and read every record back",
@@ -27,24 +30,47 @@ With --rate the load is an open loop: appends start on schedule whatever the
 cluster does, and latency counts from the scheduled time. Without it, each
 connection starts an append when its last one is saved.
 
+With --bursty, each period has a burst of rate and a burst of record size, and
+--rate is the mean. Any --burst-* flag implies it. --large-writers run in closed
+loops beside the other load, and have figures of their own.
+
 The records stay in the log, so don't run this against an application's log.
 The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 		Example: `  epochlog bench --rate 40000 --connections 3000 --size wal --skew 1
-  epochlog bench --connections 4 --depth 32 --batch 256 --size 100`,
+  epochlog bench --connections 4 --depth 32 --batch 256 --size 100
+  epochlog bench --rate 40000 --connections 3000 --clients 8 --bursty
+  epochlog bench --rate 1000 --connections 10 --size 100 --large-writers 64`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Connections < 1 || options.Depth < 1 || options.BatchSize < 1 {
 				return newUsageError("--connections, --depth and --batch must be at least 1")
 			}
+			if clientCount < 0 || clientCount > options.Connections {
+				return newUsageError("--clients is %d, expected 1 to --connections, %d", clientCount, options.Connections)
+			}
+			if isBursty || slices.ContainsFunc([]string{"burst-period", "burst-length", "burst-factor", "burst-size"}, command.Flags().Changed) {
+				options.Bursts = bursts
+			}
+			if options.LargeWriters == 0 {
+				options.LargeSize = 0
+			}
 			if err := options.Validate(); err != nil {
 				return withExitStatus(exitUsage, err)
 			}
-			return runBench(command, options, verifyNode, hasTimeline)
+			return runBench(command, options, clientCount, verifyNode, hasTimeline)
 		},
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.Rate, "rate", 0, "records to offer each second (default: a closed loop)")
-	flags.IntVar(&options.Connections, "connections", 1, "number of clients, each with its own connection")
+	flags.IntVar(&options.Connections, "connections", 1, "number of writers, each with its own client and connection unless --clients is given")
+	flags.IntVar(&clientCount, "clients", 0, "number of clients for the writers to share")
+	flags.BoolVar(&isBursty, "bursty", false, "add bursts of rate and of record size")
+	flags.Var((*units.Duration)(&bursts.Period), "burst-period", "time from one burst of a kind to the next")
+	flags.Var((*units.Duration)(&bursts.Length), "burst-length", "duration of each burst")
+	flags.Float64Var(&bursts.RateFactor, "burst-factor", bursts.RateFactor, "rate in a burst of rate, as a multiple of the rate outside")
+	flags.Var(&bursts.Size, "burst-size", "bytes in each record of a burst of size")
+	flags.IntVar(&options.LargeWriters, "large-writers", 0, "number of further connections that append large records")
+	flags.Var(&options.LargeSize, "large-size", "bytes in each record of a large writer")
 	flags.Var(&options.Size, "size", `bytes in each record, or "wal" for the sizes of PostgreSQL's WAL records`)
 	flags.Float64Var(&options.Skew, "skew", 0, "Zipf exponent of the connections' shares of the load; a closed loop needs --depth for it")
 	flags.Var((*units.Duration)(&options.Duration), "duration", "how long to offer load (0: until interrupted)")
@@ -61,7 +87,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 	return command
 }
 
-func runBench(command *cobra.Command, options bench.Options, verifyNode string, hasTimeline bool) error {
+func runBench(command *cobra.Command, options bench.Options, clientCount int, verifyNode string, hasTimeline bool) error {
 	clientOptions, err := client.LoadOptions(findContextPath(command))
 	if err != nil {
 		return err
@@ -72,7 +98,12 @@ func runBench(command *cobra.Command, options bench.Options, verifyNode string, 
 	}
 	defer target.Close()
 	target.ReadOptions.Node = verifyNode
-	options.OnStart = func() { printProgress(command, "Offering load; connections: %d.", options.Connections) }
+	if clientCount > 0 {
+		target.ShareClients(options.Connections, clientCount)
+	}
+	options.OnStart = func() {
+		printProgress(command, "Offering load; connections: %d.", cmp.Or(clientCount, options.Connections)+options.LargeWriters)
+	}
 	report, err := bench.Run(command.Context(), options, target)
 	if report == nil {
 		return err
@@ -83,12 +114,13 @@ func runBench(command *cobra.Command, options bench.Options, verifyNode string, 
 	if err := printReport(command, report, func(output io.Writer) { writeBenchReport(output, report) }); err != nil {
 		return err
 	}
-	switch err = cmp.Or(err, errors.New(report.FirstError)); {
+	large := cmp.Or(report.Large, &bench.Report{})
+	switch err = cmp.Or(err, errors.New(cmp.Or(report.FirstError, large.FirstError))); {
 	case report.Mismatched > 0:
 		return fmt.Errorf("%d records did not read back as acknowledged", report.Mismatched)
-	case report.Unknown > 0:
+	case report.Unknown+large.Unknown > 0:
 		return withExitStatus(exitUnknown, err)
-	case report.Refused > 0:
+	case report.Refused+large.Refused > 0:
 		return withExitStatus(exitRefused, err)
 	case !report.Verified && !options.SkipVerification:
 		return err
@@ -106,6 +138,11 @@ func writeBenchReport(output io.Writer, report *bench.Report) {
 		fmt.Fprintf(output, "Late start  %s (part of the latency)\n", describeLatency(report.ScheduleDelay))
 	}
 	fmt.Fprintf(output, "Records     %d saved, %d refused, %d unknown\n", report.Saved, report.Refused, report.Unknown)
+	if large := report.Large; large != nil {
+		fmt.Fprintf(output, "Large       %.1f records/s, %.1f MB/s; %d saved, %d refused, %d unknown\n",
+			large.RecordsPerSecond, large.MegabytesPerSecond, large.Saved, large.Refused, large.Unknown)
+		fmt.Fprintf(output, "            %s\n", describeLatency(large.Latency))
+	}
 	if report.Verified {
 		fmt.Fprintf(output, "Read back   %d mismatched\n", report.Mismatched)
 	} else {

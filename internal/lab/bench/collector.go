@@ -43,8 +43,9 @@ type collector struct {
 }
 
 func newCollector(options Options) *collector {
+	connectionCount := options.Connections + options.LargeWriters
 	return &collector{
-		options: options, ledgers: make([]ledger, options.Connections), lastSavedTimes: make([]time.Duration, options.Connections),
+		options: options, ledgers: make([]ledger, connectionCount), lastSavedTimes: make([]time.Duration, connectionCount),
 		latencies: newHistogram(), intervalLatencies: newHistogram(), delays: newHistogram(),
 	}
 }

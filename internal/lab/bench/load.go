@@ -38,11 +38,13 @@ type operation struct {
 
 // prepare generates the records of the next append of a connection.
 func (o *operation) prepare(connectionIndex int, due time.Duration) {
-	r, count := o.run, uint64(o.run.options.BatchSize)
+	r := o.run
+	count := uint64(r.getCollector(uint32(connectionIndex)).options.BatchSize)
 	o.first = recordID{connection: uint32(connectionIndex), serial: r.connections[connectionIndex].serialCount.Add(count) - count}
+	o.first.isInBurst = r.options.Bursts.isInSizeBurst(due)
 	o.due, o.buffer, o.records = due, o.buffer[:0], o.records[:0]
-	if r.options.Size != SizeWAL {
-		o.buffer = slices.Grow(o.buffer, r.options.BatchSize*int(r.options.Size))
+	if size := r.workload.getSize(o.first); size != SizeWAL {
+		o.buffer = slices.Grow(o.buffer, int(count)*int(size))
 	}
 	for id := o.first; id.serial < o.first.serial+count; id.serial++ {
 		start := len(o.buffer)
@@ -56,7 +58,7 @@ func (o *operation) send() { o.run.connections[o.first.connection].writer.Append
 // record passes the outcome to the collector, and returns the time of it.
 func (o *operation) record(offset uint64, err error) time.Duration {
 	now := o.run.getElapsed()
-	o.run.collector.add(sample{first: o.first, offset: offset, byteCount: len(o.buffer), due: o.due, delay: o.delay, end: now, err: err})
+	o.run.getCollector(o.first.connection).add(sample{first: o.first, offset: offset, byteCount: len(o.buffer), due: o.due, delay: o.delay, end: now, err: err})
 	return now
 }
 
@@ -71,12 +73,12 @@ func (r *run) runClosedLoop() {
 		if slot >= connectionCount {
 			index = connectionShares.findConnection((float64(slot-connectionCount) + 0.5) / float64(slotCount-connectionCount))
 		}
-		r.outstanding.Add(1)
 		r.startSlot(index)
 	}
 }
 
 func (r *run) startSlot(connectionIndex int) {
+	r.outstanding.Add(1)
 	o := &operation{run: r}
 	next := func(now time.Duration) {
 		if r.isOver(now) {
@@ -118,7 +120,7 @@ func (r *run) runOpenLoop() {
 		schedulers.Go(func() {
 			usePreciseSleep()
 			for index := first; ; index += schedulerCount {
-				due := time.Duration(float64(index) * float64(time.Second) / appendRate)
+				due := r.options.Bursts.getDueTime(time.Duration(float64(index) * float64(time.Second) / appendRate))
 				now, isDue := r.waitUntil(due)
 				if !isDue {
 					return

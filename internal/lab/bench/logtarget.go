@@ -8,12 +8,15 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-// LogTarget is an epochlog cluster, as a Target and a Source. Each connection
-// is a Client of its own, with one Pipeline.
+// LogTarget is an epochlog cluster, as a Target and a Source. Each Writer is a
+// Pipeline, on a Client of its own unless ShareClients says otherwise.
 type LogTarget struct {
 	// ReadOptions selects the node from which records are read back.
 	ReadOptions client.ReadOptions
 	root        *client.Client
+	// The Writers with an index below sharingCount use the shared clients.
+	shared       []*client.Client
+	sharingCount int
 }
 
 // NewLogTarget returns a LogTarget, which the caller must close.
@@ -26,17 +29,38 @@ func NewLogTarget(options client.Options) (*LogTarget, error) {
 	return &LogTarget{root: root}, nil
 }
 
-// Close releases the connection that is not a Writer's.
-func (t *LogTarget) Close() { t.root.Close() }
+// ShareClients makes the first writerCount Writers share clientCount clients, as
+// the goroutines of an application do. It must precede Run.
+func (t *LogTarget) ShareClients(writerCount, clientCount int) {
+	t.sharingCount = writerCount
+	for range clientCount {
+		t.shared = append(t.shared, t.root.Clone())
+	}
+}
+
+// Close releases the connections that are not one Writer's.
+func (t *LogTarget) Close() {
+	for _, shared := range t.shared {
+		shared.Close()
+	}
+	t.root.Close()
+}
 
 // Connect implements Target.
-func (t *LogTarget) Connect(ctx context.Context, _ int) (Writer, error) {
+func (t *LogTarget) Connect(ctx context.Context, index int) (Writer, error) {
+	if index < t.sharingCount {
+		shared := t.shared[index%len(t.shared)]
+		if err := shared.Connect(ctx); err != nil {
+			return nil, err
+		}
+		return &logWriter{pipeline: shared.NewPipeline(ctx), release: func() {}}, nil
+	}
 	clone := t.root.Clone()
 	if err := clone.Connect(ctx); err != nil {
 		clone.Close()
 		return nil, err
 	}
-	return &logWriter{client: clone, pipeline: clone.NewPipeline(ctx)}, nil
+	return &logWriter{pipeline: clone.NewPipeline(ctx), release: clone.Close}, nil
 }
 
 // GetEnd implements Source.
@@ -64,8 +88,8 @@ func (t *LogTarget) Follow(ctx context.Context, from uint64, visit func(uint64, 
 }
 
 type logWriter struct {
-	client   *client.Client
 	pipeline *client.Pipeline
+	release  func()
 }
 
 // callbackAdapter converts the type of the offset without allocating a closure
@@ -99,5 +123,5 @@ func (w *logWriter) Append(records [][]byte, done func(uint64, error)) {
 
 func (w *logWriter) Close() {
 	_ = w.pipeline.Close() // Each append has reported its own outcome.
-	w.client.Close()
+	w.release()
 }

@@ -29,6 +29,12 @@ type Options struct {
 	// Skew is the Zipf exponent of the connections' shares of the load: 0 is
 	// even, and at 1 the busiest of 3,000 has 12% of it.
 	Skew float64
+	// Bursts makes the rate and the size uneven. Rate is then the mean.
+	Bursts Bursts
+	// LargeWriters is the number of further connections, each of which appends one
+	// record of LargeSize after another. Report.Large has their figures.
+	LargeWriters int
+	LargeSize    Size
 	// Duration is how long to offer load after Warmup. Zero means until Run's
 	// context ends.
 	Duration time.Duration
@@ -56,14 +62,14 @@ func (o Options) withDefaults() Options {
 // Validate returns an error that names the first invalid option.
 func (o Options) Validate() error {
 	o = o.withDefaults()
-	appendBytes := float64(o.BatchSize) * float64(o.Size.getMaxBytes())
+	appendBytes := float64(o.BatchSize) * float64(max(o.Size.getMaxBytes(), int(o.Bursts.Size)))
 	switch {
-	case o.Rate < 0 || o.Connections < 0 || o.Depth < 0 || o.BatchSize < 0:
-		return errors.New("rate, connections, depth and batch size must not be negative")
+	case o.Rate < 0 || o.Connections < 0 || o.Depth < 0 || o.BatchSize < 0 || o.LargeWriters < 0:
+		return errors.New("rate, connections, depth, batch size and large writers must not be negative")
 	case o.Duration < 0 || o.Warmup < 0 || o.Timeout < 0 || o.Interval < 0:
 		return errors.New("duration, warmup, timeout and interval must not be negative")
-	case o.Connections > maxConnections:
-		return fmt.Errorf("connections is %d, expected at most %d", o.Connections, maxConnections)
+	case o.Connections > maxConnections-o.LargeWriters:
+		return fmt.Errorf("connections is %d and large writers %d, expected at most %d in all", o.Connections, o.LargeWriters, maxConnections)
 	case o.Skew < 0 || math.IsNaN(o.Skew):
 		return fmt.Errorf("skew is %g, expected at least 0", o.Skew)
 	case o.Size != SizeWAL && o.Size < headerBytes:
@@ -74,6 +80,19 @@ func (o Options) Validate() error {
 		return errors.New("depth applies only to a closed loop, without a rate")
 	case o.Rate == 0 && float64(o.Connections)*float64(o.Depth)*(appendBytes+operationBytes) > maxOutstandingBytes:
 		return fmt.Errorf("connections times depth times the size of an append exceeds %d bytes", int64(maxOutstandingBytes))
+	case o.LargeWriters > 0 && (o.LargeSize < headerBytes || o.LargeSize > record.MaxRecordBytes):
+		return fmt.Errorf("large size is %s, expected %d to %d bytes", &o.LargeSize, headerBytes, record.MaxRecordBytes)
+	case int64(o.LargeWriters)*int64(o.LargeSize) > maxOutstandingBytes:
+		return fmt.Errorf("large writers times large size exceeds %d bytes", int64(maxOutstandingBytes))
+	case o.Bursts != Bursts{} && o.Rate == 0:
+		return errors.New("bursts apply only to an open loop, with a rate")
+	case o.Bursts != Bursts{}:
+		return o.Bursts.validate()
 	}
 	return nil
+}
+
+// isLargeWriter reports whether a connection is one of LargeWriters, which come last.
+func (o *Options) isLargeWriter(connection uint32) bool {
+	return o.LargeWriters > 0 && int(connection) >= o.Connections
 }

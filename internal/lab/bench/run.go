@@ -22,8 +22,9 @@ type run struct {
 	options     Options
 	workload    *workload
 	connections []connection
-	collector   *collector
-	start       time.Time
+	// largeCollector has the outcomes of Options.LargeWriters, and collector the rest.
+	collector, largeCollector *collector
+	start                     time.Time
 	// isStopping is true once no further append may start.
 	isStopping atomic.Bool
 	// outstanding counts the appends of an open loop, or the slots of a closed
@@ -49,7 +50,7 @@ func Run(ctx context.Context, options Options, target Target) (*Report, error) {
 		return nil, err
 	}
 	options = options.withDefaults()
-	r := &run{options: options, workload: newWorkload(options), connections: make([]connection, options.Connections)}
+	r := &run{options: options, workload: newWorkload(options), connections: make([]connection, options.Connections+options.LargeWriters)}
 	// The end of ctx stops the load, but lets the appends in flight complete.
 	lifetime, abort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer abort(nil)
@@ -74,6 +75,9 @@ func Run(ctx context.Context, options Options, target Target) (*Report, error) {
 	if err == nil && check != nil {
 		report.Mismatched, err = check.finish(lifetime, r.collector.ledgers)
 		report.Verified = err == nil
+		if report.Large != nil {
+			report.Large.Verified = report.Verified
+		}
 	}
 	return report, err
 }
@@ -114,6 +118,10 @@ func (r *run) closeWriters() {
 // offerLoad returns when every append has completed.
 func (r *run) offerLoad(ctx, lifetime context.Context, abort context.CancelCauseFunc) *Report {
 	r.collector = newCollector(r.options)
+	largeOptions := r.options
+	largeOptions.Rate, largeOptions.BatchSize, largeOptions.OnInterval = 0, 1, nil
+	r.largeCollector = newCollector(largeOptions)
+	r.largeCollector.ledgers = r.collector.ledgers
 	if r.options.OnStart != nil {
 		r.options.OnStart()
 	}
@@ -124,6 +132,12 @@ func (r *run) offerLoad(ctx, lifetime context.Context, abort context.CancelCause
 	completed := make(chan struct{})
 	go func() {
 		defer close(completed)
+		// The first large records take a while to generate, and must not delay the others.
+		r.outstanding.Go(func() {
+			for index := r.options.Connections; index < len(r.connections); index++ {
+				r.startSlot(index)
+			}
+		})
 		if r.options.Rate > 0 {
 			r.runOpenLoop()
 		} else {
@@ -137,18 +151,40 @@ func (r *run) offerLoad(ctx, lifetime context.Context, abort context.CancelCause
 	for lastProgress := time.Duration(0); ; {
 		select {
 		case <-completed:
-			r.collector.collect(r.getElapsed())
-			return r.collector.buildReport(r.start)
+			return r.buildReport()
 		case <-ticker.C:
 		}
 		now := r.getElapsed()
 		interval := r.collector.collect(now)
-		if interval.Saved > 0 || r.options.Rate > 0 && interval.Failed == 0 && r.outstandingBytes.Load() == 0 {
+		if r.options.LargeWriters > 0 {
+			interval.Saved += r.largeCollector.collect(now).Saved
+		}
+		// An open loop with a low rate has intervals without any append.
+		isIdle := r.options.Rate > 0 && interval.Failed == 0 && r.outstandingBytes.Load() == 0 && (r.options.LargeWriters == 0 || !r.isOver(now))
+		if interval.Saved > 0 || isIdle {
 			lastProgress = now
 		} else if now-lastProgress > r.options.Timeout {
 			abort(errors.Join(fmt.Errorf("no append was saved for %s", r.options.Timeout), r.collector.firstErr))
 		}
 	}
+}
+
+func (r *run) buildReport() *Report {
+	r.collector.collect(r.getElapsed())
+	report := r.collector.buildReport(r.start)
+	if r.options.LargeWriters > 0 {
+		r.largeCollector.collect(r.getElapsed())
+		report.Large = r.largeCollector.buildReport(r.start)
+		report.Large.Timeline = nil
+	}
+	return report
+}
+
+func (r *run) getCollector(connection uint32) *collector {
+	if r.options.isLargeWriter(connection) {
+		return r.largeCollector
+	}
+	return r.collector
 }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.start) }

@@ -17,6 +17,8 @@ const (
 	headerBytes    = 16
 	connectionBits = 20
 	maxConnections = 1 << connectionBits
+	// burstFlag is the top bit of the serial number in a header.
+	burstFlag = 1 << 55
 	// corpusBytes is beyond the window of common compressors.
 	corpusBytes = 32 << 20
 	pageBytes   = 8192
@@ -64,22 +66,24 @@ func (s *Size) getMaxBytes() int {
 type recordID struct {
 	connection uint32
 	serial     uint64
+	// isInBurst selects the size, and is no part of the identity.
+	isInBurst bool
 }
 
 // workload derives a record's size and content from its ID, so that the
 // verifier needs no copy of what was written.
 type workload struct {
-	runID  uint64
-	size   Size
-	corpus []byte
+	runID   uint64
+	options Options
+	corpus  []byte
 }
 
 func newWorkload(options Options) *workload {
-	w := &workload{runID: rand.Uint64N(1 << (56 - connectionBits)), size: options.Size}
+	w := &workload{runID: rand.Uint64N(1 << (56 - connectionBits)), options: options}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.runID)
 	source := rand.NewChaCha8(seed)
-	w.corpus = make([]byte, corpusBytes+options.Size.getMaxBytes())
+	w.corpus = make([]byte, corpusBytes+max(options.Size.getMaxBytes(), int(options.Bursts.Size), int(options.LargeSize)))
 	if options.Compressible {
 		fillWithRows(w.corpus, rand.New(source))
 	} else {
@@ -100,10 +104,22 @@ func fillWithRows(corpus []byte, random *rand.Rand) {
 	}
 }
 
+func (w *workload) getSize(id recordID) Size {
+	switch {
+	case w.options.isLargeWriter(id.connection):
+		return w.options.LargeSize
+	case id.isInBurst && w.options.Bursts.Size > 0:
+		return w.options.Bursts.Size
+	default:
+		return w.options.Size
+	}
+}
+
 // getBody returns the bytes of a record after its header.
 func (w *workload) getBody(id recordID) []byte {
-	size := uint64(w.size)
-	if w.size == SizeWAL {
+	nominal := w.getSize(id)
+	size := uint64(nominal)
+	if nominal == SizeWAL {
 		hash := hashRecord(id, w.runID)
 		size = 40 + (hash>>48)%57
 		if (hash>>32&0xffff)%100 < 11 {
@@ -111,13 +127,17 @@ func (w *workload) getBody(id recordID) []byte {
 		}
 	}
 	// A connection walks through the corpus, which spares a cache miss for each record.
-	start := mixBits(uint64(id.connection)) + id.serial*uint64(w.size.getMaxBytes()+1)
+	start := mixBits(uint64(id.connection)) + id.serial*uint64(nominal.getMaxBytes()+1)
 	return w.corpus[start%corpusBytes:][:size-headerBytes]
 }
 
 func (w *workload) appendRecord(buffer []byte, id recordID) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, spreadBits(w.runID<<connectionBits|uint64(id.connection)))
-	return append(binary.LittleEndian.AppendUint64(buffer, spreadBits(id.serial)), w.getBody(id)...)
+	serial := id.serial
+	if id.isInBurst {
+		serial |= burstFlag
+	}
+	return append(binary.LittleEndian.AppendUint64(buffer, spreadBits(serial)), w.getBody(id)...)
 }
 
 // parseRecord returns the ID of a record, and false if it is another writer's.
@@ -125,8 +145,8 @@ func (w *workload) parseRecord(data []byte) (recordID, bool) {
 	if len(data) < headerBytes {
 		return recordID{}, false
 	}
-	origin := gatherBits(binary.LittleEndian.Uint64(data))
-	id := recordID{connection: uint32(origin % maxConnections), serial: gatherBits(binary.LittleEndian.Uint64(data[8:]))}
+	origin, serial := gatherBits(binary.LittleEndian.Uint64(data)), gatherBits(binary.LittleEndian.Uint64(data[8:]))
+	id := recordID{connection: uint32(origin % maxConnections), serial: serial &^ burstFlag, isInBurst: serial&burstFlag != 0}
 	return id, origin>>connectionBits == w.runID
 }
 
