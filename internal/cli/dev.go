@@ -5,18 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
-const devDirectoryFlag = "directory"
+const (
+	devDirectoryFlag    = "directory"
+	devExitPollInterval = 200 * time.Millisecond
+)
 
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -34,7 +40,7 @@ func newDevCommand() *cobra.Command {
 		newDevProcessCommand(devcluster.ActionWipe, "Empty the data directories of stopped processes"),
 		newDevProcessCommand(devcluster.ActionSaveImage, "Save the data directories of stopped or paused processes"),
 		newDevProcessCommand(devcluster.ActionRestoreImage, "Roll stopped processes back to their snapshots"),
-		newDevPartitionCommand(), newDevHealCommand(), newDevLinkCommand(),
+		newDevPartitionCommand(), newDevHealCommand(), newDevLinkCommand(), newDevLimitCommand(),
 	)
 	return command
 }
@@ -89,9 +95,9 @@ func newDevListCommand() *cobra.Command {
 
 func printProcesses(command *cobra.Command, processes []devcluster.Process) error {
 	return printReport(command, map[string]any{"processes": processes}, func(output io.Writer) {
-		rows := [][]string{{"NAME", "SITE", "ADDRESS", "STATE", "PID"}}
+		rows := [][]string{{"NAME", "SITE", "ADDRESS", "STATE", "PID", "LIMITS"}}
 		for _, process := range processes {
-			rows = append(rows, []string{process.Name, process.Site, process.Address, string(process.State), strconv.Itoa(process.PID)})
+			rows = append(rows, []string{process.Name, process.Site, process.Address, string(process.State), strconv.Itoa(process.PID), describeLimits(process.Limits)})
 		}
 		writeTable(output, rows)
 	})
@@ -124,14 +130,37 @@ func addDevProcess(command *cobra.Command, added devcluster.Definition) error {
 	if added.IsWitness {
 		kind = "witness"
 	}
-	status := Execute(context.WithValue(command.Context(), runningProcessKey{}, true), []string{
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
+	go func() { cancel(waitForDevExit(ctx, directory, added.Name)) }()
+	status := Execute(context.WithValue(ctx, runningProcessKey{}, true), []string{
 		kind, "add", added.Name, "--site", added.Site, "--address", address, "--wait", "--yes",
 		"--context", devcluster.GetContextPath(directory), fmt.Sprintf("--json=%t", isJSONRequested(command)),
 	}, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
-	if status != exitSuccess {
+	switch {
+	case status == exitSuccess:
+		return nil
+	case ctx.Err() != nil && command.Context().Err() == nil:
+		return context.Cause(ctx)
+	default:
 		return withExitStatus(status, errReported)
 	}
-	return nil
+}
+
+// waitForDevExit returns why the named process cannot join any more, or ctx's error.
+func waitForDevExit(ctx context.Context, directory, name string) error {
+	for wait.Sleep(ctx, devExitPollInterval) == nil {
+		processes, err := devcluster.SendRequest(ctx, directory, devcluster.Request{Action: devcluster.ActionList})
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(processes, func(process devcluster.Process) bool {
+			return process.Name == name && process.State == devcluster.StateStopped
+		}) {
+			return fmt.Errorf("%s exited before it joined; see %s, and repeat this command to start it again", name, devcluster.GetLogPath(directory, name))
+		}
+	}
+	return ctx.Err()
 }
 
 func newDevPartitionCommand() *cobra.Command {
@@ -168,19 +197,58 @@ func newDevHealCommand() *cobra.Command {
 func newDevLinkCommand() *cobra.Command {
 	var link linkemulator.Link
 	var bandwidth units.Rate
+	var lossPercent float64
 	command := &cobra.Command{
 		Use:   "link A B --rtt 30ms",
 		Short: "Shape the link between two processes or sites",
 		Long:  "Shape the link between two processes or sites, until `dev down`.\nThe new shape replaces the old one: a flag that is left out means zero.",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, ends []string) error {
-			link.A, link.B, link.BytesPerSecond = ends[0], ends[1], int64(bandwidth)
+			link.A, link.B, link.BytesPerSecond, link.Loss = ends[0], ends[1], int64(bandwidth), lossPercent/100
+			if math.IsNaN(lossPercent) || lossPercent < 0 || lossPercent > 100 {
+				return newUsageError("--loss is %g, expected 0 to 100", lossPercent)
+			}
 			return sendDevRequest(command, devcluster.Request{Action: devcluster.ActionLink, Link: link})
 		},
 	}
 	command.Flags().Var((*units.Duration)(&link.RoundTrip), "rtt", "round-trip time")
 	command.Flags().Var((*units.Duration)(&link.Jitter), "jitter", "upper bound of a random addition to the round-trip time")
 	command.Flags().Var(&bandwidth, "bandwidth", "limit in each direction, such as 10MB/s or 100mbit (default none)")
-	command.MarkFlagsOneRequired("rtt", "jitter", "bandwidth")
+	command.Flags().Float64Var(&lossPercent, "loss", 0, "`percent` of packets to lose in each direction")
+	command.MarkFlagsOneRequired("rtt", "jitter", "bandwidth", "loss")
 	return command
+}
+
+func newDevLimitCommand() *cobra.Command {
+	var limits devcluster.Limits
+	command := &cobra.Command{
+		Use:   "limit NAME...",
+		Short: "Slow the network or the disk of processes",
+		Long: "Slow the network or the disk of each process, until `dev down`.\n" +
+			"The new limits replace the old ones, so without flags they are lifted.",
+		Example: "  epochlog dev limit main-1 --egress 1gbit\n  epochlog dev limit main-2 --flush-delay 20ms --disk-bandwidth 100MB",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			return sendDevRequest(command, devcluster.Request{Action: devcluster.ActionLimit, Names: names, Limits: limits})
+		},
+	}
+	flags := command.Flags()
+	flags.Var((*units.Rate)(&limits.EgressBytesPerSecond), "egress", "limit of all that it sends to other processes, in one queue")
+	flags.Var((*units.Duration)(&limits.FlushDelay), "flush-delay", "time to add to each flush")
+	flags.Var((*units.Rate)(&limits.DiskBytesPerSecond), "disk-bandwidth", "limit of its reads and writes together")
+	return command
+}
+
+func describeLimits(limits devcluster.Limits) string {
+	var parts []string
+	if limits.EgressBytesPerSecond > 0 {
+		parts = append(parts, fmt.Sprint("egress ", units.Rate(limits.EgressBytesPerSecond)))
+	}
+	if limits.FlushDelay > 0 {
+		parts = append(parts, fmt.Sprint("flush delay ", limits.FlushDelay))
+	}
+	if limits.DiskBytesPerSecond > 0 {
+		parts = append(parts, fmt.Sprint("disk ", units.Rate(limits.DiskBytesPerSecond)))
+	}
+	return strings.Join(parts, ", ")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/cli/profiling"
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node"
 	"github.com/epochlog/epochlog/internal/node/httpapi"
@@ -148,6 +149,9 @@ func (r *processRunner) runProcess(ctx context.Context, process *config.Process,
 			return err
 		}
 		defer stopProfiler()
+	}
+	if err := devcluster.ApplyDiskLimits(); err != nil {
+		return err
 	}
 	opened, err := r.open(process, logger)
 	if err != nil {

@@ -38,6 +38,7 @@ const (
 	ActionPartition    Action = "partition"
 	ActionHeal         Action = "heal"
 	ActionLink         Action = "link"
+	ActionLimit        Action = "limit"
 )
 
 // Request is one command to the supervisor. Action selects the fields that apply.
@@ -47,6 +48,7 @@ type Request struct {
 	Process   Definition             `json:"process,omitzero"`
 	Partition linkemulator.Partition `json:"partition,omitzero"`
 	Link      linkemulator.Link      `json:"link,omitzero"`
+	Limits    Limits                 `json:"limits,omitzero"`
 }
 
 type response struct {
@@ -118,6 +120,7 @@ func (c *Cluster) executeRequest(request Request) error {
 		ActionHeal:      func(...string) error { c.Heal(); return nil },
 		ActionPartition: func(...string) error { return c.AddPartition(request.Partition) },
 		ActionLink:      func(...string) error { return c.SetLink(request.Link) },
+		ActionLimit:     func(names ...string) error { return c.SetLimits(request.Limits, names...) },
 		ActionAdd: func(...string) error {
 			_, err := c.AddProcess(request.Process.Name, request.Process.Site, request.Process.IsWitness)
 			return err

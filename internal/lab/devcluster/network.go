@@ -25,6 +25,9 @@ func (c *Cluster) SetLink(link linkemulator.Link) error {
 	if link.RoundTrip < 0 || link.Jitter < 0 || link.BytesPerSecond < 0 {
 		return fmt.Errorf("round trip %v, jitter %v and bandwidth %d must not be negative", link.RoundTrip, link.Jitter, link.BytesPerSecond)
 	}
+	if isFraction := link.Loss >= 0 && link.Loss <= 1; !isFraction {
+		return fmt.Errorf("loss is %g%%, expected 0 to 100%%", 100*link.Loss)
+	}
 	if err := c.checkEmulated([]string{link.A, link.B}, link.Connects); err != nil {
 		return err
 	}

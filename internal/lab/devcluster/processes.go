@@ -3,6 +3,7 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,13 +37,17 @@ type Process struct {
 	Definition
 	State State `json:"state"`
 	// PID is 0 while the process is stopped.
-	PID int `json:"pid"`
+	PID    int    `json:"pid"`
+	Limits Limits `json:"limits,omitzero"`
 }
 
 type managedProcess struct {
 	Definition
 	child  *child // nil until the first start
 	paused bool
+	limits Limits
+	// limitsPipe is the stdin of child.
+	limitsPipe io.Writer
 }
 
 func (p *managedProcess) isStopped() bool { return p.child == nil || p.child.hasExited() }
@@ -50,11 +55,11 @@ func (p *managedProcess) isStopped() bool { return p.child == nil || p.child.has
 func (p *managedProcess) getSnapshot() Process {
 	switch {
 	case p.isStopped():
-		return Process{Definition: p.Definition, State: StateStopped}
+		return Process{Definition: p.Definition, State: StateStopped, Limits: p.limits}
 	case p.paused:
-		return Process{Definition: p.Definition, State: StatePaused, PID: p.child.command.Process.Pid}
+		return Process{Definition: p.Definition, State: StatePaused, PID: p.child.command.Process.Pid, Limits: p.limits}
 	default:
-		return Process{Definition: p.Definition, State: StateRunning, PID: p.child.command.Process.Pid}
+		return Process{Definition: p.Definition, State: StateRunning, PID: p.child.command.Process.Pid, Limits: p.limits}
 	}
 }
 
@@ -97,9 +102,10 @@ func (c *Cluster) GetConfigPath(name string) string {
 }
 
 // GetLogPath returns the file that holds the output of the named process.
-func (c *Cluster) GetLogPath(name string) string {
-	return filepath.Join(c.options.Directory, name, "output.log")
-}
+func (c *Cluster) GetLogPath(name string) string { return GetLogPath(c.options.Directory, name) }
+
+// GetLogPath returns the output file of the named process of the cluster in directory.
+func GetLogPath(directory, name string) string { return filepath.Join(directory, name, "output.log") }
 
 // Start starts those of the selected processes that are stopped. Here and in
 // the other methods, a name selects a process or all processes of a site.
@@ -157,6 +163,11 @@ func (c *Cluster) startProcess(process *managedProcess) error {
 		subcommand = "witness"
 	}
 	command := exec.Command(c.options.Executable, subcommand, "--config", c.GetConfigPath(process.Name)) //nolint:noctx // Close ends it.
+	command.Env = append(os.Environ(), limitsVariable+"=1")
+	limitsPipe, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
 	started, err := startChild(command, c.GetLogPath(process.Name), func(state *os.ProcessState) {
 		c.crashMutex.Lock()
 		defer c.crashMutex.Unlock()
@@ -165,7 +176,8 @@ func (c *Cluster) startProcess(process *managedProcess) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", process.Name, err)
 	}
-	process.child, process.paused = started, false
+	process.child, process.paused, process.limitsPipe = started, false, limitsPipe
+	process.sendLimits()
 	return nil
 }
 

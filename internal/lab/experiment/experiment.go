@@ -96,26 +96,38 @@ func (e *Experiment) checkOutcome(report *bench.Report) error {
 // completed meanwhile or just afterwards, and the longest stall of any
 // connection. Both count from the time at which an append was due.
 func (e *Experiment) measureWindow(ctx context.Context, event func(context.Context) error) (waitMs, stallMs float64, err error) {
+	_, window, err := e.recordWindow(ctx, event)
+	waitMs, stallMs = findLongestWaits(window)
+	return waitMs, stallMs, err
+}
+
+func findLongestWaits(window []bench.Interval) (waitMs, stallMs float64) {
+	for _, interval := range window {
+		waitMs, stallMs = max(waitMs, interval.MaxMs), max(stallMs, interval.MaxStallMs)
+	}
+	return waitMs, stallMs
+}
+
+// recordWindow runs event, and returns the intervals of the load before it, and
+// those from its start until appends are saved again.
+func (e *Experiment) recordWindow(ctx context.Context, event func(context.Context) error) (before, window []bench.Interval, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	e.takeWindow()
+	before = e.takeWindow()
 	if err := event(ctx); err != nil {
-		return 0, 0, err
+		return nil, nil, err
 	}
-	window := e.takeWindow()
+	window = e.takeWindow()
 	// A stalled append shows only once it completes.
 	for isSettled := false; !isSettled; {
 		if err := wait.Sleep(ctx, settleDuration); err != nil {
-			return 0, 0, err
+			return nil, nil, err
 		}
 		latest := e.takeWindow()
 		window = append(window, latest...)
 		isSettled = len(latest) > 0 && latest[len(latest)-1].Saved > 0
 	}
-	for _, interval := range window {
-		waitMs, stallMs = max(waitMs, interval.MaxMs), max(stallMs, interval.MaxStallMs)
-	}
-	return waitMs, stallMs, nil
+	return before, window, nil
 }
 
 func (e *Experiment) takeWindow() []bench.Interval {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/bench"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -27,6 +28,7 @@ type Event struct {
 	// every fault is ended and restore runs.
 	role                     topology.Role
 	prepare, inject, restore []step
+	shapesSite               bool
 }
 
 var events = []Event{
@@ -39,9 +41,15 @@ var events = []Event{
 	{Name: "sync-killed", role: topology.RoleSync, inject: []step{killProcess, waitForReplacement}},
 	{Name: "primary-killed", role: topology.RolePrimary, inject: []step{killProcess, waitForReplacement}},
 	{Name: "sync-frozen", role: topology.RoleSync, inject: []step{pauseProcess, waitForReplacement}},
-	{Name: "sync-cut-off", role: topology.RoleSync, inject: []step{isolateProcess, waitForReplacement}},
+	{Name: "sync-cut-off", role: topology.RoleSync, inject: []step{isolateProcess, waitForReplacement}, shapesSite: true},
 	{Name: "primary-frozen", role: topology.RolePrimary, inject: []step{pauseProcess, waitForReplacement}},
-	{Name: "primary-cut-off", role: topology.RolePrimary, inject: []step{isolateProcess, waitForReplacement}},
+	{Name: "primary-cut-off", role: topology.RolePrimary, inject: []step{isolateProcess, waitForReplacement}, shapesSite: true},
+	{Name: "async-slow-disk", role: topology.RoleAsync, inject: []step{delayFlushes, waitWhileSlow, restoreProcess, waitForCatchUp}},
+	{Name: "sync-slow-disk", role: topology.RoleSync, inject: []step{delayFlushes, waitWhileSlow}},
+	{Name: "sync-slow-link", role: topology.RoleSync, inject: []step{delayLink, waitWhileSlow}, shapesSite: true},
+	{Name: "sync-lossy-link", role: topology.RoleSync, inject: []step{dropPackets, waitWhileSlow}, shapesSite: true},
+	{Name: "sync-flapping", role: topology.RoleSync, inject: []step{flapLink}, shapesSite: true},
+	{Name: "interface-full", role: topology.RolePrimary, inject: []step{limitEgress, waitWhileSlow}, shapesSite: true},
 }
 
 // ListEventNames returns the names that FindEvent accepts.
@@ -61,9 +69,9 @@ func FindEvent(name string) (Event, error) {
 	return Event{}, fmt.Errorf("unknown event %q; expected one of %s", name, strings.Join(ListEventNames(), ", "))
 }
 
-// NeedsEmulatedSite reports whether the event cuts a link inside a site, which
+// NeedsEmulatedSite reports whether the event cuts or shapes a link inside a site, which
 // devcluster.Options.DirectLocal rules out.
-func (v Event) NeedsEmulatedSite() bool { return strings.HasSuffix(v.Name, "cut-off") }
+func (v Event) NeedsEmulatedSite() bool { return v.shapesSite }
 
 // Recovery holds what the trials of one event cost the writers.
 type Recovery struct {
@@ -73,6 +81,10 @@ type Recovery struct {
 	Stall Trials `json:"stall"`
 	// Wait is the longest wait of any append, so it covers the backlog too.
 	Wait Trials `json:"wait"`
+	// Degraded is the time in which nothing was saved, or the median latency was
+	// over degradedFactor times that before the event. It shows whether a member
+	// that stays slow was replaced.
+	Degraded Trials `json:"degraded"`
 }
 
 // Trials holds one duration for each trial.
@@ -95,11 +107,14 @@ func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCoun
 	recovery := Recovery{Event: event.Name}
 	_, err := e.RunUnderLoad(ctx, func(ctx context.Context) error {
 		for trial := range trialCount {
-			waitMs, stallMs, err := e.runTrial(ctx, event)
+			before, window, err := e.runTrial(ctx, event)
 			if err != nil {
 				return fmt.Errorf("%s, trial %d: %w", event.Name, trial+1, err)
 			}
-			e.Log("%s, trial %d: stall %.1f ms, longest wait %.1f ms", event.Name, trial+1, stallMs, waitMs)
+			waitMs, stallMs := findLongestWaits(window)
+			degradedMs := measureDegradedMs(before, window)
+			e.Log("%s, trial %d: stall %.1f ms, longest wait %.1f ms, degraded for %.0f ms", event.Name, trial+1, stallMs, waitMs, degradedMs)
+			recovery.Degraded.add(degradedMs)
 			recovery.Stall.add(stallMs)
 			recovery.Wait.add(waitMs)
 		}
@@ -108,22 +123,22 @@ func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCoun
 	return recovery, err
 }
 
-func (e *Experiment) runTrial(ctx context.Context, event Event) (waitMs, stallMs float64, err error) {
-	before, name, err := e.selectMember(ctx, event.role)
+func (e *Experiment) runTrial(ctx context.Context, event Event) (before, window []bench.Interval, err error) {
+	status, name, err := e.selectMember(ctx, event.role)
 	if err != nil {
-		return 0, 0, err
+		return nil, nil, err
 	}
 	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), wait.Sleep(ctx, settleDuration)); err != nil {
-		return 0, 0, err
+		return nil, nil, err
 	}
-	waitMs, stallMs, err = e.measureWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
+	before, window, err = e.recordWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
 	if err != nil {
-		return 0, 0, err
+		return nil, nil, err
 	}
-	if after := e.Cluster.GetAdmin().LearnConfiguration(nil); event.role != topology.RolePrimary && after.Term != before.Term {
-		return 0, 0, fmt.Errorf("a false failover began term %d", after.Term)
+	if after := e.Cluster.GetAdmin().LearnConfiguration(nil); event.role != topology.RolePrimary && after.Term != status.Term {
+		return nil, nil, fmt.Errorf("a false failover began term %d", after.Term)
 	}
-	return waitMs, stallMs, e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
+	return before, window, e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
 }
 
 func (e *Experiment) runSteps(ctx context.Context, name string, steps ...step) error {
@@ -151,6 +166,8 @@ func wipeProcess(_ context.Context, e *Experiment, name string) error {
 
 func restoreProcess(_ context.Context, e *Experiment, name string) error {
 	e.Cluster.Heal()
+	e.Cluster.ResetLinks()
+	e.Cluster.ResetLimits()
 	return errors.Join(e.Cluster.Resume(name), e.Cluster.Start(name))
 }
 

@@ -1,11 +1,15 @@
 package linkemulator
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 )
+
+// retransmissionTimeout is the minimum of Linux.
+const retransmissionTimeout = 200 * time.Millisecond
 
 // Host is one process on the emulated network.
 type Host struct {
@@ -30,6 +34,8 @@ type Shape struct {
 	// BytesPerSecond, if positive, limits each direction. All connections that
 	// cross the link share it.
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
+	// Loss is the fraction of packets that are lost in each direction.
+	Loss float64 `json:"loss,omitempty"`
 }
 
 // Link gives a shape to the traffic between two hosts or sites.
@@ -68,8 +74,11 @@ func (p Partition) separates(from, to Host) bool {
 // channel is one direction of a Link.
 type channel struct {
 	Link
-	mutex     sync.Mutex
-	busyUntil time.Time
+	queue Queue
+}
+
+func newChannel(from, to string, shape Shape) *channel {
+	return &channel{Link: Link{A: from, B: to, Shape: shape}, queue: Queue{BytesPerSecond: shape.BytesPerSecond}}
 }
 
 // sampleDelay returns a one-way propagation delay.
@@ -80,46 +89,51 @@ func (c *channel) sampleDelay() time.Duration {
 	return (c.RoundTrip + rand.N(c.Jitter)) / 2
 }
 
-// reserveBandwidth returns the time at which the last of byteCount bytes,
-// offered at now, has entered the link.
-func (c *channel) reserveBandwidth(now time.Time, byteCount int) time.Time {
-	if c.BytesPerSecond <= 0 {
-		return now
+// sampleLossDelay returns the time that TCP needs to repair the losses in one
+// write: a round trip if later packets reveal them, and else a timeout.
+func (c *channel) sampleLossDelay(byteCount int) time.Duration {
+	switch {
+	case c.Loss <= 0 || byteCount == 0:
+		return 0
+	case rand.Float64() < c.Loss:
+		return retransmissionTimeout + c.RoundTrip
+	case rand.Float64() >= math.Pow(1-c.Loss, float64((byteCount-1)/packetBytes)):
+		return c.RoundTrip
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.busyUntil.Before(now) {
-		c.busyUntil = now
-	}
-	c.busyUntil = c.busyUntil.Add(time.Duration(byteCount) * time.Second / time.Duration(c.BytesPerSecond))
-	return c.busyUntil
+	return 0
 }
 
 // conditions is an immutable version of the network's rules.
 type conditions struct {
 	channels   []*channel // a later one overrides an earlier one
 	partitions []Partition
-	replaced   chan struct{} // closed when a newer version exists
+	egress     map[string]*Queue // by host name
+	replaced   chan struct{}     // closed when a newer version exists
 }
 
 func (c *conditions) setLink(link Link) {
 	c.channels = slices.DeleteFunc(c.channels, func(old *channel) bool {
 		return old.A == link.A && old.B == link.B || old.A == link.B && old.B == link.A
 	})
-	c.channels = append(c.channels, &channel{Link: link}, &channel{Link: Link{A: link.B, B: link.A, Shape: link.Shape}})
+	c.channels = append(c.channels, newChannel(link.A, link.B, link.Shape), newChannel(link.B, link.A, link.Shape))
 }
 
-var idealChannel = &channel{}
+var idealChannel, idealEgress = &channel{}, &Queue{}
 
 // route is the effect of one version of the conditions on one direction.
 type route struct {
 	version *conditions
 	channel *channel
+	egress  *Queue
 	blocked bool
 }
 
+func (r route) isIdeal() bool {
+	return !r.blocked && r.channel.Shape == (Shape{}) && r.egress.BytesPerSecond == 0
+}
+
 func (c *conditions) resolveRoute(source, target Host) route {
-	resolved := route{version: c, channel: idealChannel}
+	resolved := route{version: c, channel: idealChannel, egress: cmp.Or(c.egress[source.Name], idealEgress)}
 	for _, candidate := range c.channels {
 		if candidate.Connects(source, target) {
 			resolved.channel = candidate

@@ -1,5 +1,5 @@
-// Package linkemulator is a TCP relay that adds delay, jitter, bandwidth limits
-// and partitions to the links between processes on one machine, without root.
+// Package linkemulator is a TCP relay that adds delay, jitter, loss, bandwidth
+// limits and partitions to the links between processes on one machine, without root.
 //
 // Each host has a port of its own on the emulator, which identifies the source
 // of a connection. The dialer writes "TARGET_ADDRESS\n" and reads one byte:
@@ -12,6 +12,7 @@ package linkemulator
 
 import (
 	"context"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -45,7 +46,7 @@ type Emulator struct {
 func New(directLocal bool) *Emulator {
 	emulator := &Emulator{directLocal: directLocal}
 	emulator.lifetime, emulator.cancel = context.WithCancel(context.Background())
-	emulator.conditions.Store(&conditions{replaced: make(chan struct{})})
+	emulator.conditions.Store(&conditions{egress: map[string]*Queue{}, replaced: make(chan struct{})})
 	return emulator
 }
 
@@ -85,6 +86,13 @@ func (e *Emulator) ResetLinks(links []Link) {
 	})
 }
 
+// SetEgress limits all that the named host sends, or with 0 lifts the limit. Its
+// connections share one first-in, first-out queue, so a bulk transfer that fills
+// the queue delays every other message by the queue's depth.
+func (e *Emulator) SetEgress(name string, bytesPerSecond int64) {
+	e.updateConditions(func(next *conditions) { next.egress[name] = &Queue{BytesPerSecond: bytesPerSecond} })
+}
+
 // AddPartition adds a partition to those in effect.
 func (e *Emulator) AddPartition(partition Partition) {
 	e.updateConditions(func(next *conditions) { next.partitions = append(next.partitions, partition) })
@@ -108,6 +116,7 @@ func (e *Emulator) updateConditions(update func(*conditions)) {
 	next := &conditions{
 		channels:   slices.Clone(previous.channels),
 		partitions: slices.Clone(previous.partitions),
+		egress:     maps.Clone(previous.egress),
 		replaced:   make(chan struct{}),
 	}
 	update(next)

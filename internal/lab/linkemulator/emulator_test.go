@@ -228,3 +228,32 @@ func BenchmarkStream(b *testing.B) {
 		_, _ = dialed.Write(chunk)
 	}
 }
+
+func TestEgressIsOneQueueForEveryTarget(t *testing.T) {
+	const bytesPerSecond, bulkBytes = 1_000_000, 300_000
+	emulator, east, west := newTestNetwork(t, Shape{})
+	bulk, bulkTarget := east.connectTo(t, west)
+	urgent, urgentTarget := east.connectTo(t, addTestHost(t, emulator, "north-1", "north"))
+	emulator.SetEgress("east-1", bytesPerSecond)
+
+	start := time.Now()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	writing.Go(func() { _, _ = bulk.Write(make([]byte, bulkBytes)) })
+	expectText(t, bulkTarget, string(make([]byte, bulkBytes/3)))
+	writeText(t, urgent, "commit")
+	expectText(t, urgentTarget, "commit")
+	// A fair scheduler would deliver it after a third of the bulk transfer.
+	expectDurationAtLeast(t, start, bulkBytes/3*time.Second/bytesPerSecond+egressDepth/2)
+	expectText(t, bulkTarget, string(make([]byte, 2*bulkBytes/3)))
+	expectDurationAtLeast(t, start, bulkBytes*time.Second/bytesPerSecond)
+}
+
+func TestLossDelaysAndDropsNothing(t *testing.T) {
+	_, east, west := newTestNetwork(t, Shape{Loss: 1})
+	dialed, accepted := east.connectTo(t, west)
+	start := time.Now()
+	writeText(t, dialed, "retransmitted")
+	expectText(t, accepted, "retransmitted")
+	expectDurationAtLeast(t, start, retransmissionTimeout)
+}

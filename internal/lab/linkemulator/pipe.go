@@ -18,7 +18,9 @@ const (
 	// bandwidthQuantum is how much of a limited link one read may reserve, and
 	// so how long a bulk transfer delays the other connections.
 	bandwidthQuantum = 2 * time.Millisecond
-	minReadBytes     = 1500
+	// egressDepth is the buffer of a limited interface. Senders fill it, as TCP does.
+	egressDepth = 100 * time.Millisecond
+	packetBytes = 1500
 )
 
 type block [blockBytes]byte
@@ -55,18 +57,20 @@ func (p *pipe) receiveSegments(ctx context.Context, reportClosed func()) {
 	current, usedBytes := blockPool.Get().(*block), 0
 	for {
 		space := current[usedBytes:]
-		byteCount, err := p.source.Read(space[:min(len(space), getReadLimit(direction.getRoute().channel))])
+		byteCount, err := p.source.Read(space[:min(len(space), direction.getRoute().getReadLimit())])
 		route := direction.getRoute()
-		if err == nil && !route.blocked && route.channel.Shape == (Shape{}) && p.undeliveredCount.Load() == 0 {
+		if err == nil && route.isIdeal() && p.undeliveredCount.Load() == 0 {
 			// An ideal link skips the queue, which saves a goroutine wake-up.
 			if _, err = p.target.Write(space[:byteCount]); err == nil {
 				continue
 			}
 			byteCount = 0
 		}
-		sent := route.channel.reserveBandwidth(time.Now(), byteCount)
-		next := segment{data: space[:byteCount], arrival: sent.Add(route.channel.sampleDelay()), endOfStream: err != nil}
-		if usedBytes += byteCount; blockBytes-usedBytes < minReadBytes {
+		now := time.Now()
+		egressWait, linkWait := route.egress.Reserve(now, byteCount).Sub(now), route.channel.queue.Reserve(now, byteCount).Sub(now)
+		delay := max(egressWait, linkWait) + route.channel.sampleDelay() + route.channel.sampleLossDelay(byteCount)
+		next := segment{data: space[:byteCount], arrival: now.Add(delay), endOfStream: err != nil}
+		if usedBytes += byteCount; blockBytes-usedBytes < packetBytes {
 			next.completes = current
 			current, usedBytes = blockPool.Get().(*block), 0
 		}
@@ -76,17 +80,20 @@ func (p *pipe) receiveSegments(ctx context.Context, reportClosed func()) {
 			reportClosed()
 			return
 		}
-		if backlog := time.Until(sent) - bandwidthQuantum; backlog > 0 {
+		if backlog := max(egressWait-egressDepth, linkWait-bandwidthQuantum) - time.Since(now); backlog > 0 {
 			wait.Sleep(ctx, backlog)
 		}
 	}
 }
 
-func getReadLimit(link *channel) int {
-	if link.BytesPerSecond <= 0 {
-		return blockBytes
+func (r route) getReadLimit() int {
+	limit := blockBytes
+	for _, bytesPerSecond := range [...]int64{r.channel.BytesPerSecond, r.egress.BytesPerSecond} {
+		if bytesPerSecond > 0 {
+			limit = min(limit, int(bytesPerSecond/int64(time.Second/bandwidthQuantum)))
+		}
 	}
-	return max(minReadBytes, int(link.BytesPerSecond/int64(time.Second/bandwidthQuantum)))
+	return max(packetBytes, limit)
 }
 
 // deliverSegments writes each segment to the target at its arrival time.
