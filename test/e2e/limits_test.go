@@ -46,8 +46,8 @@ func TestDevAddEndsWhenItsProcessExits(t *testing.T) {
 	s.run("", "dev up --detach --topology small --history-bytes 16MiB")
 	s.run("", "standby remove east-1 --yes")
 	s.run("", "dev kill east-1")
-	dataDirectory := filepath.Join(s.directory, ".epochlog", "east-1", "data")
-	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.WriteFile(dataDirectory, nil, 0o600)))
+	logDirectory := filepath.Join(s.directory, ".epochlog", "east-1", "data", "log")
+	require.NoError(t, errors.Join(os.RemoveAll(logDirectory), os.WriteFile(logDirectory, nil, 0o600)))
 	s.expectStatus(1, "east-1 exited before it joined", "", "dev add east-1 --site east")
 }
 
