@@ -15,8 +15,6 @@ import (
 const (
 	// A checkpoint record is a record header, a marker, a one-byte length and that much data.
 	checkpointLengthOffset, checkpointDataOffset, maxCheckpointBytes = 25, 26, 255
-	// pageBytesOffset is where a segment's first page header has wal_block_size.
-	pageBytesOffset = 36
 	// catchUpPollInterval spaces the checks of whether the log has reached a backup's end.
 	catchUpPollInterval = 100 * time.Millisecond
 )
@@ -86,21 +84,6 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source Sour
 	}
 }
 
-// copyWAL writes all of [from, to), as the log's last timeline sees it.
-func (a *archive) copyWAL(ctx context.Context, from, to LSN, output io.Writer) error {
-	for end := from; from < to; from = end {
-		end = min(to, a.getSegmentStart(from)+a.segmentBytes)
-		for _, part := range a.history.listSpans(len(a.history)-1, from, end) {
-			if reached, err := a.copySpan(ctx, part, output); err != nil {
-				return err
-			} else if reached < part.end {
-				return fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
-			}
-		}
-	}
-	return nil
-}
-
 // checkCheckpoint compares the checkpoint in the backup's pg_control with the
 // log's record at its LSN. A copy of the database, such as a test restore, has
 // the same system ID and may reuse timeline numbers, but not that record.
@@ -118,37 +101,4 @@ func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
 		}
 	}
 	return fmt.Errorf("%w: it lacks the backup's checkpoint at %s, so the backup is of a copy that diverged", ErrMismatch, lsn)
-}
-
-// readRecordPrefix returns count bytes of WAL from lsn on, without page headers,
-// or fewer at the end of the log.
-func (a *archive) readRecordPrefix(ctx context.Context, lsn, count LSN) ([]byte, error) {
-	var output bytes.Buffer
-	segmentStart := a.getSegmentStart(lsn)
-	if err := a.copyWAL(ctx, segmentStart+pageBytesOffset, segmentStart+pageBytesOffset+4, &output); err != nil {
-		return nil, err
-	}
-	pageBytes := LSN(binary.NativeEndian.Uint32(output.Next(4)))
-	if pageBytes <= longPageHeaderBytes {
-		return nil, fmt.Errorf("%w: the segment at %s has a page size of %d bytes", ErrMismatch, segmentStart, pageBytes)
-	}
-	for count > 0 && lsn < a.last.getEnd().LSN {
-		lsn += a.getPageHeaderBytes(lsn, pageBytes)
-		step := min(count, pageBytes-lsn%pageBytes)
-		if err := a.copyWAL(ctx, lsn, min(lsn+step, a.last.getEnd().LSN), &output); err != nil {
-			return nil, err
-		}
-		lsn, count = lsn+step, count-step
-	}
-	return output.Bytes(), nil
-}
-
-// getPageHeaderBytes returns the size of the page header that starts at lsn, or 0.
-func (d database) getPageHeaderBytes(lsn, pageBytes LSN) LSN {
-	if lsn%d.segmentBytes == 0 {
-		return longPageHeaderBytes
-	} else if lsn%pageBytes == 0 {
-		return pageHeaderBytes
-	}
-	return 0
 }
