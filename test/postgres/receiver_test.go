@@ -33,6 +33,13 @@ func (s *server) getPort() int {
 	return int(config.Port)
 }
 
+// restart starts a stopped server again on the same port.
+func (s *server) restart(name string, settings ...string) *server {
+	restarted := s.installation.startServer(name, append(settings, fmt.Sprint("port=", s.getPort()))...)
+	restarted.dsn = s.dsn
+	return restarted.awaitWritable()
+}
+
 // joinHosts returns a server whose DSN lists several ports on loopback.
 func joinHosts(parameters string, ports ...int) *server {
 	var addresses []string
@@ -138,9 +145,7 @@ func TestPostgresStopsWhileTheLogRefusesWrites(t *testing.T) {
 			}
 
 			f.cluster.Must(f.cluster.Start("main-2", "main-3"))
-			restarted := f.startServer("primary", synchronousSetting, fmt.Sprint("port=", primary.getPort()))
-			restarted.dsn = primary.dsn
-			restarted.awaitWritable().execute("INSERT INTO commits VALUES (2)")
+			primary.restart("primary", synchronousSetting).execute("INSERT INTO commits VALUES (2)")
 			receiver.stop(syscall.SIGTERM)
 			expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), 1, 2)
 		})
