@@ -11,14 +11,25 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
 func newPostgresCommand() *cobra.Command {
 	command := &cobra.Command{Use: "postgres", Short: "Keep a PostgreSQL database's WAL in the log, and restore from it"}
-	command.AddCommand(newPostgresReceiveCommand(), newPostgresRestoreCommand(), newPostgresTrimCommand())
+	command.AddCommand(newPostgresReceiveCommand(), newPostgresRestoreCommand(), newPostgresFenceCommand(), newPostgresTrimCommand())
 	return command
+}
+
+// openPostgresClient returns a client that may append to a log of WAL, and trim it.
+func openPostgresClient(command *cobra.Command) (*client.Client, error) {
+	options, err := client.LoadOptions(findContextPath(command))
+	if err != nil {
+		return nil, err
+	}
+	options.LogKind = client.LogKindPostgres
+	return client.New(options)
 }
 
 func newPostgresReceiveCommand() *cobra.Command {
@@ -36,7 +47,7 @@ The receiver keeps no state: restart it anywhere, or run a second as a spare.
 It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 		Example: `  epochlog postgres receive --dsn "host=db1 user=replicator"`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logClient, err := openClient(command)
+			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err
 			}
@@ -87,7 +98,7 @@ manifest, the backup's database wrote this log, and the log holds the WAL up to
 the backup's end. It asks for confirmation only at a terminal.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			logClient, err := openClient(command)
+			logClient, err := openPostgresClient(command)
 			if err != nil {
 				return err
 			}

@@ -172,7 +172,9 @@ func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 	receiver.stop(syscall.SIGTERM)
 
 	// A log that keeps only its last record can still be continued.
-	f.cluster.MustRun("", "trim", "--yes", "--wait", fmt.Sprint(*f.cluster.GetStatus().SavedOffset-1))
+	lastOffset := *f.cluster.GetStatus().SavedOffset - 1
+	require.NoError(t, f.newPostgresClient().Trim(f.cluster.NewContext(), lastOffset))
+	f.awaitFirstOffset(lastOffset)
 	receiver = f.startReceiver(primary)
 	primary.execute("INSERT INTO commits SELECT generate_series(101, 200)")
 	receiver.stop(syscall.SIGTERM)

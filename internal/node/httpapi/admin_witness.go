@@ -80,7 +80,7 @@ func (a *witnessAdminAPI) handleTrim(writer http.ResponseWriter, request *http.R
 	if body.Offset == nil {
 		return wire.NewError(wire.CodeMalformed, "the request body has no offset")
 	}
-	change := topology.Change{Kind: topology.KindTrim, Offset: *body.Offset, Request: body.Request, IfEpoch: body.IfEpoch, Reason: body.Reason}
+	change := topology.Change{Kind: topology.KindTrim, Offset: *body.Offset, LogKind: body.LogKind, Request: body.Request, IfEpoch: body.IfEpoch, Reason: body.Reason}
 	return a.executeChange(writer, request, admin.ChangeRequest{Change: change, DryRun: body.DryRun})
 }
 

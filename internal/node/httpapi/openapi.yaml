@@ -495,6 +495,9 @@ components:
       required: [offset]
       properties:
         offset: {$ref: "#/components/schemas/Offset"}
+        log_kind:
+          type: string
+          description: Set by `epochlog postgres trim`. Without it, a log of PostgreSQL's WAL can only be trimmed whole.
         request_id: {type: string}
         if_epoch: {type: integer, format: int64}
         reason: {type: string}
@@ -552,6 +555,7 @@ components:
         witnesses: {type: array, items: {$ref: "#/components/schemas/Witness"}}
         tombstones: {type: array, items: {type: object}}
         policy: {type: object}
+        log_kind: {type: string, enum: [records, postgres]}
         trim_offset: {$ref: "#/components/schemas/Offset"}
         failover_paused_until: {type: string, format: date-time}
         revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}

@@ -232,6 +232,9 @@ func mayShortenHistory(previous, next topology.HistoryWindow) bool {
 
 func (p planner) describeTrim() {
 	p.addRisk("the records before offset %d become unreadable on every node", p.change.Offset)
+	if p.previous.IsStartOver(p.change) {
+		p.addRisk("the log holds PostgreSQL WAL, so no existing base backup can be restored afterwards")
+	}
 	primary := p.status.primary
 	if primary == nil || p.change.Offset <= primary.Report.First.Offset {
 		return

@@ -42,9 +42,11 @@ type ChangeRequest struct {
 type TrimRequest struct {
 	Offset  *ids.Offset   `json:"offset"`
 	Request ids.RequestID `json:"request_id,omitempty"`
-	IfEpoch ids.Epoch     `json:"if_epoch,omitempty"`
-	Reason  string        `json:"reason,omitempty"`
-	DryRun  bool          `json:"dry_run,omitempty"`
+	// LogKind is set by `postgres trim`, which has checked Offset against a base backup.
+	LogKind topology.LogKind `json:"log_kind,omitempty"`
+	IfEpoch ids.Epoch        `json:"if_epoch,omitempty"`
+	Reason  string           `json:"reason,omitempty"`
+	DryRun  bool             `json:"dry_run,omitempty"`
 }
 
 // selectEndpoint returns the path that needs the lowest role, and its body.

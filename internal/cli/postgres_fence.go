@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/postgres"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func newPostgresFenceCommand() *cobra.Command {
+	var options postgres.FenceOptions
+	var isLift bool
+	timeout := units.Duration(time.Minute)
+	command := &cobra.Command{
+		Use:   "fence",
+		Short: "Refuse further WAL of the current timeline, before a replica is promoted",
+		Long: `Save a record after which the log refuses WAL from a server on the current
+timeline, so that no further COMMIT returns on the old primary. The receiver
+continues once it reaches a promoted server. Repeating the command is safe.
+
+With --dsn, it first checks that the replica's commits will wait for the receiver,
+and after fencing waits until the replica has replayed all WAL in the log.
+Promote only if the exit status is 0. After a failure the fence may remain:
+promote another replica, or run this command with --lift.`,
+		Example: `  epochlog postgres fence --dsn "host=db2 user=epochlog" && pg_ctl promote`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if isLift && options.DSN != "" {
+				return newUsageError("--lift excludes --dsn")
+			}
+			if command.Flags().Changed("dsn") && options.DSN == "" {
+				return newUsageError("--dsn is empty; omit it to fence without waiting for a replica")
+			}
+			logClient, err := openPostgresClient(command)
+			if err != nil {
+				return err
+			}
+			defer logClient.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), time.Duration(timeout))
+			defer cancel()
+			var state postgres.FenceState
+			if isLift {
+				state, err = postgres.LiftFence(ctx, logClient)
+			} else {
+				state, err = postgres.Fence(ctx, logClient, options)
+			}
+			if errors.Is(err, postgres.ErrNotFenced) {
+				return withExitStatus(exitRefused, err)
+			} else if err != nil {
+				return withOutcomeStatus(err)
+			}
+			return printReport(command, state, func(output io.Writer) { writeFenceState(output, state, options.DSN != "") })
+		},
+	}
+	hideDSNInUsageErrors(command)
+	flags := command.Flags()
+	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string` of the replica to check and wait for")
+	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "the receiver's `name` in synchronous_standby_names")
+	flags.BoolVar(&isLift, "lift", false, "accept the old primary again, after an aborted promotion")
+	flags.Var(&timeout, "timeout", "fail after this time")
+	addJSONFlag(command)
+	return command
+}
+
+func writeFenceState(output io.Writer, state postgres.FenceState, hasReplica bool) {
+	if state.FencedTimeline == 0 {
+		fmt.Fprintf(output, "Timeline %d is not fenced.\n", state.Timeline)
+		return
+	}
+	fmt.Fprintf(output, "Timeline %d is fenced. The log ends at %s on timeline %d.\n", state.FencedTimeline, state.LSN, state.Timeline)
+	if hasReplica {
+		fmt.Fprintln(output, "The replica has replayed all of it, and can be promoted.")
+	} else {
+		fmt.Fprintln(output, "No replica was checked: pass --dsn to wait until one has replayed all of it.")
+	}
+}
