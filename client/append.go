@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
@@ -15,12 +15,15 @@ import (
 // a request would nearly always be in flight, and its outcome unknown.
 const refusalGrace = 1500 * time.Millisecond
 
-// waiter receives the outcome of one blocking append.
+// waiter blocks a caller until its append is admitted or has an outcome.
 type waiter struct {
-	stream   producer.Stream
-	offset   Offset
-	done     chan error
-	complete producer.Callback
+	stream producer.Stream
+	offset Offset
+	done   chan error
+	// The callbacks are made once, so that an append allocates nothing.
+	complete        producer.Callback
+	reportAdmission func(error)
+	reportRefusal   func(error)
 }
 
 var waiterPool = sync.Pool{New: func() any {
@@ -28,6 +31,12 @@ var waiterPool = sync.Pool{New: func() any {
 	w.complete = func(offset Offset, err error) {
 		w.offset = offset
 		w.done <- err
+	}
+	w.reportAdmission = func(err error) { w.done <- err }
+	w.reportRefusal = func(err error) {
+		if err != nil {
+			w.complete(0, err)
+		}
 	}
 	return w
 }}
@@ -51,10 +60,15 @@ func (c *Client) AppendAt(ctx context.Context, expectedOffset Offset, records ..
 // makeConditional keeps an offset from reading as wire.AnyOffset.
 func makeConditional(expectedOffset Offset) Offset { return min(expectedOffset, wire.AnyOffset-1) }
 
+// appendAndWait wakes its caller once, even if the append waits for buffer space.
 func (c *Client) appendAndWait(ctx context.Context, expectedOffset Offset, records [][]byte) (Offset, error) {
 	w, _ := waiterPool.Get().(*waiter)
-	err := c.submitAppend(ctx, &w.stream, expectedOffset, records, w.complete)
-	if err != nil {
+	c.mutex.Lock()
+	mustWait, err := c.submitAppend(ctx, &w.stream, expectedOffset, records, w.complete)
+	if mustWait {
+		c.session.Producer.Enqueue(&w.stream, expectedOffset, records, w.complete, w.reportRefusal)
+	}
+	if c.unlock(); err != nil {
 		return 0, err
 	}
 	select {
@@ -71,66 +85,35 @@ func (c *Client) appendAndWait(ctx context.Context, expectedOffset Offset, recor
 	return offset, err
 }
 
-// submitAppend queues an append once the buffer has room. If it returns an error,
-// the append is refused and done is never called.
-func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) error {
-	if ctx.Err() != nil {
-		return producer.Refuse(context.Cause(ctx))
+// submitAppend queues an append, refuses it, or reports that it must wait for
+// buffer space. The caller holds the mutex.
+func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) (mustWait bool, err error) {
+	appends := c.session.Producer
+	switch {
+	case ctx.Err() != nil:
+		return false, producer.Refuse(context.Cause(ctx))
+	case c.session.GetCloseCause() != nil:
+		return false, producer.Refuse(ErrClosed)
+	case !appends.CanAdmit(records):
+		return true, nil
 	}
-	c.mutex.Lock()
-	defer c.unlock()
-	if err := c.waitForRoom(ctx, stream, records); err != nil {
-		return producer.Refuse(err)
+	wasIdle := appends.IsIdle()
+	if err = appends.Submit(stream, expectedOffset, records, done); wasIdle && err == nil {
+		c.session.BeginDemand()
 	}
-	wasIdle := c.producer.IsIdle()
-	err := c.producer.Submit(stream, expectedOffset, records, done)
-	if wasIdle && err == nil {
-		c.search.beginDemand()
-		c.reconcileLinks()
-	}
-	return err
-}
-
-// waitForRoom admits appends in order of arrival, so that small ones cannot
-// starve a large one.
-func (c *Client) waitForRoom(ctx context.Context, stream *producer.Stream, records [][]byte) error {
-	freeBytes := c.cluster.options.BufferBytes
-	for _, data := range records {
-		freeBytes -= len(data)
-	}
-	hasRoom := func() bool {
-		// Until the primary has told its record limit, appends cannot share a request.
-		canQueue := !stream.Ordered || c.producer.HasConnected()
-		return c.producer.IsIdle() || canQueue && c.producer.GetBufferedBytes() <= freeBytes
-	}
-	if c.isClosed() {
-		return ErrClosed
-	}
-	if len(c.roomQueue) == 0 && hasRoom() {
-		return nil
-	}
-	c.roomQueue = append(c.roomQueue, stream)
-	err := c.waitUntil(ctx, func() bool { return stream.Err != nil || c.roomQueue[0] == stream && hasRoom() })
-	index := slices.Index(c.roomQueue, stream)
-	c.roomQueue = slices.Delete(c.roomQueue, index, index+1)
-	c.notifyWaiters()
-	return err
+	return false, err
 }
 
 // cancelStream completes the appends of stream because ctx has ended.
 func (c *Client) cancelStream(ctx context.Context, stream *producer.Stream) {
 	c.mutex.Lock()
 	defer c.unlock()
-	cause := c.explainCancellation(ctx)
-	if c.producer.GetLastRefusal() == nil || c.producer.GetInFlightCount() == 0 {
-		c.producer.Cancel(stream, cause)
-	} else if c.producer.Stop(stream, cause); c.producer.IsStopping() {
+	cause := fmt.Errorf("%w: %w", context.Cause(ctx), c.session.ExplainDelay())
+	if isDeferred := c.session.Stop(stream, cause); isDeferred {
 		time.AfterFunc(refusalGrace, func() {
 			c.mutex.Lock()
 			defer c.unlock()
-			c.producer.Cancel(stream, cause)
-			c.reconcileLinks()
+			c.session.Cancel(stream, cause)
 		})
 	}
-	c.reconcileLinks()
 }

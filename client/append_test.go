@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -137,7 +138,7 @@ func TestCanceledAppend(t *testing.T) {
 	require.WaitUntil(t, time.Minute, "the append is stopping", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return c.producer.IsStopping()
+		return c.session.Producer.IsStopping()
 	})
 	resend.answer(wire.CodeUnavailable, 0)
 	expectError(t, receive(t, done).err, ErrRefused, ErrUnavailable, context.Canceled)
@@ -291,7 +292,7 @@ func TestCloseReleasesOnlyAProducerWithEveryResult(t *testing.T) {
 func (c *Client) countLinks() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.search.links)
+	return c.session.CountLinks()
 }
 
 // The search widens to the third node after two failure timeouts.
@@ -299,7 +300,7 @@ func TestClonesShareALimitOnLinksAndAllFindThePrimary(t *testing.T) {
 	const clientCount, extraLinkLimit = 12, 3
 	f := newFakeCluster(t)
 	root := f.openClient(f.newOptions(f.authority))
-	root.cluster.extraLinkLimit = extraLinkLimit
+	root.cluster.ExtraLinkLimit = extraLinkLimit
 	var clones []*Client
 	var outcomes []<-chan outcome
 	for range clientCount {
@@ -314,7 +315,7 @@ func TestClonesShareALimitOnLinksAndAllFindThePrimary(t *testing.T) {
 	for _, c := range clones {
 		linkCount += c.countLinks()
 	}
-	if expected := ownLinkCount*clientCount + extraLinkLimit; linkCount > expected {
+	if expected := session.OwnLinkCount*clientCount + extraLinkLimit; linkCount > expected {
 		t.Fatalf("the clones have %d links, expected at most %d", linkCount, expected)
 	}
 
@@ -329,5 +330,5 @@ func TestClonesShareALimitOnLinksAndAllFindThePrimary(t *testing.T) {
 		expectSaved(t, done, 0)
 		clones[index].Close()
 	}
-	require.Equal(t, "extra links after Close", root.cluster.extraLinkCount.Load(), 0)
+	require.Equal(t, "extra links after Close", root.cluster.CountExtraLinks(), 0)
 }

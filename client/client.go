@@ -17,19 +17,22 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // Offset is a record's number in the log. Offsets are dense and start at 0.
 type Offset = ids.Offset
+
+// Bounds is the readable range of the log: from FirstOffset up to, but not
+// including, SavedOffset.
+type Bounds = wire.Bounds
 
 // Client is one producer with one connection to the primary, and an idle one to
 // its successor. It is safe for concurrent use, and concurrent appends share
@@ -37,35 +40,17 @@ type Offset = ids.Offset
 type Client struct {
 	cluster *cluster
 	// lifetime ends when the Client is closed.
-	lifetime    context.Context //nolint:containedctx // It bounds dials that outlive any one call.
+	lifetime    context.Context //nolint:containedctx // It bounds read streams, which outlive any one call.
 	endLifetime context.CancelFunc
+	idleStreams streamPool
 
-	// mutex guards every field below, and the links. It is never held during
-	// blocking I/O, a callback or a hook. Release it with unlock, which starts the work
-	// that the critical section made due.
-	mutex    sync.Mutex
-	producer *producer.Producer
-	search   search
-	spare    spare
-	// active is the link that carries appends, or nil.
-	active *link
-	// waiterCount is the number of calls that need a primary but are not in
-	// the producer.
-	waiterCount int
-	// changed, if not nil, is closed at the next event.
-	changed chan struct{}
-	// roomQueue holds a ticket for each append that waits for buffer space.
-	roomQueue []*producer.Stream
-
-	timer *time.Timer
-	// wakeTime is when the timer fires, or zero if it is not running.
-	wakeTime time.Time
-	// resendTime is the earliest time to resend after a refusal.
-	resendTime  time.Time
-	resendDelay time.Duration
-
-	// idleStream is the connection of a read that ended lately, or nil.
-	idleStream atomic.Pointer[readStream]
+	// mutex guards every field below, and the connections. It is never held during
+	// blocking I/O, a callback or a hook. Release it with unlock, which starts the
+	// work that the critical section made due.
+	mutex sync.Mutex
+	// session makes every decision about appends and their connections.
+	session *session.Session
+	timer   *time.Timer
 
 	isDelivering     bool
 	spareCompletions []producer.Completion
@@ -87,8 +72,10 @@ func New(options Options) (*Client, error) {
 func (c *Client) Clone() *Client { return newClient(c.cluster) }
 
 func newClient(shared *cluster) *Client {
-	c := &Client{cluster: shared, producer: producer.New(ids.NewProducerID()), search: newSearch()}
+	c := &Client{cluster: shared}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	appends := producer.New(ids.NewProducerID(), shared.options.BufferBytes)
+	c.session = session.New(shared.Cluster, appends, driver{c}, rand.Float64()) //nolint:gosec // Jitter needs no secrecy.
 	return c
 }
 
@@ -97,107 +84,50 @@ func newClient(shared *cluster) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.unlock()
-	if release, isReleasable := c.producer.Close(ErrClosed); isReleasable && !c.active.isWriting {
-		// This cannot block: the primary has read every request. A release that
-		// is lost costs only space in the primary's checkpoints.
-		_ = wire.WriteMessage(c.active.conn, &release)
-	}
+	c.session.Close(ErrClosed)
 	c.endLifetime()
-	c.closeLinks(func(*link) bool { return true })
-	c.releaseSpare()
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 }
 
+func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
+
 // Connect blocks until the Client is connected to the primary or ctx ends. It
 // is optional: it moves the handshakes ahead of the first append.
 func (c *Client) Connect(ctx context.Context) error {
-	c.mutex.Lock()
-	defer c.unlock()
-	if err := c.waitUntil(ctx, c.isConnected); err != nil {
+	if _, err := c.runQuery(ctx, session.QueryConnection); err != nil {
 		return err
 	}
-	c.spare.dialTime = time.Now()
-	c.reconcileLinks()
+	c.mutex.Lock()
+	defer c.unlock()
+	c.session.OpenSpare()
 	return nil
 }
 
-func (c *Client) isConnected() bool { return c.active != nil }
-
-// waitUntil searches for the primary until isDone returns true. The caller
-// holds the mutex, which is released during the wait.
-func (c *Client) waitUntil(ctx context.Context, isDone func() bool) error {
-	c.waiterCount++
-	defer func() { c.waiterCount-- }()
-	for rejectionCount := c.search.rejectionCount; ; {
-		switch {
-		case c.isClosed():
-			return ErrClosed
-		case isDone():
-			return nil
-		case ctx.Err() != nil:
-			return c.explainCancellation(ctx)
-		case c.search.rejectionCount != rejectionCount:
-			return c.search.lastErr
-		}
-		c.search.beginDemand()
-		c.reconcileLinks()
-		if c.changed == nil {
-			c.changed = make(chan struct{})
-		}
-		changed := c.changed
-		c.unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-c.lifetime.Done():
-		}
-		c.mutex.Lock()
-	}
+// GetBounds returns the readable range of the log. SavedOffset is
+// linearizable: it covers every append that was saved before the call began.
+// GetBounds retries until a confirmed primary answers or ctx ends.
+func (c *Client) GetBounds(ctx context.Context) (Bounds, error) {
+	return c.runQuery(ctx, session.QueryBounds)
 }
 
-func (c *Client) notifyWaiters() {
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
-	}
-}
-
-func (c *Client) isClosed() bool { return c.lifetime.Err() != nil }
-
-func (c *Client) hasDemand() bool { return !c.producer.IsIdle() || c.waiterCount > 0 }
-
-// explainCancellation returns why ctx ended, together with what kept the Client waiting.
-func (c *Client) explainCancellation(ctx context.Context) error {
-	cause := c.producer.GetLastRefusal()
-	switch {
-	case c.active == nil && c.search.lastErr != nil:
-		cause = fmt.Errorf("no primary is reachable: %w", c.search.lastErr)
-	case c.active == nil:
-		cause = errors.New("no primary is reachable")
-	case cause == nil:
-		cause = fmt.Errorf("no answer from primary %s", c.active.endpoint.Name)
-	}
-	return fmt.Errorf("%w: %w", context.Cause(ctx), cause)
-}
-
-// wakeAt makes reconcileLinks run no later than deadline.
-func (c *Client) wakeAt(deadline time.Time) {
-	if !c.wakeTime.IsZero() && !deadline.Before(c.wakeTime) {
-		return
-	}
-	c.wakeTime = deadline
-	if c.timer == nil {
-		c.timer = time.AfterFunc(time.Until(deadline), c.handleTimer)
-	} else {
-		c.timer.Reset(time.Until(deadline))
-	}
-}
-
-func (c *Client) handleTimer() {
+// runQuery blocks until a query of that kind completes or ctx ends.
+func (c *Client) runQuery(ctx context.Context, kind session.QueryKind) (bounds Bounds, err error) {
+	done := make(chan struct{})
+	query := &session.Query{Kind: kind, Done: func(result Bounds, failure error) {
+		bounds, err = result, failure
+		close(done)
+	}}
 	c.mutex.Lock()
-	defer c.unlock()
-	c.wakeTime = time.Time{}
-	c.reconcileLinks()
+	c.session.StartQuery(query)
+	c.unlock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		c.session.CancelQuery(query, context.Cause(ctx))
+		c.unlock()
+	}
+	return bounds, err
 }

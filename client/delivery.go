@@ -8,10 +8,10 @@ func (c *Client) unlock() {
 		go func() {
 			c.mutex.Lock()
 			c.deliverCallbacks()
-			c.transmitRequests()
+			c.sendAndUnlock()
 		}()
 	}
-	c.transmitRequests()
+	c.sendAndUnlock()
 }
 
 // claimDelivery reports whether the caller must run deliverCallbacks. Only one goroutine
@@ -24,14 +24,15 @@ func (c *Client) claimDelivery() bool {
 	return true
 }
 
-func (c *Client) hasDeliveries() bool { return c.producer.HasCompletions() || len(c.hookCalls) > 0 }
+func (c *Client) hasDeliveries() bool {
+	return c.session.Producer.HasCompletions() || len(c.hookCalls) > 0
+}
 
 // deliverCallbacks runs callbacks and hooks in order, and releases the mutex meanwhile.
 func (c *Client) deliverCallbacks() {
 	for c.hasDeliveries() {
-		completions, hookCalls := c.producer.TakeCompletions(c.spareCompletions), c.hookCalls
+		completions, hookCalls := c.session.Producer.TakeCompletions(c.spareCompletions), c.hookCalls
 		c.hookCalls = nil
-		c.notifyWaiters()
 		c.mutex.Unlock()
 		for _, hookCall := range hookCalls {
 			hookCall()

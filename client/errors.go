@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -52,22 +53,13 @@ var (
 // the EndOffset at which the log ended instead.
 type ConflictError = producer.ConflictError
 
-func hasCode(err error, codes ...wire.Code) bool {
-	for _, code := range codes {
-		if errors.Is(err, &wire.Error{Code: code}) {
-			return true
-		}
-	}
-	return false
-}
-
 // isRejection reports whether a node and this client do not accept each other,
 // which no retry can change.
 func isRejection(err error) bool {
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return true
 	}
-	return transport.IsAlert(err) || hasCode(err, wire.CodeForbidden, wire.CodeWrongCluster, wire.CodeIncompatible)
+	return transport.IsAlert(err) || session.IsRejection(err)
 }
 
 // describeEOF keeps a closed connection from matching io.EOF, which callers

@@ -58,6 +58,9 @@ type Hooks struct {
 	OnConnectionError func(node string, err error)
 	// OnSend reports a write of append requests, resends included.
 	OnSend func(requestCount, byteCount int)
+	// OnUploadProgress reports, a few times a second, that the primary is still
+	// receiving a large append.
+	OnUploadProgress func()
 	// OnRetry reports a refusal, after which the Client resends after delay.
 	OnRetry func(cause error, delay time.Duration)
 }

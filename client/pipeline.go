@@ -45,12 +45,23 @@ func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), rec
 }
 
 func (p *Pipeline) submit(expectedOffset Offset, done producer.Callback, records [][]byte) error {
-	err := p.client.submitAppend(p.ctx, &p.stream, expectedOffset, records, done)
+	c := p.client
+	c.mutex.Lock()
+	mustWait, err := c.submitAppend(p.ctx, &p.stream, expectedOffset, records, done)
+	if mustWait {
+		w, _ := waiterPool.Get().(*waiter)
+		defer waiterPool.Put(w)
+		c.session.Producer.Enqueue(&p.stream, expectedOffset, records, done, w.reportAdmission)
+		c.unlock()
+		if err = <-w.done; err == nil { // The end of p.ctx refuses the append too.
+			return nil
+		}
+		c.mutex.Lock()
+	}
 	if err != nil {
-		p.client.mutex.Lock()
-		defer p.client.mutex.Unlock()
 		p.stream.Reject(err)
 	}
+	c.unlock()
 	return err
 }
 
@@ -60,7 +71,7 @@ func (p *Pipeline) Flush() error {
 	c := p.client
 	flushed := make(chan struct{})
 	c.mutex.Lock()
-	c.producer.Flush(&p.stream, func(Offset, error) { close(flushed) })
+	c.session.Producer.Flush(&p.stream, func(Offset, error) { close(flushed) })
 	c.unlock()
 	<-flushed
 	c.mutex.Lock()
@@ -73,8 +84,7 @@ func (p *Pipeline) Flush() error {
 func (p *Pipeline) Close() error {
 	defer p.stopWatching()
 	p.client.mutex.Lock()
-	p.stream.Close(ErrClosed)
-	p.client.notifyWaiters()
-	p.client.mutex.Unlock()
+	p.client.session.Producer.CloseStream(&p.stream, ErrClosed)
+	p.client.unlock()
 	return p.Flush()
 }

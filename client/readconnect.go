@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -105,12 +106,12 @@ func (r *Reader) isLinearizable() bool {
 // recordFailure returns an error if no other node could do better.
 func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) error {
 	err = fmt.Errorf("node %s: %w", node, describeEOF(err))
-	isFromPrimary := r.client.cluster.view.Load().isPrimary(node)
+	isFromPrimary := r.client.cluster.GetView().HasPrimary(node)
 	if errors.Is(err, ErrDiverged) || errors.Is(err, ErrOutOfRange) && isFromPrimary && !r.hasStarted {
 		return err
 	}
 	r.failedNode = node
-	if !isRejection(err) && !hasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
+	if !isRejection(err) && !session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
 		attempt.hasTransientFailure = true
 	} else if !errors.Is(attempt.refusal, ErrReleased) {
 		attempt.refusal = err
@@ -124,18 +125,18 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 // listNodes returns the permitted nodes in order of preference.
 func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error) {
 	c, options := r.client, &r.options
-	if endpoint, isKnown := c.cluster.view.Load().findEndpoint(options.Node); isKnown {
+	if endpoint, isKnown := c.cluster.GetView().FindEndpoint(options.Node); isKnown {
 		return []Endpoint{endpoint}, nil
 	}
-	if err := c.waitForMembers(ctx); err != nil {
+	if _, err := c.runQuery(ctx, session.QueryMembers); err != nil {
 		return nil, err
 	}
 	if isRetry || options.Node != "" {
 		c.refreshMembers(ctx)
 	}
-	current := c.cluster.view.Load()
+	current := c.cluster.GetView()
 	if options.Node != "" {
-		endpoint, isKnown := current.findEndpoint(options.Node)
+		endpoint, isKnown := current.FindEndpoint(options.Node)
 		if !isKnown {
 			return nil, fmt.Errorf("the cluster has no node named %q", options.Node)
 		}
@@ -150,10 +151,9 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 	if options.Site != "" || options.AnyNode {
 		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		// Among equals, the node of the last read needs no handshake.
-		if idle := c.idleStream.Load(); idle != nil {
-			index := max(0, slices.IndexFunc(members, func(member wire.MemberLocation) bool { return member.Name == idle.node }))
-			members[0], members[index] = members[index], members[0]
-		}
+		idleNode := c.idleStreams.getLatestNode()
+		index := max(0, slices.IndexFunc(members, func(member wire.MemberLocation) bool { return member.Name == idleNode }))
+		members[0], members[index] = members[index], members[0]
 	}
 	slices.SortStableFunc(members, func(a, b wire.MemberLocation) int { return r.rankMember(a) - r.rankMember(b) })
 	endpoints := make([]Endpoint, len(members))
@@ -177,26 +177,17 @@ func (r *Reader) rankMember(member wire.MemberLocation) int {
 	}
 }
 
-// waitForMembers blocks until some node has reported the membership.
-func (c *Client) waitForMembers(ctx context.Context) error {
-	c.mutex.Lock()
-	defer c.unlock()
-	return c.waitUntil(ctx, func() bool { return len(c.cluster.view.Load().Members) > 0 })
-}
-
 // refreshMembers asks the primary for the membership, if one is reachable.
 func (c *Client) refreshMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, minReadTimeout/2)
 	defer cancel()
 	probe := c.Clone()
 	defer probe.Close()
-	probe.mutex.Lock()
-	defer probe.unlock()
-	_ = probe.waitUntil(ctx, probe.isConnected) // Without a primary, the known members must do.
+	_, _ = probe.runQuery(ctx, session.QueryConnection) // Without a primary, the known members must do.
 }
 
 func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {
-	if r.stream = r.client.takeIdleStream(ctx, endpoint.Name, timeout); r.stream != nil {
+	if r.stream = r.client.idleStreams.take(ctx, endpoint.Name, timeout); r.stream != nil {
 		err := r.sendRequest(ctx, timeout)
 		if _, isAnswer := errors.AsType[*wire.Error](err); err == nil || isAnswer {
 			return err

@@ -137,7 +137,7 @@ func (r *Reader) Close() {
 
 func (r *Reader) closeStream() {
 	if r.stream != nil && r.hasStarted && r.next >= r.end {
-		r.client.keepIdleStream(r.stream)
+		r.client.idleStreams.put(r.stream)
 	} else if r.stream != nil {
 		r.stream.close()
 	}

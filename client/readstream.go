@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,28 +93,57 @@ func (s *readStream) close() {
 	s.conn.Close()
 }
 
-// keepIdleStream takes a stream whose records have all arrived.
-func (c *Client) keepIdleStream(stream *readStream) {
-	stream.expiry = time.AfterFunc(idleStreamLifetime, func() {
-		c.idleStream.CompareAndSwap(stream, nil)
-		stream.close()
-	})
-	if replaced := c.idleStream.Swap(stream); replaced != nil {
-		replaced.close()
-	}
+// streamPool holds the connections of finished reads, newest last.
+type streamPool struct {
+	mutex   sync.Mutex
+	streams []*readStream
 }
 
-// takeIdleStream returns a stream to node that is ready for a request, or nil.
-func (c *Client) takeIdleStream(ctx context.Context, node string, timeout time.Duration) *readStream {
-	stream := c.idleStream.Swap(nil)
-	if stream == nil {
-		return nil
-	}
-	if stream.expiry.Stop() && stream.node == node {
-		if frameType, _, err := stream.readFrame(ctx, timeout); err == nil && frameType == wire.TypeReadEnd {
+// put takes a stream whose records have all arrived.
+func (p *streamPool) put(stream *readStream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.streams = append(p.streams, stream)
+	stream.expiry = time.AfterFunc(idleStreamLifetime, func() {
+		if p.remove(func(other *readStream) bool { return other == stream }) != nil {
+			stream.close()
+		}
+	})
+}
+
+// remove returns the newest stream that matches, or nil.
+func (p *streamPool) remove(matches func(*readStream) bool) *readStream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, stream := range slices.Backward(p.streams) {
+		if matches(stream) {
+			stream.expiry.Stop()
+			p.streams = slices.Delete(p.streams, index, index+1)
 			return stream
 		}
 	}
+	return nil
+}
+
+// take returns a stream to node that is ready for a request, or nil.
+func (p *streamPool) take(ctx context.Context, node string, timeout time.Duration) *readStream {
+	stream := p.remove(func(idle *readStream) bool { return idle.node == node })
+	if stream == nil {
+		return nil
+	}
+	if frameType, _, err := stream.readFrame(ctx, timeout); err == nil && frameType == wire.TypeReadEnd {
+		return stream
+	}
 	stream.close()
 	return nil
+}
+
+// getLatestNode returns the node of the newest stream, or "".
+func (p *streamPool) getLatestNode() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.streams) == 0 {
+		return ""
+	}
+	return p.streams[len(p.streams)-1].node
 }

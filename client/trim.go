@@ -65,7 +65,7 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 // fetchWitnesses asks a data node for the current witnesses, since those in the
 // options may have been replaced.
 func (c *Client) fetchWitnesses(ctx context.Context, httpClient *http.Client) []Endpoint {
-	for _, node := range c.cluster.view.Load().candidates {
+	for _, node := range c.cluster.GetView().Candidates {
 		var configuration struct {
 			Witnesses []Endpoint `json:"witnesses"`
 		}

@@ -68,7 +68,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 
 func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 	forbidden := []string{"context", "crypto/rand", "math/rand/v2", "net", "os", "internal/network/transport", "internal/wait"}
-	for name, imports := range listPackages(t, "Imports", "./internal/node/replication", "./internal/protocol/producer", "./internal/protocol/topology") {
+	for name, imports := range listPackages(t, "Imports", "./internal/node/replication", "./internal/protocol/producer", "./internal/protocol/session", "./internal/protocol/topology") {
 		for _, imported := range imports {
 			// Package topology uses net to parse addresses.
 			if slices.Contains(forbidden, imported) && (name != "internal/protocol/topology" || imported != "net") {
@@ -81,13 +81,23 @@ func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 func TestClientImportsNoServerPackage(t *testing.T) {
 	permitted := []string{
 		"internal/config", "internal/protocol/ids", "internal/network/pki", "internal/protocol/producer", "internal/protocol/record",
-		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/wait", "internal/protocol/wire",
+		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/wait", "internal/protocol/wire", "internal/protocol/session", "internal/network/rawio",
 	}
 	rowIndexes := readTableRows(t)
 	for _, imported := range listPackages(t, "Deps", "./client")["client"] {
 		_, isOwn := rowIndexes[imported]
 		if isOwn && !slices.Contains(permitted, imported) || regexp.MustCompile("raft|prometheus|cobra").MatchString(imported) {
 			t.Errorf("package client imports %s", imported)
+		}
+	}
+}
+
+func TestClientBuildsForMacOSAndWindows(t *testing.T) {
+	for _, system := range []string{"darwin", "windows"} {
+		command := exec.Command("go", "build", "./client")
+		command.Dir, command.Env = "../..", append(os.Environ(), "GOOS="+system)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Errorf("GOOS=%s go build ./client: %v\n%s", system, err, output)
 		}
 	}
 }

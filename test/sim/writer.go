@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -70,7 +71,7 @@ func (s *simulation) newProducer() *producer.Producer {
 	var id ids.ProducerID
 	s.count("producer was created")
 	binary.LittleEndian.PutUint64(id[:], uint64(s.counts["producer was created"]))
-	return producer.New(id)
+	return producer.New(id, math.MaxInt)
 }
 
 // replaceProducer closes the client, and starts another.

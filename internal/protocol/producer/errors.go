@@ -37,9 +37,9 @@ func (e *ConflictError) Is(target error) bool {
 // Refuse returns cause marked with ErrRefused.
 func Refuse(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause) }
 
-// classify marks cause with the outcome that the request's transmissions prove.
-func (r *request) classify(cause error) error {
-	if r.mayBeStored || r.isInFlight {
+// classify marks cause with the outcome that an append's transmissions prove.
+func classify(cause error, mayBeStored bool) error {
+	if mayBeStored {
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return Refuse(cause)

@@ -27,6 +27,8 @@ func (m *modelPrimary) handleAppend(request wire.Append) wire.AppendResult {
 	_, largestBytes, _ := request.Payload.Measure()
 	offset, isStored := m.offsets[request.Sequence]
 	switch {
+	case request.Checksum != request.Payload.ComputeChecksum():
+		panic("the checksum does not match the payload")
 	case largestBytes > modelMaxRecordBytes:
 		result.Code = wire.CodeTooLarge
 	case isStored:
@@ -58,16 +60,16 @@ type modelAppend struct {
 // model connects a Producer to a modelPrimary by a network that delays and
 // loses messages, and delivers requests of abandoned connections late.
 type model struct {
-	t        *testing.T
-	seed     uint64
-	random   *rand.Rand
-	producer *Producer
-	primary  modelPrimary
-	requests []wire.Append
-	results  []wire.AppendResult
-	late     [][]wire.Append
-	appends  []*modelAppend
-	pipeline *Stream
+	t         *testing.T
+	seed      uint64
+	random    *rand.Rand
+	producer  *Producer
+	primary   modelPrimary
+	requests  []wire.Append
+	results   []wire.AppendResult
+	late      [][]wire.Append
+	appends   []*modelAppend
+	pipelines [3]*Stream
 	// nextExpected continues the pipeline's chain of conditional appends.
 	nextExpected ids.Offset
 }
@@ -78,14 +80,15 @@ func (m *model) failf(format string, values ...any) {
 }
 
 func (m *model) submit() {
-	if m.pipeline == nil || m.pipeline.Err != nil {
-		m.pipeline, m.nextExpected = &Stream{Ordered: true}, ids.Offset(len(m.primary.log))
+	pipeline := &m.pipelines[m.random.IntN(1+int(m.seed%3))]
+	if *pipeline == nil || (*pipeline).Err != nil {
+		*pipeline, m.nextExpected = &Stream{Ordered: true}, ids.Offset(len(m.primary.log))
 	}
-	submitted := &modelAppend{stream: m.pipeline, expectedOffset: wire.AnyOffset}
+	submitted := &modelAppend{stream: *pipeline, expectedOffset: wire.AnyOffset}
 	if m.random.IntN(2) == 0 {
 		submitted.stream = new(Stream)
 	}
-	if m.random.IntN(8) == 0 {
+	if m.random.IntN(8<<(m.seed%5)) == 0 {
 		submitted.expectedOffset = m.nextExpected
 	}
 	var records [][]byte
@@ -98,13 +101,15 @@ func (m *model) submit() {
 	}
 	m.nextExpected += ids.Offset(len(records))
 	m.appends = append(m.appends, submitted)
-	err := m.producer.Submit(submitted.stream, submitted.expectedOffset, records, func(offset ids.Offset, err error) {
+	done := func(offset ids.Offset, err error) {
 		submitted.completionCount++
 		submitted.offset, submitted.err = offset, err
-	})
-	if err != nil {
-		m.t.Fatal(err)
 	}
+	m.producer.Enqueue(submitted.stream, submitted.expectedOffset, records, done, func(err error) {
+		if err != nil {
+			done(0, err)
+		}
+	})
 }
 
 func (m *model) send() {
@@ -129,6 +134,8 @@ func (m *model) serve(hasFaults bool) {
 	result := wire.AppendResult{Sequence: request.Sequence, Code: wire.CodeUnavailable}
 	if !hasFaults || m.random.IntN(10) > 0 {
 		result = m.primary.handleAppend(request)
+	} else if m.random.IntN(4) == 0 {
+		result.Code = wire.CodeForbidden // Any request can fail for good.
 	}
 	if hasFaults && m.random.IntN(30) == 0 {
 		result.Code = wire.CodeDeposed
@@ -217,7 +224,7 @@ func (m *model) check(outcomeCounts map[string]int) {
 func TestOutcomesMatchTheLogUnderFaults(t *testing.T) {
 	outcomeCounts := make(map[string]int)
 	for seed := range uint64(3000) {
-		m := &model{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), producer: New(ids.ProducerID{1})}
+		m := &model{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), producer: New(ids.ProducerID{1}, 100<<(seed%8))}
 		m.primary.offsets = make(map[ids.Sequence]ids.Offset)
 		m.producer.Connect(0, modelMaxRecordBytes)
 		m.submit()

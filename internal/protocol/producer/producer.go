@@ -10,10 +10,10 @@
 package producer
 
 import (
+	"container/list"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -43,7 +43,15 @@ type Producer struct {
 	savedOffset    ids.Offset
 	maxRecordBytes int
 	// requests holds the uncompleted requests, oldest first.
-	requests      []*request
+	requests []*request
+	// requestCount is the number of requests ever opened.
+	requestCount uint64
+	// lastUnsettledSequence is the highest sequence whose payload may be stored
+	// without its callers' knowledge: its result was lost, or it is frozen.
+	lastUnsettledSequence ids.Sequence
+	// waiting holds a *waitingAppend for each append that awaits buffer space.
+	waiting       list.List
+	bufferLimit   int
 	inFlightCount int
 	// unansweredCount includes the transmissions of canceled requests and of
 	// abandoned connections, which a primary may yet receive.
@@ -63,14 +71,13 @@ type stop struct {
 	cause  error
 }
 
-// New returns a disconnected Producer.
-func New(id ids.ProducerID) *Producer { return &Producer{id: id} }
+// New returns a disconnected Producer that admits appends up to bufferLimit bytes.
+func New(id ids.ProducerID, bufferLimit int) *Producer {
+	return &Producer{id: id, bufferLimit: bufferLimit}
+}
 
 // IsIdle reports whether every append has completed.
 func (p *Producer) IsIdle() bool { return len(p.requests) == 0 }
-
-// HasConnected reports whether the primary's record limit is known.
-func (p *Producer) HasConnected() bool { return p.maxRecordBytes > 0 }
 
 // GetBufferedBytes returns the memory that uncompleted appends occupy.
 func (p *Producer) GetBufferedBytes() int { return p.bufferedBytes }
@@ -101,17 +108,26 @@ func (p *Producer) ReportStall() { p.isStalled = true }
 func (p *Producer) Connect(savedOffset ids.Offset, maxRecordBytes int64) {
 	p.Disconnect()
 	p.isConnected, p.savedOffset, p.maxRecordBytes, p.lastRefusal = true, savedOffset, int(maxRecordBytes), nil
+	p.admitWaiting()
 }
 
 // Disconnect abandons the connection. The driver must pass no more of its
 // results to HandleResult.
 func (p *Producer) Disconnect() {
 	for _, request := range p.requests {
-		request.mayBeStored = request.mayBeStored || request.isInFlight
-		request.isInFlight = false
+		p.abandonTransmission(request)
 	}
-	p.inFlightCount, p.isConnected, p.isPaused = 0, false, false
+	p.isConnected, p.isPaused = false, false
 	p.completeRequests()
+}
+
+// abandonTransmission stops expecting a result for request, if one is owed.
+func (p *Producer) abandonTransmission(request *request) {
+	if request.isInFlight {
+		request.isInFlight, request.mayBeStored = false, true
+		p.inFlightCount--
+		p.lastUnsettledSequence = max(p.lastUnsettledSequence, request.sequence)
+	}
 }
 
 // Close fails every uncompleted append with cause, and disconnects for good. If
@@ -123,54 +139,12 @@ func (p *Producer) Close(cause error) (release wire.CloseProducer, isReleasable 
 	return wire.CloseProducer{Producer: p.id}, isReleasable
 }
 
-// Submit queues one atomic append and copies its records. The expectedOffset
-// is wire.AnyOffset unless the append is conditional. If Submit returns an
-// error, the append is refused and done is never called.
-func (p *Producer) Submit(stream *Stream, expectedOffset ids.Offset, records [][]byte, done Callback) error {
-	recordBytes, largestBytes := 0, 0
-	for _, data := range records {
-		recordBytes += len(data)
-		largestBytes = max(largestBytes, len(data))
-	}
-	switch {
-	case stream.Err != nil:
-		return Refuse(stream.Err)
-	case len(records) == 0:
-		return Refuse(wire.NewError(wire.CodeMalformed, "an append needs at least one record"))
-	case largestBytes > record.MaxRecordBytes || recordBytes+4*len(records) > record.MaxPayloadBytes:
-		return Refuse(wire.NewError(wire.CodeTooLarge, "append of %d bytes in %d records exceeds the limit of %d bytes",
-			recordBytes, len(records), record.MaxRecordBytes))
-	}
-
-	// The primary enforces its record limit. An append that seems to exceed
-	// it is sent alone, so that its refusal affects no other.
-	isAlone := largestBytes > p.maxRecordBytes
-	if isAlone || p.IsIdle() || !p.requests[len(p.requests)-1].canCoalesce(stream, expectedOffset, recordBytes) {
-		p.openRequest(expectedOffset)
-	}
-	last := p.requests[len(p.requests)-1]
-	p.bufferedBytes -= last.getBufferedBytes()
-	last.addCall(stream, done, records, recordBytes)
-	p.bufferedBytes += last.getBufferedBytes()
-	last.isClosed = isAlone
-	stream.pendingCount++
-	return nil
-}
-
-func (p *Producer) openRequest(expectedOffset ids.Offset) {
-	if !p.IsIdle() {
-		p.requests[len(p.requests)-1].isClosed = true
-	}
-	opened, _ := requestPool.Get().(*request)
-	opened.expectedOffset = expectedOffset
-	p.requests = append(p.requests, opened)
-}
-
 // HasNext reports whether Next would return a request.
 func (p *Producer) HasNext() bool { return p.findSendable() != nil }
 
 // Next returns the next request to transmit, and counts it as transmitted. The
-// payload is valid until the next call of any other method.
+// payload is valid until the next call of any other method, or for good if it
+// is longer than MaxSharedBytes.
 func (p *Producer) Next() (wire.Append, bool) {
 	next := p.findSendable()
 	if next == nil {
@@ -179,6 +153,11 @@ func (p *Producer) Next() (wire.Append, bool) {
 	if next.sequence == 0 {
 		p.lastSequence++
 		next.sequence = p.lastSequence
+	}
+	if next.hasWithdrawnCall {
+		p.bufferedBytes -= next.getBufferedBytes()
+		next.removeWithdrawnCalls()
+		p.bufferedBytes += next.getBufferedBytes()
 	}
 	if !next.mayBeStored {
 		next.notBefore = p.savedOffset
@@ -219,12 +198,11 @@ func (p *Producer) canExtendWindow(next *request, window []*request) bool {
 	if p.lastSequence+1-window[0].sequence >= wire.MaxUnresolvedAppends || !next.isClosed && !hasRoomForPartial {
 		return false
 	}
-	// The primary checks only that a sequence follows the last stored one. If
-	// another stream's request separated two of an ordered stream, the first
-	// could be abandoned and a late transmission of the second still be stored.
-	stream := next.calls[0].stream
-	isSameStream := func(earlier *request) bool { return earlier.calls[0].stream == stream }
-	return stream == nil || !stream.Ordered || isSameStream(window[len(window)-1]) || !slices.ContainsFunc(window, isSameStream)
+	// A failure of an ordered request can take the window with it (see
+	// abandonWindow), so no other stream follows one that is likely to fail.
+	return !slices.ContainsFunc(window, func(earlier *request) bool {
+		return earlier.isExclusive && earlier.isOrdered && earlier.owner != next.owner
+	})
 }
 
 // HandleResult applies a result from the current connection.
@@ -245,6 +223,7 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 		p.savedOffset = max(p.savedOffset, result.Offset+ids.Offset(answered.recordCount))
 	case wire.CodeDeposed:
 		answered.mayBeStored, isRetryable = true, true
+		p.lastUnsettledSequence = max(p.lastUnsettledSequence, answered.sequence)
 	case wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved, wire.CodeOutOfOrder:
 		isRetryable = true
 	case wire.CodeExpired:
@@ -267,91 +246,63 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 func (p *Producer) completeRequests() {
 	for !p.IsIdle() && p.requests[0].isResolved && (p.requests[0].result.Code == wire.CodeOK || p.inFlightCount == 0) {
 		oldest := p.requests[0]
-		stream, cause := oldest.calls[0].stream, oldest.getCause()
-		p.completeCalls(oldest, nil, nil)
+		cause := oldest.getCause()
+		failed := p.completeCalls(oldest, nil, nil, nil)
 		p.requests = slices.Delete(p.requests, 0, 1)
+		if cause != nil && oldest.isOrdered && oldest.sequence < p.lastUnsettledSequence {
+			failed = p.abandonWindow(cause, failed)
+		}
 		p.bufferedBytes -= oldest.getBufferedBytes()
 		oldest.recycle()
-		if cause != nil && stream != nil && stream.Ordered {
+		for _, stream := range failed {
 			p.cancelCalls(stream, cause)
 		}
+		if cause != nil {
+			p.dropRequests()
+		}
 	}
-	if p.inFlightCount == 0 {
+	if p.inFlightCount == 0 && len(p.stopping) > 0 {
 		stopping := p.stopping
 		p.stopping = nil
 		for _, due := range stopping {
 			p.Cancel(due.stream, due.cause)
 		}
 	}
+	p.admitWaiting()
 }
 
-// completeCalls completes the request's calls of one stream, or of all if
-// stream is nil: with the request's result if it has one, else with cause. It
-// returns whether there were any.
-func (p *Producer) completeCalls(request *request, stream *Stream, cause error) bool {
+// completeCalls completes the request's calls of one stream, or of all if stream
+// is nil: with the request's result if it has one, else with cause. It adds to
+// failed the ordered streams that have their first failure, and returns it.
+func (p *Producer) completeCalls(request *request, stream *Stream, cause error, failed []*Stream) []*Stream {
 	if request.isResolved {
 		cause = request.getCause()
 	}
 	var err error
-	offset, previousCount := request.result.Offset, len(p.completions)
+	offset := request.result.Offset
 	for index := range request.calls {
 		call := &request.calls[index]
 		if call.stream != nil && (stream == nil || call.stream == stream) {
 			completion := Completion{Done: call.done, Offset: offset}
 			if cause != nil {
+				mayBeStored := request.mayBeStored || request.isInFlight || stream != nil && request.isFrozenFor(stream)
 				if err == nil {
-					err = request.classify(cause)
+					err = classify(cause, mayBeStored)
 				}
 				completion.Offset, completion.Err = 0, err
+				call.isWithdrawn = !mayBeStored && !request.isResolved
+				request.hasWithdrawnCall = request.hasWithdrawnCall || call.isWithdrawn
+				if call.stream.Ordered && call.stream.failure == nil {
+					failed = append(failed, call.stream)
+				}
 			}
 			p.completions = call.stream.complete(append(p.completions, completion), completion.Err)
 			call.stream, call.done = nil, nil
+			request.pendingCount--
 		}
 		offset += ids.Offset(call.recordCount)
 	}
-	return len(p.completions) > previousCount
-}
-
-// Cancel completes the appends of stream at once, or those of every stream if
-// it is nil. Those without a result fail with cause.
-func (p *Producer) Cancel(stream *Stream, cause error) {
-	p.cancelCalls(stream, cause)
-	p.completeRequests()
-}
-
-// Stop cancels stream as soon as no result is outstanding, so that an append
-// in flight gets a definite outcome.
-func (p *Producer) Stop(stream *Stream, cause error) {
-	stream.Close(cause)
-	p.stopping = append(p.stopping, stop{stream: stream, cause: cause})
-	p.completeRequests()
-}
-
-func (p *Producer) cancelCalls(stream *Stream, cause error) {
-	if stream != nil {
-		stream.Close(cause)
-	}
-	p.stopping = slices.DeleteFunc(p.stopping, func(due stop) bool { return stream == nil || due.stream == stream })
-	p.requests = slices.DeleteFunc(p.requests, func(request *request) bool {
-		if first := request.calls[0].stream; stream == nil && first != nil && first.Ordered {
-			first.Close(cause)
-		}
-		if !p.completeCalls(request, stream, cause) {
-			return false
-		}
-		p.bufferedBytes -= request.getBufferedBytes()
-		if !request.hasPendingCall() {
-			if request.isInFlight {
-				p.inFlightCount--
-			}
-			return true
-		}
-		if !request.mayBeStored && !request.isInFlight && !request.isResolved {
-			request.removeCompletedCalls()
-		}
-		p.bufferedBytes += request.getBufferedBytes()
-		return false
-	})
+	return failed
 }
 
 // Flush queues done as a completion once stream has no uncompleted append.

@@ -3,14 +3,17 @@ package producer
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func newConnectedProducer() *Producer {
-	p := New(ids.ProducerID{1})
+	p := New(ids.ProducerID{1}, 16<<20)
 	p.Connect(7, 1<<20)
 	return p
 }
@@ -92,7 +95,7 @@ func TestQueuedAppendsShareARequest(t *testing.T) {
 func TestWindowIsBounded(t *testing.T) {
 	p, sentCount := newConnectedProducer(), 0
 	for range 2 * wire.MaxUnresolvedAppends {
-		submitRecord(t, p, new(Stream), wire.AnyOffset, string(make([]byte, coalesceBytes)))
+		submitRecord(t, p, new(Stream), wire.AnyOffset, string(make([]byte, MaxSharedBytes)))
 	}
 	for ; p.HasNext(); sentCount++ {
 		p.Next()
@@ -135,4 +138,65 @@ func BenchmarkPipelinedAppend(b *testing.B) {
 			completions = p.TakeCompletions(completions)
 		}
 	}
+}
+
+func TestDamageInTheBufferNeverGetsAValidChecksum(t *testing.T) {
+	p, canceled := newConnectedProducer(), new(Stream)
+	submitRecord(t, p, canceled, wire.AnyOffset, "x")
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")
+	p.requests[0].payload[3] ^= 1
+	p.Cancel(canceled, context.Canceled)
+	if request, _ := p.Next(); len(request.Payload) != 2 || request.Checksum == request.Payload.ComputeChecksum() {
+		t.Fatalf("payload %q has checksum %#x, expected one record and a mismatch", request.Payload, request.Checksum)
+	}
+}
+
+func TestPipelinesAndSingleAppendsShareRequestsAndTheWindow(t *testing.T) {
+	p, first, second := newConnectedProducer(), &Stream{Ordered: true}, &Stream{Ordered: true}
+	for index := range maxPartialRequests {
+		submitRecord(t, p, first, wire.AnyOffset, "a")
+		submitRecord(t, p, second, wire.AnyOffset, "b")
+		submitRecord(t, p, new(Stream), wire.AnyOffset, "c")
+		if request, _ := p.Next(); string(request.Payload) != "\x01a\x01b\x01c" {
+			t.Fatalf("request %d has payload %q, expected all three appends before any result", index, request.Payload)
+		}
+	}
+}
+
+func TestAdmissionIsInOrderAndTouchesOnlyAdmittedAppends(t *testing.T) {
+	const recordBytes = 1000
+	p := New(ids.ProducerID{1}, 3*recordBytes+500)
+	p.Connect(7, 1<<20)
+	var events []string
+	enqueue := func(name string, byteCount int) *Stream {
+		stream := new(Stream)
+		p.Enqueue(stream, wire.AnyOffset, [][]byte{make([]byte, byteCount)}, nil, func(err error) {
+			events = append(events, fmt.Sprint(name, " ", err == nil))
+		})
+		return stream
+	}
+	expectEvents := func(expected ...string) {
+		t.Helper()
+		if !slices.Equal(events, expected) {
+			t.Fatalf("admissions are %q, expected %q", events, expected)
+		}
+		events = nil
+	}
+	saveRequest := func() {
+		request, _ := p.Next()
+		p.HandleResult(wire.AppendResult{Sequence: request.Sequence})
+	}
+	enqueue("first", recordBytes)
+	enqueue("large", 10*recordBytes)
+	enqueue("small", 1)
+	canceled := enqueue("canceled", 4*recordBytes)
+	enqueue("last", 1)
+	enqueue("oversized", record.MaxRecordBytes+1)
+	expectEvents("first true", "oversized false")
+	saveRequest()
+	expectEvents("large true")
+	saveRequest()
+	expectEvents("small true")
+	p.Cancel(canceled, context.Canceled)
+	expectEvents("canceled false", "last true")
 }

@@ -1,7 +1,6 @@
 package producer
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -11,12 +10,12 @@ import (
 )
 
 const (
-	// coalesceBytes bounds a request that holds several appends. A full window
+	// MaxSharedBytes bounds a request that holds several appends. A full window
 	// of them is what the primary reads ahead on one connection.
-	coalesceBytes = 256 << 10
+	MaxSharedBytes = 256 << 10
 	// callOverheadBytes is the memory of a call, so that empty records count
 	// against a buffer limit too.
-	callOverheadBytes = 32
+	callOverheadBytes = 40
 )
 
 // call is one submitted append inside a request.
@@ -25,18 +24,34 @@ type call struct {
 	done         Callback
 	recordCount  int
 	payloadBytes int
+	// isWithdrawn is true if the call was refused and must leave the payload.
+	isWithdrawn bool
 }
 
 // request is one sequence number and the calls that share it. Its payload may
 // change only while no transmission of it can be stored.
 type request struct {
+	number         uint64
 	sequence       ids.Sequence // Zero until the first transmission.
 	expectedOffset ids.Offset
 	notBefore      ids.Offset
 	payload        record.Payload
-	checksum       record.Checksum // Of payload, extended as each call is copied.
-	calls          []call
-	recordCount    int
+	// checksum is that of payload, computed from the callers' memory and not from the copy.
+	checksum    record.Checksum
+	calls       []call
+	recordCount int
+	// pendingCount is the number of calls that have not completed.
+	pendingCount int
+	// owner is the stream of every call, or nil if there are several streams.
+	owner *Stream
+	// isOrdered is true if a call of an ordered stream has joined.
+	isOrdered bool
+	// isExclusive is true if the request can fail for a reason of its own: it is
+	// conditional, or seems to exceed the record limit.
+	isExclusive bool
+	// isFrozen is true if the payload keeps canceled calls of an ordered stream.
+	isFrozen         bool
+	hasWithdrawnCall bool
 	// isClosed is true if no further call may join.
 	isClosed bool
 	// isInFlight is true while the current connection owes a result.
@@ -52,7 +67,7 @@ type request struct {
 var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 func (r *request) recycle() {
-	if cap(r.payload) > 4*coalesceBytes {
+	if len(r.payload) > MaxSharedBytes {
 		return
 	}
 	clear(r.calls)
@@ -62,38 +77,43 @@ func (r *request) recycle() {
 
 func (r *request) getBufferedBytes() int { return len(r.payload) + len(r.calls)*callOverheadBytes }
 
+func (r *request) isFrozenFor(stream *Stream) bool { return r.number <= stream.lastFrozenRequest }
+
 // canCoalesce reports whether an append may join the request. Appends share
 // the request's outcome, so they must be able to fail only together.
-func (r *request) canCoalesce(stream *Stream, expectedOffset ids.Offset, recordBytes int) bool {
-	if r.isClosed || r.getBufferedBytes()+recordBytes > coalesceBytes {
-		return false
-	}
-	first := r.calls[0].stream
-	if first != stream && (first.Ordered || stream.Ordered) {
+func (r *request) canCoalesce(stream *Stream, expectedOffset ids.Offset, size appendSize) bool {
+	if r.isClosed || r.getBufferedBytes()+size.payloadBytes > MaxSharedBytes {
 		return false
 	}
 	if r.expectedOffset == wire.AnyOffset || expectedOffset == wire.AnyOffset {
 		return r.expectedOffset == expectedOffset
 	}
-	return stream.Ordered && expectedOffset == r.expectedOffset+ids.Offset(r.recordCount)
+	return stream == r.owner && stream.Ordered && expectedOffset == r.expectedOffset+ids.Offset(r.recordCount)
 }
 
-func (r *request) addCall(stream *Stream, done Callback, records [][]byte, recordBytes int) {
-	start := len(r.payload)
-	r.payload = slices.Grow(r.payload, recordBytes+len(records)*binary.MaxVarintLen32)
+func (r *request) addCall(stream *Stream, done Callback, records [][]byte, size appendSize) {
+	r.payload = slices.Grow(r.payload, size.payloadBytes)
 	for _, data := range records {
+		start := len(r.payload)
 		r.payload = r.payload.AppendRecord(data)
+		r.checksum = r.checksum.Extend(r.payload[start : len(r.payload)-len(data)]).Extend(data)
 	}
-	r.checksum = r.checksum.Extend(r.payload[start:])
+	if r.owner != stream {
+		r.owner = nil
+	}
+	r.isOrdered = r.isOrdered || stream.Ordered
 	r.recordCount += len(records)
-	r.calls = append(r.calls, call{stream: stream, done: done, recordCount: len(records), payloadBytes: len(r.payload) - start})
+	r.pendingCount++
+	r.calls = append(r.calls, call{stream: stream, done: done, recordCount: len(records), payloadBytes: size.payloadBytes})
 }
 
-// removeCompletedCalls takes the records of completed calls out of the payload.
-func (r *request) removeCompletedCalls() {
+// removeWithdrawnCalls takes the records of withdrawn calls out of the payload.
+func (r *request) removeWithdrawnCalls() {
+	// A damaged payload must not get a valid checksum, so the difference carries over.
+	damage := r.checksum ^ r.payload.ComputeChecksum()
 	payload, calls, start := r.payload[:0], r.calls[:0], 0
 	for _, call := range r.calls {
-		if call.stream == nil {
+		if call.isWithdrawn {
 			r.recordCount -= call.recordCount
 		} else {
 			payload = append(payload, r.payload[start:start+call.payloadBytes]...)
@@ -102,9 +122,5 @@ func (r *request) removeCompletedCalls() {
 		start += call.payloadBytes
 	}
 	clear(r.calls[len(calls):])
-	r.payload, r.checksum, r.calls = payload, payload.ComputeChecksum(), calls
-}
-
-func (r *request) hasPendingCall() bool {
-	return slices.ContainsFunc(r.calls, func(call call) bool { return call.stream != nil })
+	r.payload, r.checksum, r.calls, r.hasWithdrawnCall = payload, payload.ComputeChecksum()^damage, calls, false
 }

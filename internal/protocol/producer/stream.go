@@ -1,6 +1,9 @@
 package producer
 
-import "cmp"
+import (
+	"cmp"
+	"container/list"
+)
 
 // Stream groups the appends that are canceled together.
 type Stream struct {
@@ -11,7 +14,14 @@ type Stream struct {
 	Err error
 
 	pendingCount int
-	flushes      []Completion
+	// The pending calls are in the requests numbered firstRequest to lastRequest.
+	firstRequest, lastRequest uint64
+	// lastFrozenRequest is the last request from which a cancellation could not
+	// withdraw the stream's calls.
+	lastFrozenRequest uint64
+	// waiting holds the stream's elements of Producer.waiting.
+	waiting []*list.Element
+	flushes []Completion
 	// failure and rejection are the first errors of a queued append and of one
 	// that was never queued.
 	failure, rejection error
@@ -24,11 +34,11 @@ func (s *Stream) GetFailure() error { return cmp.Or(s.failure, s.rejection) }
 // the stream.
 func (s *Stream) Reject(err error) {
 	s.rejection = cmp.Or(s.rejection, err)
-	s.Close(errEarlierFailure)
+	s.close(errEarlierFailure)
 }
 
-// Close refuses later appends with cause. The queued ones continue.
-func (s *Stream) Close(cause error) {
+// close refuses later appends with cause. The queued ones continue.
+func (s *Stream) close(cause error) {
 	if s.Err == nil {
 		s.Err = cause
 	}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/session"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// driver implements session.Driver. Its methods run under the Client's mutex.
+type driver struct{ *Client }
+
+func (driver) ReadClock() time.Time { return time.Now() }
+
+func (d driver) SetTimer(deadline time.Time) {
+	if d.timer != nil {
+		d.timer.Reset(time.Until(deadline))
+		return
+	}
+	d.timer = time.AfterFunc(time.Until(deadline), func() {
+		d.mutex.Lock()
+		defer d.unlock()
+		d.session.HandleTimer()
+	})
+}
+
+func (d driver) OpenLink(link *session.Link) {
+	ctx, cancel := context.WithCancel(context.Background())
+	opened := &connection{client: d.Client, link: link, close: cancel}
+	link.Connection = opened
+	go opened.run(ctx)
+}
+
+func (driver) SendMessage(link *session.Link, message wire.Message) {
+	getConnection(link).queueMessage(message)
+}
+
+func (driver) CloseLink(link *session.Link, lastMessage wire.Message) {
+	if lastMessage == nil {
+		getConnection(link).close()
+	} else {
+		getConnection(link).closeAfter(lastMessage)
+	}
+}
+
+func (d driver) ReportConnect(node string) {
+	if hook := d.cluster.options.Hooks.OnConnect; hook != nil {
+		d.hookCalls = append(d.hookCalls, func() { hook(node) })
+	}
+}
+
+func (d driver) ReportLinkError(node string, err error) {
+	if hook := d.cluster.options.Hooks.OnConnectionError; hook != nil {
+		d.hookCalls = append(d.hookCalls, func() { hook(node, err) })
+	}
+}
+
+func (d driver) ReportRetry(cause error, delay time.Duration) {
+	if hook := d.cluster.options.Hooks.OnRetry; hook != nil {
+		d.hookCalls = append(d.hookCalls, func() { hook(cause, delay) })
+	}
+}
+
+func (d driver) ReportUploadProgress() {
+	if hook := d.cluster.options.Hooks.OnUploadProgress; hook != nil {
+		d.hookCalls = append(d.hookCalls, hook)
+	}
+}

@@ -1,0 +1,109 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// Cluster is what several Sessions share: the newest location, and the limits
+// on links. It is safe for concurrent use.
+type Cluster struct {
+	// ExtraLinkLimit bounds the links beyond OwnLinkCount for each Session.
+	ExtraLinkLimit int64
+
+	seeds []wire.Endpoint
+	// view is read without a lock; mutex serializes its replacement.
+	view  atomic.Pointer[View]
+	mutex sync.Mutex
+	// spareCount is the number of Sessions that may hold a spare link.
+	spareCount     atomic.Int64
+	extraLinkCount atomic.Int64
+}
+
+// View is the newest location that any node has reported. It is immutable.
+type View struct {
+	wire.Location
+	// Candidates holds every known node, in the order in which each is likely
+	// to lead: the primary, its successors, the other members, the seeds.
+	Candidates []wire.Endpoint
+	// termTime is when the term was first reported.
+	termTime time.Time
+}
+
+// NewCluster returns a Cluster that knows only seeds, which must not be empty.
+func NewCluster(seeds []wire.Endpoint) *Cluster {
+	c := &Cluster{seeds: seeds, ExtraLinkLimit: maxExtraLinks}
+	c.view.Store(&View{Candidates: seeds})
+	return c
+}
+
+// GetView returns the newest view.
+func (c *Cluster) GetView() *View { return c.view.Load() }
+
+// CountExtraLinks returns the number of links that count against ExtraLinkLimit.
+func (c *Cluster) CountExtraLinks() int64 { return c.extraLinkCount.Load() }
+
+// learnLocation adopts location if it is from a newer epoch.
+func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
+	if location.Epoch <= c.view.Load().Epoch || len(location.Members) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.view.Load()
+	if location.Epoch <= previous.Epoch {
+		return
+	}
+	next := &View{Location: *location, termTime: previous.termTime}
+	if next.Term != previous.Term {
+		next.termTime = now
+	}
+	add := func(endpoint wire.Endpoint) {
+		if _, isKnown := next.FindEndpoint(endpoint.Name); !isKnown {
+			next.Candidates = append(next.Candidates, endpoint)
+		}
+	}
+	add(location.Members[0].Endpoint)
+	for _, member := range location.Members {
+		if member.Name == location.SwitchoverTarget {
+			add(member.Endpoint)
+		}
+	}
+	for _, member := range location.Members {
+		add(member.Endpoint)
+	}
+	for _, seed := range c.seeds {
+		add(seed)
+	}
+	c.view.Store(next)
+}
+
+// FindEndpoint returns the candidate with that name.
+func (v *View) FindEndpoint(name string) (wire.Endpoint, bool) {
+	index := v.getRank(name)
+	if index == len(v.Candidates) {
+		return wire.Endpoint{}, false
+	}
+	return v.Candidates[index], true
+}
+
+// HasPrimary reports whether the view names that node as the primary.
+func (v *View) HasPrimary(name string) bool { return len(v.Members) > 0 && v.Members[0].Name == name }
+
+func (v *View) getFailureTimeout() time.Duration {
+	return cmp.Or(v.FailureTimeout, topology.NewPolicy(topology.HistoryWindow{}).FailureTimeout)
+}
+
+// getRank returns the index of a node in Candidates, or their count.
+func (v *View) getRank(name string) int {
+	if index := slices.IndexFunc(v.Candidates, func(candidate wire.Endpoint) bool { return candidate.Name == name }); index >= 0 {
+		return index
+	}
+	return len(v.Candidates)
+}

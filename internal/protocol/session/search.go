@@ -1,0 +1,154 @@
+package session
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	// firstContactDelay is how long a seed may stay silent before the next one
+	// is dialed too.
+	firstContactDelay = 250 * time.Millisecond
+	// switchoverSpread spreads the handshakes of a switchover's clients over
+	// most of the second until the primary hands over.
+	switchoverSpread = 800 * time.Millisecond
+	// maxWatchers bounds the nodes at which a Session waits for the next term.
+	maxWatchers = 3
+
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = time.Second
+)
+
+// search is a Session's state for finding the primary and its successor.
+//
+// A primary that makes no progress is never abandoned on suspicion, since a
+// slow disk looks the same as a frozen process. The Session instead waits for
+// the next term on a second link, a watcher.
+type search struct {
+	// failures holds the nodes whose last link failed.
+	failures map[string]failure
+	// progressTime is when demand began, or the primary last resolved a request.
+	progressTime time.Time
+	// awaitsProgress is true if no request was resolved since demand began.
+	awaitsProgress bool
+	// switchoverTime is when to connect to the switchover target, or zero.
+	switchoverTime time.Time
+	// lastSearchTime is when the Session last needed a watcher.
+	lastSearchTime time.Time
+	silenceTimeout time.Duration
+	lastErr        error
+}
+
+type failure struct {
+	err         error
+	isRejection bool
+	redialDelay time.Duration
+	redialTime  time.Time
+}
+
+// getStallTimeout returns how long the primary may make no progress before the
+// Session opens a watcher: between 1/4 and 3/4 of the failure timeout.
+func (s *Session) getStallTimeout(view *View) time.Duration {
+	if len(view.Members) == 0 {
+		return firstContactDelay
+	}
+	return s.addJitter(view.getFailureTimeout() / 2)
+}
+
+func (s *Session) recordFailure(name string, now time.Time, err error, isRejection bool) {
+	if s.search.failures == nil {
+		s.search.failures = make(map[string]failure)
+	}
+	delay := min(max(2*s.search.failures[name].redialDelay, minRedialDelay), maxRedialDelay)
+	s.search.failures[name] = failure{err: err, isRejection: isRejection, redialDelay: delay, redialTime: now.Add(s.addJitter(delay))}
+	s.search.lastErr = err
+}
+
+func (s *search) recordProgress(now time.Time) { s.progressTime, s.awaitsProgress = now, false }
+
+// getWatcherCount returns the number of nodes at which to wait for a new term.
+// It grows while the stall lasts, since a watcher may itself be cut off.
+func (s *Session) getWatcherCount(now time.Time, view *View) int {
+	search := &s.search
+	if s.hasDemand() && (s.active == nil || s.hasPassed(now, search.progressTime.Add(s.getStallTimeout(view)))) {
+		period := 2 * view.getFailureTimeout()
+		s.armTimer(now.Add(period))
+		return min(1+int(now.Sub(search.progressTime)/period), maxWatchers)
+	}
+	if s.active == nil || view.SwitchoverTarget == "" {
+		search.switchoverTime = time.Time{}
+		return 0
+	}
+	if search.switchoverTime.IsZero() {
+		search.switchoverTime = now.Add(s.getJitterShare(switchoverSpread))
+	}
+	if s.hasPassed(now, search.switchoverTime) {
+		return 1
+	}
+	return 0
+}
+
+// extendSearch goes through the candidates until watcherCount of them, besides
+// the primary, are answering. It dials one at a time, and passes over a silent
+// one without abandoning it, so that an overloaded node's work is not wasted.
+func (s *Session) extendSearch(now time.Time, view *View, watcherCount int) {
+	// When a new term is known, a watcher at its primary is about to report it.
+	// Any other work now, by thousands of Sessions, would delay that report.
+	if appointee := s.findLink(view.Candidates[0].Name); appointee != nil && appointee != s.active && appointee.term < view.Term {
+		s.requestNextTerm(appointee, now)
+		if !s.hasPassed(now, view.termTime.Add(s.getStallTimeout(view))) {
+			return
+		}
+	}
+	for _, l := range s.links {
+		if l != s.active {
+			s.requestNextTerm(l, now)
+		}
+	}
+	for _, candidate := range view.Candidates {
+		existing := s.findLink(candidate.Name)
+		switch {
+		case existing == nil:
+			if !s.hasPassed(now, s.search.failures[candidate.Name].redialTime) {
+				continue
+			}
+			if s.openLink(candidate, now, view) {
+				s.armTimer(now.Add(s.getStallTimeout(view)))
+				return
+			}
+			s.armTimer(now.Add(linkRetryDelay))
+		case existing == s.active:
+		case !existing.hasAnswered:
+			if !s.hasPassed(now, existing.locateTime.Add(s.getStallTimeout(view))) {
+				return
+			}
+		case s.hasPassed(now, existing.locateTime.Add(wire.MaxLocateWait+s.getStallTimeout(view))):
+			// The watcher has fallen silent too.
+		case !view.HasPrimary(candidate.Name):
+			if watcherCount--; watcherCount == 0 {
+				return
+			}
+		}
+	}
+}
+
+// checkRejection fails all waiting calls if no node is left to ask and one of
+// them rejected the Session's certificate, cluster or protocol.
+func (s *Session) checkRejection() {
+	var rejection error
+	for _, candidate := range s.cluster.GetView().Candidates {
+		failed, hasFailed := s.search.failures[candidate.Name]
+		if !hasFailed {
+			return
+		}
+		if failed.isRejection {
+			rejection = failed.err
+		}
+	}
+	if rejection != nil {
+		s.search.lastErr, s.search.failures = rejection, nil
+		s.Producer.Cancel(nil, rejection)
+		s.queries.failAll(rejection)
+	}
+}
