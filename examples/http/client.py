@@ -8,6 +8,7 @@ Appends are stored once, and a follower sees each record once, through any failo
 """
 
 import base64
+import hashlib
 import http.client
 import json
 import ssl
@@ -124,7 +125,9 @@ class Client:
         self._connection = self._create_connection()
 
     def _post(self, path: str, body: bytes) -> dict[str, Any]:
-        self._connection.request("POST", path, body, {"Content-Type": "application/vnd.epochlog.records"})
+        digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
+        headers = {"Content-Type": "application/vnd.epochlog.records", "Content-Digest": f"sha-256=:{digest}:"}
+        self._connection.request("POST", path, body, headers)
         reply: dict[str, Any] = json.load(self._connection.getresponse())
         return reply
 

@@ -1,5 +1,5 @@
 #!/bin/sh
-# A tour of the HTTP API with curl and jq. Beside a development cluster, run:
+# A tour of the HTTP API with curl, jq and openssl. Beside a development cluster, run:
 #   sh tour.sh .epochlog/admin/tls "$(epochlog status --json | jq -r '.members[0].address')"
 set -eu
 tls_directory=$1
@@ -15,8 +15,10 @@ status=$(call_api "https://$any_address/v1/status")
 primary=https://$(printf %s "$status" | jq -er '.members[] | select(.role == "primary") | .address')
 witness=https://$(printf %s "$status" | jq -er '[.witnesses[] | select(.voting)][0].address')
 
-echo "# Append one record. The body is stored as it is."
-first_offset=$(call_api "$primary/v1/records" -H 'Content-Type: application/octet-stream' --data-binary 'admit 17' | jq -e .offset)
+echo "# Append one record. The body is stored as it is, and only if it matches its digest."
+digest=$(printf %s 'admit 17' | openssl dgst -sha256 -binary | base64)
+first_offset=$(call_api "$primary/v1/records" -H 'Content-Type: application/octet-stream' \
+    -H "Content-Digest: sha-256=:$digest:" --data-binary 'admit 17' | jq -e .offset)
 echo "saved at offset $first_offset"
 
 echo "# Append an atomic batch, only if nobody else has appended since."

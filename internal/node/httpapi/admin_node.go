@@ -75,7 +75,10 @@ func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Req
 
 // handleListSegments describes only saved log: an unsaved tail may rightly differ
 // between replicas, and may be truncated.
-func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, _ *http.Request) error {
+func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *http.Request) error {
+	if query := newQuery(request); query.err != nil {
+		return query.err
+	}
 	a.pacer.observeLog() // The first digest then knows whether the log has grown since.
 	status := a.node.GetStatus()
 	list := admin.SegmentList{End: status.Report.Saved}

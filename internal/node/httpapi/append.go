@@ -32,11 +32,14 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	body, release, err := a.bodies.readBody(writer, request, format.copyCount)
+	body, release, err := a.bodies.readBody(request, format.copyCount)
 	if err != nil {
 		return err
 	}
 	defer release()
+	if err := verifyDigest(writer, request, body); err != nil {
+		return err
+	}
 	var recordCount int
 	if message.Payload, recordCount, err = format.decode(body); err != nil {
 		return err

@@ -149,7 +149,7 @@ func TestAppendTimeoutIsUnknown(t *testing.T) {
 func TestChunkedBody(t *testing.T) {
 	node := &fakeNode{}
 	server := startFixture(t, node)
-	for index, size := range []int{1, 64 << 10, 64<<10 + 1, maxSmallBodyBytes, maxSmallBodyBytes + 1} {
+	for index, size := range []int{1, 16 << 10, 16<<10 + 1, 128 << 10, 128<<10 + 1, 1 << 20, 1<<20 + 1} {
 		content := strings.Repeat("abcdefg", size/7+1)[:size]
 		hidesLength := io.MultiReader(strings.NewReader(content))
 		response := sendRequest(t, server.client, http.MethodPost, "https://"+server.address+"/v1/records", mediaTypeRecord, hidesLength)
@@ -223,7 +223,7 @@ func TestRefusalReachesClientThatSendsFirst(t *testing.T) {
 func TestStalledBodyTimesOutAndClosesConnection(t *testing.T) {
 	t.Parallel()
 	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+"Content-Length: 10\r\n\r\n12345")
-	require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*baseTransferTimeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*progressTimeout)))
 	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 400") {
 		t.Fatalf("response is %q (%v), expected status 400 and the end of the connection", response, err)
 	}

@@ -15,53 +15,56 @@ import (
 const (
 	// maxAppendBodyBytes holds the largest payload in base64.
 	maxAppendBodyBytes = 45 << 20
-	maxSmallBodyBytes  = 1 << 20
-
-	smallBudgetBytes = 48 << 20
-	// largeBudgetBytes holds the largest body in its most expensive format.
-	largeBudgetBytes = 3 * (maxAppendBodyBytes + 1)
 	// maxBudgetWait is how long a request waits for memory before its refusal.
 	maxBudgetWait = 2 * time.Second
 )
 
 // bodyBudget bounds the memory of all append bodies together. A request
 // reserves its memory before it reads a byte, so waiting requests cost none.
-// Small bodies have a budget of their own, so that they never queue behind a
-// large one.
-type bodyBudget struct {
-	small, large *semaphore.Weighted
+// Each size class has a budget of its own, in increasing order, so that a body
+// never waits for a much larger one, however slowly that one arrives.
+type bodyBudget []sizeClass
+
+type sizeClass struct {
+	maxBodyBytes int64
+	memory       *semaphore.Weighted
 }
 
-func newBodyBudget() *bodyBudget {
-	return &bodyBudget{small: semaphore.NewWeighted(smallBudgetBytes), large: semaphore.NewWeighted(largeBudgetBytes)}
+func newBodyBudget() bodyBudget {
+	return bodyBudget{
+		{16 << 10, semaphore.NewWeighted(24 << 20)},
+		{128 << 10, semaphore.NewWeighted(24 << 20)},
+		{1 << 20, semaphore.NewWeighted(48 << 20)},
+		// The largest body in its most expensive format.
+		{maxAppendBodyBytes, semaphore.NewWeighted(3 * (maxAppendBodyBytes + 1))},
+	}
 }
 
 // readBody reads the request body under a reservation of copyCount times its
 // size. Unless it fails, the caller must call release.
-func (b *bodyBudget) readBody(writer http.ResponseWriter, request *http.Request, copyCount int64) (body []byte, release func(), err error) {
+func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body []byte, release func(), err error) {
 	tooLarge := func() error {
 		return wire.NewError(wire.CodeTooLarge, "request body exceeds the limit of %d bytes", maxAppendBodyBytes)
 	}
 	if request.ContentLength > maxAppendBodyBytes {
 		return nil, nil, tooLarge()
 	}
-	// A chunked body has no known size. It moves through growing limits, and
-	// one byte beyond a limit shows that it does not fit.
-	limits := []int64{request.ContentLength}
-	if request.ContentLength < 0 {
-		limits = []int64{64 << 10, maxSmallBodyBytes, maxAppendBodyBytes}
-	}
 	release = func() {}
-	for _, limit := range limits {
-		releaseNext, err := b.reserve(request.Context(), limit, copyCount)
+	for _, class := range b {
+		// A chunked body has no known size. It moves through the classes, and
+		// one byte beyond a limit shows that it does not fit.
+		limit := request.ContentLength
+		if limit < 0 {
+			limit = class.maxBodyBytes
+		} else if limit > class.maxBodyBytes {
+			continue
+		}
+		releaseNext, err := class.reserve(request.Context(), limit, copyCount)
 		release()
 		if err != nil {
 			return nil, nil, err
 		}
 		release = releaseNext
-		if limit > 0 {
-			setReadDeadline(writer, limit)
-		}
 		body, err = fillBuffer(append(make([]byte, 0, limit+1), body...), request.Body)
 		if errors.Is(err, io.EOF) {
 			return body, release, nil
@@ -75,11 +78,8 @@ func (b *bodyBudget) readBody(writer http.ResponseWriter, request *http.Request,
 	return nil, nil, tooLarge()
 }
 
-func (b *bodyBudget) reserve(ctx context.Context, bodyBytes, copyCount int64) (release func(), err error) {
-	budget, weight := b.small, (bodyBytes+1)*copyCount
-	if bodyBytes > maxSmallBodyBytes {
-		budget = b.large
-	}
+func (c sizeClass) reserve(ctx context.Context, bodyBytes, copyCount int64) (release func(), err error) {
+	budget, weight := c.memory, (bodyBytes+1)*copyCount
 	if !budget.TryAcquire(weight) {
 		ctx, cancel := context.WithTimeout(ctx, maxBudgetWait)
 		defer cancel()

@@ -20,7 +20,7 @@ func listCommonRoutes(probes []probe, gatherer prometheus.Gatherer) []route {
 	scrape := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
 	routes := []route{
 		{http.MethodGet, "/metrics", pki.RoleMonitor, func(writer http.ResponseWriter, request *http.Request) error {
-			setWriteDeadline(writer, 0)
+			renewWriteDeadline(writer)
 			scrape.ServeHTTP(writer, request)
 			return nil
 		}},

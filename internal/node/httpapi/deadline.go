@@ -1,29 +1,60 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"time"
 )
 
-// A transfer holds memory from a shared budget, so it has one deadline as a
-// whole. A deadline that every byte renewed would let a slow client keep that
-// memory for hours.
+// A transfer may take any time, as long as it moves progressBytes within each progressTimeout.
 const (
-	baseTransferTimeout       = 10 * time.Second
-	minTransferBytesPerSecond = 1 << 20
+	progressTimeout = 10 * time.Second
+	progressBytes   = 16 << 10
 )
-
-func computeDeadline(byteCount int64) time.Time {
-	return time.Now().Add(baseTransferTimeout + time.Duration(byteCount)*time.Second/minTransferBytesPerSecond)
-}
 
 // Setting a deadline fails only on a closed connection, which the next read or
 // write reports.
 
-func setReadDeadline(writer http.ResponseWriter, byteCount int64) {
-	_ = http.NewResponseController(writer).SetReadDeadline(computeDeadline(byteCount))
+func renewReadDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(progressTimeout))
 }
 
-func setWriteDeadline(writer http.ResponseWriter, byteCount int64) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(computeDeadline(byteCount))
+func renewWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(progressTimeout))
+}
+
+// progressBody is a request body that renews the read deadline as it progresses.
+type progressBody struct {
+	io.Closer
+	writer http.ResponseWriter
+	// original keeps its body, whose type net/http inspects, and receives the trailer.
+	original, request *http.Request
+	// dueBytes must arrive before the next renewal.
+	dueBytes int
+	err      error
+}
+
+// watchBodyProgress returns request with a progressBody.
+func watchBodyProgress(writer http.ResponseWriter, request *http.Request) *http.Request {
+	// This also covers a body that no handler reads, which net/http drains. It clears the
+	// deadline at the end of the body.
+	renewReadDeadline(writer)
+	watched := new(*request)
+	watched.Body = &progressBody{Closer: request.Body, writer: writer, original: request, request: watched}
+	return watched
+}
+
+func (b *progressBody) Read(buffer []byte) (byteCount int, _ error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.dueBytes <= 0 {
+		b.dueBytes = progressBytes
+		renewReadDeadline(b.writer)
+	}
+	// A read of a chunked body does not return before it has filled the buffer or the chunk.
+	byteCount, b.err = b.original.Body.Read(buffer[:min(len(buffer), b.dueBytes)])
+	b.dueBytes -= byteCount
+	b.request.Trailer = b.original.Trailer
+	return byteCount, b.err
 }

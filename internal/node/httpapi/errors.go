@@ -92,7 +92,7 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 
 	// Many clients read the response only after they have sent the whole body.
 	// Closing early would turn their refusal into an unknown outcome, so the
-	// rest is discarded, until the request's read deadline.
+	// rest is discarded, as long as it progresses.
 	_ = controller.Flush()
 	if _, err := io.Copy(io.Discard, request.Body); err != nil {
 		panic(http.ErrAbortHandler) // The rest of the body must not be parsed as a request.

@@ -130,7 +130,7 @@ func ServeHealth(ctx context.Context, listener net.Listener, handler http.Handle
 		Handler:           handler,
 		ReadHeaderTimeout: healthReadTimeout,
 		ReadTimeout:       healthReadTimeout,
-		WriteTimeout:      baseTransferTimeout,
+		WriteTimeout:      progressTimeout,
 		MaxHeaderBytes:    maxHealthHeaderBytes,
 	}
 	server.SetKeepAlivesEnabled(false)

@@ -5,7 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -33,22 +38,32 @@ func writeJSONStatus(writer http.ResponseWriter, status int, value any) error {
 // writeBody sends a whole response. A failure to write cannot be reported to
 // the client, and net/http closes the connection after one.
 func writeBody(writer http.ResponseWriter, status int, mediaType string, body []byte) {
-	setWriteDeadline(writer, int64(len(body)))
+	renewWriteDeadline(writer)
 	writer.Header().Set("Content-Type", mediaType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(status)
-	_, _ = writer.Write(body)
+	for piece := range slices.Chunk(body, progressBytes) {
+		_, _ = writer.Write(piece)
+		renewWriteDeadline(writer)
+	}
 }
 
-// readJSON decodes the request body into value, and refuses unknown fields.
+// strictJSON refuses what encoding/json would ignore, override or replace, since a caller
+// that sent it may have meant something else.
+var strictJSON = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false),
+	jsonv2.RejectUnknownMembers(true), jsonv2.MatchCaseInsensitiveNames(false), jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false))
+
+// readJSON decodes the request body into value.
 func readJSON(writer http.ResponseWriter, request *http.Request, value any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxJSONBodyBytes))
+	if err != nil {
 		return convertBodyError(err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return wire.NewError(wire.CodeMalformed, "request body has data after its JSON value")
+	if err := verifyDigest(writer, request, body); err != nil {
+		return err
+	}
+	if err := jsonv2.Unmarshal(body, value, strictJSON); err != nil {
+		return convertBodyError(err)
 	}
 	return nil
 }

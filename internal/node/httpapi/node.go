@@ -31,7 +31,7 @@ type Node interface {
 
 type nodeAPI struct {
 	node   Node
-	bodies *bodyBudget
+	bodies bodyBudget
 }
 
 // NewNodeHandler returns the handler of a data node's TLS port.
@@ -53,6 +53,9 @@ func listNodeRoutes(node Node, process *config.Process) []route {
 }
 
 func (a *nodeAPI) handleGetBounds(writer http.ResponseWriter, request *http.Request) error {
+	if query := newQuery(request); query.err != nil {
+		return query.err
+	}
 	bounds, err := a.getBounds(request.Context(), defaultTimeout)
 	if err != nil {
 		return err

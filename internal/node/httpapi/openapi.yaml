@@ -9,7 +9,7 @@ info:
     reader, and reader includes monitor. `any` also admits nodes and witnesses.
     `x-served-by` lists the kinds of process that have the route.
 
-    Responses may gain fields. Unknown query parameters and unknown fields of a request are refused.
+    Responses may gain fields. Unknown or repeated query parameters and fields of a request are refused.
 servers:
   - url: https://{address}
     variables:
@@ -62,6 +62,7 @@ paths:
           in: query
           schema: {type: string, default: 10s}
           description: How long to wait for the append to be saved. At most 1m.
+        - $ref: "#/components/parameters/ContentDigest"
       requestBody:
         required: true
         content:
@@ -202,6 +203,7 @@ paths:
       tags: [administration]
       x-role: admin
       x-served-by: [witness]
+      parameters: [{$ref: "#/components/parameters/ContentDigest"}]
       requestBody:
         required: true
         content:
@@ -397,6 +399,13 @@ paths:
 
 components:
   parameters:
+    ContentDigest:
+      name: Content-Digest
+      in: header
+      schema: {type: string, example: "sha-256=:X48E9qOokqqrvdts8nOJRJN3OWDUoyWxBf7kbu9DBPE=:"}
+      description: |
+        The sha-256, sha-512 or crc32c of the body (RFC 9530), in the header or the trailer.
+        A body that does not match is refused with the code checksum_mismatch.
     MinOffset:
       name: min_offset
       in: query

@@ -83,7 +83,7 @@ func TestOpenAPIMatchesDataParameters(t *testing.T) {
 		var documented []string
 		for _, parameter := range document.Paths[path][strings.ToLower(method)].Parameters {
 			name := cmp.Or(parameter.Name, document.Components.Parameters[strings.TrimPrefix(parameter.Reference, "#/components/parameters/")].Name)
-			if !strings.Contains(path, "{"+name+"}") {
+			if !strings.Contains(path, "{"+name+"}") && name != digestField {
 				documented = append(documented, name)
 			}
 		}

@@ -43,6 +43,9 @@ func parseProducerToken(text string) (producerToken, error) {
 // handleCreateProducer stores nothing: the primary first learns of a producer
 // from its first append.
 func (a *nodeAPI) handleCreateProducer(writer http.ResponseWriter, request *http.Request) error {
+	if query := newQuery(request); query.err != nil {
+		return query.err
+	}
 	bounds, err := a.getBounds(request.Context(), defaultTimeout)
 	if err != nil {
 		return err

@@ -126,6 +126,9 @@ func getOptionalOffset(parameters *query, name string) *ids.Offset {
 // visitRecords calls visit for each record in [data.From, data.To).
 func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte) error) error {
 	for batch, err := range record.Batches(data.Batches) {
+		if err == nil {
+			err = batch.Verify() // An HTTP reader gets no checksum with which to do so.
+		}
 		if err != nil {
 			return err
 		}

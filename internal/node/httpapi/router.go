@@ -50,9 +50,7 @@ func newRouter(routes []route) http.Handler {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		if request.ContentLength != 0 {
-			// This also covers a body that no handler reads, which net/http
-			// drains. It clears the deadline at the end of the body.
-			setReadDeadline(writer, 0)
+			request = watchBodyProgress(writer, request)
 		}
 		// ServeMux would redirect a path such as //v1/records, and curl --fail
 		// takes a redirect for a success.
@@ -85,6 +83,12 @@ func dispatchRequest(candidates []route, writer http.ResponseWriter, request *ht
 	if selected.role != roleAny && !identity.Role.Permits(selected.role) {
 		return wire.NewError(wire.CodeForbidden, "%s %s requires role %s, but certificate %q has role %s",
 			selected.method, selected.path, selected.role, identity.Name, identity.Role)
+	}
+	// Every other header that the API reads is a list, or is checked by net/http.
+	for _, name := range []string{"Content-Type", "Content-Encoding"} {
+		if values := request.Header[name]; len(values) > 1 {
+			return wire.NewError(wire.CodeMalformed, "header %s is repeated: %.100q", name, values)
+		}
 	}
 	return selected.handle(writer, request)
 }

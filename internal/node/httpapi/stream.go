@@ -44,7 +44,7 @@ type responseSender struct{ writer http.ResponseWriter }
 
 // Send renews the deadline, because a slow reader holds no memory that another needs.
 func (r responseSender) Send(piece []byte) error {
-	setWriteDeadline(r.writer, 0)
+	renewWriteDeadline(r.writer)
 	if _, err := r.writer.Write(piece); err != nil {
 		return err
 	}
