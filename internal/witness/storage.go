@@ -5,41 +5,35 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// A witness stores one file, a sequence of records:
+// A witness stores one file, a sequence of envelopes. The first holds fileMagic
+// and the version (4 bytes), the second an image, and each later one an
+// increment, as protocol buffers. A snapshot replaces the file atomically.
 //
-//	record = checksum (4) | length (4) | payload (length)
-//
-// Integers are little-endian, and the CRC32C covers the length and the payload.
-// The first payload is fileMagic and the version (4). The second is an image,
-// and each later one an increment, as protocol buffers. A snapshot replaces the
-// file atomically.
+// Before each sync, an envelope of zeros fills the last block. So no write touches
+// a block with durable records, which a crash during that write could destroy.
 //
 // Reading stops at the first invalid record. Damage therefore looks like an
 // older disk, which the restart rule already assumes that every disk may be.
 const (
 	// FormatVersion is the version of the witness's file.
-	FormatVersion = 1
+	FormatVersion = 2
 
-	fileMagic        = "epochlog witness"
-	logFileName      = "raft.log"
-	lockFileName     = "lock"
-	recordHeaderSize = 8
+	fileMagic    = "epochlog witness"
+	logFileName  = "raft.log"
+	lockFileName = "lock"
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errNoImage = errors.New("the file has no intact snapshot")
-)
+var errNoImage = errors.New("the file has no intact snapshot")
 
 // Bootstrap writes the data directory of one of a new cluster's witnesses.
 // Nothing else creates a cluster: a witness with an empty directory only joins.
@@ -67,6 +61,7 @@ type storage struct {
 	lock       io.Closer
 	file       vfs.File
 	size       int64
+	blockSize  int64
 }
 
 func openStorage(fileSystem vfs.FS, directory string) (*storage, error) {
@@ -77,12 +72,16 @@ func openStorage(fileSystem vfs.FS, directory string) (*storage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 	}
-	return &storage{fileSystem: fileSystem, path: filepath.Join(directory, logFileName), lock: lock}, nil
+	blockSize, err := fileSystem.GetBlockSize(filepath.Join(directory, lockFileName))
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &storage{fileSystem: fileSystem, path: filepath.Join(directory, logFileName), lock: lock, blockSize: blockSize}, nil
 }
 
 // loadReplica returns nil if the directory holds no usable state.
 func (s *storage) loadReplica(logger *slog.Logger) (*replica, error) {
-	data, err := vfs.ReadFile(s.fileSystem, s.path)
+	data, err := vfs.SalvageFile(s.fileSystem, s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -107,8 +106,11 @@ func (s *storage) loadReplica(logger *slog.Logger) (*replica, error) {
 
 // replaceImage durably replaces the whole file.
 func (s *storage) replaceImage(whole *image) (err error) {
-	data := appendRecord(nil, binary.LittleEndian.AppendUint32([]byte(fileMagic), FormatVersion))
-	data = appendRecord(data, encodeProto(whole))
+	if err := s.checkAttached(); err != nil {
+		return err
+	}
+	data := appendRecord(encodeHeader(FormatVersion), encodeProto(whole))
+	data = append(data, s.encodePadding(int64(len(data)))...)
 	if err := errors.Join(s.closeFile(), vfs.WriteFileAtomic(s.fileSystem, s.path, data)); err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
@@ -118,12 +120,37 @@ func (s *storage) replaceImage(whole *image) (err error) {
 }
 
 func (s *storage) appendIncrement(increment *image) error {
-	written, err := s.file.WriteAt(appendRecord(nil, encodeProto(increment)), s.size)
+	return s.appendBytes(appendRecord(nil, encodeProto(increment)))
+}
+
+func (s *storage) appendBytes(data []byte) error {
+	written, err := s.file.WriteAt(data, s.size)
 	s.size += int64(written)
 	return err
 }
 
-func (s *storage) flush() error { return s.file.Sync() }
+// encodePadding returns a record that extends a file of size bytes to a block boundary.
+func (s *storage) encodePadding(size int64) []byte {
+	return appendRecord(nil, make([]byte, (s.blockSize-(size+envelope.HeaderSize)%s.blockSize)%s.blockSize))
+}
+
+func (s *storage) flush() error {
+	if err := s.appendBytes(s.encodePadding(s.size)); err != nil {
+		return err
+	}
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	return s.checkAttached()
+}
+
+// checkAttached returns vfs.ErrDetached if a restart would not find the open file.
+func (s *storage) checkAttached() error {
+	if s.file == nil {
+		return nil
+	}
+	return s.file.CheckPath(s.path)
+}
 
 func (s *storage) closeFile() error {
 	file := s.file
@@ -135,47 +162,56 @@ func (s *storage) closeFile() error {
 
 func (s *storage) close() error { return errors.Join(s.closeFile(), s.lock.Close()) }
 
-func appendRecord(buffer, payload []byte) []byte {
-	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, 0, 0, 0, 0), uint32(len(payload)))
-	buffer = append(buffer, payload...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+4:], castagnoli))
-	return buffer
+// encodeHeader has the framing of version 1, so that every build can read the
+// version, and refuses a later one instead of taking the file for damaged.
+func encodeHeader(version uint32) []byte {
+	return envelope.SealUnversioned(binary.LittleEndian.AppendUint32([]byte(fileMagic), version))
 }
 
-// splitRecords returns the payloads of the valid records at the start of data,
-// and the number of bytes after them.
-func splitRecords(data []byte) (payloads [][]byte, ignoredBytes int) {
-	for len(data) >= recordHeaderSize {
-		end := recordHeaderSize + int64(binary.LittleEndian.Uint32(data[4:]))
-		if end > int64(len(data)) || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:end], castagnoli) {
-			break
-		}
-		payloads, data = append(payloads, data[recordHeaderSize:end]), data[end:]
+func appendRecord(buffer, payload []byte) []byte {
+	return envelope.Append(buffer, FormatVersion, payload)
+}
+
+// splitRecords returns the payloads of the valid records after the header,
+// without the padding, and the number of bytes after them.
+func splitRecords(data []byte) (payloads [][]byte, ignoredBytes int, err error) {
+	header, err := envelope.ParseUnversioned(data)
+	if err != nil {
+		return nil, 0, errNoImage
 	}
-	return payloads, len(data)
+	versionBytes, hasMagic := bytes.CutPrefix(header, []byte(fileMagic))
+	if !hasMagic || len(versionBytes) != 4 {
+		return nil, 0, errors.New("not a witness file")
+	}
+	parse, headerSize := func(data []byte) ([]byte, error) { return envelope.Parse(data, FormatVersion) }, envelope.HeaderSize
+	if version := binary.LittleEndian.Uint32(versionBytes); version == 1 {
+		parse, headerSize = envelope.ParseUnversioned, envelope.UnversionedHeaderSize
+	} else if version != FormatVersion {
+		return nil, 0, fmt.Errorf("format version is %d, but this build reads up to version %d", version, FormatVersion)
+	}
+	data = data[envelope.UnversionedHeaderSize+len(header):]
+	for payload, err := parse(data); err == nil; payload, err = parse(data) {
+		if len(payload) > 0 && payload[0] != 0 { // No protocol buffer starts with a zero byte.
+			payloads = append(payloads, payload)
+		}
+		data = data[headerSize+len(payload):]
+	}
+	return payloads, len(data), nil
 }
 
 // parseFile merges the records of a file into one image.
 func parseFile(data []byte) (merged *image, ignoredBytes int, err error) {
-	payloads, ignoredBytes := splitRecords(data)
+	payloads, ignoredBytes, err := splitRecords(data)
+	if err != nil {
+		return nil, 0, err
+	}
 	if len(payloads) == 0 {
 		return nil, 0, errNoImage
 	}
-	versionBytes, hasMagic := bytes.CutPrefix(payloads[0], []byte(fileMagic))
-	if !hasMagic || len(versionBytes) != 4 {
-		return nil, 0, errors.New("not a witness file")
-	}
-	if version := binary.LittleEndian.Uint32(versionBytes); version != FormatVersion {
-		return nil, 0, fmt.Errorf("format version is %d, but this build reads version %d", version, FormatVersion)
-	}
-	if len(payloads) == 1 {
-		return nil, 0, errNoImage
-	}
-	if merged, err = decodeProto(payloads[1]); err != nil {
+	if merged, err = decodeProto(payloads[0]); err != nil {
 		return nil, 0, err
 	}
-	for _, payload := range payloads[2:] {
+	for _, payload := range payloads[1:] {
 		increment, err := decodeProto(payload)
 		if err != nil {
 			return nil, 0, err

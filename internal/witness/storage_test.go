@@ -1,9 +1,9 @@
 package witness
 
 import (
-	"encoding/binary"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,18 +16,22 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// fixturePath holds a file that every later release must read. A new format
+// getFixturePath names a file that every later release must read. A new format
 // version gets a new fixture, written with -write-fixture.
-const fixturePath = "testdata/format-1/" + logFileName
+func getFixturePath(version int) string {
+	return fmt.Sprintf("testdata/format-%d/%s", version, logFileName)
+}
 
 var (
-	writeFixture = flag.Bool("write-fixture", false, "write "+fixturePath)
+	writeFixture = flag.Bool("write-fixture", false, "write the fixture of a new format version")
 	testFilePath = filepath.Join(testDirectory, logFileName)
 )
 
-func readFixture(t testing.TB) []byte {
+func readFixture(t testing.TB) []byte { return readFixtureOfVersion(t, FormatVersion) }
+
+func readFixtureOfVersion(t testing.TB, version int) []byte {
 	t.Helper()
-	data, err := os.ReadFile(fixturePath)
+	data, err := os.ReadFile(getFixturePath(version))
 	require.NoError(t, err)
 	return data
 }
@@ -51,10 +55,18 @@ func TestFixtureOpens(t *testing.T) {
 		require.NoError(t, err)
 		c.killHost("main-1")
 		c.runFor(time.Second)
+		fixturePath := getFixturePath(FormatVersion)
 		data, err := vfs.ReadFile(c.hosts["w1"].disk, testFilePath)
 		require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(fixturePath), 0o700), os.WriteFile(fixturePath, data, 0o600)))
 	}
-	core, _, err := openFile(t, readFixture(t), testCluster)
+	for version := 1; version <= FormatVersion; version++ {
+		checkFixture(t, readFixtureOfVersion(t, version))
+	}
+}
+
+func checkFixture(t *testing.T, fixture []byte) {
+	t.Helper()
+	core, _, err := openFile(t, fixture, testCluster)
 	require.NoError(t, err)
 	current := core.GetConfiguration()
 	if names := strings.Join(current.ListCommitSetNames(), " "); current.Epoch != 6 || current.Term != 5 || names != "main-2 main-3 east-1" || len(current.Witnesses) != 4 {
@@ -67,7 +79,7 @@ func TestFixtureOpens(t *testing.T) {
 
 func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
-	fixture := readFixture(t)
+	fixture := readFixtureOfVersion(t, 1) // It has no padding, so every byte counts.
 	intact, _, err := openFile(t, fixture, testCluster)
 	require.NoError(t, err)
 	for index := 0; index < len(fixture); index += 7 {
@@ -87,14 +99,14 @@ func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
 
 func TestUnusableDirectoryIsRefused(t *testing.T) {
 	_, _, otherCluster := openFile(t, readFixture(t), "other")
-	_, _, otherVersion := openFile(t, appendRecord(nil, binary.LittleEndian.AppendUint32([]byte(fileMagic), FormatVersion+1)), testCluster)
+	_, _, otherVersion := openFile(t, encodeHeader(FormatVersion+1), testCluster)
 	core, disk, err := openFile(t, readFixture(t), testCluster)
 	require.NoError(t, err)
 	_, locked := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: testCluster}, testStart)
 	require.NoError(t, core.Close())
 	for expected, actual := range map[string]error{
 		"belongs to cluster cluster, not other": otherCluster,
-		"format version is 2":                   otherVersion,
+		"format version is 3":                   otherVersion,
 		"locked by another process":             locked,
 		"already exists":                        Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
 	} {
@@ -102,6 +114,34 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
+}
+
+func TestUnreadableBlockReadsAsAnOlderOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	fixture := readFixture(t)
+	intact, disk, err := openFile(t, fixture, testCluster)
+	require.NoError(t, err)
+	var history []topology.HistoryEntry
+	for offset := 0; offset < len(fixture); offset += vfs.MinBlockSize {
+		image := disk.Clone(0)
+		require.NoError(t, image.MarkUnreadable(testFilePath, int64(offset)))
+		core, err := NewCore(CoreOptions{FS: image, Directory: testDirectory, Cluster: testCluster}, testStart)
+		require.NoError(t, err)
+		if history = core.GetHistory(); len(history) > 0 {
+			require.Equal(t, "history", encodeJSON(history), encodeJSON(intact.GetHistory()[:len(history)]))
+		}
+	}
+	require.Equal(t, "the records before the last block are kept", len(history) > 1, true)
+}
+
+func TestWitnessCommitsNothingOnceItsFileIsDeleted(t *testing.T) {
+	c := newCluster(t, 1, "main")
+	only := c.hosts["w1"]
+	c.waitUntil("the cluster is healthy", 5*time.Second, c.isHealthy)
+	require.NoError(t, only.disk.Remove(testFilePath))
+	acknowledged, err := commitUntilFailure(c, only.core, 1)
+	require.ErrorIs(t, err, vfs.ErrDetached)
+	require.Equal(t, "acknowledged changes", acknowledged, 0)
 }
 
 // commitUntilFailure sets max_hold_bytes to 1, 2 and so on, and returns the last
@@ -146,12 +186,12 @@ func TestPowerLossAtEveryDiskCall(t *testing.T) {
 
 // FuzzFile frames its inputs as valid records, to get past the checksums.
 func FuzzFile(f *testing.F) {
-	payloads, _ := splitRecords(readFixture(f))
-	for _, increment := range payloads[2:] {
-		f.Add(payloads[1], increment, []byte("torn"))
+	payloads, _, _ := splitRecords(readFixture(f))
+	for _, increment := range payloads[1:] {
+		f.Add(payloads[0], increment, []byte("torn"))
 	}
 	f.Fuzz(func(t *testing.T, whole, increment, tail []byte) {
-		data := append(appendRecord(appendRecord(appendRecord(nil, payloads[0]), whole), increment), tail...)
+		data := append(appendRecord(appendRecord(encodeHeader(FormatVersion), whole), increment), tail...)
 		core, _, err := openFile(t, data, testCluster)
 		if err != nil {
 			return

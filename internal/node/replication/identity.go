@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const (
@@ -28,21 +30,31 @@ type Identity struct {
 }
 
 // LoadIdentity reads the identity of directory, and claims an unclaimed one.
-// It refuses a directory of another cluster or node.
+// It refuses a directory of another cluster or node, and a log of another cluster.
 func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string) (Identity, error) {
 	var identity Identity
-	err := vfs.ReadDocument(fileSystem, filepath.Join(directory, identityFileName), IdentityFormatVersion, &identity)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		identity = Identity{Cluster: cluster, Name: name}
-		return identity, StoreIdentity(fileSystem, directory, identity)
-	case err != nil:
-		return Identity{}, err
-	case identity.Cluster != cluster || identity.Name != name:
+	readError := vfs.ReadDocument(fileSystem, filepath.Join(directory, identityFileName), IdentityFormatVersion, &identity)
+	if readError == nil && (identity.Cluster != cluster || identity.Name != name) {
 		return Identity{}, fmt.Errorf("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s",
 			directory, identity.Name, identity.Cluster, name, cluster)
 	}
-	return identity, nil
+	isClaimed, err := wal.CheckOwner(fileSystem, directory, cluster)
+	// An unreadable file is replaced only if the log shows whose directory this is.
+	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && errors.Is(readError, syscall.EIO)
+	switch {
+	case err != nil:
+	case isLost:
+		identity = Identity{Cluster: cluster, Name: name}
+		err = StoreIdentity(fileSystem, directory, identity)
+	default:
+		err = readError
+	}
+	if err == nil && !isClaimed {
+		if err = wal.StoreOwner(fileSystem, directory, cluster); errors.Is(err, syscall.ENOSPC) {
+			err = nil // The next start claims the log.
+		}
+	}
+	return identity, err
 }
 
 // StoreIdentity durably replaces the identity of directory.

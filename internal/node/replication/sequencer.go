@@ -108,7 +108,7 @@ func (s *sequencer) writeCheckpoint(now time.Time) error {
 }
 
 func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
-	batch := record.SealPadded(s.open, record.Header{
+	batch := record.Seal(s.open, record.Header{
 		PreviousChecksum: s.lastChecksum,
 		RecordCount:      s.openRecordCount,
 		Term:             s.term,

@@ -99,7 +99,7 @@ type Batch struct {
 }
 
 // Body returns the bytes after the header.
-func (b Batch) Body() []byte { return b.Bytes[HeaderSize : len(b.Bytes)-b.countPaddingBytes()] }
+func (b Batch) Body() []byte { return b.Bytes[HeaderSize:] }
 
 // Verify returns ErrCorrupt unless the bytes match the header's checksum.
 func (b Batch) Verify() error {

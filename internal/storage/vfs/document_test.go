@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
 var documentValue = map[string]string{"name": "<east> & \u2028 \"1\""}
@@ -20,7 +21,7 @@ func TestDocumentDetectsEveryBitFlip(t *testing.T) {
 		var actual map[string]string
 		// A flip may only change the case of a key in the envelope.
 		if err := ReadDocument(image, "/document", 1, &actual); err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
+			require.ErrorIs(t, err, envelope.ErrCorrupt)
 		} else {
 			require.Equal(t, "value", actual, documentValue)
 		}
@@ -31,7 +32,7 @@ func TestDocumentOfAnotherVersionIsNotCorrupt(t *testing.T) {
 	memory := NewMemory(0)
 	require.ErrorIs(t, WriteDocument(memory, "/document", 2, documentValue), nil)
 	var actual map[string]string
-	if err := ReadDocument(memory, "/document", 1, &actual); err == nil || errors.Is(err, ErrCorrupt) {
+	if err := ReadDocument(memory, "/document", 1, &actual); err == nil || errors.Is(err, envelope.ErrCorrupt) {
 		t.Fatalf("error is %v, expected one about the version", err)
 	}
 	require.ErrorIs(t, ReadDocument(memory, "/document", 2, &actual), nil)

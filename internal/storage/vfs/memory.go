@@ -40,12 +40,14 @@ type Fault func(operation Operation, path string) error
 // Memory is a deterministic file system in memory that keeps what a reader
 // sees apart from what is durable. Directories themselves are durable at once.
 type Memory struct {
-	mutex       sync.Mutex
-	random      *rand.Rand
-	fault       Fault
-	capacity    int64
-	directories map[string]bool
-	files       map[string]*inode
+	mutex         sync.Mutex
+	random        *rand.Rand
+	fault         Fault
+	capacity      int64
+	blockSize     int
+	isCopyOnWrite bool
+	directories   map[string]bool
+	files         map[string]*inode
 	// durableFiles, with unsyncedLinks applied in order, equals files.
 	durableFiles  map[string]*inode
 	unsyncedLinks []link
@@ -66,6 +68,7 @@ func NewMemory(seed uint64) *Memory {
 	return &Memory{
 		random:       rand.New(rand.NewPCG(seed, 0)),
 		capacity:     DefaultMemoryCapacity,
+		blockSize:    MinBlockSize,
 		directories:  map[string]bool{"/": true, ".": true},
 		files:        map[string]*inode{},
 		durableFiles: map[string]*inode{},
@@ -277,6 +280,13 @@ func (m *Memory) GetFreeBytes(path string) (freeBytes int64, err error) {
 		return nil
 	})
 	return freeBytes, err
+}
+
+// GetBlockSize implements FS.
+func (m *Memory) GetBlockSize(string) (int64, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return int64(m.blockSize), nil
 }
 
 func (m *Memory) countFreeBytes() int64 { return max(0, m.capacity-m.countUsedBytes()) }

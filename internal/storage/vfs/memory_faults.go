@@ -23,6 +23,20 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.capacity = capacityBytes
 }
 
+// SetCopyOnWrite makes an overwrite need free space too, as it does on btrfs.
+func (m *Memory) SetCopyOnWrite() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isCopyOnWrite = true
+}
+
+// SetBlockSize replaces MinBlockSize as the block size of every file.
+func (m *Memory) SetBlockSize(blockSize int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.blockSize = blockSize
+}
+
 // GetUsedBytes returns the total size of the files.
 func (m *Memory) GetUsedBytes() int64 {
 	m.mutex.Lock()
@@ -44,7 +58,8 @@ func (m *Memory) killProcess() {
 }
 
 // Crash simulates a power loss. The process dies, and each unsynced directory
-// change, truncation and written sector survives or not, independently.
+// change, truncation and written sector survives or not, independently. A
+// block that was being written may also be left zeroed or with garbage.
 func (m *Memory) Crash() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -58,7 +73,11 @@ func (m *Memory) Crash() {
 	m.unsyncedLinks = nil
 	m.files = maps.Clone(m.durableFiles)
 	for _, path := range slices.Sorted(maps.Keys(m.files)) {
-		m.files[path].crash(m.drawSurvival())
+		node := m.files[path]
+		writtenBlocks := node.listUnsyncedBlocks(m.blockSize)
+		node.persistSectors(m.drawSurvival())
+		m.destroyBlocks(node.durableData, writtenBlocks)
+		node.data, node.hasLostWrites = append(node.data[:0], node.durableData...), false
 	}
 }
 
@@ -70,7 +89,34 @@ func (m *Memory) drawSurvival() func() bool {
 	return func() bool { return m.random.Float64() < probability }
 }
 
-func (n *inode) crash(survives func() bool) {
+// listUnsyncedBlocks returns the offsets of the blocks that unsynced writes touch.
+func (n *inode) listUnsyncedBlocks(blockSize int) (offsets []int) {
+	for _, change := range n.unsynced {
+		for offset := change.offset - change.offset%blockSize; change.data != nil && offset < change.offset+len(change.data); offset += blockSize {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
+}
+
+// destroyBlocks overwrites some of the blocks at offsets, in half of the crashes.
+func (m *Memory) destroyBlocks(content []byte, offsets []int) {
+	if len(offsets) == 0 || m.random.IntN(2) == 0 {
+		return
+	}
+	survives := m.drawSurvival()
+	for _, offset := range offsets {
+		if offset >= len(content) || survives() {
+			continue
+		}
+		pattern := byte(m.random.IntN(2) * m.random.IntN(256))
+		for index := offset; index < min(offset+m.blockSize, len(content)); index++ {
+			content[index] = pattern
+		}
+	}
+}
+
+func (n *inode) persistSectors(survives func() bool) {
 	for _, change := range n.unsynced {
 		if change.data == nil && survives() {
 			n.durableData = change.applyTo(n.durableData)
@@ -84,7 +130,6 @@ func (n *inode) crash(survives func() bool) {
 		}
 	}
 	n.unsynced = nil
-	n.data = append(n.data[:0], n.durableData...)
 }
 
 // Clone returns an independent copy, unsynced changes included, with no open
@@ -96,16 +141,18 @@ func (m *Memory) Clone(seed uint64) *Memory {
 	copyInode := func(node *inode) *inode {
 		if copies[node] == nil {
 			copies[node] = &inode{
-				data:        slices.Clone(node.data),
-				durableData: slices.Clone(node.durableData),
-				unsynced:    slices.Clone(node.unsynced),
-				durablePath: node.durablePath,
+				data:          slices.Clone(node.data),
+				durableData:   slices.Clone(node.durableData),
+				unsynced:      slices.Clone(node.unsynced),
+				durablePath:   node.durablePath,
+				unreadable:    slices.Clone(node.unreadable),
+				hasLostWrites: node.hasLostWrites,
 			}
 		}
 		return copies[node]
 	}
 	clone := NewMemory(seed)
-	clone.capacity = m.capacity
+	clone.capacity, clone.blockSize, clone.isCopyOnWrite = m.capacity, m.blockSize, m.isCopyOnWrite
 	clone.directories = maps.Clone(m.directories)
 	for path, node := range m.files {
 		clone.files[path] = copyInode(node)
@@ -137,5 +184,18 @@ func (m *Memory) FlipBit(path string, bitIndex int64) error {
 			content[bitIndex/8] ^= 1 << (bitIndex % 8)
 		}
 	}
+	return nil
+}
+
+// MarkUnreadable makes reads of the block that holds a byte of a file fail with
+// EIO, until a write replaces the whole block.
+func (m *Memory) MarkUnreadable(path string, offset int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.files[filepath.Clean(path)]
+	if node == nil {
+		return newPathError("mark unreadable", path, fs.ErrNotExist)
+	}
+	node.unreadable = append(node.unreadable, int(offset))
 	return nil
 }

@@ -15,6 +15,10 @@ type inode struct {
 	durableData []byte
 	unsynced    []mutation
 	durablePath string
+	// unreadable holds the offsets of bytes whose blocks fail reads until they are overwritten.
+	unreadable []int
+	// hasLostWrites is set while data shows writes that a failed sync dropped.
+	hasLostWrites bool
 }
 
 // mutation is a write of data at offset, or a truncation to offset if data is
@@ -57,8 +61,25 @@ func (f *memoryFile) run(operation Operation, action func() error) error {
 	})
 }
 
+func (f *memoryFile) isMisaligned(offset int64, length int) bool {
+	return f.mode&Direct != 0 && (int(offset)|length)%f.memory.blockSize != 0
+}
+
+func (f *memoryFile) touchesUnreadable(offset, length int) bool {
+	return slices.ContainsFunc(f.inode.unreadable, func(byteOffset int) bool {
+		block := byteOffset - byteOffset%f.memory.blockSize
+		return length > 0 && offset < block+f.memory.blockSize && block < offset+length
+	})
+}
+
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.run(OperationRead, func() error {
+		if f.isMisaligned(offset, len(buffer)) {
+			return syscall.EINVAL
+		}
+		if f.touchesUnreadable(int(offset), len(buffer)) {
+			return syscall.EIO
+		}
 		count = copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
 		return nil
 	})
@@ -74,8 +95,19 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		if f.mode&ReadWrite == 0 {
 			return syscall.EBADF
 		}
-		if f.mode&Direct != 0 && (offset|int64(len(data)))%DirectAlignment != 0 {
+		if f.isMisaligned(offset, len(data)) {
 			return syscall.EINVAL
+		}
+		if f.memory.isCopyOnWrite && int64(len(data)) > f.memory.countFreeBytes() {
+			return syscall.ENOSPC
+		}
+		// To change a part of a block, the kernel must read it.
+		f.inode.unreadable = slices.DeleteFunc(f.inode.unreadable, func(byteOffset int) bool {
+			block := byteOffset - byteOffset%f.memory.blockSize
+			return int(offset) <= block && block+f.memory.blockSize <= int(offset)+len(data)
+		})
+		if f.touchesUnreadable(int(offset), len(data)) {
+			return syscall.EIO
 		}
 		count = len(data)
 		if growth := offset + int64(count-len(f.inode.data)); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
@@ -98,7 +130,7 @@ func (f *memoryFile) mutate(change mutation) {
 }
 
 // Sync, when it fails, marks the unsynced writes clean as Linux does: they
-// stay readable until a Crash, and no later Sync stores them.
+// stay readable until a Crash or DropCache, and no later Sync stores them.
 func (f *memoryFile) Sync() error {
 	return newPathError(OperationSync, f.path, f.memory.runWithFault(OperationSync, f.path, func(injected error) error {
 		if f.isClosed() {
@@ -109,7 +141,7 @@ func (f *memoryFile) Sync() error {
 				f.inode.durableData = change.applyTo(f.inode.durableData)
 			}
 		}
-		f.inode.unsynced = nil
+		f.inode.unsynced, f.inode.hasLostWrites = nil, f.inode.hasLostWrites || injected != nil
 		return injected
 	}))
 }
@@ -128,11 +160,31 @@ func (f *memoryFile) Truncate(size int64) error {
 			return syscall.EBADF
 		}
 		f.mutate(mutation{offset: int(size)})
+		f.inode.unreadable = slices.DeleteFunc(f.inode.unreadable, func(byteOffset int) bool { return byteOffset >= int(size) })
 		return nil
 	})
 }
 
-func (f *memoryFile) DropCache() error { return nil }
+func (f *memoryFile) DropCache() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if node := f.inode; node.hasLostWrites && !f.isClosed() {
+		node.data, node.hasLostWrites = append(node.data[:0], node.durableData...), false
+		for _, change := range node.unsynced {
+			node.data = change.applyTo(node.data)
+		}
+	}
+	return nil
+}
+
+func (f *memoryFile) CheckPath(path string) error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.memory.files[path] != f.inode {
+		return newPathError("check", path, ErrDetached)
+	}
+	return nil
+}
 
 func (f *memoryFile) Close() error {
 	f.memory.mutex.Lock()

@@ -2,11 +2,13 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,7 +41,9 @@ func (osFS) Open(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file, getID: sync.OnceValues(func() (fileID, error) {
+		return readFileID(int(file.Fd()), "")
+	})}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -100,14 +104,60 @@ func (osFS) GetFreeBytes(path string) (int64, error) {
 	if err := unix.Statfs(path, &volume); err != nil {
 		return 0, newPathError("statfs", path, err)
 	}
-	return int64(volume.Bavail) * volume.Bsize, nil
+	return int64(volume.Bavail) * volume.Frsize, nil
 }
 
-type osFile struct{ *os.File }
+func (osFS) GetBlockSize(path string) (int64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_DIOALIGN, &status)
+	if status.Dio_offset_align > MaxBlockSize {
+		err = fmt.Errorf("sectors have %d bytes, which exceeds the limit of %d", status.Dio_offset_align, MaxBlockSize)
+	}
+	// The field is zero before Linux 6.1, which has no sectors over 4 KiB on x86.
+	return max(MinBlockSize, int64(status.Dio_offset_align)), newPathError("statx", path, err)
+}
+
+// IsVolatile reports whether path is on a file system that exists only in memory.
+func IsVolatile(path string) (bool, error) {
+	var volume unix.Statfs_t
+	err := unix.Statfs(path, &volume)
+	return volume.Type == unix.TMPFS_MAGIC || volume.Type == unix.RAMFS_MAGIC, newPathError("statfs", path, err)
+}
+
+type osFile struct {
+	*os.File
+	getID func() (fileID, error)
+}
+
+// fileID is unique among the files that exist or are open.
+type fileID struct {
+	deviceMajor, deviceMinor uint32
+	inode                    uint64
+}
+
+// readFileID asks for no timestamp. Since Linux 6.13, reading one makes the
+// next write update the inode.
+func readFileID(descriptor int, path string) (fileID, error) {
+	var status unix.Statx_t
+	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_INO, &status)
+	return fileID{status.Dev_major, status.Dev_minor, status.Ino}, err
+}
+
+func (f *osFile) CheckPath(path string) error {
+	expected, err := f.getID()
+	if err != nil {
+		return newPathError("statx", path, err)
+	}
+	actual, err := readFileID(unix.AT_FDCWD, path)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || err == nil && actual != expected {
+		err = ErrDetached
+	}
+	return newPathError("check", path, err)
+}
 
 // Sync uses fdatasync, which skips the journal commit when only the
 // modification time has changed.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	for {
 		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
 			return newPathError("fdatasync", f.Name(), err)
@@ -115,11 +165,11 @@ func (f osFile) Sync() error {
 	}
 }
 
-func (f osFile) DropCache() error {
+func (f *osFile) DropCache() error {
 	return newPathError("fadvise", f.Name(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
-func (f osFile) GetSize() (int64, error) {
+func (f *osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

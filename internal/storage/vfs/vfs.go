@@ -11,12 +11,20 @@ import (
 	"path/filepath"
 )
 
-// SectorSize is the unit that a device writes atomically. A crash leaves each
-// sector with its old or its new content, independently of the others.
+// SectorSize is the least that a device writes. A crash leaves each sector of
+// an unsynced write with its old or its new content, independently of the others.
 const SectorSize = 512
 
-// DirectAlignment is a multiple of the logical block size of common devices.
-const DirectAlignment = 4096
+// A block is the unit of direct I/O and of damage: a crash may also leave
+// anything in every block that an unsynced write touched, even in the bytes
+// that the write did not change. FS.GetBlockSize is within these bounds.
+const (
+	MinBlockSize = 4 << 10
+	MaxBlockSize = 64 << 10
+)
+
+// ErrDetached reports an open file that a restarted process would not find.
+var ErrDetached = errors.New("the file was deleted, replaced or unmounted while it was open")
 
 // ErrLocked reports a lock file that another process holds.
 var ErrLocked = errors.New("locked by another process")
@@ -31,8 +39,8 @@ const (
 	ReadWrite Mode = 1 << iota
 	// Create creates the file if it does not exist.
 	Create
-	// Direct bypasses the page cache. Buffers, offsets and lengths must be
-	// multiples of DirectAlignment.
+	// Direct bypasses the page cache. Offsets and lengths must be multiples of
+	// the block size, and buffers must come from AllocateAligned.
 	Direct
 )
 
@@ -54,6 +62,8 @@ type FS interface {
 	Lock(path string) (io.Closer, error)
 	// GetFreeBytes returns the space available on the volume that holds path.
 	GetFreeBytes(path string) (int64, error)
+	// GetBlockSize returns the block size of the regular file at path.
+	GetBlockSize(path string) (int64, error)
 }
 
 // File is an open file. It is safe for concurrent use.
@@ -68,6 +78,9 @@ type File interface {
 	Truncate(size int64) error
 	// DropCache makes later reads of synced content come from the device.
 	DropCache() error
+	// CheckPath returns ErrDetached unless path leads to this file. Writes and
+	// syncs of a deleted file succeed, so only this shows that they are lost.
+	CheckPath(path string) error
 }
 
 // ReadFile returns the content of a file.
@@ -80,8 +93,8 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
-	return data, errors.Join(err, file.Close())
+	data := make([]byte, size)
+	return data, errors.Join(ReadPadded(file, data, 0), file.Close())
 }
 
 // WriteFileAtomic durably replaces the content of a file. A crash leaves the

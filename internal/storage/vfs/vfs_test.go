@@ -41,7 +41,12 @@ func TestImplementationsAgree(t *testing.T) {
 			require.ErrorIs(t, fileSystem.MkdirAll(directory), nil)
 
 			file := writeUnsynced(t, fileSystem, first, []byte("abc"), 2)
+			require.NoError(t, file.CheckPath(first))
 			require.ErrorIs(t, fileSystem.Rename(first, second), nil)
+			require.ErrorIs(t, file.CheckPath(first), ErrDetached)
+			require.NoError(t, WriteFileAtomic(fileSystem, first, nil))
+			require.ErrorIs(t, file.CheckPath(first), ErrDetached)
+			require.NoError(t, errors.Join(file.CheckPath(second), fileSystem.Remove(first)))
 			require.ErrorIs(t, errors.Join(file.Truncate(4), file.Sync(), file.DropCache(), file.Close()), nil)
 			require.Equal(t, "content", readString(t, fileSystem, second), "\x00\x00ab")
 			require.ErrorIs(t, fileSystem.Remove(first), fs.ErrNotExist)
@@ -90,9 +95,24 @@ func TestCrashTearsAndReordersSectors(t *testing.T) {
 	require.ErrorIs(t, WriteFileAtomic(memory, "/file", bytes.Repeat([]byte("o"), 2*SectorSize)), nil)
 	file := writeUnsynced(t, memory, "/file", []byte("nn"), SectorSize-1)
 	observe := func(image *Memory) string { return readString(t, image, "/file")[SectorSize-2 : SectorSize+2] }
-	require.Equal(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"oooo": true, "onoo": true, "oono": true, "onno": true})
+	outcomes := collectOutcomes(memory, observe)
+	for _, expected := range []string{"oooo", "onoo", "oono", "onno", "\x00\x00\x00\x00"} {
+		require.Equal(t, "outcome "+expected, outcomes[expected], true)
+		delete(outcomes, expected)
+	}
+	require.Equal(t, "garbage is an outcome", len(outcomes) > 0, true)
 	require.ErrorIs(t, file.Sync(), nil)
 	require.Equal(t, "outcomes", collectOutcomes(memory, observe), map[string]bool{"onno": true})
+}
+
+func TestCrashSparesBlocksThatWereNotWritten(t *testing.T) {
+	memory := NewMemory(0)
+	require.NoError(t, WriteFileAtomic(memory, "/file", bytes.Repeat([]byte("o"), 3*MinBlockSize)))
+	writeUnsynced(t, memory, "/file", bytes.Repeat([]byte("n"), MinBlockSize), MinBlockSize)
+	require.Equal(t, "outcomes", collectOutcomes(memory, func(image *Memory) string {
+		content := readString(t, image, "/file")
+		return content[:MinBlockSize] + content[2*MinBlockSize:]
+	}), map[string]bool{string(bytes.Repeat([]byte("o"), 2*MinBlockSize)): true})
 }
 
 func TestCrashReordersDirectoryChanges(t *testing.T) {

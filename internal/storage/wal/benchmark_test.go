@@ -213,7 +213,7 @@ func BenchmarkBulk(b *testing.B) {
 		}
 	})
 	b.Run("file", func(b *testing.B) {
-		data, files := allocateAligned(flushBytes), make([]vfs.File, 3)
+		data, files := vfs.AllocateAligned(flushBytes), make([]vfs.File, 3)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		for index := range files {
 			file, err := vfs.OS.Open(filepath.Join(b.TempDir(), "file"), vfs.ReadWrite|vfs.Create|vfs.Direct)
@@ -239,7 +239,7 @@ func BenchmarkBulk(b *testing.B) {
 // BenchmarkCold reads 1 GiB that is not in the page cache.
 func BenchmarkCold(b *testing.B) {
 	log := newBenchmarkLog(b, noLimit).fill(1 << 30)
-	view, buffer := log.getSnapshot(), allocateAligned(4<<20)
+	view, buffer := log.getSnapshot(), vfs.AllocateAligned(4<<20)
 	measure := func(name string, read func(*testing.B)) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(view.End.Position))

@@ -125,7 +125,7 @@ func (w *workload) recoverAndCheck(t require.Test, image *vfs.Memory) (*Log, *hi
 	recovered.batches = recovered.batches[:w.countBatchesBefore(state.End.Position)]
 	requireContent(t, log, recovered)
 	if saved := log.GetSaved(); saved.Position > state.End.Position {
-		t.Fatalf("the hint %+v is after the end %+v", saved, state.End)
+		t.Fatalf("the manifest %+v is after the end %+v", saved, state.End)
 	}
 	w.checkQuarantined(t, image, recovered)
 	return log, recovered
@@ -273,12 +273,12 @@ func failOperation(failing vfs.Operation, err error) vfs.Fault {
 	}
 }
 
-// With many terms a copy of the hint spans several sectors, and can tear.
-func TestCrashWhileStoringALongHint(t *testing.T) {
+// With many terms a copy of the manifest spans several sectors, and can tear.
+func TestCrashWhileStoringALongManifest(t *testing.T) {
 	t.Parallel()
 	log := newSavedLog(t, 1)
 	previous := log.getEnd()
-	for range 2 * maxHintTerms {
+	for range 2 * maxManifestTerms {
 		appendAndFlush(t, log.Log, log.addTermStart())
 	}
 	log.memory.SetFault(func(vfs.Operation, string) error {
@@ -286,7 +286,7 @@ func TestCrashWhileStoringALongHint(t *testing.T) {
 			image := log.memory.Clone(seed)
 			image.Crash()
 			if saved := openLog(t, image).GetSaved(); saved != previous && saved != log.getEnd() {
-				t.Fatalf("the hint is %+v, expected %+v or %+v", saved, previous, log.getEnd())
+				t.Fatalf("the manifest is %+v, expected %+v or %+v", saved, previous, log.getEnd())
 			}
 		}
 		return nil

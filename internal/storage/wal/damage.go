@@ -84,10 +84,10 @@ func (l *Log) recordDamage(view *snapshot, source segment, ranges ...Range) erro
 func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
 	rebuilt, end := newIndex(source.start), min(source.end.Position, view.Durable.Position)
 	var damage []Range
-	err := withScanner(l.fs, l.directory, source.segment, func(s *scanner) {
+	err := l.scanSegment(source.segment, func(s *scanner) {
 		_, damage = s.scan(end, end, rebuilt.addBatch)
 	})
-	// After an unreadable sector, the scan reports the remainder as damaged.
+	// After an error that no block explains, the scan reports the remainder as damaged.
 	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // newSavedLog returns segments of four batches, each with a new term, with the
-// hint at the end.
+// manifest at the end.
 func newSavedLog(t *testing.T, segmentCount int) *testLog {
 	t.Helper()
 	log := newTestLog(t, 0, 0, 0)
@@ -29,6 +29,7 @@ func newSavedLog(t *testing.T, segmentCount int) *testLog {
 // flipBit damages a byte of the batch at index.
 func (l *testLog) flipBit(t require.Test, index, byteIndex int) {
 	t.Helper()
+	l.emptyDoublewrite(t)
 	view, position := l.getSnapshot(), l.batches[index].Start.Position
 	owner := view.findExtent(position)
 	require.NoError(t, l.memory.FlipBit(l.getPath(owner.segment), 8*(owner.getFileOffset(position)+int64(byteIndex))))
@@ -112,7 +113,7 @@ func TestMissingSegmentsAreReportedAtOpenAndRepaired(t *testing.T) {
 	}
 }
 
-func TestDamagedCheckpointAboveTheHintKeepsLaterBatches(t *testing.T) {
+func TestDamagedCheckpointAboveTheManifestKeepsLaterBatches(t *testing.T) {
 	t.Parallel()
 	for _, savedSegmentCount := range []int{0, 2} {
 		log := newSavedLog(t, savedSegmentCount)
@@ -127,7 +128,7 @@ func TestDamagedCheckpointAboveTheHintKeepsLaterBatches(t *testing.T) {
 	}
 }
 
-func TestInvalidBatchAboveTheHintEndsTheLog(t *testing.T) {
+func TestInvalidBatchAboveTheManifestEndsTheLog(t *testing.T) {
 	t.Parallel()
 	for _, add := range []func(*history) []byte{(*history).addCheckpoint, (*history).addTermStart} {
 		log := newSavedLog(t, 2)
@@ -230,16 +231,16 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	}
 }
 
-func TestHintSurvivesTheLossOfOneCopy(t *testing.T) {
+func TestManifestSurvivesTheLossOfOneCopy(t *testing.T) {
 	t.Parallel()
 	for _, damagedCopies := range [][]int64{{0}, {1}, {0, 1}} {
 		log := newSavedLog(t, 2)
 		for _, copyIndex := range damagedCopies {
-			require.NoError(t, log.memory.FlipBit(filepath.Join(log.directory, hintName), 8*(copyIndex*hintCopySize+60)))
+			require.NoError(t, log.memory.FlipBit(filepath.Join(log.directory, manifestName), 8*(copyIndex*blockSize+60)))
 		}
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)
-		require.Equal(t, "hint is kept", log.GetSaved() == log.getEnd(), len(damagedCopies) == 1)
+		require.Equal(t, "manifest is kept", log.GetSaved() == log.getEnd(), len(damagedCopies) == 1)
 	}
 }
 

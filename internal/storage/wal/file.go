@@ -11,6 +11,14 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
+// ignoreError returns nil if err matches ignored, and otherwise err.
+func ignoreError(err, ignored error) error {
+	if errors.Is(err, ignored) {
+		return nil
+	}
+	return err
+}
+
 // updateFile opens or creates a file, applies update, and syncs it.
 func updateFile(fileSystem vfs.FS, path string, update func(vfs.File) error) error {
 	file, err := fileSystem.Open(path, vfs.ReadWrite|vfs.Create)
@@ -23,46 +31,65 @@ func updateFile(fileSystem vfs.FS, path string, update func(vfs.File) error) err
 	return errors.Join(err, file.Close())
 }
 
-// writeSegment durably stores data at a position of a segment.
-func (l *Log) writeSegment(target segment, data []byte, position ids.Position) error {
-	return updateFile(l.fs, l.getPath(target), func(file vfs.File) error {
-		_, err := file.WriteAt(data, target.getFileOffset(position))
-		return markNoSpace(err)
-	})
+// syncAndDropCache makes later reads of a file, if it exists, return only durable
+// bytes. After a failed sync the kernel keeps pages that it will never store.
+func (l *Log) syncAndDropCache(path string) error {
+	file, err := l.fs.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return ignoreError(err, fs.ErrNotExist)
+	}
+	return errors.Join(file.Sync(), file.DropCache(), file.Close())
 }
 
 // readSegment fills destination from a position of a segment.
 func (l *Log) readSegment(source segment, destination []byte, position ids.Position) error {
-	file, err := l.fs.Open(l.getPath(source), vfs.ReadOnly)
-	if err != nil {
-		return err
-	}
-	return errors.Join(readPadded(file, destination, source.getFileOffset(position)), file.Close())
+	return l.readFileRange(source, destination, source.getFileOffset(position))
+}
+
+// readFileRange is readSegment for an offset of the segment's file.
+func (l *Log) readFileRange(source segment, destination []byte, offset int64) error {
+	return l.readPatched(source, destination, offset, vfs.ReadOnly, vfs.ReadPadded)
 }
 
 // readSegmentDirectly is readSegment without the page cache. It reads nothing
 // ahead, so a slow sequential reader causes no bursts on the device.
 func (l *Log) readSegmentDirectly(source segment, destination []byte, position ids.Position) error {
-	file, err := l.fs.Open(l.getPath(source), vfs.Direct)
+	return l.readPatched(source, destination, source.getFileOffset(position), vfs.Direct, l.readUnaligned)
+}
+
+// readPatched includes the pending patch in what it reads. An unreadable block
+// reads as zeros, which the checksums of its batches reveal.
+func (l *Log) readPatched(source segment, destination []byte, offset int64, mode vfs.Mode, read func(vfs.File, []byte, int64) error) error {
+	pending, path := l.copyPending(source, offset, offset+int64(len(destination))), l.getPath(source)
+	file, err := l.fs.Open(path, mode)
 	if err != nil {
 		return err
 	}
-	blocks, _ := directReadPool.Get().(*[]byte)
-	defer directReadPool.Put(blocks)
-	for offset := source.getFileOffset(position); err == nil && len(destination) > 0; {
-		skippedBytes := offset % blockSize
-		piece := (*blocks)[:min(roundUpToBlock(skippedBytes+int64(len(destination))), maxDirectReadBytes)]
-		err = readPadded(file, piece, offset-skippedBytes)
-		byteCount := copy(destination, piece[skippedBytes:])
-		destination, offset = destination[byteCount:], offset+int64(byteCount)
+	if err = read(file, destination, offset); errors.Is(err, syscall.EIO) {
+		_, err = vfs.SalvageRange(l.fs, path, destination, offset)
 	}
+	pending.applyTo(destination, offset)
 	return errors.Join(err, file.Close())
 }
 
-// maxDirectReadBytes holds the log of a replication frame at any alignment.
-const maxDirectReadBytes = 512<<10 + blockSize
+// readUnaligned reads any range of a file that was opened with vfs.Direct.
+func (l *Log) readUnaligned(file vfs.File, destination []byte, offset int64) (err error) {
+	blocks, _ := directReadPool.Get().(*[]byte)
+	defer directReadPool.Put(blocks)
+	for err == nil && len(destination) > 0 {
+		skippedBytes := offset % l.blockSize
+		piece := (*blocks)[:min(roundUp(skippedBytes+int64(len(destination)), l.blockSize), maxDirectReadBytes)]
+		err = vfs.ReadPadded(file, piece, offset-skippedBytes)
+		byteCount := copy(destination, piece[skippedBytes:])
+		destination, offset = destination[byteCount:], offset+int64(byteCount)
+	}
+	return err
+}
 
-var directReadPool = sync.Pool{New: func() any { return new(allocateAligned(maxDirectReadBytes)) }}
+// maxDirectReadBytes holds the log of a replication frame at any alignment.
+const maxDirectReadBytes = 512<<10 + vfs.MaxBlockSize
+
+var directReadPool = sync.Pool{New: func() any { return new(vfs.AllocateAligned(maxDirectReadBytes)) }}
 
 // dropCache makes the next read of a segment come from the device. A failure
 // is left for that read to report.
@@ -72,30 +99,25 @@ func (l *Log) dropCache(source segment) {
 	}
 }
 
-// readPadded fills destination, with zeros after the end of the file.
-func readPadded(file vfs.File, destination []byte, offset int64) error {
-	count, err := file.ReadAt(destination, offset)
-	if errors.Is(err, io.EOF) {
-		clear(destination[count:])
-		return nil
-	}
-	return err
-}
-
 // isMediaError reports whether a read failed because the data is gone, as
 // opposed to a cause such as a limit on open files.
 func isMediaError(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist)
 }
 
-// copyRange copies byteCount bytes between files, or within one.
-func copyRange(target vfs.File, targetOffset int64, source vfs.File, sourceOffset, byteCount int64) error {
-	if byteCount <= 0 {
-		return nil
+// copySegment writes span of source to target.
+func (l *Log) copySegment(target io.Writer, source segment, span Range) error {
+	buffer := make([]byte, min(span.To-span.From, maxWriteBytes))
+	for position := span.From; position < span.To; position += ids.Position(len(buffer)) {
+		piece := buffer[:min(len(buffer), int(span.To-position))]
+		if err := l.readSegment(source, piece, position); err != nil {
+			return err
+		}
+		if _, err := target.Write(piece); err != nil {
+			return markNoSpace(err)
+		}
 	}
-	_, err := io.CopyBuffer(io.NewOffsetWriter(target, targetOffset), io.NewSectionReader(source, sourceOffset, byteCount),
-		make([]byte, min(byteCount, maxWriteBytes)))
-	return markNoSpace(err)
+	return nil
 }
 
 // writeZeros overwrites [from, to) of a file.

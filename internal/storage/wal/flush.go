@@ -31,6 +31,9 @@ func (l *Log) flushLocked() error {
 		if err := l.flushSegment(target, target.end != view.End); err != nil {
 			return l.recordFailure(fmt.Errorf("flush the log at position %d: %w", durable.Position, err))
 		}
+		if err := l.checkWrittenFiles(); err != nil {
+			return err
+		}
 		if err := l.advanceDurable(target.end); err != nil {
 			return err
 		}
@@ -56,6 +59,11 @@ func (l *Log) flushSegment(target extent, isComplete bool) error {
 			return err
 		}
 	}
+	if l.writer != nil {
+		if err := l.checkWrittenFiles(); err != nil {
+			return err
+		}
+	}
 	return l.createSegment(target, trailer)
 }
 
@@ -69,6 +77,15 @@ func (l *Log) encodeIndex(start, end ids.Point) []byte {
 // createSegment fills a spare with the start of a segment, and only then gives
 // it the segment's name.
 func (l *Log) createSegment(target extent, trailer []byte) error {
+	if err := l.checkDirectory(); err != nil {
+		return err
+	}
+	// A patch of a truncated segment must not apply to a new one with its name.
+	if stored := l.doublewrite.stored; len(stored.data) > 0 && stored.segment.start.Position >= target.start.Position {
+		if err := l.stageBytes(patch{}); err != nil {
+			return err
+		}
+	}
 	file, err := l.takeSpare()
 	if err != nil {
 		return err
@@ -88,7 +105,7 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if previous != nil && previous.file.size.Load() > computeMaxFileBytes(previous.getFileOffset(previous.end)) {
+	if previous != nil && previous.file.size.Load() > l.computeMaxFileBytes(previous.getFileOffset(previous.end)) {
 		l.space.oversized = append(l.space.oversized, previous.start.Position)
 	}
 	for l.indexes[0].points[0] != target.start {

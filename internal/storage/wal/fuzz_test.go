@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -20,28 +21,28 @@ func FuzzSegmentName(f *testing.F) {
 
 // The next two targets seal their input, which the fuzzer could not do itself.
 
-func FuzzHint(f *testing.F) {
+func FuzzManifest(f *testing.F) {
 	log := newTestLog(f, 2, 1, 10)
 	require.NoError(f, log.RecordSaved(log.getEnd()))
-	body, _, _ := parseEnvelope(log.hint.encode())
+	body, _ := envelope.Parse(log.manifest.encode(blockSize), FormatVersion)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = parseHint(body)
-		if parsed, err := parseHint(sealEnvelope(body)); err == nil && len(body) <= hintCopySize-envelopeHeaderSize {
-			reparsed, err := parseHint(parsed.encode())
+		_, _ = parseManifest(body)
+		if parsed, err := parseManifest(envelope.Append(nil, FormatVersion, body)); err == nil && len(body) <= blockSize-envelope.HeaderSize {
+			reparsed, err := parseManifest(parsed.encode(blockSize))
 			require.NoError(t, err)
-			require.Equal(t, "hint", reparsed, parsed)
+			require.Equal(t, "manifest", reparsed, parsed)
 		}
 	})
 }
 
 func FuzzIndex(f *testing.F) {
 	owner := extent{end: ids.Point{Position: 1 << 20, Offset: 99}}
-	body, _, _ := parseEnvelope((&index{points: []ids.Point{{}, {Position: indexInterval, Offset: 5}}}).encode(owner.end))
+	body, _ := envelope.Parse((&index{points: []ids.Point{{}, {Position: indexInterval, Offset: 5}}}).encode(owner.end), FormatVersion)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if parsed := parseIndex(sealEnvelope(body), owner); parsed != nil {
-			require.Equal(t, "encoded index", parsed.encode(owner.end), sealEnvelope(body))
+		if parsed := parseIndex(envelope.Append(nil, segmentFormatVersion, body), owner); parsed != nil {
+			require.Equal(t, "encoded index", parsed.encode(owner.end), envelope.Append(nil, segmentFormatVersion, body))
 		}
 	})
 }

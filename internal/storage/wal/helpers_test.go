@@ -12,7 +12,10 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-const testDirectory = "/data"
+const (
+	testDirectory = "/data"
+	blockSize     = vfs.MinBlockSize
+)
 
 // history is a log as a plain list of batches, which tests compare a Log with.
 type history struct {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
 // indexInterval is the least distance between indexed batches. Every batch
@@ -42,19 +43,19 @@ func (x *index) encode(end ids.Point) []byte {
 	for _, point := range x.points {
 		body = appendPoint(body, point)
 	}
-	return sealEnvelope(body)
+	return envelope.Append(nil, segmentFormatVersion, body)
 }
 
 // computeMaxIndexBytes bounds the encoded index of a segment of segmentBytes.
 func computeMaxIndexBytes(segmentBytes int64) int64 {
-	return envelopeHeaderSize + 24 + 16*(segmentBytes/indexInterval+1)
+	return envelope.HeaderSize + 24 + 16*(segmentBytes/indexInterval+1)
 }
 
 // parseIndex returns nil unless data starts with an index of the extent.
 func parseIndex(data []byte, owner extent) *index {
-	body, version, ok := parseEnvelope(data)
+	body, err := envelope.Parse(data, segmentFormatVersion)
 	input := fieldReader{data: body}
-	if !ok || version != FormatVersion || input.readPoint() != owner.end {
+	if err != nil || input.readPoint() != owner.end {
 		return nil
 	}
 	parsed := &index{latestUnixNano: int64(input.readField()), points: []ids.Point{input.readPoint()}}

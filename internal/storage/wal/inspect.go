@@ -18,7 +18,7 @@ type Report struct {
 	IsQuarantine bool      `json:"is_quarantine"`
 	First        ids.Point `json:"first"`
 	End          ids.Point `json:"end"`
-	// Saved is the hint, a lower bound. A quarantine has none.
+	// Saved is the manifest, a lower bound. A quarantine has none.
 	Saved        ids.Point          `json:"saved"`
 	LastChecksum record.Checksum    `json:"last_checksum"`
 	Terms        record.TermHistory `json:"terms"`
@@ -26,7 +26,7 @@ type Report struct {
 	Damage       []Range            `json:"damage"`
 	// HasTornTail is set if parts of an unfinished flush follow End.
 	HasTornTail bool `json:"has_torn_tail"`
-	// HasHint is unset if the hint file is missing or corrupt.
+	// HasHint is unset if the manifest file is missing or corrupt.
 	HasHint bool `json:"has_hint"`
 	// Quarantines lists the quarantine directories of a data directory.
 	Quarantines []string `json:"quarantines"`
@@ -65,7 +65,7 @@ func Inspect(fileSystem vfs.FS, directory string, visit func(record.Batch) error
 	if slices.Contains(names, logDirectoryName) {
 		i.directory = filepath.Join(directory, logDirectoryName)
 	}
-	if i.report.IsQuarantine = i.directory == directory && !slices.Contains(names, hintName); !i.report.IsQuarantine {
+	if i.report.IsQuarantine = i.directory == directory && !slices.Contains(names, manifestName); !i.report.IsQuarantine {
 		if err := i.readMetadata(filepath.Join(directory, quarantineDirectoryName)); err != nil {
 			return nil, err
 		}
@@ -80,17 +80,21 @@ type inspector struct {
 	fs        vfs.FS
 	directory string
 	visit     func(record.Batch) error
-	hint      hint
+	manifest  manifest
+	pending   patch
 	state     State
 	report    Report
 }
 
 func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
-	i.hint, err = readHint(i.fs, i.directory)
-	if err != nil && !isHintLost(err) {
+	i.manifest, _, err = readManifest(i.fs, i.directory)
+	if err != nil && !isManifestLost(err) {
 		return err
 	}
-	i.report.HasHint, i.report.Saved = err == nil, i.hint.saved
+	i.report.HasHint, i.report.Saved = err == nil, i.manifest.saved
+	if i.pending, err = readPatch(i.fs, i.directory); err != nil {
+		return err
+	}
 	names, err := i.fs.List(quarantineDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -110,28 +114,28 @@ func (i *inspector) inspectSegments() error {
 		return fmt.Errorf("%s is neither a data node's directory nor a quarantine: it has no %s directory and no segment",
 			i.directory, logDirectoryName)
 	}
-	segments = i.hint.addMissingSegments(segments[:countSegmentsBefore(segments, i.hint.getLimit())])
-	segments = segments[i.hint.countReleased(segments):]
+	segments = i.manifest.addMissingSegments(segments[:countSegmentsBefore(segments, i.manifest.getLimit())])
+	segments = segments[i.manifest.countReleased(segments):]
 	for index, current := range segments {
 		end := noLimit
 		if index+1 < len(segments) {
 			end = segments[index+1].start.Position
 		}
-		if err := withScanner(i.fs, i.directory, current, func(s *scanner) { i.inspectSegment(s, end) }); err != nil {
+		if err := withScanner(i.fs, i.directory, current, i.pending, func(s *scanner) { i.inspectSegment(s, end) }); err != nil {
 			return err
 		}
 	}
 	if len(segments) > 0 {
 		i.report.First = segments[0].start
-		if i.state.End.Position < i.hint.saved.Position {
-			i.state.End, i.state.LastChecksum = i.hint.saved, i.hint.savedChecksum
+		if i.state.End.Position < i.manifest.saved.Position {
+			i.state.End, i.state.LastChecksum = i.manifest.saved, i.manifest.savedChecksum
 		}
 		if i.state.End.Position < i.report.First.Position {
 			i.state.End = i.report.First
 		}
 	}
 	i.report.End, i.report.LastChecksum = i.state.End, i.state.LastChecksum
-	i.report.Terms = append(record.TermHistory{}, mergeTerms(i.state.Terms, i.hint.recentTerms)...)
+	i.report.Terms = append(record.TermHistory{}, mergeTerms(i.state.Terms, i.manifest.recentTerms)...)
 	return nil
 }
 
@@ -155,7 +159,7 @@ func (i *inspector) inspectSegment(s *scanner, end ids.Position) {
 		// All of a quarantine was durable, so it has no torn tail.
 		end, damage = s.scan(max(s.findStaleEnd(s.start.Position), s.start.Position+1), noLimit, visit)
 	default:
-		end, damage = s.scanTail(i.hint.saved.Position, i.hint.getLimit(), visit)
+		end, damage = s.scanTail(i.manifest.saved.Position, i.manifest.getLimit(), visit)
 		i.report.HasTornTail = s.findStaleEnd(end) != end
 	}
 	summary.Bytes = s.getFileOffset(end)

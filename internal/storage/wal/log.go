@@ -5,9 +5,10 @@
 //
 //   - A file gets its segment name only when its first batch, and every batch
 //     before it, is durable. So only the last segment can have a torn tail.
-//   - Every byte below the hint's saved point was durable. An invalid batch
+//   - Every byte below the manifest's saved point was durable. An invalid batch
 //     there is damage, and is never mistaken for a torn tail.
-//   - A write changes no durable byte, although it may store one again.
+//   - No write touches a block that holds the only copy of a durable byte. See
+//     doublewrite.go.
 //
 // These hold whenever a flush starts:
 //
@@ -32,8 +33,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the segment and hint formats.
-	FormatVersion = 1
+	// FormatVersion is the version of the log directory, stored in its manifest.
+	FormatVersion = 2
 	// DefaultCacheBytes holds a whole segment of the default size.
 	DefaultCacheBytes = 96 << 20
 	// DefaultReserveBytes leaves room for appends that were already accepted
@@ -91,7 +92,9 @@ type Log struct {
 	dataDirectory string
 	directory     string
 	reserveBytes  int64
+	blockSize     int64
 	lock          io.Closer
+	manifestFile  vfs.File
 	isUrgent      atomic.Bool
 
 	// scrubMutex guards the progress of Scrub.
@@ -101,13 +104,16 @@ type Log struct {
 	storedScrub     scrubState
 
 	// flushMutex serializes the writers of log bytes.
-	flushMutex sync.Mutex
-	staging    []byte
+	flushMutex  sync.Mutex
+	staging     []byte
+	doublewrite doublewrite
 
-	// maintenanceMutex serializes changes to the hint and to unused files.
+	// maintenanceMutex serializes changes to the manifest and to unused files.
 	// Flush never acquires it.
 	maintenanceMutex sync.Mutex
-	hint             hint
+	manifest         manifest
+	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
+	unsafeCopy int64
 
 	// mutex guards the remaining fields, and is never held during I/O.
 	mutex sync.Mutex
@@ -121,7 +127,10 @@ type Log struct {
 	// writer is nil until a segment exists on disk. Changing it also requires
 	// flushMutex.
 	writer *segmentWriter
-	damage []Range
+	// pending is durable in the doublewrite file, and not yet in its segment.
+	// Changing it also requires flushMutex.
+	pending patch
+	damage  []Range
 	// termsInferred is set if recovery could not read the last checkpoint.
 	termsInferred bool
 	// generation changes when stored bytes do, so that a reader can tell a
@@ -155,6 +164,7 @@ func (l *Log) open() (err error) {
 		return err
 	}
 	if err := l.recoverLog(); err != nil {
+		l.pending = patch{}
 		return errors.Join(err, l.Close())
 	}
 	return nil
@@ -162,6 +172,7 @@ func (l *Log) open() (err error) {
 
 // Close releases the files and the lock. It does not flush.
 func (l *Log) Close() error {
+	err := l.applyPendingIfIdle()
 	defer l.excludeWriters()()
 	l.mutex.Lock()
 	if errors.Is(l.failure, ErrClosed) {
@@ -171,7 +182,12 @@ func (l *Log) Close() error {
 	l.failure = ErrClosed
 	l.cache.reset(l.state.End.Position)
 	l.mutex.Unlock()
-	return errors.Join(l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
+	for _, file := range []vfs.File{l.manifestFile, l.doublewrite.file} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return errors.Join(err, l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
 }
 
 // excludeWriters waits for every call that changes files, and returns the

@@ -174,7 +174,7 @@ func TestGetStateDoesNotAllocate(t *testing.T) {
 
 func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
 	t.Parallel()
-	for isUrgent, expectedWriteCount := range map[bool]int{false: 21, true: 2} {
+	for isUrgent, expectedWriteCount := range map[bool]int{false: 22, true: 3} { // One is to the doublewrite file.
 		log := newTestLog(t, 1, 1, 10)
 		log.SetUrgent(isUrgent)
 		calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, log.addRecords(5<<20)) })

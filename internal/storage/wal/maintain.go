@@ -20,12 +20,16 @@ const (
 // Maintain does one bounded step of background work: it recycles or deletes
 // released segments, prepares the next segment's file, and refreshes the free
 // space. It reports whether more work is waiting. A full volume is no error.
+// vfs.ErrDetached is final, as an error of Flush is.
 func (l *Log) Maintain() (more bool, err error) {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	view := l.getSnapshot()
 	if view.failure != nil {
 		return false, view.failure
+	}
+	if err := l.checkDirectory(); err != nil {
+		return false, err
 	}
 	refreshSpace := func(*snapshot) (bool, error) { return false, l.refreshSpace() }
 	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, l.prepareFiles} {
@@ -76,12 +80,12 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 			return false, nil
 		}
 	}
-	fillBytes := min(roundUpToBlock(missingBytes), maxFillBytes)
+	fillBytes := min(roundUp(missingBytes, l.blockSize), maxFillBytes)
 	if fillBytes <= 0 || space.volumeFreeBytes-fillBytes < l.reserveBytes {
 		return false, nil
 	}
 	// A failed sync is final, as in a flush.
-	return true, l.recordFailure(file.extend(fillBytes))
+	return true, l.recordFailure(file.extend(fillBytes, l.blockSize))
 }
 
 // countMissingHeadroom returns how far to extend the file being written. A

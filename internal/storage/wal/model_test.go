@@ -94,7 +94,7 @@ func (m *model) restart(t *rapid.T) {
 		m.memory.Kill()
 	}
 	m.Log = openLog(t, m.memory)
-	require.Equal(t, "saved hint", m.GetSaved(), saved)
+	require.Equal(t, "saved manifest", m.GetSaved(), saved)
 	if before.Durable == before.First {
 		m.cutHistory(m.firstIndex)
 		return

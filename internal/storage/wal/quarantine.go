@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"regexp"
@@ -34,6 +35,9 @@ func (l *Log) Quarantine(from ids.Point, label string) (directory string, err er
 		if _, err := l.findChecksum(&view, from); err != nil {
 			return "", fmt.Errorf("quarantine the log: %w", err)
 		}
+	}
+	if err := l.recordFailure(l.prepareDoublewrite()); err != nil {
+		return "", fmt.Errorf("quarantine the log: %w", err)
 	}
 	name, err := l.createQuarantine(label)
 	directory = l.getQuarantinePath(name)
@@ -74,14 +78,10 @@ func (l *Log) copySegmentTail(source extent, from ids.Point, directory string) e
 	if from == source.start {
 		return nil
 	}
-	sourceFile, err := l.fs.Open(l.getPath(source.segment), vfs.ReadOnly)
-	if err != nil {
-		return err
-	}
 	path := filepath.Join(directory, segment{from, source.start.Position, source.previousUnixNano}.formatName())
-	err = errors.Join(updateFile(l.fs, path, func(file vfs.File) error {
-		return copyRange(file, 0, sourceFile, source.getFileOffset(from.Position), int64(source.end.Position-from.Position))
-	}), sourceFile.Close())
+	err := updateFile(l.fs, path, func(file vfs.File) error {
+		return l.copySegment(io.NewOffsetWriter(file, 0), source.segment, Range{from.Position, source.end.Position})
+	})
 	if errors.Is(err, ErrNoSpace) {
 		return errors.Join(err, l.fs.Remove(path), l.fs.Remove(directory))
 	}

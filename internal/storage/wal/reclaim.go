@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -17,25 +18,26 @@ const (
 
 // reclaimFiles reports whether it found a file to recycle or delete.
 func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
-	// With First in the hint, deletions need no order and no directory sync.
-	next := l.hint
-	if next.describeFirst(view); next.first != l.hint.first {
-		if err := l.storeHint(next); err != nil {
+	// With First in the manifest, deletions need no order and no directory sync.
+	next := l.manifest
+	if next.describeFirst(view); next.first != l.manifest.first {
+		// On a full copy-on-write volume, only deleting the spares makes space for this.
+		if err := ignoreError(l.storeManifest(next), ErrNoSpace); err != nil {
 			return false, err
 		}
 	}
 	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < maxDeletedBytes; fileCount++ {
-		space := l.getSpace()
-		if len(space.unused) == 0 || space.unused[0].isReleased() && space.unused[0].segment.start.Position >= l.hint.first.start.Position {
+		if !l.selectDeletable() {
 			break
 		}
+		space := l.getSpace()
 		file, remainingBytes, deletedBytes := space.unused[0], int64(0), int64(0)
 		path := file.sparePath
 		if file.isReleased() {
 			path = l.getPath(file.segment)
 		}
 		if file.isRecyclable && len(space.spares) < maxSpareCount && space.volumeFreeBytes >= l.reserveBytes &&
-			file.size <= 2*max(view.predictFileBytes(), blockSize) {
+			file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
 			err = l.recycleFile(path)
 		} else {
 			deletedBytes, remainingBytes, err = l.deleteFileEnd(path)
@@ -47,6 +49,21 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 		found, byteCount = true, byteCount+deletedBytes
 	}
 	return found, nil
+}
+
+// selectDeletable moves a file that recovery will not look for to the front of
+// the queue of unused files, and reports whether there is one.
+func (l *Log) selectDeletable() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	unused := l.space.unused
+	index := slices.IndexFunc(unused, func(file unusedFile) bool {
+		return !file.isReleased() || file.segment.start.Position < l.manifest.first.start.Position
+	})
+	if index > 0 {
+		unused[0], unused[index] = unused[index], unused[0]
+	}
+	return index >= 0
 }
 
 // deleteFileEnd removes a small file, or maxDeletedBytes of a large one.
@@ -90,8 +107,8 @@ func (l *Log) recycleFile(path string) error {
 }
 
 // computeMaxFileBytes returns the file size that a complete segment may keep.
-func computeMaxFileBytes(segmentBytes int64) int64 {
-	return roundUpToBlock(segmentBytes + segmentBytes/32 + computeMaxIndexBytes(segmentBytes))
+func (l *Log) computeMaxFileBytes(segmentBytes int64) int64 {
+	return roundUp(segmentBytes+segmentBytes/32+computeMaxIndexBytes(segmentBytes), l.blockSize)
 }
 
 // shrinkSegment frees the unused end of a file that was prepared for a longer segment.
@@ -115,6 +132,6 @@ func (l *Log) shrinkSegment(*snapshot) (found bool, err error) {
 		if err != nil {
 			return err
 		}
-		return file.Truncate(min(size, computeMaxFileBytes(target.getFileOffset(target.end.Position))))
+		return file.Truncate(min(size, l.computeMaxFileBytes(target.getFileOffset(target.end.Position))))
 	})
 }

@@ -1,34 +1,49 @@
 package wal
 
 import (
+	"errors"
 	"math"
+	"path/filepath"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // noLimit is beyond every position.
 const noLimit = ids.Position(math.MaxUint64)
 
-// recoverLog reads the file names, the hint and the last segment. It reads an
-// earlier segment only if it has found damage.
-func (l *Log) recoverLog() error {
+// recoverLog reads the file names, the manifest and the last segment. It reads an
+// earlier segment only if it has found damage. Unless a truncation was in
+// progress, it needs no space: what it cannot write is left to the next flush.
+func (l *Log) recoverLog() (err error) {
+	if l.blockSize, err = l.fs.GetBlockSize(filepath.Join(l.dataDirectory, lockName)); err != nil {
+		return err
+	}
 	// A process that was killed may have left a rename visible but not durable.
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
 		return err
 	}
-	if err := l.recoverHint(); err != nil {
+	if err := l.recoverManifest(); err != nil {
 		return err
 	}
 	if err := l.recoverSegmentList(); err != nil {
+		return err
+	}
+	if err := l.recoverDoublewrite(); err != nil {
 		return err
 	}
 	for len(l.segments) > 0 && l.writer == nil {
 		if err := l.recoverTail(); err != nil {
 			return err
 		}
+	}
+	err = l.prepareDoublewrite()
+	if err == nil && l.writer != nil {
+		err = l.eraseStale(l.writer)
+	}
+	if err != nil && (l.manifest.isTruncating || !errors.Is(err, ErrNoSpace)) {
+		return err
 	}
 	if err := l.finishTruncation(); err != nil {
 		return err
@@ -49,25 +64,25 @@ func (l *Log) recoverSegmentList() error {
 		l.addGarbage(l.getSparePath(number), 0)
 		l.space.nextSpareNumber = max(l.space.nextSpareNumber, number+1)
 	}
-	if l.hint.isTruncating {
-		if segments, err = l.removeTruncatedFiles(segments, l.hint.truncation); err != nil {
+	if l.manifest.isTruncating {
+		if segments, err = l.removeTruncatedFiles(segments, l.manifest.truncation); err != nil {
 			return err
 		}
 	}
-	l.segments = l.hint.addMissingSegments(segments)
+	l.segments = l.manifest.addMissingSegments(segments)
 	// So may a released file, if its rename to a spare was lost.
-	l.releaseSegments(l.hint.countReleased(l.segments), false)
+	l.releaseSegments(l.manifest.countReleased(l.segments), false)
 	return nil
 }
 
-// addMissingSegments adds the segments that the hint names and that have no
+// addMissingSegments adds the segments that the manifest names and that have no
 // file. They read as damage.
-func (h *hint) addMissingSegments(segments []segment) []segment {
-	if !h.hasFirst {
+func (m *manifest) addMissingSegments(segments []segment) []segment {
+	if !m.hasFirst {
 		return segments
 	}
-	for _, required := range []segment{h.first, h.savedSegment} {
-		isRetained := required == h.first || h.saved.Position > h.first.start.Position
+	for _, required := range []segment{m.first, m.savedSegment} {
+		isRetained := required == m.first || m.saved.Position > m.first.start.Position
 		isListed := countSegmentsBefore(segments, required.start.Position) != countSegmentsBefore(segments, required.start.Position+1)
 		if isRetained && !isListed {
 			segments = insertSegment(segments, required)
@@ -77,14 +92,14 @@ func (h *hint) addMissingSegments(segments []segment) []segment {
 }
 
 // countReleased returns the number of segments before the first retained one.
-func (h *hint) countReleased(segments []segment) int {
-	return countSegmentsBefore(segments, h.first.start.Position)
+func (m *manifest) countReleased(segments []segment) int {
+	return countSegmentsBefore(segments, m.first.start.Position)
 }
 
 // getLimit returns the position that the recovered log cannot exceed.
-func (h *hint) getLimit() ids.Position {
-	if h.isTruncating {
-		return h.truncation.end
+func (m *manifest) getLimit() ids.Position {
+	if m.isTruncating {
+		return m.truncation.end
 	}
 	return noLimit
 }
@@ -92,12 +107,15 @@ func (h *hint) getLimit() ids.Position {
 // recoverTail resumes the last segment, or removes it if it holds no log.
 func (l *Log) recoverTail() error {
 	last := l.segments[len(l.segments)-1]
+	if err := l.syncAndDropCache(l.getPath(last)); err != nil {
+		return err
+	}
 	tailIndex := newIndex(last.start)
 	l.state = State{First: l.segments[0].start, LastCheckpoint: last.start}
 	l.termsInferred = true
 	var end, staleEnd ids.Position
-	err := withScanner(l.fs, l.directory, last, func(s *scanner) {
-		end, l.damage = s.scanTail(l.hint.saved.Position, l.hint.getLimit(), func(batch record.Batch) {
+	err := l.scanSegment(last, func(s *scanner) {
+		end, l.damage = s.scanTail(l.manifest.saved.Position, l.manifest.getLimit(), func(batch record.Batch) {
 			l.termsInferred = l.termsInferred && batch.Start != last.start
 			l.state.replay(batch)
 			tailIndex.add(batch.Header)
@@ -108,6 +126,8 @@ func (l *Log) recoverTail() error {
 			l.cache.evict(l.cache.end)
 		})
 		staleEnd = s.findStaleEnd(end)
+		// An unreadable block may hide a header, and overwriting it mends it.
+		staleEnd = max(staleEnd, s.unreadableEnd)
 	})
 	if err != nil {
 		return err
@@ -116,17 +136,20 @@ func (l *Log) recoverTail() error {
 		return l.removeLastSegment()
 	}
 	if end != l.state.End.Position {
-		l.state.End, l.state.LastChecksum = l.hint.saved, l.hint.savedChecksum
+		l.state.End, l.state.LastChecksum = l.manifest.saved, l.manifest.savedChecksum
 		l.cache.reset(end)
 	}
 	l.state.Durable, l.indexes = l.state.End, []*index{tailIndex}
 	if err := l.recoverTerms(); err != nil {
 		return err
 	}
-	if err := l.rewriteTail(last, Range{max(last.start.Position, l.hint.saved.Position), end}, staleEnd); err != nil {
+	if stored := l.doublewrite.stored; stored.segment == last {
+		staleEnd = max(staleEnd, last.start.Position+ids.Position(stored.getEnd()))
+	}
+	if err := l.resumeWriter(last, end, staleEnd); err != nil || len(l.damage) == 0 {
 		return err
 	}
-	return l.resumeWriter(last, end, end)
+	return l.fs.SyncDirectory(l.directory) // The file may have been missing.
 }
 
 // replay advances the state over a batch that may follow damage.
@@ -140,14 +163,14 @@ func (s *State) replay(batch record.Batch) {
 }
 
 // recoverTerms adds the terms that damage in the last segment has hidden: from
-// the hint, and from earlier segments back to an intact checkpoint.
+// the manifest, and from earlier segments back to an intact checkpoint.
 func (l *Log) recoverTerms() error {
-	l.state.Terms = mergeTerms(l.state.Terms, l.hint.recentTerms)
+	l.state.Terms = mergeTerms(l.state.Terms, l.manifest.recentTerms)
 	view := l.getSnapshot()
 	for index, hasCheckpoint := len(l.segments)-2, !l.termsInferred; index >= 0 && !hasCheckpoint; index-- {
 		source := view.getExtent(index)
 		var earlier State
-		err := withScanner(l.fs, l.directory, source.segment, func(s *scanner) {
+		err := l.scanSegment(source.segment, func(s *scanner) {
 			s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
 				hasCheckpoint = hasCheckpoint || batch.Start == source.start
 				earlier.replay(batch)
@@ -159,28 +182,6 @@ func (l *Log) recoverTerms() error {
 		l.state.Terms = mergeTerms(l.state.Terms, earlier.Terms)
 	}
 	return nil
-}
-
-// rewriteTail writes the batches in unconfirmed again, and erases what follows
-// them up to staleEnd. After a failed sync the kernel keeps serving pages that
-// it will never store, so syncing without writing would prove nothing.
-func (l *Log) rewriteTail(last segment, unconfirmed Range, staleEnd ids.Position) error {
-	from, end := last.getFileOffset(unconfirmed.From), last.getFileOffset(unconfirmed.To)
-	err := updateFile(l.fs, l.getPath(last), func(file vfs.File) error {
-		size, err := file.GetSize()
-		if err != nil {
-			return err
-		}
-		if err := copyRange(file, from, file, from, end-from); err != nil {
-			return err
-		}
-		// The next header is always erased, in case an erasure was what failed.
-		return writeZeros(file, end, min(size, max(last.getFileOffset(staleEnd), end+record.HeaderSize)))
-	})
-	if err != nil || len(l.damage) == 0 {
-		return err
-	}
-	return l.fs.SyncDirectory(l.directory) // The file may have been missing.
 }
 
 func (l *Log) removeLastSegment() error {

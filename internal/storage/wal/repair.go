@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // Repair durably replaces the first damaged range that a peer's whole batches
@@ -128,16 +129,21 @@ func (l *Log) rewriteBatches(batches []record.Batch) error {
 		data = append(data, batch.Bytes...)
 		repaired.replay(batch)
 	}
-	if err := l.writeSegment(target, data, first.Start.Position); err != nil {
+	if err := l.checkDirectory(); err != nil {
+		return err
+	}
+	if err := updateFile(l.fs, l.getPath(target), func(vfs.File) error { return nil }); err != nil {
 		return err
 	}
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
 		return err
 	}
+	rewritten := patch{target, target.getFileOffset(first.Start.Position), data}
+	if err := l.overwriteSegment(target, data, rewritten.offset); err != nil {
+		return err
+	}
 	if writer := l.writer; writer.segment == target {
-		if err := l.resumeWriter(target, writer.end, writer.attemptedEnd); err != nil {
-			return err
-		}
+		rewritten.applyTo(writer.partialBlock, writer.getTail().offset)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

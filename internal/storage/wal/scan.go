@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -24,7 +26,12 @@ const (
 // that follow invalid bytes. A missing file reads as an empty one.
 type scanner struct {
 	segment
-	file vfs.File
+	fs      vfs.FS
+	path    string
+	file    vfs.File
+	pending patch
+	// unreadableEnd is the end of the last block that read as zeros because of EIO.
+	unreadableEnd ids.Position
 	// fileEnd is the position of the end of the file.
 	fileEnd     ids.Position
 	window      []byte
@@ -34,10 +41,13 @@ type scanner struct {
 }
 
 // withScanner calls use with a scanner of source, and returns any read error.
-func withScanner(fileSystem vfs.FS, directory string, source segment, use func(*scanner)) error {
-	s := &scanner{segment: source, fileEnd: source.start.Position}
+func withScanner(fileSystem vfs.FS, directory string, source segment, pending patch, use func(*scanner)) error {
+	s := &scanner{
+		segment: source, fs: fileSystem, path: filepath.Join(directory, source.formatName()),
+		pending: pending.clip(source, 0, math.MaxInt64), fileEnd: source.start.Position,
+	}
 	var err error
-	s.file, err = fileSystem.Open(filepath.Join(directory, source.formatName()), vfs.ReadOnly)
+	s.file, err = fileSystem.Open(s.path, vfs.ReadOnly)
 	if errors.Is(err, fs.ErrNotExist) {
 		use(s)
 		return nil
@@ -47,10 +57,15 @@ func withScanner(fileSystem vfs.FS, directory string, source segment, use func(*
 	}
 	size, err := s.file.GetSize()
 	if err == nil {
-		s.fileEnd += ids.Position(size)
+		s.fileEnd += ids.Position(max(size, s.pending.getEnd()))
 		use(s)
 	}
 	return errors.Join(err, s.err, s.file.Close())
+}
+
+// scanSegment is withScanner for a segment of an open log.
+func (l *Log) scanSegment(source segment, use func(*scanner)) error {
+	return withScanner(l.fs, l.directory, source, l.copyPending(source, 0, math.MaxInt64), use)
 }
 
 // peek returns at least minBytes at position, or nil if the file ends sooner.
@@ -62,11 +77,23 @@ func (s *scanner) peek(position ids.Position, minBytes int) []byte {
 	if position < s.windowStart || position+ids.Position(minBytes) > s.windowStart+ids.Position(len(s.window)) {
 		length := max(minBytes, int(min(s.fileEnd-position, scanWindowBytes)))
 		s.window, s.windowStart = slices.Grow(s.window[:0], length)[:length], position
-		if s.err = readPadded(s.file, s.window, s.getFileOffset(position)); s.err != nil {
+		if s.err = s.fillWindow(); s.err != nil {
 			return nil
 		}
 	}
 	return s.window[position-s.windowStart:]
+}
+
+func (s *scanner) fillWindow() error {
+	offset := s.getFileOffset(s.windowStart)
+	err := vfs.ReadPadded(s.file, s.window, offset)
+	if errors.Is(err, syscall.EIO) {
+		var unreadableEnd int64
+		unreadableEnd, err = vfs.SalvageRange(s.fs, s.path, s.window, offset)
+		s.unreadableEnd = max(s.unreadableEnd, s.start.Position+ids.Position(unreadableEnd))
+	}
+	s.pending.applyTo(s.window, offset)
+	return err
 }
 
 // readBatch returns the verified batch at position, if it ends by limit.
@@ -138,7 +165,7 @@ func (s *scanner) scan(durableEnd, limit ids.Position, visit func(record.Batch))
 
 // scanTail is scan for the last segment, whose end is unknown. Its first batch
 // was durable before the file was renamed, so if that batch is invalid and
-// valid ones follow, it is damaged whatever the hint says.
+// valid ones follow, it is damaged whatever the manifest says.
 func (s *scanner) scanTail(saved, limit ids.Position, visit func(record.Batch)) (end ids.Position, damage []Range) {
 	if first := s.findBatch(s.start.Position, limit); first < limit {
 		saved = max(saved, first)

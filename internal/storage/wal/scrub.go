@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -28,13 +29,16 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 			if buffer, err = l.scrubNext(view, buffer[:0], remainingBytes); err != nil {
 				return err
 			}
-			remainingBytes -= max(len(buffer), blockSize)
+			remainingBytes -= max(len(buffer), int(l.blockSize))
 		}
 		if passComplete = l.scrubPosition >= view.Durable.Position; passComplete {
 			l.scrubPosition = 0
 		}
 		return nil
 	})
+	if err == nil && passComplete {
+		err = l.applyPendingIfIdle()
+	}
 	return passComplete, err
 }
 
@@ -88,6 +92,10 @@ func (l *Log) restoreIndex(view *snapshot, owner extent) error {
 	if err != nil {
 		return err
 	}
+	if !l.flushMutex.TryLock() {
+		return nil // A later pass stores it. Until then, a seek scans the segment.
+	}
+	defer l.flushMutex.Unlock()
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	current := l.getSnapshot()
@@ -96,10 +104,8 @@ func (l *Log) restoreIndex(view *snapshot, owner extent) error {
 		owner.start.Position < current.First.Position || owner.end.Position >= view.Durable.Position {
 		return nil
 	}
-	if err := l.writeSegment(owner.segment, rebuilt.encode(owner.end), owner.end.Position); !errors.Is(err, ErrNoSpace) {
-		return err
-	}
-	return nil
+	err = l.overwriteSegment(owner.segment, rebuilt.encode(owner.end), owner.getFileOffset(owner.end.Position))
+	return ignoreError(l.recordFailure(ignoreError(err, fs.ErrNotExist)), ErrNoSpace)
 }
 
 // Digest verifies [from, to), from disk as far as it is durable, and returns
@@ -113,6 +119,9 @@ func (l *Log) Digest(from, to ids.Position) (record.Checksum, error) {
 // previous one. pace may block. If it returns a positive stepBytes, the read has
 // about that size and reads nothing ahead.
 func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepBytes int, err error)) (record.Checksum, error) {
+	if err := l.applyPendingIfIdle(); err != nil {
+		return 0, err
+	}
 	var chain State
 	var buffer []byte
 	for position := from; position < to; position = chain.End.Position {

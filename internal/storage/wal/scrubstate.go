@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	scrubStateName = "scrub.json"
+	scrubStateName    = "scrub.json"
+	scrubStateVersion = 1
 	// maxStoredDamage bounds the segments that ResumeScrub reads.
 	maxStoredDamage = 16
 )
@@ -45,7 +46,7 @@ func (l *Log) StoreScrubState() error {
 	if state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
 		return nil
 	}
-	err := vfs.WriteDocument(l.fs, filepath.Join(l.directory, scrubStateName), FormatVersion, state)
+	err := vfs.WriteDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, state)
 	if err == nil {
 		l.storedScrub = state
 	}
@@ -58,7 +59,7 @@ func (l *Log) StoreScrubState() error {
 func (l *Log) ResumeScrub() error {
 	l.scrubMutex.Lock()
 	defer l.scrubMutex.Unlock()
-	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), FormatVersion, &l.storedScrub)
+	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, &l.storedScrub)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

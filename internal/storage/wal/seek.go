@@ -111,8 +111,8 @@ func (l *Log) findChecksum(view *snapshot, point ids.Point) (checksum record.Che
 	switch point {
 	case view.End:
 		return view.LastChecksum, nil
-	case l.hint.saved:
-		return l.hint.savedChecksum, nil
+	case l.manifest.saved:
+		return l.manifest.savedChecksum, nil
 	}
 	err = l.retryIfStale(func(view *snapshot) error {
 		batch, err := l.readBatch(view, point.Position)

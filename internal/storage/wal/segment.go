@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	segmentSuffix = ".v1.log"
-	sparePrefix   = "spare-"
+	// segmentFormatVersion covers the name, the layout and the index of a segment.
+	segmentFormatVersion = 1
+	segmentSuffix        = ".v1.log"
+	sparePrefix          = "spare-"
 )
 
 // segment is all that is kept in memory about a segment, and all of it is in
@@ -80,7 +82,7 @@ func listFiles(fileSystem vfs.FS, directory string) (segments []segment, spareNu
 			segments = append(segments, parsed)
 		case strings.HasSuffix(name, ".log"):
 			return nil, nil, fmt.Errorf("%s is not named as a segment of format version %d",
-				filepath.Join(directory, name), FormatVersion)
+				filepath.Join(directory, name), segmentFormatVersion)
 		case isSpare:
 			if number, err := strconv.Atoi(digits); err == nil {
 				spareNumbers = append(spareNumbers, number)

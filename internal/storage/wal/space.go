@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // space tracks the files that hold no retained log. The log's mutex guards it.
@@ -95,7 +96,7 @@ func (l *Log) reserveSparePath() string {
 
 // addSpare opens or creates the file at path as a spare.
 func (l *Log) addSpare(path string) error {
-	file, err := l.openWritable(path)
+	file, err := l.openWritable(path, vfs.Create)
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (l *Log) takeSpare() (*writableFile, error) {
 	l.mutex.Lock()
 	if len(l.space.spares) == 0 {
 		l.mutex.Unlock()
-		return l.openWritable(l.reserveSparePath())
+		return l.openWritable(l.reserveSparePath(), vfs.Create)
 	}
 	defer l.mutex.Unlock()
 	spare := l.space.spares[0]

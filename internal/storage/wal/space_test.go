@@ -12,6 +12,9 @@ func TestFlushOverwritesPreparedFiles(t *testing.T) {
 	t.Parallel()
 	for _, isReleasing := range []bool{false, true} {
 		log := newTestLog(t, 1, 8, 8000)
+		for range 2 { // The doublewrite file grows to the size of a flush.
+			appendAndFlush(t, log.Log, log.addRecords(3*blockSize))
+		}
 		flushPrepared := func(batches []byte) {
 			maintainUntilIdle(t, log.Log)
 			usedBytes := log.memory.GetUsedBytes()
@@ -28,7 +31,7 @@ func TestFlushOverwritesPreparedFiles(t *testing.T) {
 				log.Release(noLimit)
 				calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
 				if segmentIndex > 1 && calls[vfs.OperationWrite] > 2 {
-					t.Fatalf("Maintain made %d writes although it could recycle, expected only the hint's 2", calls[vfs.OperationWrite])
+					t.Fatalf("Maintain made %d writes although it could recycle, expected only the manifest's 2", calls[vfs.OperationWrite])
 				}
 			}
 		}
@@ -39,8 +42,8 @@ func TestIdleLogStaysSmall(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 3, 100)
 	maintainUntilIdle(t, log.Log)
-	if usedBytes := log.memory.GetUsedBytes(); usedBytes > 16<<10 {
-		t.Fatalf("the log uses %d bytes, expected at most 16 KiB", usedBytes)
+	if usedBytes := log.memory.GetUsedBytes(); usedBytes > 24<<10 {
+		t.Fatalf("the log uses %d bytes, expected at most 24 KiB", usedBytes)
 	}
 	calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
 	require.Equal(t, "calls of an idle Maintain", calls, map[vfs.Operation]int{vfs.OperationGetFreeBytes: 1})
@@ -68,8 +71,8 @@ func TestReleaseIsPacedAndReturnsSpace(t *testing.T) {
 	maintainUntilIdle(t, log.Log)
 	names, err := log.memory.List(log.directory)
 	require.NoError(t, err)
-	if len(names) > 2+maxSpareCount {
-		t.Fatalf("files are %s, expected a segment, the hint and spares", strings.Join(names, ", "))
+	if len(names) > 3+maxSpareCount {
+		t.Fatalf("files are %s, expected a segment, the manifest, the doublewrite file and spares", strings.Join(names, ", "))
 	}
 }
 
@@ -86,7 +89,7 @@ func TestFullVolumeIsRetryable(t *testing.T) {
 		_, err := log.Quarantine(log.getPoint(2), "full")
 		require.ErrorIs(t, err, ErrNoSpace)
 		require.NoError(t, log.RecordSaved(log.getEnd()))
-		require.Equal(t, "hint", log.GetSaved(), durable)
+		require.Equal(t, "manifest", log.GetSaved(), durable)
 		maintainUntilIdle(t, log.Log)
 		if freeBytes := log.GetFreeBytes(); freeBytes > 0 {
 			t.Fatalf("%d bytes are free, expected none", freeBytes)
@@ -146,7 +149,7 @@ func TestLargeFileIsDeletedInSteps(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
 	}
-	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 2*hintCopySize)
+	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 4*blockSize) // The manifest and the doublewrite file.
 }
 
 // syncRecorder notes the open files that are synced.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // truncation says which segment files to remove, and where to.
@@ -23,7 +22,8 @@ type truncation struct {
 
 // Truncate durably removes the log from to onward, after any Flush in
 // progress. If to is not after First, the log becomes empty. A crash leaves a
-// prefix of the old log that includes everything durable before to.
+// prefix of the old log that includes everything durable before to. After
+// ErrNoSpace the log is unchanged.
 func (l *Log) Truncate(to ids.Point) error {
 	defer l.excludeWriters()()
 	return l.truncateLocked(to, "")
@@ -36,7 +36,16 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 		return view.failure
 	case len(view.segments) == 0:
 		return nil
-	case to.Position <= view.First.Position:
+	}
+	if err := l.checkDirectory(); err != nil {
+		return err
+	}
+	if l.writer != nil && l.writer.attemptedEnd > to.Position {
+		if err := l.recordFailure(l.prepareDoublewrite()); err != nil {
+			return fmt.Errorf("truncate the log: %w", err)
+		}
+	}
+	if to.Position <= view.First.Position {
 		return l.failTruncation(l.emptyLog(quarantineName))
 	}
 	checksum, err := l.findChecksum(&view, to)
@@ -52,7 +61,7 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 	if !l.truncateMemory(to, checksum, lastIndex) {
 		return l.failTruncation(l.emptyLog(quarantineName))
 	}
-	next := l.hint
+	next := l.manifest
 	if next.saved.Position > to.Position {
 		next.describeSaved(&view, to, checksum)
 	}
@@ -92,36 +101,29 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 }
 
 // truncateFiles ends the stored log at next.truncation.end, inside last.
-func (l *Log) truncateFiles(last extent, next hint) error {
+func (l *Log) truncateFiles(last extent, next manifest) error {
 	writer, end := l.writer, next.truncation.end
 	if writer == nil || writer.attemptedEnd <= end {
 		return nil
 	}
-	staleEnd := writer.attemptedEnd
+	staleEnd := max(writer.attemptedEnd, writer.staleEnd)
 	if next.isTruncating = writer.start.Position >= end; next.isTruncating {
-		staleEnd = last.end.Position
+		staleEnd = last.end.Position + 1 // Its index and its patch are stale too.
 	} else {
 		last.segment, next.truncation = writer.segment, truncation{}
 	}
-	if next.isTruncating || next.saved != l.hint.saved {
-		if err := l.storeHint(next); err != nil {
+	if next.isTruncating || next.saved != l.manifest.saved {
+		if err := l.storeManifest(next); err != nil {
 			return err
 		}
 	}
 	if err := l.applyTruncation(); err != nil {
 		return err
 	}
-	err := updateFile(l.fs, l.getPath(last.segment), func(file vfs.File) error {
-		size, err := file.GetSize()
-		if err != nil {
-			return err
-		}
-		return writeZeros(file, last.getFileOffset(end), min(size, last.getFileOffset(staleEnd)))
-	})
-	if err != nil {
+	if err := l.resumeWriter(last.segment, min(end, writer.end), staleEnd); err != nil {
 		return err
 	}
-	if err := l.resumeWriter(last.segment, min(end, writer.end), end); err != nil {
+	if err := l.eraseStale(l.writer); err != nil {
 		return err
 	}
 	return l.finishTruncation()
@@ -144,7 +146,7 @@ func (l *Log) emptyLog(quarantineName string) error {
 // emptyDirectory removes every segment file, released ones included.
 func (l *Log) emptyDirectory(removal truncation) error {
 	l.forgetReleased()
-	if err := l.storeHint(hint{isTruncating: true, truncation: removal}); err != nil {
+	if err := l.storeManifest(manifest{isTruncating: true, truncation: removal}); err != nil {
 		return err
 	}
 	if err := l.applyTruncation(); err != nil {
@@ -153,14 +155,14 @@ func (l *Log) emptyDirectory(removal truncation) error {
 	return l.finishTruncation()
 }
 
-// applyTruncation removes the files of the truncation in the hint, if any.
+// applyTruncation removes the files of the truncation in the manifest, if any.
 func (l *Log) applyTruncation() error {
-	if !l.hint.isTruncating {
+	if !l.manifest.isTruncating {
 		return nil
 	}
 	segments, _, err := listFiles(l.fs, l.directory)
 	if err == nil {
-		_, err = l.removeTruncatedFiles(segments, l.hint.truncation)
+		_, err = l.removeTruncatedFiles(segments, l.manifest.truncation)
 	}
 	return err
 }
@@ -189,10 +191,10 @@ func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]se
 }
 
 func (l *Log) finishTruncation() error {
-	if !l.hint.isTruncating {
+	if !l.manifest.isTruncating {
 		return nil
 	}
-	next := l.hint
+	next := l.manifest
 	next.isTruncating, next.truncation = false, truncation{}
-	return l.storeHint(next)
+	return l.storeManifest(next)
 }

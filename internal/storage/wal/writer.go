@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	blockSize = vfs.DirectAlignment
 	// maxWriteBytes bounds one write, because a small flush on the same device
 	// waits behind it. See journal/flush-path.md.
 	maxWriteBytes = 256 << 10
@@ -24,23 +23,16 @@ const (
 	hugePageSize         = 2 << 20
 )
 
-func roundUpToBlock(size int64) int64 { return (size + blockSize - 1) / blockSize * blockSize }
-
-// allocateAligned returns size bytes whose address is a multiple of blockSize.
-func allocateAligned(size int64) []byte {
-	buffer := make([]byte, size+blockSize)
-	address := int64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockSize)
-	return buffer[roundUpToBlock(address)-address:][:size:size]
-}
+func roundUp(size, unit int64) int64 { return (size + unit - 1) / unit * unit }
 
 // allocateStaging returns at least size bytes for direct writes. A large buffer asks for huge
 // pages: a write then takes a few entries of the device's queue instead of one for each 4 KiB,
 // and leaves room for others. See journal/flush-path.md.
 func allocateStaging(size int64) []byte {
 	if size <= maxSmallStagingBytes {
-		return allocateAligned(maxSmallStagingBytes)
+		return vfs.AllocateAligned(maxSmallStagingBytes)
 	}
-	size = (size + hugePageSize - 1) / hugePageSize * hugePageSize
+	size = roundUp(size, hugePageSize)
 	buffer := make([]byte, size+hugePageSize)
 	buffer = buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%hugePageSize:][:size:size]
 	// Only advice. Pages that the heap has used before are dropped, so that they return as huge ones.
@@ -64,8 +56,9 @@ type writableFile struct {
 	closed      bool
 }
 
-func (l *Log) openWritable(path string) (*writableFile, error) {
-	file, err := l.fs.Open(path, vfs.ReadWrite|vfs.Create|vfs.Direct)
+// openWritable adds mode, which is zero or vfs.Create, to the flags for writing.
+func (l *Log) openWritable(path string, mode vfs.Mode) (*writableFile, error) {
+	file, err := l.fs.Open(path, vfs.ReadWrite|vfs.Direct|mode)
 	if err != nil {
 		return nil, markNoSpace(err)
 	}
@@ -97,13 +90,13 @@ func (f *writableFile) write(data []byte, offset int64) error {
 }
 
 // extend appends byteCount zeros, a multiple of blockSize, and syncs them.
-func (f *writableFile) extend(byteCount int64) error {
+func (f *writableFile) extend(byteCount, blockSize int64) error {
 	f.growthMutex.Lock()
 	defer f.growthMutex.Unlock()
 	if f.closed {
 		return nil
 	}
-	from := roundUpToBlock(f.size.Load())
+	from := roundUp(f.size.Load(), blockSize)
 	if err := writeZeros(f.filler, from, from+byteCount); err != nil {
 		return err
 	}
@@ -131,21 +124,58 @@ type segmentWriter struct {
 	partialBlock []byte
 	// attemptedEnd is beyond every batch that a write may have stored.
 	attemptedEnd ids.Position
+	// staleEnd, if it is after end, is the end of bytes that eraseStale must erase.
+	staleEnd ids.Position
 	// hasIndex is set while the segment's index is stored at end.
 	hasIndex bool
 }
 
 // resumeWriter makes Flush continue a segment that is durable up to end.
-func (l *Log) resumeWriter(last segment, end, attemptedEnd ids.Position) error {
-	partialBlock := make([]byte, last.getFileOffset(end)%blockSize)
-	if err := l.readSegment(last, partialBlock, end-ids.Position(len(partialBlock))); err != nil {
-		return err
-	}
-	file, err := l.openWritable(l.getPath(last))
+func (l *Log) resumeWriter(last segment, end, staleEnd ids.Position) error {
+	file, err := l.openWritable(l.getPath(last), vfs.Create)
 	if err != nil {
 		return err
 	}
-	return l.replaceWriter(&segmentWriter{last, file, end, partialBlock, attemptedEnd, false})
+	next := &segmentWriter{
+		segment: last, file: file, end: end, attemptedEnd: end, staleEnd: staleEnd,
+		partialBlock: make([]byte, last.getFileOffset(end)%l.blockSize),
+	}
+	if err := l.readFileRange(last, next.partialBlock, next.getTail().offset); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return l.replaceWriter(next)
+}
+
+// getTail returns the partial block as a patch.
+func (w *segmentWriter) getTail() patch {
+	return patch{w.segment, w.getFileOffset(w.end) - int64(len(w.partialBlock)), w.partialBlock}
+}
+
+// eraseStale zeroes the batches after the writer's end, in the segment and in
+// the doublewrite file. They could otherwise chain to a batch that is appended again.
+func (l *Log) eraseStale(w *segmentWriter) error {
+	if w.staleEnd <= w.end {
+		return nil
+	}
+	tail := w.getTail()
+	if err := l.stageBytes(tail); err != nil {
+		return err
+	}
+	block := resizeStaging(&l.staging, roundUp(int64(len(tail.data)), l.blockSize))
+	clear(block[copy(block, tail.data):])
+	if err := w.file.write(block, tail.offset); err != nil {
+		return err
+	}
+	zerosEnd := roundUp(min(w.file.size.Load(), w.getFileOffset(w.staleEnd)), l.blockSize)
+	if err := writeZeros(w.file, tail.offset+int64(len(block)), zerosEnd); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	w.staleEnd = 0
+	l.setPending(patch{})
+	return nil
 }
 
 func (l *Log) replaceWriter(next *segmentWriter) error {
@@ -160,18 +190,63 @@ func (l *Log) replaceWriter(next *segmentWriter) error {
 }
 
 // writeDurably stores the cached log from the writer's end up to end, followed
-// by trailer. The writer advances only on success.
+// by trailer. The writer advances only on success. See doublewrite.go.
 func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) error {
-	w.attemptedEnd = max(w.attemptedEnd, end)
-	prefix, maxBytes := w.partialBlock, maxWriteBytes
-	if l.isUrgent.Load() {
-		maxBytes = maxUrgentWriteBytes
+	if err := l.eraseStale(w); err != nil {
+		return err
 	}
+	w.attemptedEnd = max(w.attemptedEnd, end)
+	tail := w.getTail()
+	if l.pending.segment == w.segment && l.pending.getEnd() == tail.getEnd() && l.pending.offset%l.blockSize == 0 && l.pending.data != nil {
+		return l.writeToSegment(w, l.pending.data, end, trailer)
+	}
+	if err := l.applyPending(); err != nil {
+		return err
+	}
+	if len(tail.data) == 0 {
+		return l.writeToSegment(w, nil, end, trailer)
+	}
+	if trailer == nil && int(end-w.end) <= min(l.getMaxWriteBytes(), maxPatchBytes) {
+		// Without space for the doublewrite file to grow, the segment may have some.
+		if err := l.writeToDoublewrite(w, end); !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+	}
+	if err := l.stageBytes(tail); err != nil {
+		return err
+	}
+	return l.writeToSegment(w, tail.data, end, trailer)
+}
+
+func (l *Log) getMaxWriteBytes() int {
+	if l.isUrgent.Load() {
+		return maxUrgentWriteBytes
+	}
+	return maxWriteBytes
+}
+
+func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {
+	tail := w.getTail()
+	err := l.stagePatch(w.segment, tail.offset, len(tail.data)+int(end-w.end), func(data []byte) error {
+		return l.copyFromCache(data[copy(data, tail.data):], w.end)
+	})
+	if err == nil {
+		w.end, w.partialBlock = end, append(w.partialBlock[:0], l.getPartialBlock(l.pending.data)...)
+	}
+	return err
+}
+
+// getPartialBlock returns what follows the last whole block of data.
+func (l *Log) getPartialBlock(data []byte) []byte { return data[len(data)-len(data)%int(l.blockSize):] }
+
+// writeToSegment starts with prefix, the pending bytes from a block boundary to the writer's end.
+func (l *Log) writeToSegment(w *segmentWriter, prefix []byte, end ids.Position, trailer []byte) error {
+	maxBytes := l.getMaxWriteBytes()
 	for position, isLast := w.end, false; !isLast; {
-		count := min(int(end-position), maxBytes-len(prefix))
+		count := min(int(end-position), maxBytes-len(l.getPartialBlock(prefix)))
 		isLast = position+ids.Position(count) == end
 		length := len(prefix) + count
-		staging := l.getStaging(roundUpToBlock(int64(length + len(trailer))))
+		staging := resizeStaging(&l.staging, roundUp(int64(length+len(trailer)), l.blockSize))
 		if err := l.copyFromCache(staging[copy(staging, prefix):length], position); err != nil {
 			return err
 		}
@@ -183,18 +258,20 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 		if err := w.file.write(staging, w.getFileOffset(position)-int64(len(prefix))); err != nil {
 			return err
 		}
-		position, prefix = position+ids.Position(count), staging[length-length%blockSize:length]
+		position, prefix = position+ids.Position(count), l.getPartialBlock(staging[:length])
 	}
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
 	w.end, w.partialBlock = end, append(w.partialBlock[:0], prefix...)
+	l.setPending(patch{})
 	return nil
 }
 
-func (l *Log) getStaging(size int64) []byte {
-	if size > int64(len(l.staging)) {
-		l.staging = allocateStaging(size)
+// resizeStaging returns the first size bytes of buffer, which it replaces if that is too short.
+func resizeStaging(buffer *[]byte, size int64) []byte {
+	if size > int64(len(*buffer)) {
+		*buffer = allocateStaging(size)
 	}
-	return l.staging[:size]
+	return (*buffer)[:size]
 }

@@ -1,0 +1,57 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"unsafe"
+)
+
+// AllocateAligned returns size bytes at an address that direct I/O accepts.
+func AllocateAligned(size int64) []byte {
+	buffer := make([]byte, size+MinBlockSize)
+	return buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%MinBlockSize:][:size:size]
+}
+
+// ReadPadded fills destination, with zeros after the end of the file.
+func ReadPadded(file File, destination []byte, offset int64) error {
+	count, err := file.ReadAt(destination, offset)
+	if errors.Is(err, io.EOF) {
+		clear(destination[count:])
+		return nil
+	}
+	return err
+}
+
+// SalvageRange is ReadPadded for a range that has failed with EIO. It reads each
+// block by itself and from the device, and puts zeros in place of the unreadable
+// ones. It returns the end offset of the last of those, or zero.
+func SalvageRange(fileSystem FS, path string, destination []byte, offset int64) (unreadableEnd int64, err error) {
+	blockSize, err := fileSystem.GetBlockSize(path)
+	if err != nil {
+		return 0, err
+	}
+	file, err := fileSystem.Open(path, Direct)
+	if err != nil {
+		return 0, err
+	}
+	for block := AllocateAligned(blockSize); len(destination) > 0 && err == nil; {
+		skippedBytes := offset % blockSize
+		if err = ReadPadded(file, block, offset-skippedBytes); errors.Is(err, syscall.EIO) {
+			clear(block)
+			unreadableEnd, err = offset-skippedBytes+blockSize, nil
+		}
+		byteCount := copy(destination, block[skippedBytes:])
+		destination, offset = destination[byteCount:], offset+int64(byteCount)
+	}
+	return unreadableEnd, errors.Join(err, file.Close())
+}
+
+// SalvageFile is ReadFile with zeros in place of unreadable blocks.
+func SalvageFile(fileSystem FS, path string) ([]byte, error) {
+	data, err := ReadFile(fileSystem, path)
+	if errors.Is(err, syscall.EIO) && data != nil {
+		_, err = SalvageRange(fileSystem, path, data, 0)
+	}
+	return data, err
+}

@@ -1,0 +1,259 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/storage/envelope"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// A crash may destroy every block that was being written. So a block of a
+// segment that holds durable bytes is overwritten only while the doublewrite
+// file holds them too, and that file is overwritten only while the segment does.
+//
+// Flushes alternate between the two files, so each is one write and one sync:
+//
+//	flush  writes to    content
+//	1      doublewrite  the segment's last partial block, and batches A
+//	2      segment      the same, and batches B
+//	3      doublewrite  the partial block that ends B, and batches C
+//
+// See journal/torn-writes.md.
+
+const (
+	doublewriteName = "doublewrite"
+	// maxPatchBytes is where writing the bytes twice costs more than a second sync.
+	maxPatchBytes = 512 << 10
+	// patchHeaderSize covers the envelope, the segment and the file offset.
+	patchHeaderSize = envelope.HeaderSize + 5*8
+)
+
+// patch is content for a range of a segment's file. The zero value is empty.
+type patch struct {
+	segment segment
+	offset  int64
+	data    []byte
+}
+
+func (p patch) getEnd() int64 { return p.offset + int64(len(p.data)) }
+
+// clip returns the part of p inside [from, to) of the file of target.
+func (p patch) clip(target segment, from, to int64) patch {
+	if from, to = max(from, p.offset), min(to, p.getEnd()); p.segment.start != target.start || from >= to {
+		return patch{}
+	}
+	return patch{p.segment, from, p.data[from-p.offset : to-p.offset]}
+}
+
+// applyTo overlays p on content, which was read at offset of the same file.
+func (p patch) applyTo(content []byte, offset int64) {
+	if overlap := p.clip(p.segment, offset, offset+int64(len(content))); overlap.data != nil {
+		copy(content[overlap.offset-offset:], overlap.data)
+	}
+}
+
+// readPatch returns the content of the doublewrite file. A torn or unreadable
+// file is empty: the segments were complete when it was being written.
+func readPatch(fileSystem vfs.FS, directory string) (patch, error) {
+	data, err := vfs.SalvageFile(fileSystem, filepath.Join(directory, doublewriteName))
+	if err == nil {
+		data, err = envelope.Parse(data, FormatVersion)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt) {
+		return patch{}, nil
+	}
+	if err != nil {
+		return patch{}, fmt.Errorf("read the doublewrite file: %w", err)
+	}
+	input := fieldReader{data: data}
+	return patch{input.readSegment(), int64(input.readField()), input.data}, nil
+}
+
+// doublewrite is the open doublewrite file. flushMutex guards it.
+type doublewrite struct {
+	// file is nil while the volume has had no space to create it.
+	file   vfs.File
+	buffer []byte
+	// stored is the patch that the file may hold.
+	stored patch
+}
+
+// recoverDoublewrite makes the stored patch pending if its segment differs from it.
+func (l *Log) recoverDoublewrite() (err error) {
+	if err := l.syncAndDropCache(filepath.Join(l.directory, doublewriteName)); err != nil {
+		return err
+	}
+	stored, err := readPatch(l.fs, l.directory)
+	l.doublewrite.stored = stored
+	if err != nil || len(stored.data) == 0 || !slices.Contains(l.segments, stored.segment) {
+		return err
+	}
+	if err := l.syncAndDropCache(l.getPath(stored.segment)); err != nil {
+		return err
+	}
+	actual := make([]byte, len(stored.data))
+	err = l.readFileRange(stored.segment, actual, stored.offset)
+	if err == nil && !bytes.Equal(actual, stored.data) {
+		l.pending = stored
+	}
+	return ignoreError(err, fs.ErrNotExist)
+}
+
+// openDoublewrite allocates the space for a patch of one block, so that a
+// truncation needs none.
+func (l *Log) openDoublewrite() error {
+	if l.doublewrite.file != nil {
+		return nil
+	}
+	file, err := l.fs.Open(filepath.Join(l.directory, doublewriteName), vfs.ReadWrite|vfs.Create|vfs.Direct)
+	if err != nil {
+		return markNoSpace(err)
+	}
+	size, err := file.GetSize()
+	if err == nil && size < 2*l.blockSize {
+		err = writeZeros(file, roundUp(size, l.blockSize), 2*l.blockSize)
+	}
+	if err == nil {
+		err = l.fs.SyncDirectory(l.directory)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.doublewrite.file = file
+	return nil
+}
+
+// stagePatch durably stores a patch of byteCount bytes, which it gets from
+// fill. The patch is pending until the segment holds it too.
+func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func([]byte) error) error {
+	if err := l.prepareDoublewrite(); err != nil {
+		return err
+	}
+	d, length := &l.doublewrite, patchHeaderSize+byteCount
+	encoded := resizeStaging(&d.buffer, roundUp(int64(length), l.blockSize))
+	staged := patch{target, offset, encoded[patchHeaderSize:length]}
+	if err := fill(staged.data); err != nil {
+		return err
+	}
+	appendFields(appendSegment(encoded[:envelope.HeaderSize], target), uint64(offset))
+	envelope.Seal(encoded[:length], FormatVersion)
+	clear(encoded[length:])
+	if _, err := d.file.WriteAt(encoded, 0); err != nil {
+		return markNoSpace(err)
+	}
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	d.stored = staged
+	l.setPending(staged)
+	return nil
+}
+
+// stageBytes is stagePatch for bytes that the caller already has.
+func (l *Log) stageBytes(staged patch) error {
+	return l.stagePatch(staged.segment, staged.offset, len(staged.data), func(data []byte) error {
+		copy(data, staged.data)
+		return nil
+	})
+}
+
+// prepareDoublewrite leaves the doublewrite file open and free to be overwritten.
+func (l *Log) prepareDoublewrite() error {
+	if err := l.openDoublewrite(); err != nil {
+		return err
+	}
+	return l.applyPending()
+}
+
+func (l *Log) setPending(pending patch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pending = pending
+}
+
+// copyPending returns what a read of [from, to) of a segment's file must
+// overlay. It must be called before that read.
+func (l *Log) copyPending(source segment, from, to int64) patch {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	overlap := l.pending.clip(source, from, to)
+	overlap.data = slices.Clone(overlap.data)
+	return overlap
+}
+
+// applyPending durably writes the pending patch to its segment, unless that was removed.
+func (l *Log) applyPending() error {
+	if len(l.pending.data) == 0 {
+		return nil
+	}
+	whole, err := l.expandToBlocks(l.pending)
+	if err == nil {
+		err = l.writeBlocks(whole)
+	}
+	if err = ignoreError(err, fs.ErrNotExist); err == nil {
+		l.setPending(patch{})
+	}
+	return err
+}
+
+// applyPendingIfIdle lets a verification read all of the log from the segments.
+// A flush in progress makes that unnecessary, so it does not wait for one.
+func (l *Log) applyPendingIfIdle() error {
+	if !l.flushMutex.TryLock() {
+		return nil
+	}
+	defer l.flushMutex.Unlock()
+	if l.getSnapshot().failure != nil {
+		return nil
+	}
+	return ignoreError(l.recordFailure(l.applyPending()), ErrNoSpace)
+}
+
+// expandToBlocks returns the whole blocks of a segment with partial applied.
+func (l *Log) expandToBlocks(partial patch) (patch, error) {
+	from := partial.offset - partial.offset%l.blockSize
+	whole := patch{partial.segment, from, vfs.AllocateAligned(roundUp(partial.getEnd(), l.blockSize) - from)}
+	err := l.readFileRange(whole.segment, whole.data, from)
+	partial.applyTo(whole.data, from)
+	return whole, err
+}
+
+func (l *Log) writeBlocks(whole patch) (err error) {
+	var file *writableFile
+	if l.writer != nil && l.writer.segment == whole.segment {
+		file = l.writer.file // Only this one knows how far Maintain is extending it.
+	} else {
+		if file, err = l.openWritable(l.getPath(whole.segment), 0); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+	}
+	if err := file.write(whole.data, whole.offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// overwriteSegment durably stores data at an offset of a segment's file, which
+// must exist. A crash preserves the bytes around it. The caller holds flushMutex.
+func (l *Log) overwriteSegment(target segment, data []byte, offset int64) error {
+	for piece := range slices.Chunk(data, maxWriteBytes) {
+		whole, err := l.expandToBlocks(patch{target, offset, piece})
+		if err == nil {
+			err = l.stageBytes(whole)
+		}
+		if err == nil {
+			err = l.applyPending()
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}

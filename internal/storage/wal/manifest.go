@@ -1,0 +1,208 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+const (
+	// manifestName is as in version 1, so that a build of that version finds the
+	// file and refuses the directory, instead of ignoring the doublewrite file.
+	manifestName     = "hint"
+	maxManifestTerms = 128
+)
+
+const (
+	manifestHasFirst = 1 << iota
+	manifestIsTruncating
+)
+
+// manifest is what recovery needs to know and cannot learn from the segments. It
+// is overwritten in place, so that it can be stored on a full volume.
+type manifest struct {
+	// first is the first retained segment. Files before it are released.
+	first    segment
+	hasFirst bool
+
+	// saved is a lower bound on the durable log. The next three fields describe
+	// the log up to it, in case the batches just before it are damaged.
+	saved         ids.Point
+	savedChecksum record.Checksum
+	savedSegment  segment
+	recentTerms   record.TermHistory
+
+	// isTruncating is set while a truncation removes files, so that recovery
+	// completes it instead of finding gaps.
+	isTruncating bool
+	truncation   truncation
+}
+
+func appendSegment(body []byte, s segment) []byte {
+	return appendFields(appendPoint(body, s.start), uint64(s.previousPosition), uint64(s.previousUnixNano))
+}
+
+func (r *fieldReader) readSegment() segment {
+	return segment{r.readPoint(), ids.Position(r.readField()), int64(r.readField())}
+}
+
+// encode returns one copy of the manifest, which fills a block.
+func (m *manifest) encode(blockSize int64) []byte {
+	var flags uint64
+	if m.hasFirst {
+		flags |= manifestHasFirst
+	}
+	if m.isTruncating {
+		flags |= manifestIsTruncating
+	}
+	body := appendSegment(appendFields(nil, flags), m.first)
+	body = appendSegment(appendFields(appendPoint(body, m.saved), uint64(m.savedChecksum)), m.savedSegment)
+	body = appendFields(body, uint64(len(m.recentTerms)))
+	for _, term := range m.recentTerms {
+		body = appendPoint(appendFields(body, uint64(term.Term)), term.Start)
+	}
+	body = appendFields(body, uint64(m.truncation.first), uint64(m.truncation.end))
+	encoded := vfs.AllocateAligned(blockSize)
+	copy(encoded, envelope.Append(nil, FormatVersion, append(body, m.truncation.quarantineName...)))
+	return encoded
+}
+
+// parseManifest decodes the first intact copy in a manifest file.
+func parseManifest(data []byte) (manifest, error) {
+	body, err := envelope.Parse(data, FormatVersion)
+	if errors.Is(err, envelope.ErrCorrupt) {
+		body, err = envelope.Parse(data[len(data)/2:], FormatVersion)
+	}
+	if err != nil {
+		return manifest{}, fmt.Errorf("read the manifest: %w", err)
+	}
+	input := fieldReader{data: body}
+	flags := input.readField()
+	parsed := manifest{
+		hasFirst: flags&manifestHasFirst != 0, isTruncating: flags&manifestIsTruncating != 0, first: input.readSegment(),
+		saved: input.readPoint(), savedChecksum: record.Checksum(input.readField()), savedSegment: input.readSegment(),
+	}
+	for count := min(input.readField(), maxManifestTerms); count > 0; count-- {
+		parsed.recentTerms = append(parsed.recentTerms, record.TermStart{Term: ids.Term(input.readField()), Start: input.readPoint()})
+	}
+	parsed.truncation = truncation{ids.Position(input.readField()), ids.Position(input.readField()), string(input.data)}
+	if input.failed {
+		return manifest{}, fmt.Errorf("read the manifest: %w: a body of %d bytes is too short", envelope.ErrCorrupt, len(body))
+	}
+	return parsed, nil
+}
+
+// readManifest also returns the content of the file.
+func readManifest(fileSystem vfs.FS, directory string) (parsed manifest, data []byte, err error) {
+	if data, err = vfs.SalvageFile(fileSystem, filepath.Join(directory, manifestName)); err == nil {
+		parsed, err = parseManifest(data)
+	}
+	return parsed, data, err
+}
+
+func isManifestLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt)
+}
+
+// recoverManifest loads the manifest, and mends its copies if there is space. Without
+// one the log is still valid, but damage in its last segment looks like a torn tail.
+func (l *Log) recoverManifest() error {
+	path := filepath.Join(l.directory, manifestName)
+	if err := l.syncAndDropCache(path); err != nil {
+		return err
+	}
+	stored, data, err := readManifest(l.fs, l.directory)
+	if err != nil && !isManifestLost(err) {
+		return err
+	}
+	l.manifest, l.saved = stored, stored.saved
+	expected := bytes.Repeat(stored.encode(l.blockSize), 2)
+	if len(data) != len(expected) {
+		if err := vfs.WriteFileAtomic(l.fs, path, expected); err != nil {
+			return err
+		}
+		data = expected
+	}
+	if l.manifestFile, err = l.fs.Open(path, vfs.ReadWrite|vfs.Direct); err != nil || bytes.Equal(data, expected) {
+		return err
+	}
+	if _, err := envelope.Parse(data, FormatVersion); err == nil {
+		l.unsafeCopy = 1
+	}
+	return ignoreError(l.storeManifest(stored), ErrNoSpace)
+}
+
+// storeManifest syncs one copy before it writes the other, so that a crash tears
+// at most one, and a damaged copy never exposes an older manifest.
+func (l *Log) storeManifest(next manifest) error {
+	encoded := next.encode(l.blockSize)
+	for _, l.unsafeCopy = range [...]int64{l.unsafeCopy, 1 - l.unsafeCopy} {
+		_, err := l.manifestFile.WriteAt(encoded, l.unsafeCopy*l.blockSize)
+		if err = markNoSpace(err); err == nil {
+			err = l.manifestFile.Sync()
+		}
+		if err != nil {
+			return fmt.Errorf("store the manifest: %w", err)
+		}
+	}
+	l.manifest = next
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.saved = next.saved
+	return nil
+}
+
+// describeFirst records the first segment, once its file exists.
+func (m *manifest) describeFirst(view *snapshot) {
+	if view.Durable != view.First {
+		m.first, m.hasFirst = view.segments[0], true
+	}
+}
+
+// describeSaved records a durable point after First.
+func (m *manifest) describeSaved(view *snapshot, saved ids.Point, checksum record.Checksum) {
+	terms := selectTermsBefore(view.Terms, saved.Position)
+	m.saved, m.savedChecksum = saved, checksum
+	m.savedSegment = view.findExtent(saved.Position - 1).segment
+	m.recentTerms = terms[max(0, len(terms)-maxManifestTerms):]
+}
+
+// RecordSaved durably raises the result of GetSaved to the lower of saved and
+// Durable. It needs no free space, and does not delay Flush.
+func (l *Log) RecordSaved(saved ids.Point) error {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	view := l.getSnapshot()
+	if saved.Position > view.Durable.Position {
+		saved = view.Durable
+	}
+	if view.failure != nil || saved.Position <= max(l.manifest.saved.Position, view.First.Position) {
+		return view.failure
+	}
+	checksum, err := l.findChecksum(&view, saved)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrReleased) {
+		return nil // The current manifest remains a valid lower bound.
+	}
+	if err != nil {
+		return err
+	}
+	next := l.manifest
+	next.describeFirst(&view)
+	next.describeSaved(&view, saved, checksum)
+	return l.storeManifest(next)
+}
+
+// GetSaved returns the last point that RecordSaved stored, lowered by any
+// later truncation. It may be before First.
+func (l *Log) GetSaved() ids.Point {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.saved
+}
