@@ -45,7 +45,7 @@ var (
 	// ErrRemoved means that the node is no longer a member of the cluster.
 	ErrRemoved error = wire.NewError(wire.CodeRemoved, "the node is not a member")
 	// ErrDiverged means that a failover with data loss replaced records that
-	// the Reader had already returned.
+	// the Reader had already returned, or the one in ReadOptions.After.
 	ErrDiverged error = wire.NewError(wire.CodeDiverged, "the log diverged")
 )
 

@@ -39,6 +39,9 @@ type readAttempt struct {
 
 // connect opens a stream on some node, and applies its first message.
 func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
+	if err := r.options.After.validate(); err != nil {
+		return err
+	}
 	if timeout := r.options.Timeout; timeout > 0 {
 		if attempt.deadline.IsZero() {
 			attempt.deadline = time.Now().Add(timeout)
@@ -89,7 +92,8 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 		if err != nil {
 			return fmt.Errorf("find the end of the log: %w", err)
 		}
-		if from := r.options.From; from != nil && *from > bounds.SavedOffset && r.options.MinOffset == nil {
+		// With a term, only a node can tell whether a shorter log has diverged.
+		if from := r.options.From; from != nil && r.previousTerm == 0 && *from > bounds.SavedOffset && r.options.MinOffset == nil {
 			return wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset %d", *from, bounds.SavedOffset)
 		}
 		r.end = bounds.SavedOffset

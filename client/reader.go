@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -20,6 +19,10 @@ const unbounded Offset = math.MaxUint64
 type ReadOptions struct {
 	// From is the first offset to read. Nil means the first retained one.
 	From *Offset
+	// After, unless it is zero, replaces From: the read resumes after that record.
+	// It fails with [ErrDiverged] if a failover with data loss removed the record,
+	// where From would skip the new records at the offsets that were reused.
+	After Cursor
 	// Count, if positive, ends the read after that many records.
 	Count uint64
 	// Follow waits for new records instead of ending at the saved offset.
@@ -47,6 +50,8 @@ type ReadOptions struct {
 // Record is one saved record.
 type Record struct {
 	Offset Offset
+	// Term is that of the primary which sequenced the record.
+	Term Term
 	// Time is the primary's wall clock when it sequenced the record.
 	Time time.Time
 	// Data is valid until the next call of Next or Close.
@@ -71,7 +76,7 @@ type Reader struct {
 	next, end  Offset
 	hasStarted bool
 	// previousTerm is the term of the record before next, or 0 if unknown.
-	previousTerm ids.Term
+	previousTerm Term
 	// The spans from spanIndex on hold the bufferedCount records before next.
 	spans         []span
 	spanIndex     int
@@ -89,13 +94,17 @@ type Reader struct {
 type span struct {
 	payload     record.Payload
 	recordCount int
+	term        Term
 	time        time.Time
 }
 
 // NewReader returns a Reader, which connects at the first call of Next. The
 // caller must close it.
 func (c *Client) NewReader(options ReadOptions) *Reader {
-	return &Reader{client: c, options: options, end: unbounded}
+	if options.After != (Cursor{}) {
+		options.From = new(options.After.Offset + 1)
+	}
+	return &Reader{client: c, options: options, end: unbounded, previousTerm: options.After.Term}
 }
 
 // Next returns the next record, or io.EOF at the end of the read. It blocks
@@ -108,7 +117,7 @@ func (r *Reader) Next(ctx context.Context) (Record, error) {
 		}
 	}
 	current := &r.spans[r.spanIndex]
-	result := Record{Offset: r.next - Offset(r.bufferedCount), Time: current.time}
+	result := Record{Offset: r.next - Offset(r.bufferedCount), Term: current.term, Time: current.time}
 	result.Data, current.payload = current.payload.Cut()
 	r.bufferedCount--
 	if current.recordCount--; current.recordCount == 0 {
@@ -242,7 +251,7 @@ func (r *Reader) addSpans(batch record.Batch, next, end Offset) Offset {
 			for ; offset < next; offset++ {
 				_, entry.Payload = entry.Payload.Cut()
 			}
-			r.spans = append(r.spans, span{payload: entry.Payload, recordCount: int(last - next), time: sequenced})
+			r.spans = append(r.spans, span{payload: entry.Payload, recordCount: int(last - next), term: batch.Term, time: sequenced})
 			next = last
 		}
 		offset = entryEnd

@@ -3,14 +3,17 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 func newRandomBytes(byteCount int) []byte {
@@ -67,4 +70,67 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 		return nil
 	})
 	cluster.Must(group.Wait())
+}
+
+// The appends overrun the buffer twenty times, while reads and GetBounds
+// share the Client.
+func TestThousandsOfGoroutinesAppendPipelineAndReadOnOneClient(t *testing.T) {
+	t.Parallel()
+	const goroutineCount, appendsPerGoroutine, readerShare = 4000, 4, 20
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
+	options, err := client.LoadOptions(cluster.GetContextPath())
+	cluster.Must(err)
+	options.BufferBytes = 1 << 20
+	c, err := client.New(options)
+	cluster.Must(err)
+	defer c.Close()
+	source := newRandomBytes(16<<20 + goroutineCount)
+	getRecord := func(goroutine, index int) []byte {
+		byteCount := []int{0, 1, 100, 4 << 10, 20 << 10}[(goroutine+index)%5]
+		if index == 1 && goroutine%1001 < 2 {
+			byteCount = 16 << 20 >> (goroutine / 1001 * 2)
+		}
+		return source[goroutine:][:byteCount]
+	}
+	offsets := make([][appendsPerGoroutine]client.Offset, goroutineCount)
+	group, ctx := errgroup.WithContext(cluster.NewContext())
+	for goroutine := range goroutineCount {
+		group.Go(func() (err error) {
+			pipeline := c.NewPipeline(ctx)
+			for index := 0; index < appendsPerGoroutine && err == nil; index++ {
+				offset, data := &offsets[goroutine][index], getRecord(goroutine, index)
+				if goroutine%2 == 0 {
+					*offset, err = c.Append(ctx, data)
+				} else {
+					err = pipeline.Append(func(saved client.Offset, _ error) { *offset = saved }, data)
+				}
+			}
+			if err = errors.Join(err, pipeline.Close()); err != nil {
+				return err
+			}
+			if !slices.IsSorted(offsets[goroutine][:]) {
+				return fmt.Errorf("goroutine %d has offsets %d, expected them in order", goroutine, offsets[goroutine])
+			}
+			last := offsets[goroutine][appendsPerGoroutine-1]
+			if bounds, err := c.GetBounds(ctx); err != nil || bounds.SavedOffset <= last {
+				return errors.Join(err, fmt.Errorf("the saved offset is %d after an append at %d", bounds.SavedOffset, last))
+			}
+			if goroutine%readerShare > 0 {
+				return nil
+			}
+			return verifyRecord(ctx, c, last, getRecord(goroutine, appendsPerGoroutine-1))
+		})
+	}
+	cluster.Must(group.Wait())
+
+	actual, err := readAll(cluster.NewContext(), c, client.ReadOptions{})
+	cluster.Must(err)
+	require.Equal(t, "record count", len(actual), goroutineCount*appendsPerGoroutine)
+	for goroutine := range offsets {
+		for index, offset := range offsets[goroutine] {
+			if actual[offset] != string(getRecord(goroutine, index)) {
+				t.Fatalf("offset %d does not hold append %d of goroutine %d", offset, index, goroutine)
+			}
+		}
+	}
 }

@@ -26,6 +26,9 @@ type Store struct {
 	values map[string]string
 	// next is the offset of the first record that values does not reflect.
 	next client.Offset
+	// cursor is the record before next. If a failover with data loss removes it,
+	// replay fails with client.ErrDiverged instead of mixing two histories.
+	cursor client.Cursor
 }
 
 // NewStore returns a Store that replays the log on first use.
@@ -74,7 +77,7 @@ func (s *Store) findValue(key string) *string {
 
 // replay applies the records that were saved since the last replay.
 func (s *Store) replay(ctx context.Context) error {
-	reader := s.client.NewReader(client.ReadOptions{From: new(s.next)})
+	reader := s.client.NewReader(client.ReadOptions{From: new(client.Offset(0)), After: s.cursor})
 	defer reader.Close()
 	for {
 		record, err := reader.Next(ctx)
@@ -92,6 +95,6 @@ func (s *Store) replay(ctx context.Context) error {
 		} else {
 			s.values[change.Key] = *change.Value
 		}
-		s.next = record.Offset + 1
+		s.next, s.cursor = record.Offset+1, record.GetCursor()
 	}
 }

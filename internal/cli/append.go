@@ -1,18 +1,19 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/cli/framing"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -45,7 +46,7 @@ that some more may be.`,
 		RunE: func(command *cobra.Command, _ []string) error { return withOutcomeStatus(job.run(command)) },
 	}
 	flags := command.Flags()
-	flags.Var(&job.timeout, "timeout", "fail when records are waiting and none is saved for this long")
+	flags.Var(&job.timeout, "timeout", "fail when records are waiting and none is saved or being uploaded for this long")
 	flags.Uint64("expected-offset", 0, "append only if the first record gets this `offset` and no other writer interleaves")
 	flags.Var(&job.format, "format", "how stdin separates records: "+framing.Names)
 	flags.BoolVar(&job.isAtomic, "atomic", false, "store all records, at consecutive offsets, or none")
@@ -57,7 +58,13 @@ func (j *appendJob) run(command *cobra.Command) error {
 	if j.timeout <= 0 {
 		return newUsageError("--timeout is %s, expected a positive duration", j.timeout)
 	}
-	logClient, err := openClient(command)
+	options, err := client.LoadOptions(findContextPath(command))
+	if err != nil {
+		return err
+	}
+	j.results = newAppendResults()
+	options.Hooks.OnUploadProgress = func() { j.results.progressCount.Add(1) }
+	logClient, err := client.New(options)
 	if err != nil {
 		return err
 	}
@@ -65,7 +72,6 @@ func (j *appendJob) run(command *cobra.Command) error {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	j.expectedOffset, j.pipeline = getOptionalOffset(command, "expected-offset"), logClient.NewPipeline(ctx)
-	j.results = newAppendResults()
 	go j.results.watchProgress(ctx, time.Duration(j.timeout), cancel)
 	printed := make(chan error, 1)
 	go func() {
@@ -93,29 +99,44 @@ func (j *appendJob) run(command *cobra.Command) error {
 }
 
 func (j *appendJob) submitInput(input io.Reader) error {
-	var held [][]byte
-	heldBytes, done := 0, j.results.newCallback(1)
-	for data, err := range framing.Records(input, j.format, record.MaxRecordBytes) {
-		if heldBytes > record.MaxRecordBytes {
-			err = fmt.Errorf("%w: an atomic append is limited to %d bytes", framing.ErrTooLarge, record.MaxRecordBytes)
-		}
-		switch {
-		case errors.Is(err, framing.ErrTooLarge):
-			return fmt.Errorf("%w: %w", client.ErrRefused, err)
-		case err != nil:
-			return fmt.Errorf("read stdin: %w", err)
-		case j.isAtomic:
-			held, heldBytes = append(held, bytes.Clone(data)), heldBytes+len(data)+1
-		default:
-			if err := j.submit(done, data); err != nil {
-				return err
-			}
-		}
+	if j.isAtomic {
+		return j.submitAtomically(input)
 	}
-	if len(held) == 0 {
+	done := j.results.newCallback(1)
+	return j.scanRecords(input, func(data []byte) error { return j.submit(done, data) })
+}
+
+// submitAtomically holds the input in its encoded form, which is what the limit
+// applies to, so that refusing it takes no memory for each record.
+func (j *appendJob) submitAtomically(input io.Reader) error {
+	var payload record.Payload
+	recordCount := 0
+	err := j.scanRecords(input, func(data []byte) error {
+		if recordCount++; len(payload)+producer.GetEncodedBytes(len(data)) > record.MaxPayloadBytes {
+			return fmt.Errorf("%w: an atomic append is limited to %d bytes, with 1 to 4 for each record's length, and record %d exceeds that",
+				client.ErrRefused, record.MaxPayloadBytes, recordCount)
+		}
+		payload = payload.AppendRecord(data)
 		return nil
+	})
+	if err != nil || recordCount == 0 {
+		return err
 	}
-	return j.submit(j.results.newCallback(len(held)), held...)
+	return j.submit(j.results.newCallback(recordCount), slices.AppendSeq(make([][]byte, 0, recordCount), payload.Records())...)
+}
+
+func (j *appendJob) scanRecords(input io.Reader, handleRecord func([]byte) error) error {
+	for data, err := range framing.Records(input, j.format, record.MaxRecordBytes) {
+		if errors.Is(err, framing.ErrTooLarge) {
+			return fmt.Errorf("%w: %w", client.ErrRefused, err)
+		} else if err != nil {
+			return fmt.Errorf("read stdin: %w", err)
+		}
+		if err := handleRecord(data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (j *appendJob) submit(done func(client.Offset, error), records ...[]byte) error {

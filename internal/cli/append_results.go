@@ -21,6 +21,8 @@ type offsetRange struct{ from, to client.Offset }
 // not block, to stdout, which may.
 type appendResults struct {
 	submittedCount atomic.Int64
+	// progressCount counts the signs that the primary is receiving a large append.
+	progressCount atomic.Int64
 	// failed is closed at the first failed append.
 	failed chan struct{}
 	// ready signals that unprinted is no longer empty.
@@ -97,7 +99,8 @@ func (r *appendResults) printOffsets(stdout io.Writer, isJSON bool) error {
 	return nil
 }
 
-// watchProgress cancels ctx once records have waited for timeout with none saved.
+// watchProgress cancels ctx once records have waited for timeout with none saved
+// and no upload advancing.
 func (r *appendResults) watchProgress(ctx context.Context, timeout time.Duration, cancel context.CancelCauseFunc) {
 	ticker := time.NewTicker(max(timeout/20, time.Millisecond))
 	defer ticker.Stop()
@@ -111,12 +114,13 @@ func (r *appendResults) watchProgress(ctx context.Context, timeout time.Duration
 		savedCount := r.savedCount
 		r.mutex.Unlock()
 		isIdle := savedCount == r.submittedCount.Load()
-		if isIdle || wasIdle || savedCount > lastCount {
+		eventCount := savedCount + r.progressCount.Load()
+		if isIdle || wasIdle || eventCount > lastCount {
 			progressTime = time.Now()
 		} else if time.Since(progressTime) >= timeout {
 			cancel(fmt.Errorf("no record was saved for %s", timeout))
 		}
-		lastCount, wasIdle = savedCount, isIdle
+		lastCount, wasIdle = eventCount, isIdle
 	}
 }
 

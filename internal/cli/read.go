@@ -29,9 +29,14 @@ func newReadCommand() *cobra.Command {
 By default the output includes every record that was saved before the command
 began. With --node or --site it needs no primary, ends where that node's copy
 ends, and reports the node's lag. Exit status 3 means that the range is released,
-not yet saved, or not available within --max-lag or --min-offset.`,
+not yet saved, or not available within --max-lag or --min-offset.
+
+To resume a consumer, read with --json, store the cursor of the last record that
+it applied, and pass that to --after. If "failover --allow-data-loss" has removed
+that record, the command fails with status 1. --from cannot detect that.`,
 		Example: `  epochlog read --from 100 --count 10
-  epochlog read --node east-1 --follow --max-lag 5s`,
+  epochlog read --node east-1 --follow --max-lag 5s
+  epochlog read --json --follow --after 41:2`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.From, options.MinOffset = getOptionalOffset(command, "from"), getOptionalOffset(command, "min-offset")
@@ -47,6 +52,9 @@ not yet saved, or not available within --max-lag or --min-offset.`,
 	}
 	flags := command.Flags()
 	flags.Uint64("from", 0, "first `offset` to read (default: the first retained one)")
+	flags.Func("after", "resume after the record with this `cursor`, as --json prints it", func(text string) error {
+		return options.After.UnmarshalText([]byte(text))
+	})
 	flags.Uint64Var(&options.Count, "count", 0, "stop after this `number` of records")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "wait for new records")
 	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
@@ -57,6 +65,7 @@ not yet saved, or not available within --max-lag or --min-offset.`,
 	flags.Var(&timeout, "timeout", "fail when no node serves the read for this long (0: never)")
 	flags.Var(&format, "format", "how stdout separates records: "+framing.Names)
 	addJSONFlag(command)
+	command.MarkFlagsMutuallyExclusive("from", "after")
 	command.MarkFlagsMutuallyExclusive("node", "site")
 	command.MarkFlagsMutuallyExclusive("format", jsonFlag)
 	return command
@@ -114,6 +123,7 @@ func appendJSONRecord(output []byte, record client.Record) ([]byte, error) {
 	output = strconv.AppendUint(append(output, `{"offset":`...), uint64(record.Offset), 10)
 	output = record.Time.UTC().AppendFormat(append(output, `,"time":"`...), time.RFC3339Nano)
 	output = base64.StdEncoding.AppendEncode(append(output, `","data":"`...), record.Data)
+	output, _ = record.GetCursor().AppendText(append(output, `","cursor":"`...))
 	return append(output, "\"}\n"...), nil
 }
 

@@ -71,7 +71,7 @@ func TestOverrideTellsEveryClientOfItsLoss(t *testing.T) {
 		_, err := reader.Next(c.NewContext())
 		c.Must(err)
 	}
-	oldTerm := c.GetStatus().Term
+	oldTerm, cursors := c.GetStatus().Term, readCursors(c)
 
 	clustertest.WaitUntil(t, func() error {
 		if result := c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"); result.Status != 0 {
@@ -94,7 +94,11 @@ func TestOverrideTellsEveryClientOfItsLoss(t *testing.T) {
 
 	c.Heal()
 	c.AwaitHealthy()
+	expectDivergence(t, c, cursors[2]) // The log is still shorter than the cursor.
 	expectEqual(t, "the offsets in the new term", c.MustRun("a\nb\nc\nd\n", "append"), "1\n2\n3\n4\n")
+	expectDivergence(t, c, cursors[2])
+	expectEqual(t, "the records after the last that survived", c.MustRun("", "read", "--after", cursors[0].String()), "a\nb\nc\nd\n")
+	expectEqual(t, "the records after the last", c.MustRun("", "read", "--after", readCursors(c)[4].String()), "")
 	if record, err := reader.Next(c.NewContext()); !errors.Is(err, client.ErrDiverged) {
 		t.Fatalf("the reader continued with %q and the error %v, expected ErrDiverged", record.Data, err)
 	}

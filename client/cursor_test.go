@@ -1,0 +1,24 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestCursorTextRoundTripsAndRejectsOtherText(t *testing.T) {
+	for _, expected := range []client.Cursor{{}, {Offset: 0, Term: 1}, {Offset: 41, Term: 2}} {
+		var actual client.Cursor
+		text, err := json.Marshal(expected)
+		require.Equal(t, "error", errors.Join(err, json.Unmarshal(text, &actual)), nil)
+		require.Equal(t, "cursor", actual, expected)
+	}
+	for _, text := range []string{"", "41", "41:", ":2", "41:0", "-1:2", "41:2:3", "18446744073709551615:2"} {
+		if err := new(client.Cursor).UnmarshalText([]byte(text)); err == nil {
+			t.Errorf("cursor %q was accepted", text)
+		}
+	}
+}
