@@ -76,13 +76,14 @@ func (a *archive) copyWholeSpan(ctx context.Context, part span, output io.Writer
 
 // copyWAL writes all of [from, to), as the log's last timeline sees it.
 func (a *archive) copyWAL(ctx context.Context, from, to LSN, output io.Writer) error {
-	for end := from; from < to; from = end {
-		end = min(to, a.getSegmentStart(from)+a.segmentBytes)
+	for from < to {
+		end := min(to, a.getSegmentStart(from)+a.segmentBytes)
 		for _, part := range a.history.listSpans(len(a.history)-1, from, end) {
 			if err := a.copyWholeSpan(ctx, part, output); err != nil {
 				return err
 			}
 		}
+		from = end
 	}
 	return nil
 }

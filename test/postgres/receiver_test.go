@@ -95,7 +95,7 @@ func TestPostgresReceiverAttachesOnlyToThePrimary(t *testing.T) {
 	primary.takeBackup("backup")
 	receiver.stop(syscall.SIGTERM)
 	// The standby lacks the WAL at the log's end, so it would report a gap.
-	primary.execute("SELECT pg_switch_wal()")
+	primary.execute("SELECT pg_create_restore_point('unsaved')", "SELECT pg_switch_wal()")
 	primary.takeBackup("standby", "--wal-method=stream", "--write-recovery-conf")
 	standby := f.startServer("standby", synchronousSetting, "wal_keep_size=64MB")
 	standby.awaitCondition("pg_is_in_recovery()")
