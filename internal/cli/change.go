@@ -22,11 +22,12 @@ const implicitWaitTimeout = 15 * time.Second
 
 // changeFlags are the flags of every command that changes the configuration.
 type changeFlags struct {
-	dryRun  bool
-	wait    bool
-	ifEpoch uint64
-	reason  string
-	timeout units.Duration
+	dryRun           bool
+	wait             bool
+	allowHistoryLoss bool
+	ifEpoch          uint64
+	reason           string
+	timeout          units.Duration
 	// isStep marks one step of a command that has shown and confirmed its whole plan.
 	isStep bool
 }
@@ -53,14 +54,24 @@ func addChangeFlags(command *cobra.Command) *changeFlags {
 // defineChange completes a command whose whole job is the change that
 // buildChange makes of its arguments.
 func defineChange(command *cobra.Command, buildChange func(arguments []string) (topology.Change, error)) *cobra.Command {
+	return addChangeFlags(command).bindChange(command, buildChange)
+}
+
+// defineHistoryChange is defineChange for a change that may remove the last copy of some records.
+func defineHistoryChange(command *cobra.Command, buildChange func(arguments []string) (topology.Change, error)) *cobra.Command {
 	flags := addChangeFlags(command)
+	command.Flags().BoolVar(&flags.allowHistoryLoss, "allow-history-loss", false, "give up the last copy of records that a node's history window covers")
+	return flags.bindChange(command, buildChange)
+}
+
+func (f *changeFlags) bindChange(command *cobra.Command, buildChange func(arguments []string) (topology.Change, error)) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		change, err := buildChange(arguments)
 		if err != nil {
 			return withExitStatus(exitUsage, err)
 		}
 		return runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			return flags.runChange(command, client, change, nil)
+			return f.runChange(command, client, change, nil)
 		})(command, arguments)
 	}
 	return command
@@ -90,7 +101,7 @@ func (f *changeFlags) runChange(command *cobra.Command, client *admin.Client, ch
 // report as it goes. It calls onCommit, if not nil, before it waits. It returns
 // a report whenever the change was planned or committed, even with an error.
 func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client, change topology.Change, onCommit func(*changeReport) error) (*changeReport, error) {
-	change.IfEpoch, change.Reason = ids.Epoch(f.ifEpoch), f.reason
+	change.IfEpoch, change.Reason, change.AllowHistoryLoss = ids.Epoch(f.ifEpoch), f.reason, f.allowHistoryLoss
 	outcome, isShown, err := f.commitChange(command, client, change)
 	if err != nil {
 		return nil, err
@@ -130,10 +141,13 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	ctx := command.Context()
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
 	// Trimming is an application's routine, and its argument names what it destroys.
-	isConfirmed = isConfirmed || f.isStep || change.Kind == topology.KindTrim && !isTerminal(command.InOrStdin())
+	isConfirmed = isConfirmed || f.isStep || change.Kind == topology.KindTrim && !change.AllowHistoryLoss && !isTerminal(command.InOrStdin())
 	if f.dryRun || !isConfirmed {
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)
+		}
+		if len(outcome.HistoryLoss) > 0 && !change.AllowHistoryLoss {
+			return nil, false, withExitStatus(exitRefused, topology.RefuseHistoryLoss(change.Name, outcome.HistoryLoss))
 		}
 		if isShown = len(outcome.Risks) > 0; isShown {
 			fmt.Fprintf(command.ErrOrStderr(), "Plan for epoch %d -> %d: %s\n", outcome.PreviousEpoch, outcome.Epoch, sanitizeText(outcome.Summary))

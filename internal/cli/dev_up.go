@@ -32,7 +32,7 @@ const (
 
 type devUpFlags struct {
 	topology                       string
-	historyBytes                   units.Bytes
+	historyBytes                   units.LargeBytes
 	detach, directLocal, supervise bool
 }
 

@@ -61,7 +61,8 @@ func newStandbyRemoveCommand() *cobra.Command {
 		Short: "Retire a data node and free the log held for it",
 		Long: `Remove a data node, running or not. A synchronous standby is replaced first, and
 the primary switches over first. The change is refused if too few reachable nodes
-would remain for the synchronous set.
+would remain for the synchronous set, or if the node has the last reachable copy of
+records that its history window covers; --dry-run shows those records.
 
 The command returns once the removal is committed and the primary has dropped the
 node's hold. Without --wait it gives that 15 seconds: it then says so and exits
@@ -70,7 +71,7 @@ replaced. Repeating the command is safe.`,
 		Example: "  epochlog standby remove east-1 --reason 'end of lease' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
-	return defineChange(command, func(arguments []string) (topology.Change, error) {
+	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindRemoveStandby, Name: arguments[0]}, nil
 	})
 }
@@ -80,10 +81,12 @@ func newStandbyResyncCommand() *cobra.Command {
 		Use:   "resync NAME",
 		Short: "Make an async standby or a removed node join again",
 		Long: `Make a node join again under a new member ID, at the address that it had. Its log
-is reused where it is proven to match the primary's, and is otherwise quarantined.`,
+is reused if the primary can continue it, is quarantined where it has diverged, and is
+otherwise discarded. So the change is refused if the node has the last reachable copy
+of records that its history window covers.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return defineChange(command, func(arguments []string) (topology.Change, error) {
+	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindResyncStandby, Name: arguments[0]}, nil
 	})
 }
@@ -95,11 +98,13 @@ func newStandbySetCommand() *cobra.Command {
 		Long: `Change a setting of one data node.
 
   sync_eligible  whether it may become a synchronous standby or the primary
-  history        a longer window than the policy: a size, a duration, until_trim or default`,
+  history        a longer window than the policy: a size, a duration, until_trim or default
+
+A shorter window is refused if it would release the last reachable copy of a record.`,
 		Example: "  epochlog standby set west-1 history 30d",
 		Args:    cobra.ExactArgs(3),
 	}
-	return defineChange(command, func(arguments []string) (topology.Change, error) {
+	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindSetMember, Name: arguments[0], Key: arguments[1], Value: arguments[2]}, nil
 	})
 }

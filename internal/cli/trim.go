@@ -14,9 +14,12 @@ func newTrimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trim OFFSET",
 		Short: "Discard the records before OFFSET",
-		Long: `Make the records before OFFSET unreadable on every node. Their disk space returns,
-a whole segment at a time, once no standby needs them. OFFSET may not exceed the
-saved offset.
+		Long: `Make the records before OFFSET unreadable. Their disk space returns, a whole segment
+at a time, once no standby needs them. OFFSET may not exceed the saved offset.
+
+A node with a size or a duration as its own history window keeps what that window
+covers, and the command names it. With --allow-history-loss, which needs the admin
+role, every node discards the records.
 
 A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".
@@ -25,7 +28,7 @@ It needs the admin role or, if the policy is history_until_trim, the writer role
 It asks for confirmation only at a terminal.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return defineChange(command, func(arguments []string) (topology.Change, error) {
+	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		offset, err := strconv.ParseUint(arguments[0], 10, 63)
 		if err != nil {
 			return topology.Change{}, fmt.Errorf("OFFSET is %q, expected a non-negative integer", arguments[0])

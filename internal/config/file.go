@@ -154,6 +154,8 @@ func validateEndpoints(table string, endpoints []wire.Endpoint) error {
 type (
 	duration struct{ value time.Duration }
 	size     struct{ value int64 }
+	// largeSize is an amount of log to keep.
+	largeSize struct{ value int64 }
 )
 
 func (d *duration) UnmarshalText(text []byte) (err error) {
@@ -163,6 +165,11 @@ func (d *duration) UnmarshalText(text []byte) (err error) {
 
 func (s *size) UnmarshalText(text []byte) (err error) {
 	s.value, err = units.ParseBytes(strings.ReplaceAll(string(text), "_", ""))
+	return err
+}
+
+func (s *largeSize) UnmarshalText(text []byte) (err error) {
+	s.value, err = units.ParseLargeBytes(strings.ReplaceAll(string(text), "_", ""))
 	return err
 }
 

@@ -52,17 +52,17 @@ type topologyFile struct {
 
 // policyTable has the keys of `policy set`.
 type policyTable struct {
-	HistoryBytes     size     `toml:"history_bytes"`
-	HistoryAge       duration `toml:"history_age"`
-	HistoryUntilTrim bool     `toml:"history_until_trim"`
-	SyncStandbys     int      `toml:"sync_standbys"`
-	SyncTimeout      duration `toml:"sync_timeout"`
-	FailureTimeout   duration `toml:"failure_timeout"`
-	MaxHoldBytes     size     `toml:"max_hold_bytes"`
-	MaxRecordBytes   size     `toml:"max_record_bytes"`
-	SegmentBytes     size     `toml:"segment_bytes"`
-	WANCompression   bool     `toml:"wan_compression"`
-	SiteRelay        bool     `toml:"site_relay"`
+	HistoryBytes     largeSize `toml:"history_bytes"`
+	HistoryAge       duration  `toml:"history_age"`
+	HistoryUntilTrim bool      `toml:"history_until_trim"`
+	SyncStandbys     int       `toml:"sync_standbys"`
+	SyncTimeout      duration  `toml:"sync_timeout"`
+	FailureTimeout   duration  `toml:"failure_timeout"`
+	MaxHoldBytes     largeSize `toml:"max_hold_bytes"`
+	MaxRecordBytes   size      `toml:"max_record_bytes"`
+	SegmentBytes     size      `toml:"segment_bytes"`
+	WANCompression   bool      `toml:"wan_compression"`
+	SiteRelay        bool      `toml:"site_relay"`
 }
 
 type witnessEntry struct {
@@ -86,7 +86,7 @@ func LoadTopology(path string) (*Topology, error) {
 	defaults := topology.NewPolicy(topology.HistoryWindow{})
 	file := topologyFile{Policy: policyTable{
 		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout}, FailureTimeout: duration{defaults.FailureTimeout},
-		MaxHoldBytes: size{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
+		MaxHoldBytes: largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
 		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay,
 	}}
 	if err := decodeFile(path, &file); err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 func newPolicyRequest(value int) Request {
-	return Request{Change: topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(value)}}
+	return Request{Change: topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(value) + "B"}}
 }
 
 func (c *cluster) commitChanges(count int) {

@@ -120,7 +120,7 @@ func (r *faultRun) replaceDisk(witness *host) {
 
 func (r *faultRun) submitRandomChange(name string) {
 	id := ids.RequestID(fmt.Sprintf("request-%d", len(r.outcomes)))
-	change := topology.Change{Request: id, Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(1 + len(r.outcomes))}
+	change := topology.Change{Request: id, Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(1+len(r.outcomes)) + "B"}
 	switch target := r.hosts[r.chooseName(r.witnesses)]; {
 	case r.newest.FindWitnessByName(target.Name) == nil:
 		change.Kind, change.Witness = topology.KindAddWitness, topology.Witness{Name: target.Name, Site: target.site, Address: target.Address}

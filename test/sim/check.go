@@ -21,6 +21,7 @@ const (
 	checkOperators    check = "operator results"
 	checkFailover     check = "failover"
 	checkHolds        check = "holds"
+	checkHistory      check = "history"
 	checkNonMembers   check = "non-members"
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"

@@ -86,6 +86,7 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 	s.trace(nil, "epoch %d: %s; commit set %v", entry.Epoch, entry.Summary, next.CommitSet)
 	s.count("epoch: " + string(change.Kind))
 	s.checkOperation(change)
+	s.checkHistoryChange(previous.configuration, next, change)
 	s.checkAppointment(previous, next, change)
 	s.checkMembers(previous.configuration, next, change)
 	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})

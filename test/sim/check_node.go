@@ -21,6 +21,9 @@ type nodeObservation struct {
 	epochAtStart          ids.Epoch
 	quarantineCount       int
 	isReadable, isPrimary bool
+	holdObservation
+	// knownHolds is the latest sample that this process must have received.
+	knownHolds *holdSample
 }
 
 // checkRecovery runs once the log is open. A disk that has not regressed keeps
@@ -126,7 +129,7 @@ func (n *nodeShell) recordSealedBatches(end ids.Position) {
 		if author := s.getConfiguration(ids.Epoch(sealed.Term)).Primary().Boot; author != n.boot {
 			s.fail(checkSavedLog, "%s sealed a batch of term %d, whose primary is %q", n.boot, sealed.Term, author)
 		}
-		added := &batch{Batch: sealed, parent: n.tip}
+		added := &batch{Batch: sealed, parent: n.tip, sealedAt: s.now}
 		if n.tip != nil {
 			added.depth = n.tip.depth + 1
 		}
@@ -139,6 +142,7 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 	switch {
 	case n.tip == nil:
 		s.count("log was emptied")
+		n.checkDiscard(previous)
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")

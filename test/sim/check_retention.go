@@ -2,7 +2,6 @@ package sim
 
 import (
 	"path/filepath"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -40,20 +39,11 @@ func (n *nodeShell) checkRelease(first ids.Position) {
 // checkHistoryWindow requires that last, the newest released batch, is outside
 // the policy's window or trimmed, and outside the member's own window too.
 func (n *nodeShell) checkHistoryWindow(last *batch) {
-	isTrimmed := last.End().Offset <= n.configuration.TrimOffset
-	isOutside := func(window topology.HistoryWindow) bool {
-		switch {
-		case window.Bytes > 0:
-			return last.End().Position+ids.Position(window.Bytes) <= n.core.GetReadView(n.readClock()).Saved.Position
-		case window.Age > 0:
-			return n.readClock().Sub(time.Unix(0, last.UnixNano)) >= window.Age
-		default:
-			return isTrimmed
-		}
-	}
-	own := n.configuration.FindMemberByName(n.host.Name).History
-	if !isTrimmed && !isOutside(n.configuration.Policy.History) || own != nil && !isOutside(*own) {
-		n.sim.fail(checkHolds, "%s released log up to %+v, inside its history window", n.boot, last.End())
+	s, configuration, now := n.sim, n.configuration, moment{n.sim.now, n.core.GetReadView(n.readClock()).Saved.Position}
+	member := configuration.FindMemberByName(n.host.Name)
+	if s.isInWindow(last, configuration.Policy.History, now, configuration.TrimOffset) ||
+		member.History != nil && s.isInWindow(last, *member.History, now, configuration.GetTrimOffset(member)) {
+		s.fail(checkHistory, "%s released log up to %+v, inside its history window", n.boot, last.End())
 	}
 }
 

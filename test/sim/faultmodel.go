@@ -20,7 +20,7 @@ func (s *simulation) recordProposal(change *topology.Change) {
 }
 
 func (s *simulation) recordDataLoss(faultTarget *host) {
-	faultTarget.disk.hasRegressed = true
+	faultTarget.disk.hasRegressed, faultTarget.lostDataIn = true, s.getNewest().Epoch
 	if faultTarget.kind == kindNode {
 		s.hasLostDisk = true
 		return

@@ -38,6 +38,8 @@ var faultActions = []action{
 	{"empty witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), false) }},
 	{"old witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), true) }},
 	{"destroyed node", (*simulation).destroyNode},
+	{"outage beyond max_hold_bytes", (*simulation).outlastHold},
+	{"clock step", (*simulation).stepClock},
 	{"bit flip", (*simulation).injectBitFlip},
 	{"site loss and override", (*simulation).loseSite},
 }
@@ -170,6 +172,14 @@ func (s *simulation) injectPause() {
 	faultTarget := s.drawServer()
 	faultTarget.pauseProcess()
 	s.scheduleUndo(faultTarget.resumeProcess)
+}
+
+// outlastHold stops a node, preferably one with its own window, until its hold is dropped.
+func (s *simulation) outlastHold() {
+	if faultTarget := s.drawHistoryKeeper(); s.getNewest().Policy.MaxHoldBytes > 0 && faultTarget != s.getPrimaryHost() {
+		faultTarget.killProcess()
+		s.scheduleUndoAfter(s.drawDuration(time.Second, 6*time.Second), faultTarget.startProcess)
+	}
 }
 
 func (s *simulation) injectPartition() {

@@ -48,6 +48,8 @@ type host struct {
 	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the
 	// last in which it had reason to vote.
 	appliedEpoch, doubtedEpoch ids.Epoch
+	// lostDataIn is the epoch in which a fault last destroyed data on its disk.
+	lostDataIn ids.Epoch
 }
 
 func (s *simulation) addHost(kind hostKind, name string, site int) *host {
@@ -123,6 +125,8 @@ type process struct {
 	// The clock is off by clockOffset, and gains driftPPM microseconds a second.
 	clockOffset time.Duration
 	driftPPM    int64
+	// wallStep moves the wall clock, but not the monotonic one.
+	wallStep time.Duration
 
 	hasEnded bool
 	isPaused bool
@@ -226,8 +230,11 @@ func (p *process) exitOnError(err error) {
 }
 
 func (p *process) readClock() time.Time {
-	elapsed := p.sim.now
-	return startTime.Add(p.clockOffset + elapsed + elapsed*time.Duration(p.driftPPM)/1e6)
+	elapsed := p.clockOffset + p.sim.now + p.sim.now*time.Duration(p.driftPPM)/1e6
+	if p.host.kind == kindNode {
+		return makeTime(elapsed, p.wallStep)
+	}
+	return startTime.Add(elapsed)
 }
 
 func (p *process) schedule(delay time.Duration, run func()) { p.sim.pushEvent(delay, p, run) }

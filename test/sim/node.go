@@ -58,6 +58,7 @@ func (n *nodeShell) tick() {
 	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() {
 		n.sinceTick = 0
 		n.core.Tick(n.readClock())
+		n.deferred = append(n.deferred, n.checkHolds)
 	}
 }
 
@@ -79,6 +80,9 @@ func (n *nodeShell) handleControl(from *host, message *wire.Control) {
 func (n *nodeShell) SendControl(to wire.Endpoint, message *wire.Control) {
 	if change := message.Propose; change != nil && change.Kind == topology.KindSetCommitSet && !n.hasEnded {
 		n.sim.recordProposal(change)
+	}
+	if change := message.Propose; change != nil && change.Kind == topology.KindRejoin {
+		n.sim.recordRejoin(n, change.Name)
 	}
 	n.sendControl(to, message)
 }

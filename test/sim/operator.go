@@ -27,6 +27,8 @@ type operation struct {
 	// submissionCount counts the witnesses that were given the request.
 	submissionCount int
 	isCommitted     bool
+	// disks is what the nodes stored when the request was made.
+	disks diskSurvey
 }
 
 // isDenied reports whether the operator was told that nothing will come of it.
@@ -38,7 +40,7 @@ func (o *operation) isDenied() bool {
 // submitChange sends a change to a running witness.
 func (s *simulation) submitChange(target *host, change topology.Change) *operation {
 	change.Request, change.Actor = ids.RequestID("request-"+strconv.Itoa(len(s.operations))), "operator"
-	submitted := &operation{change: change}
+	submitted := &operation{change: change, disks: s.surveyDisks()}
 	s.operations[change.Request] = submitted
 	s.submitOperation(target, submitted)
 	return submitted
@@ -102,7 +104,8 @@ func (s *simulation) submitAnywhere(change topology.Change) {
 	if target == nil {
 		return
 	}
-	submitted := s.submitChange(target, change)
+	change.AllowHistoryLoss = s.drawChance(0.3)
+	submitted := s.submitChange(target, s.attachCopies(change))
 	if s.drawChance(0.2) {
 		s.schedule(s.drawScale(time.Millisecond, 2*time.Second), func() {
 			if other := s.drawRunningWitness(); other != nil && !s.isHealed && !submitted.isDenied() {
@@ -112,6 +115,21 @@ func (s *simulation) submitAnywhere(change topology.Change) {
 	}
 }
 
+// attachCopies adds the reports of the nodes that answer, as the witness's HTTP server does.
+func (s *simulation) attachCopies(change topology.Change) topology.Change {
+	newest := s.getNewest()
+	if subject := newest.FindHistorySubject(change); subject != nil {
+		var copies []topology.Copy
+		for _, member := range newest.Members {
+			if n := s.getMemberHost(member.ID).getNode(); n != nil && !n.isPaused {
+				copies = append(copies, n.getStatus().Copy)
+			}
+		}
+		_, change.Copies = newest.AssessCopies(subject, copies)
+	}
+	return change
+}
+
 // operatorActions are the actions that an operator may take. Each seed enables some.
 var operatorActions = []action{
 	{"add standby", (*simulation).addStandby},
@@ -119,6 +137,7 @@ var operatorActions = []action{
 	{"resync member", func(s *simulation) { s.changeMember(topology.KindResyncStandby, s.drawNode()) }},
 	{"retire primary", func(s *simulation) { s.changeMember(topology.KindRemoveStandby, s.getPrimaryHost()) }},
 	{"switchover", func(s *simulation) { s.changeMember(topology.KindRequestSwitchover, s.drawNode()) }},
+	{"change member with its own window", (*simulation).changeHistoryKeeper},
 	{"set member", (*simulation).setMember},
 	{"set sync_standbys", (*simulation).setSyncStandbys},
 	{"set policy", (*simulation).setPolicy},
@@ -162,7 +181,23 @@ func (s *simulation) addStandby() {
 func (s *simulation) setMember() {
 	change := topology.Change{Kind: topology.KindSetMember, Name: s.drawNode().Name, Key: "sync_eligible", Value: drawElement(s.random, "true", "true", "false")}
 	if s.drawChance(0.4) {
-		change.Key, change.Value = "history", drawElement(s.random, "default", "64KiB", "until_trim", "5s")
+		change.Key, change.Value = "history", drawElement(s.random, "default", "default", "8KiB", "64KiB", "until_trim", "5s", "1h")
+	}
+	s.submitAnywhere(change)
+}
+
+// drawHistoryKeeper returns a member that has its own window, or else any node.
+func (s *simulation) drawHistoryKeeper() *host {
+	if keepers := selectElements(s.getNewest().Members, func(member topology.Member) bool { return member.History != nil }); len(keepers) > 0 {
+		return s.getMemberHost(drawElement(s.random, keepers...).ID)
+	}
+	return s.drawNode()
+}
+
+func (s *simulation) changeHistoryKeeper() {
+	change := topology.Change{Kind: drawElement(s.random, topology.KindRemoveStandby, topology.KindResyncStandby, topology.KindSetMember), Name: s.drawHistoryKeeper().Name}
+	if change.Kind == topology.KindSetMember {
+		change.Key, change.Value = "history", drawElement(s.random, "default", "4KiB", "2s")
 	}
 	s.submitAnywhere(change)
 }
@@ -178,8 +213,8 @@ func (s *simulation) setSyncStandbys() {
 func (s *simulation) setPolicy() {
 	setting := drawElement(s.random, [][2]string{
 		{"sync_timeout", "200ms"}, {"sync_timeout", "1s"}, {"failure_timeout", "300ms"}, {"failure_timeout", "2s"},
-		{"history_bytes", "1"}, {"history_bytes", "16KiB"}, {"history_age", "2s"}, {"history_until_trim", "true"},
-		{"max_hold_bytes", "0"}, {"max_hold_bytes", "8KiB"}, {"max_record_bytes", "100"}, {"max_record_bytes", "1MiB"},
+		{"history_bytes", "1B"}, {"history_bytes", "16KiB"}, {"history_age", "2s"}, {"history_until_trim", "true"},
+		{"max_hold_bytes", "0"}, {"max_hold_bytes", "2KiB"}, {"max_hold_bytes", "8KiB"}, {"max_record_bytes", "100"}, {"max_record_bytes", "1MiB"},
 		{"segment_bytes", "1KiB"}, {"segment_bytes", "32KiB"},
 		{"wan_compression", "true"}, {"wan_compression", "false"}, {"site_relay", "true"}, {"site_relay", "false"},
 	}...)

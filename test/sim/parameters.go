@@ -18,6 +18,8 @@ type parameters struct {
 	// ineligibleCount is how many of the last nodes are not sync_eligible.
 	ineligibleCount int
 	policy          topology.Policy
+	// ownWindows holds the history windows of the last nodes.
+	ownWindows []topology.HistoryWindow
 
 	cacheBytes, reserveBytes, diskBytes int64
 	stateStorageInterval, scrubInterval time.Duration
@@ -118,10 +120,15 @@ func (p *parameters) drawTopology(s *scheduler) {
 	p.policy.SyncTimeout = drawElement(random, 200*time.Millisecond, 500*time.Millisecond)
 	p.policy.FailureTimeout = drawElement(random, 300*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
 	p.policy.SegmentBytes = drawElement[int64](random, 1<<10, 1<<10, 4<<10, 16<<10, 1<<20)
-	p.policy.MaxHoldBytes = drawElement[int64](random, 0, 0, 0, 8<<10)
+	p.policy.MaxHoldBytes = drawElement[int64](random, 0, 0, 0, 2<<10, 8<<10, 32<<10)
 	p.policy.History = drawElement(random, []topology.HistoryWindow{
 		{Bytes: 1}, {Bytes: 1}, {Bytes: 4 << 10}, {Bytes: 64 << 10}, {Age: time.Second}, {UntilTrim: true},
 	}...)
+	for range drawElement(random, 0, 0, 1, 2) {
+		p.ownWindows = append(p.ownWindows, drawElement(random, []topology.HistoryWindow{
+			{Bytes: 16 << 10}, {Age: 3 * time.Second}, {Age: time.Hour}, {Age: time.Hour}, {UntilTrim: true},
+		}...))
+	}
 }
 
 // drawWideArea gives a site that has a relay enough standbys to need one.

@@ -86,10 +86,23 @@ func (s *simulation) superviseCluster() {
 	}
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
+	s.giveUpLastCopies(s.drawRunningWitness())
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
+		}
+	}
+}
+
+// giveUpLastCopies resyncs a standby that waits for an operator because it has a last copy.
+func (s *simulation) giveUpLastCopies(target *host) {
+	if n := s.getPrimaryHost().getNode(); n != nil && n.isPrimary {
+		for _, standby := range n.getStatus().Primary.Standbys {
+			if strings.Contains(standby.RejoinObstacle, "last copy") {
+				s.count("standby kept a last copy")
+				s.submitChange(target, topology.Change{Kind: topology.KindResyncStandby, Name: standby.Name, AllowHistoryLoss: true, IfEpoch: n.configuration.Epoch})
+			}
 		}
 	}
 }
@@ -114,7 +127,7 @@ func (s *simulation) replaceMembers(target *host) {
 			candidateCount++
 		}
 		if isDestroyed {
-			s.submitChange(target, topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name})
+			s.submitChange(target, topology.Change{Kind: topology.KindRemoveStandby, Name: member.Name, AllowHistoryLoss: true})
 		}
 		if isDestroyed && newest.IsInCommitSet(member.ID) && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--trust-disks") {
 			s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch})
@@ -192,7 +205,7 @@ func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
 func (n *nodeShell) findUnreleasedLog(member *topology.Member) string {
 	segments, window := n.log.ListSegments(), n.configuration.Policy.History
 	if len(segments) > 1 && member.History == nil {
-		isOutsideWindow := window.Bytes > 0 && segments[1].Position+ids.Position(window.Bytes) <= n.saved.End().Position
+		isOutsideWindow := window.Age > 0 || window.Bytes > 0 && segments[1].Position+ids.Position(window.Bytes) <= n.saved.End().Position
 		if isOutsideWindow || segments[1].Offset <= n.configuration.TrimOffset && n.configuration.TrimOffset > 0 {
 			return fmt.Sprintf("has not released the segment that ends at %+v", segments[1])
 		}

@@ -17,7 +17,8 @@ type batch struct {
 	record.Batch
 	parent *batch
 	// depth is the number of its ancestors.
-	depth int
+	depth    int
+	sealedAt time.Duration
 }
 
 // batchKey identifies a batch by what wal.State shows of it.

@@ -119,6 +119,9 @@ func (s *simulation) startCluster(chosen parameters) {
 	for index, site := range s.nodeSites {
 		added := s.addHost(kindNode, fmt.Sprintf("n%d", index+1), site)
 		members = append(members, added.describeMember(index < len(s.nodeSites)-s.ineligibleCount))
+		if indexFromEnd := len(s.nodeSites) - 1 - index; indexFromEnd < len(s.ownWindows) {
+			members[index].History = &s.ownWindows[indexFromEnd]
+		}
 	}
 	for index, site := range s.witnessSites {
 		witnesses = append(witnesses, s.addHost(kindWitness, fmt.Sprintf("w%d", index+1), site).describeWitness())

@@ -45,6 +45,7 @@ var requiredStates = []string{
 	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
 	"log was relayed", "log was compressed", "producer was released",
+	"clock was stepped", "hold was inherited", "last copy was given up on request", "standby kept a last copy",
 }
 
 func TestMain(m *testing.M) {

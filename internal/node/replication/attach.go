@@ -41,6 +41,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		// not give up saved log, so it halts, and its successor does this.
 		err = f.discardLog(ids.Point{}, "damaged")
 	}
+	node.dropForeignAges()
 	if err != nil {
 		link.close()
 		if errors.Is(err, wal.ErrNoSpace) {
@@ -51,6 +52,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		return
 	}
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
+	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
 	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now)})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
@@ -64,7 +66,7 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	// The primary's own term has no end yet: it never takes back a batch.
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
 	isJoining := node.member.State == topology.StateJoining
-	isCopied := common.Position < attach.First.Position && node.mayCopyLog(node.member)
+	isCopied := common.Position < attach.First.Position && node.mayDiscardLog(node.member)
 	switch {
 	case state.End.Position == 0:
 		return nil
@@ -83,8 +85,9 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset)
 	case isJoining && node.isDamaged():
 		return f.discardLog(ids.Point{}, "damaged")
-	case isCopied && node.member.History != nil:
-		return f.discardLog(ids.Point{}, "extended-history") // No other node may have it.
+	case isCopied && node.member.History != nil && !node.member.MayDiscardHistory:
+		// Writes wait for this member of the commit set, and no other node may have that log.
+		return f.discardLog(ids.Point{}, "extended-history")
 	case isCopied:
 		return f.discardLog(ids.Point{}, "")
 	case common != state.End:
@@ -103,7 +106,7 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 func (f *follower) discardLog(from ids.Point, quarantineLabel string) error {
 	node := f.node
 	node.generation++
-	node.floor = 0
+	node.minRetainedPosition = 0
 	node.requireCatchUp()
 	f.freshness = freshness{}
 	var directory string

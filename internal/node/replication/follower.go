@@ -52,6 +52,7 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	attach, isAttach := message.(*wire.Attach)
 	relayAttach, isRelayAttach := message.(*wire.RelayAttach)
 	order, isOrder := message.(*wire.RelayOrder)
+	holds, isHolds := message.(*wire.Holds)
 	switch isNew := link != f.link && link != f.source; {
 	case isShip && link == f.link:
 		f.handleShip(now, ship)
@@ -61,6 +62,8 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 		f.handleAttach(now, link, attach)
 	case isRelayAttach && isNew:
 		f.handleRelayAttach(now, link, relayAttach)
+	case isHolds && link == f.link:
+		f.node.holds = holds.Holds
 	case isOrder && link == f.link:
 		f.handleRelayOrder(order)
 	default:
@@ -70,14 +73,17 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 
 func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 	node := f.node
-	batches := f.skipStoredBatches(ship.Batches)
+	var batches []byte
+	if !ship.IsLinkTest {
+		batches = f.skipStoredBatches(ship.Batches)
+	}
 	if len(batches) > 0 {
 		if err := node.log.Append(batches); err != nil {
 			f.handleAppendFailure(now, err)
 			return
 		}
 	}
-	f.echo, f.urgent, f.primaryFirst, node.floor = ship.Stamp, ship.Urgent, ship.First, ship.Floor
+	f.echo, f.urgent, f.primaryFirst, node.minRetainedPosition = ship.Stamp, ship.Urgent, ship.First, ship.MinRetainedPosition
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {
 		f.learnSaved(ship, state.End)
@@ -143,6 +149,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		Impaired:  node.isDamaged() || node.getFlushDuration(now) > slowFlushThreshold,
 
 		RelayAssignment: f.assignment,
+		Copy:            node.logCopy,
 	}
 }
 

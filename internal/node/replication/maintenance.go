@@ -13,8 +13,6 @@ const (
 	switchoverNotice = time.Second
 	// switchoverTimeout is how long an unfit target is waited for.
 	switchoverTimeout = 30 * time.Second
-	// rejoinDelay lets the log be released before a dropped hold is taken again.
-	rejoinDelay = time.Second
 )
 
 // runMaintenance does the work that can wait for maintenanceInterval.
@@ -44,7 +42,11 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 		return change, true
 	}
 	for _, s := range p.standbys {
-		if kind, reason := p.findStateChange(s); kind != "" {
+		if s.attached && s.member.State == topology.StateNeedsResync {
+			if change, found := p.findRejoinChange(now, s); found {
+				return change, true
+			}
+		} else if kind, reason := p.findStateChange(s); kind != "" {
 			return topology.Change{Kind: kind, Name: s.member.Name, Reason: reason}, true
 		}
 	}
@@ -55,11 +57,6 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 func (p *primary) findStateChange(s *standby) (kind topology.Kind, reason string) {
 	switch state := s.member.State; {
 	case !s.attached:
-	case state == topology.StateNeedsResync:
-		// A frozen standby stays attached until linkTimeout, so it must have answered.
-		if s.ackedAt.Sub(s.stateChangedAt) >= rejoinDelay {
-			return topology.KindRejoin, "it is reachable"
-		}
 	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
 	case state == topology.StateJoining && p.hasCopiedLog(s):

@@ -21,7 +21,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.locations = listLocations(next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
-		n.floor = 0
+		n.minRetainedPosition, n.holds, n.primaryAges = 0, nil, nil
 		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)
@@ -77,6 +77,12 @@ func (n *Node) adoptMembership() {
 // in the commit set cannot change state, and writes may be waiting for it.
 func (n *Node) mayCopyLog(member *topology.Member) bool {
 	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
+}
+
+// mayDiscardLog reports whether member may first empty its log for that. Log that
+// only its own window covers may be the last copy, which takes a committed decision.
+func (n *Node) mayDiscardLog(member *topology.Member) bool {
+	return n.mayCopyLog(member) && (member.History == nil || member.MayDiscardHistory || n.GetConfiguration().IsInCommitSet(member.ID))
 }
 
 // requireCatchUp stops reads until the log has reached a primary's saved position again.

@@ -83,8 +83,7 @@ type Node struct {
 
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved ids.Point
-	// floor is the position from which some member still needs the log.
-	floor ids.Position
+	retentionState
 	// caughtUp is true once saved has reached what was saved at start-up.
 	caughtUp bool
 	// generation counts the times that saved log was discarded.

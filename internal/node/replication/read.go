@@ -62,14 +62,6 @@ func (v *ReadView) AgeTo(now time.Time) ReadView {
 	return aged
 }
 
-func (n *Node) getFirstOffset() ids.Offset {
-	first := n.log.GetState().First.Offset
-	if n.member != nil && n.member.History == nil {
-		first = max(first, n.GetConfiguration().TrimOffset)
-	}
-	return first
-}
-
 // CheckRequest returns why request cannot be served from this view, or nil.
 func (v *ReadView) CheckRequest(request *wire.ReadRequest) *wire.Error {
 	switch {

@@ -1,113 +1,100 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// diskPressureLead is how long before a disk would fill that a hold is dropped.
-const diskPressureLead = 2 * time.Second
+// retentionState decides which log a node keeps.
+type retentionState struct {
+	// minRetainedPosition is the position from which some member still needs the log.
+	minRetainedPosition ids.Position
+	// holds is what a primary, this node or another, last published.
+	holds []wire.Hold
+	// ages describes the local log, and primaryAges the log that has yet to arrive.
+	ages, primaryAges ageIndex
+	// logCopy is the result of describeCopy after the last release of log.
+	logCopy topology.Copy
+	// retentionStoredAt is when Identity.Retention was last replaced.
+	retentionStoredAt time.Time
+}
 
 // releaseLog releases the log that no member needs and that is outside the
-// history window. Every node keeps the log from the primary's floor, so any new
+// history windows. Every node keeps the log from the lowest hold, so any new
 // primary can supply every member.
 func (n *Node) releaseLog(now time.Time) {
+	n.updateAges(now)
 	if n.primary != nil {
-		n.floor = n.primary.findFloor()
+		n.primary.publishHolds()
 	}
-	n.log.Release(min(n.floor, n.saved.Position, n.findWindowStart(now)))
+	n.log.Release(min(n.minRetainedPosition, n.saved.Position, n.findWindowStart(now, n.saved.Position).Position))
+	n.logCopy = n.describeCopy(now)
 }
 
-func (p *primary) findFloor() ids.Position {
-	floor := p.node.saved.Position
-	for _, s := range p.standbys {
-		if s.member.State != topology.StateNeedsResync {
-			floor = min(floor, s.getHold())
-		}
+// findWindowStart returns where this node's history begins in a log that ends at
+// end: the position up to which it may release, and the first offset that it must
+// keep. Both are lower bounds, and may precede the local log.
+func (n *Node) findWindowStart(now time.Time, end ids.Position) ids.Point {
+	configuration := n.GetConfiguration()
+	if configuration.LogKind == topology.LogKindUnknown {
+		return ids.Point{} // It may be WAL, to which no window applies.
 	}
-	return floor
-}
-
-// getHold returns the position from which the log is kept for the standby.
-func (s *standby) getHold() ids.Position { return max(s.hold, s.node.log.GetState().First.Position) }
-
-// getHeldBytes returns the saved log that the standby lacks and is kept for it.
-func (s *standby) getHeldBytes() int64 {
-	if s.member.State == topology.StateNeedsResync {
-		return 0
-	}
-	return measureDistance(s.getHold(), s.node.saved.Position)
-}
-
-// findWindowStart returns the position at which this node's history begins.
-func (n *Node) findWindowStart(now time.Time) ids.Position {
-	if n.GetConfiguration().LogKind == topology.LogKindUnknown {
-		return n.log.GetState().First.Position // It may be WAL, to which no window applies.
-	}
-	trimLimit := n.log.FindReleaseLimit(n.GetConfiguration().TrimOffset)
-	findLimit := func(window topology.HistoryWindow) ids.Position {
-		switch {
-		case window.Bytes > 0:
-			return n.saved.Position - min(n.saved.Position, ids.Position(window.Bytes))
-		case window.Age > 0:
-			return n.log.FindAgeLimit(now.Add(-window.Age))
-		default:
-			return trimLimit
-		}
-	}
-	start := max(trimLimit, findLimit(n.getPolicy().History))
-	if n.member.History != nil {
-		start = min(start, findLimit(*n.member.History))
+	start := n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset)
+	if own := n.member.History; own != nil {
+		ownStart := n.findStartOfWindow(now, end, *own, configuration.GetTrimOffset(n.member))
+		start = ids.Point{Position: min(start.Position, ownStart.Position), Offset: min(start.Offset, ownStart.Offset)}
 	}
 	return start
 }
 
-// findExcessiveHold returns the standby whose hold should be dropped, and why.
-// Time alone never drops a hold.
-func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
-	policy := p.node.getPolicy()
-	var slowest *standby
-	for _, s := range p.standbys {
-		isDroppable := s.member.State != topology.StateNeedsResync && !p.node.GetConfiguration().IsInCommitSet(s.member.ID)
-		if isDroppable && !p.isCaughtUp(s) && (slowest == nil || s.getHold() < slowest.getHold()) {
-			slowest = s
-		}
+func (n *Node) findStartOfWindow(now time.Time, end ids.Position, window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+	var position ids.Position
+	if window.Bytes > 0 {
+		position = end - min(end, ids.Position(window.Bytes))
+	} else if window.Age > 0 {
+		position = n.ages.findLimit(now.Add(-window.Age))
 	}
-	if slowest == nil {
-		return nil, ""
-	}
-	// Dropping a hold frees no log that the window or the commit set still needs.
-	releaseLimit := p.node.findWindowStart(now)
-	for _, process := range p.node.GetConfiguration().CommitSet[1:] {
-		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
-	}
-	heldBytes := slowest.getHeldBytes()
-	releasableBytes := measureDistance(slowest.getHold(), p.node.log.FindSegmentStart(releaseLimit))
-	if slowest.member.State == topology.StateJoining {
-		heldBytes = releasableBytes // It starts out lacking the whole window.
-	}
-	if policy.MaxHoldBytes > 0 && heldBytes > policy.MaxHoldBytes {
-		return slowest, "its hold passed max_hold_bytes"
-	}
-	if name, found := p.findFillingDisk(slowest); found && releasableBytes > 0 {
-		return slowest, "its hold would fill the disk of " + name
-	}
-	return nil, ""
+	return ids.Point{Position: max(position, n.log.FindReleaseLimit(trimOffset)), Offset: max(n.findOffsetBefore(position), trimOffset)}
 }
 
-// findFillingDisk returns a member, other than excluded, that is about to run
-// out of space.
-func (p *primary) findFillingDisk(excluded *standby) (name string, found bool) {
-	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
-	if p.node.log.GetFreeBytes() < minFreeBytes {
-		return p.node.self.Name, true
+// findOffsetBefore returns an offset below which every record precedes position.
+func (n *Node) findOffsetBefore(position ids.Position) ids.Offset {
+	switch start := n.log.FindSegmentStart(position); {
+	case position < start.Position:
+		return 0
+	case position < n.saved.Position:
+		return start.Offset
+	default:
+		return n.saved.Offset
 	}
-	for _, s := range p.standbys {
-		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= excluded.getHold() {
-			return s.member.Name, true
-		}
+}
+
+// describeCopy returns the saved log that this member keeps for its windows. A
+// window in bytes is measured from the primary's end, however far behind this node is.
+func (n *Node) describeCopy(now time.Time) topology.Copy {
+	configuration, first, end := n.GetConfiguration(), n.log.GetState().First, max(n.saved.Position, n.follower.primarySaved.Position)
+	start := n.findWindowStart(now, end).Offset
+	return topology.Copy{
+		Member:      n.member.ID,
+		Epoch:       configuration.Epoch,
+		OffsetRange: topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
+		IsComplete:  start >= first.Offset,
+		IsCurrent:   slices.Contains(configuration.CommitSet, n.getProcess()),
+		PolicyFirst: max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
+		Span:        topology.HistoryWindow{Bytes: measureDistance(first.Position, end), Age: n.ages.measureAge(now, first.Position)},
 	}
-	return "", false
+}
+
+// getFirstOffset hides trimmed records at once, although their segments are released later.
+func (n *Node) getFirstOffset() ids.Offset {
+	first := n.log.GetState().First.Offset
+	if n.member == nil {
+		return first
+	}
+	configuration := n.GetConfiguration()
+	return max(first, configuration.GetTrimOffset(n.member), min(configuration.TrimOffset, n.logCopy.First))
 }

@@ -76,7 +76,7 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
-	} else if s.isFedInSlots() && s.shipped < saved {
+	} else if s.isFedInSlots() && s.shipped < saved || s.linkTest != nil {
 		s.link.connection.Wake()
 	}
 }
@@ -114,9 +114,13 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 		return Output{}, false
 	}
 	link := s.link
-	link.cursor = max(link.cursor, s.ack.Received.Position) // A relay may have been ahead.
-	s.shipped = link.cursor
-	output := Output{link: link, chunks: p.selectChunkCache(s)}
+	output := Output{link: link}
+	if s.linkTest != nil {
+		output.limit = p.continueLinkTest(now, s)
+	} else {
+		link.cursor = max(link.cursor, s.ack.Received.Position) // A relay may have been ahead.
+	}
+	s.shipped, output.chunks = link.cursor, p.selectChunkCache(s)
 	switch {
 	case !s.isShippable(), s.isRelayed():
 	case s.isAwaited:
@@ -129,7 +133,10 @@ func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
 	}
 	link.due = false
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
-	output.ship = wire.Ship{Stamp: p.node.getStamp(now), Urgent: s.isAwaited, Floor: p.node.floor, First: p.copyStart.Position}
+	output.ship = wire.Ship{
+		Stamp: p.node.getStamp(now), Urgent: s.isAwaited, IsLinkTest: s.linkTest != nil,
+		MinRetainedPosition: p.node.minRetainedPosition, First: p.copyStart.Position,
+	}
 	if p.isSavedKnown() {
 		output.ship.Saved = p.node.saved
 		// The standby took its stamp before ackedAt, so this errs on the early side.

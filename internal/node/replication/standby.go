@@ -2,10 +2,8 @@ package replication
 
 import (
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -38,8 +36,6 @@ type standby struct {
 	process topology.Process
 	ack     wire.Ack
 	ackedAt time.Time
-	// hold is the position from which this member needs the log.
-	hold ids.Position
 	// hasLogGap is true if its log ends before the primary's begins.
 	hasLogGap bool
 	// stateChangedAt is when the member's state last changed.
@@ -52,19 +48,16 @@ type standby struct {
 	penalizedUntil time.Time
 	roundTrip      time.Duration
 	receiveRate    rateMeter
+	holdState
+	rejoinState
 	shippingState
 	routeState
 }
 
 func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
-	if member.State != topology.StateJoining {
-		s.hold = node.floor // It had at least this much when the floor was published.
-	}
-	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
-	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
-		s.hold = node.saved.Position // By the invariant. The floor may be that of a removed member.
-	}
+	s.holdState = node.primary.inheritHold(member)
+	s.deferLinkTest(now, minRejoinDelay)
 	s.maintainLink(now)
 	return s
 }
@@ -73,6 +66,7 @@ func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 	previous := s.member
 	s.member = member
 	if member.State != previous.State {
+		s.resetRejoin(now, previous.State)
 		s.stateChangedAt = now
 	}
 	if member.State == topology.StateJoining && previous.State != topology.StateJoining {
@@ -100,6 +94,7 @@ func (s *standby) maintainLink(now time.Time) {
 		Stamp:         s.node.getStamp(now),
 		Terms:         s.node.log.GetState().Terms,
 		First:         s.node.primary.copyStart,
+		Ages:          s.node.ages.encode(now),
 	})
 }
 
@@ -115,6 +110,7 @@ func (s *standby) disconnect(now time.Time, cause error) {
 	}
 	s.link.close()
 	s.link, s.attached = nil, false
+	s.cancelLinkTest()
 	s.redialAt = now.Add(s.redialDelay)
 	s.redialDelay = min(max(2*s.redialDelay, TickInterval), maxRedialDelay)
 }
@@ -125,7 +121,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
 	// Connecting, the TLS handshake and Attach take a round trip each.
 	s.roundTrip = now.Sub(s.dialedAt) / 3
-	s.hold = s.ack.Durable.Position
+	s.holdState = holdState{hold: s.ack.Durable.Position}
 	s.link.cursor = s.ack.Received.Position
 	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
 		s.link.cursor = first
@@ -134,7 +130,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
-	if s.hasLogGap && s.node.mayCopyLog(s.member) {
+	if s.hasLogGap && s.node.mayDiscardLog(s.member) {
 		s.disconnect(now, errors.New("log was released while the link was being attached"))
 	}
 }
@@ -154,11 +150,12 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {
-	if isAwaited && !s.isAwaited && s.attached {
+	wasAwaited := s.isAwaited
+	if s.isAwaited = isAwaited; isAwaited && !wasAwaited && s.attached {
 		s.progressedAt = now
+		s.sendHolds()
 		s.link.markDue()
 	}
-	s.isAwaited = isAwaited
 }
 
 // measureStall returns how long the standby has made no progress while this

@@ -30,7 +30,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	if configuration := n.GetConfiguration(); configuration != nil {
 		status.Term = configuration.Term
 		if n.member != nil {
-			status.Role = configuration.GetRole(n.member)
+			status.Role, status.Copy = configuration.GetRole(n.member), n.describeCopy(now)
 		}
 	}
 	if n.primary != nil {
@@ -69,6 +69,8 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			HeldBytes:             s.getHeldBytes(),
 			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
 			RoundTrip:             s.roundTrip,
+			Copy:                  s.ack.Copy,
+			RejoinObstacle:        s.rejoinObstacle,
 		})
 	}
 	return status

@@ -3,10 +3,16 @@ package admin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/witness"
 )
+
+// epochPropagationTimeout is how long the members get to learn of the newest epoch
+// before their copies of the log count as missing.
+const epochPropagationTimeout = 500 * time.Millisecond
 
 // Committer commits changes. A witness.Server is one.
 type Committer interface {
@@ -22,7 +28,11 @@ type Committer interface {
 func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request ChangeRequest) (*Outcome, error) {
 	for {
 		change := request.Change
-		result, err := committer.Submit(ctx, witness.Request{Change: change, DryRun: true})
+		change.Copies = nil // Only evidence that this process collects is trusted.
+		// That evidence needs the plan's epoch, so the plan skips the check for it.
+		planned := change
+		planned.AllowHistoryLoss = change.AllowHistoryLoss || change.Kind != topology.KindTrim
+		result, err := committer.Submit(ctx, witness.Request{Change: planned, DryRun: true})
 		if err != nil {
 			return nil, err
 		}
@@ -31,6 +41,7 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 			if status, err = c.guardChange(ctx, change, result); err != nil {
 				return nil, err
 			}
+			change = attachCopies(status, result.Previous, change)
 		}
 		if !result.AlreadyDone && !request.DryRun {
 			change.IfEpoch = result.Previous.Epoch
@@ -49,7 +60,12 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 
 func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {
 	c.LearnConfiguration(planned.Previous)
-	status, err := c.collectStatus(ctx, func(status *Status) bool { return isDecided(status, change, planned.Previous, planned.Current) })
+	isSufficient := func(status *Status) bool { return isDecided(status, change, planned.Previous, planned.Current) }
+	deadline := time.Now().Add(epochPropagationTimeout)
+	status, err := c.collectStatus(ctx, isSufficient)
+	for err == nil && len(findHistoryLoss(status, planned.Previous, change)) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
+		status, err = c.collectStatus(ctx, isSufficient)
+	}
 	if err != nil {
 		return nil, witness.ErrUnavailable // With a configuration, only the end of ctx fails it.
 	}

@@ -15,6 +15,9 @@ func (l *findingList) diagnoseMembers(status *Status) {
 	for index := range status.Members {
 		switch member := &status.Members[index]; {
 		case member.Role == topology.RolePrimary:
+		case member.Connected && member.RejoinObstacle != "":
+			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name+" --dry-run",
+				"no log is held for %s, and it keeps the log that it has: %s", member.Name, member.RejoinObstacle)
 		case member.Role == topology.RoleNeedsResync:
 			l.add(SeverityWarning, "needs_resync", removeStandbyCommand+member.Name,
 				"no log is held for %s; it copies the log again once it is connected, or you can retire it", member.Name)

@@ -60,7 +60,8 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 // isDecided reports whether a partial status already shows that the change is
 // safe and can be planned, so that a frozen process need not delay it.
 func isDecided(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
-	return status.primary != nil && !change.Kind.IsOverride() && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == ""
+	return status.primary != nil && !change.Kind.IsOverride() && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == "" &&
+		len(findHistoryLoss(status, previous, change)) == 0
 }
 
 func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {

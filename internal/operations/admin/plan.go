@@ -32,6 +32,9 @@ type Outcome struct {
 	// Risks says what the change destroys or weakens. The command line asks for
 	// confirmation if there is any.
 	Risks []string `json:"risks,omitempty"`
+	// HistoryLoss lists the records whose last copy the change may remove. Unless
+	// the change allows that, only a dry run succeeds.
+	HistoryLoss []topology.OffsetRange `json:"history_loss,omitempty"`
 	// Evidence is what a failover override appoints a primary on.
 	Evidence *witness.Evidence `json:"evidence,omitempty"`
 	// Configuration is the configuration of Epoch.
@@ -99,7 +102,18 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		plan.describeOverride()
 	}
+	plan.describeHistoryLoss()
 	return plan.Outcome
+}
+
+func (p planner) describeHistoryLoss() {
+	if p.HistoryLoss = p.previous.FindHistoryLoss(p.change); len(p.HistoryLoss) == 0 {
+		return
+	}
+	p.addRisk("%s has the last reachable copy of %s, which may be lost", p.change.Name, topology.FormatRanges(p.HistoryLoss))
+	if !p.change.AllowHistoryLoss {
+		p.addRisk("the change is refused without --allow-history-loss")
+	}
 }
 
 func (p planner) addNote(format string, values ...any) {
@@ -135,6 +149,9 @@ func (p planner) describeJoin(name string) {
 		return
 	}
 	p.CopyBytes = new(getRetainedBytes(p.status.primary))
+	if first := p.status.primary.Report.First.Offset; first > 0 && p.change.Member.History != nil {
+		p.addNote("%s copies the primary's log, which starts at offset %d; it gets no earlier record, whatever its window", name, first)
+	}
 	if rate := *p.status.WriteBytesPerSecond; rate > 0 {
 		p.addNote("%s must receive more than the write rate of %s to catch up", name, FormatRate(rate))
 	}
@@ -209,7 +226,7 @@ func (p planner) describePolicy() {
 	if next.MaxHoldBytes > 0 && (previous.MaxHoldBytes == 0 || next.MaxHoldBytes < previous.MaxHoldBytes) {
 		p.addRisk("a standby that falls more than %s behind needs a resync", units.FormatBytes(next.MaxHoldBytes))
 	}
-	if mayShortenHistory(previous.History, next.History) {
+	if !next.History.Includes(previous.History) {
 		p.addRisk("records outside the new history window are deleted")
 		if p.status.primary != nil && next.History.Bytes > 0 {
 			p.FreeBytes = new(max(getRetainedBytes(p.status.primary)-next.History.Bytes, 0))
@@ -219,19 +236,18 @@ func (p planner) describePolicy() {
 
 func (p planner) describeMemberHistory() {
 	previous, next := p.previous.FindMemberByName(p.change.Name).History, p.next.FindMemberByName(p.change.Name).History
-	if previous != nil && (next == nil || mayShortenHistory(*previous, *next)) {
+	if previous != nil && (next == nil || !next.Includes(*previous)) {
 		p.addRisk("%s deletes the records outside its new history window", p.change.Name)
 	}
 }
 
-// mayShortenHistory reports whether next can discard what previous keeps.
-// Windows of different units are not comparable, so they can.
-func mayShortenHistory(previous, next topology.HistoryWindow) bool {
-	return !next.UntilTrim && (previous.UntilTrim || next.Bytes < previous.Bytes || next.Age < previous.Age)
-}
-
 func (p planner) describeTrim() {
-	p.addRisk("the records before offset %d become unreadable on every node", p.change.Offset)
+	if keepers := listMembersKeeping(p.next, p.change.Offset); len(keepers) == 0 {
+		p.addRisk("the records before offset %d become unreadable on every node", p.change.Offset)
+	} else {
+		p.addRisk("the records before offset %d become unreadable, except those in the history window of %s; "+
+			"--allow-history-loss discards those too", p.change.Offset, formatNames(keepers))
+	}
 	if p.previous.IsStartOver(p.change) {
 		p.addRisk("the log holds PostgreSQL WAL, so no existing base backup can be restored afterwards")
 	}

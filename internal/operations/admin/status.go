@@ -94,6 +94,8 @@ type MemberStatus struct {
 	// HoldLimit and the member needs a resync. It is nil unless the hold grows.
 	HoldSecondsLeft *float64 `json:"hold_seconds_left"`
 	HoldLimit       string   `json:"hold_limit,omitempty"`
+	// RejoinObstacle says why a connected member that needs a resync is not joining.
+	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`
 	// CatchUpSeconds is nil unless the member is behind and gaining.
 	CatchUpSeconds        *float64  `json:"catch_up_seconds"`
 	ReceiveBytesPerSecond *int64    `json:"receive_bytes_per_second"`

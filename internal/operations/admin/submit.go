@@ -51,7 +51,7 @@ type TrimRequest struct {
 
 // selectEndpoint returns the path that needs the lowest role, and its body.
 func (r ChangeRequest) selectEndpoint() (path string, body any) {
-	if r.Kind == topology.KindTrim {
+	if r.Kind == topology.KindTrim && !r.AllowHistoryLoss {
 		return PathTrim, TrimRequest{Offset: &r.Offset, Request: r.Request, IfEpoch: r.IfEpoch, Reason: r.Reason, DryRun: r.DryRun}
 	}
 	return PathChanges, r

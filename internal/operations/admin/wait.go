@@ -145,13 +145,15 @@ func assessJoin(status *Status, name string) Progress {
 	case member == nil:
 		return newAbandoned("%s was removed before it joined", name)
 	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable:
-		return newDone("%s has joined as %s and serves reads", name, member.Role)
+		return newDone("%s has joined as %s and serves reads%s", name, member.Role, describeMissingHistory(status, member))
 	case !member.Reachable:
 		return newPending("%s to start at %s (%s)", name, member.Address, member.Detail)
 	case status.primary == nil:
 		return newPending("a primary: %s", status.Reason)
 	case !member.Connected:
 		return newPending("the primary %s to connect to %s", status.Primary, name)
+	case member.RejoinObstacle != "":
+		return newPending("%s to join again: %s", name, member.RejoinObstacle)
 	}
 	progress := newPending("%s to copy the log", name)
 	if member.Role != topology.RolePrimary {

@@ -82,6 +82,9 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	if err := rules[change.Kind].apply(next, change); err != nil {
 		return nil, err
 	}
+	if err := current.checkHistoryLoss(change); err != nil {
+		return nil, err
+	}
 	next.Epoch++
 	return next, nil
 }

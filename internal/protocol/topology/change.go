@@ -128,6 +128,10 @@ type Change struct {
 	Successor  Process    `json:"successor,omitzero"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.
 	LogKind LogKind `json:"log_kind,omitempty"`
+	// AllowHistoryLoss lets the change remove the last copy of log that a member's window covers.
+	AllowHistoryLoss bool `json:"allow_history_loss,omitempty"`
+	// Copies is the evidence that it does not. A witness or the primary sets it, never the operator.
+	Copies []Copy `json:"copies,omitempty"`
 	// Evidence is set by a witness, for changes that depose a primary or start a log over.
 	Evidence *Evidence `json:"evidence,omitempty"`
 }

@@ -26,6 +26,8 @@ type Configuration struct {
 	LogKind    LogKind     `json:"log_kind,omitempty"`
 	// TrimOffset is the offset before which the application discarded history.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
+	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.
+	ForcedTrimOffset ids.Offset `json:"forced_trim_offset,omitempty"`
 	// SwitchoverTarget is the member to which an operator asked the primary to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
@@ -86,6 +88,9 @@ type Member struct {
 	Retiring bool `json:"retiring,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
+	// MayDiscardHistory lets a joining member discard log that its own window
+	// covers. Until it is active, it counts as no copy.
+	MayDiscardHistory bool `json:"may_discard_history,omitempty"`
 }
 
 // Witness is a member of the Raft group.

@@ -103,11 +103,12 @@ func appointBestLog(c *Configuration, change Change) error {
 		}
 	}
 	c.startTerm(commitSet)
-	c.FindMember(best.Process.Member).State = StateActive
+	appointee := c.FindMember(best.Process.Member)
+	appointee.State, appointee.MayDiscardHistory = StateActive, false
 	c.completeRemovals()
 	if change.Kind.IsOverride() {
 		c.ForcedTerm = c.Term
-		c.TrimOffset = min(c.TrimOffset, best.End.Offset)
+		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
 	}
 	return nil
 }

@@ -50,7 +50,11 @@ func removeStandby(c *Configuration, change Change) error {
 
 func resyncStandby(c *Configuration, change Change) error {
 	if tombstone := c.FindTombstone(change.Name); tombstone != nil {
-		return c.insertMember(tombstone.Member, StateJoining)
+		if err := c.insertMember(tombstone.Member, StateJoining); err != nil {
+			return err
+		}
+		c.FindMemberByName(change.Name).MayDiscardHistory = change.AllowHistoryLoss
+		return nil
 	}
 	member, err := c.requireMember(change.Name)
 	if err != nil {
@@ -65,7 +69,7 @@ func resyncStandby(c *Configuration, change Change) error {
 	if err := c.checkSyncSetWithout(member); err != nil {
 		return err
 	}
-	member.ID, member.State = ids.MemberID(c.allocateID()), StateJoining
+	member.ID, member.State, member.MayDiscardHistory = ids.MemberID(c.allocateID()), StateJoining, true
 	c.clearUnusableSwitchoverTarget()
 	return nil
 }
@@ -104,13 +108,9 @@ func (c *Configuration) setSyncEligible(member *Member, value string) error {
 }
 
 func setMemberHistory(member *Member, value string) error {
-	var window *HistoryWindow
-	if value != "default" {
-		parsed, err := ParseHistoryWindow(value)
-		if err != nil {
-			return err
-		}
-		window = &parsed
+	window, err := parseMemberHistory(value)
+	if err != nil {
+		return err
 	}
 	if window == member.History || window != nil && member.History != nil && *window == *member.History {
 		return ErrAlreadyDone
@@ -128,7 +128,13 @@ func dropHold(c *Configuration, change Change) error {
 }
 
 func rejoinMember(c *Configuration, change Change) error {
-	return c.transitionMember(change.Name, StateJoining, StateNeedsResync)
+	if err := c.transitionMember(change.Name, StateJoining, StateNeedsResync); err != nil {
+		return err
+	}
+	member := c.FindMemberByName(change.Name)
+	lastCopies, _ := c.AssessCopies(member, change.Copies)
+	member.MayDiscardHistory = len(lastCopies) == 0
+	return nil
 }
 
 func (c *Configuration) transitionMember(name string, to State, from ...State) error {
@@ -142,7 +148,7 @@ func (c *Configuration) transitionMember(name string, to State, from ...State) e
 	if !slices.Contains(from, member.State) {
 		return Refuse("%s cannot go from state %s to %s", name, member.State, to)
 	}
-	member.State = to
+	member.State, member.MayDiscardHistory = to, false
 	c.clearUnusableSwitchoverTarget()
 	return nil
 }
@@ -170,7 +176,7 @@ func (c *Configuration) insertMember(member Member, state State) error {
 		}
 		member.History = &window
 	}
-	member.ID, member.State, member.Retiring = ids.MemberID(c.allocateID()), state, false
+	member.ID, member.State, member.Retiring, member.MayDiscardHistory = ids.MemberID(c.allocateID()), state, false, false
 	c.Members = append(c.Members, member)
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil

@@ -48,15 +48,16 @@ func (w HistoryWindow) Validate() error {
 }
 
 // ParseHistoryWindow reads a size, a duration or "until_trim". A value such as
-// "30m" is a duration, and "30M", which could also mean months, is refused.
+// "30m" is a duration, and "30M", which could also mean months, is refused,
+// as is a number without a unit.
 func ParseHistoryWindow(text string) (HistoryWindow, error) {
 	var window HistoryWindow
 	if text == "until_trim" {
 		window.UntilTrim = true
 	} else if age, err := units.ParseDuration(text); err == nil {
 		window.Age = age
-	} else if window.Bytes, err = units.ParseBytes(text); err != nil || strings.HasSuffix(text, "M") {
-		return window, Refuse("history %q must be a size (500GiB), a duration (7d) or until_trim", text)
+	} else if window.Bytes, err = units.ParseBytes(text); err != nil || strings.HasSuffix(strings.TrimSpace(text), "M") || !units.HasUnit(text) {
+		return window, Refuse("history %q must be a size with its unit (500GiB), a duration with its unit (7d) or until_trim", text)
 	}
 	return window, window.Validate()
 }
@@ -99,7 +100,7 @@ func (p *Policy) setValue(key, value string) (err error) {
 	case "failure_timeout":
 		p.FailureTimeout, err = units.ParseDuration(value)
 	case "history_bytes":
-		p.History.Bytes, err = units.ParseBytes(value)
+		p.History.Bytes, err = units.ParseLargeBytes(value)
 	case "history_age":
 		p.History.Age, err = units.ParseDuration(value)
 	case "history_until_trim":
@@ -107,7 +108,7 @@ func (p *Policy) setValue(key, value string) (err error) {
 			return Refuse("expected true; to turn it off, set history_bytes or history_age")
 		}
 	case "max_hold_bytes":
-		p.MaxHoldBytes, err = units.ParseBytes(value)
+		p.MaxHoldBytes, err = units.ParseLargeBytes(value)
 	case "max_record_bytes":
 		p.MaxRecordBytes, err = units.ParseBytes(value)
 	case "segment_bytes":
@@ -137,7 +138,7 @@ func (p Policy) FormatValue(key string) string {
 		"sync_standbys":    strconv.Itoa(p.SyncStandbys),
 		"sync_timeout":     units.Duration(p.SyncTimeout).String(),
 		"failure_timeout":  units.Duration(p.FailureTimeout).String(),
-		"max_hold_bytes":   units.Bytes(p.MaxHoldBytes).String(),
+		"max_hold_bytes":   units.LargeBytes(p.MaxHoldBytes).String(),
 		"max_record_bytes": units.Bytes(p.MaxRecordBytes).String(),
 		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
 		"wan_compression":  strconv.FormatBool(p.WANCompression),
@@ -149,13 +150,13 @@ func (p Policy) FormatValue(key string) string {
 	case p.History.Age > 0:
 		values["history_age"] = units.Duration(p.History.Age).String()
 	default:
-		values["history_bytes"] = units.Bytes(p.History.Bytes).String()
+		values["history_bytes"] = units.LargeBytes(p.History.Bytes).String()
 	}
 	return values[key]
 }
 
 func trimHistory(c *Configuration, change Change) error {
-	if change.Offset <= c.TrimOffset {
+	if change.Offset <= c.TrimOffset && (!change.AllowHistoryLoss || change.Offset <= c.ForcedTrimOffset) {
 		return ErrAlreadyDone
 	}
 	// Under any other window, the operator has promised that history to its readers.
@@ -167,6 +168,11 @@ func trimHistory(c *Configuration, change Change) error {
 			return err
 		}
 	}
-	c.TrimOffset = change.Offset
+	if change.ByWriter && change.AllowHistoryLoss {
+		return Refuse("a trim with allow_history_loss requires role admin")
+	}
+	if c.TrimOffset = max(c.TrimOffset, change.Offset); change.AllowHistoryLoss {
+		c.ForcedTrimOffset = change.Offset
+	}
 	return nil
 }

@@ -58,6 +58,7 @@ const (
 	TypeRelayAttach
 
 	TypeCloseProducer
+	TypeHolds
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

@@ -24,6 +24,8 @@ type Attach struct {
 	// Terms ends with the sender's term.
 	Terms record.TermHistory `json:"terms"`
 	First ids.Point          `json:"first"`
+	// Ages lets the standby expire the log that it copies as the primary would.
+	Ages []LogAge `json:"ages,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -45,8 +47,8 @@ type Ship struct {
 	Stamp Stamp
 	// Urgent is true if writes wait for this standby's flush.
 	Urgent bool
-	// Floor is the position from which some member still needs the log.
-	Floor ids.Position
+	// MinRetainedPosition is the position from which some member still needs the log.
+	MinRetainedPosition ids.Position
 	// First is the position from which the primary can supply the log.
 	First ids.Position
 	// Saved is zero until the primary's term start marker is saved.
@@ -54,15 +56,17 @@ type Ship struct {
 	// FreshAt is a time on the standby's clock by which nothing beyond Saved
 	// had been saved. It is meaningless while Saved is zero.
 	FreshAt Stamp
-	Batches []byte
+	// IsLinkTest is true if Batches only measures the link, and must not be stored.
+	IsLinkTest bool
+	Batches    []byte
 }
 
 // ShipPrefixBytes is the size of a Ship frame before its batches, as this build encodes it.
 const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
-	shipFixedBytes       = 1 + 8*8
-	ackFixedBytes        = 1 + 13*8
+	shipFixedBytes       = 1 + 9*8
+	ackFixedBytes        = 1 + 18*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -78,8 +82,8 @@ func (s *Ship) AppendPrefix(buffer []byte, batchBytes int) []byte {
 
 func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte {
 	return appendFields(appendBinaryHeader(buffer, frameType, shipFixedBytes, dataBytes, s.Log),
-		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Floor), uint64(s.First),
-		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt))
+		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.MinRetainedPosition), uint64(s.First),
+		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest))
 }
 
 func parseShip(body []byte, isCompressed bool) (*Ship, error) {
@@ -88,14 +92,15 @@ func parseShip(body []byte, isCompressed bool) (*Ship, error) {
 		return nil, err
 	}
 	ship := &Ship{
-		Log:     ids.LogID(fields.ReadUint64()),
-		Stamp:   Stamp(fields.ReadUint64()),
-		Urgent:  fields.ReadUint64() != 0,
-		Floor:   ids.Position(fields.ReadUint64()),
-		First:   ids.Position(fields.ReadUint64()),
-		Saved:   fields.ReadPoint(),
-		FreshAt: Stamp(fields.ReadUint64()),
-		Batches: batches,
+		Log:                 ids.LogID(fields.ReadUint64()),
+		Stamp:               Stamp(fields.ReadUint64()),
+		Urgent:              fields.ReadUint64() != 0,
+		MinRetainedPosition: ids.Position(fields.ReadUint64()),
+		First:               ids.Position(fields.ReadUint64()),
+		Saved:               fields.ReadPoint(),
+		FreshAt:             Stamp(fields.ReadUint64()),
+		IsLinkTest:          fields.ReadUint64() != 0,
+		Batches:             batches,
 	}
 	if isCompressed {
 		if ship.Batches, err = decompressBatches(ship.Batches); err != nil {
@@ -122,6 +127,9 @@ type Ack struct {
 	Impaired bool `json:"impaired"`
 	// RelayAssignment identifies the RelayOrder whose relay is connected, or is 0.
 	RelayAssignment Stamp `json:"relay_assignment,omitempty"`
+	// Copy is the log that the standby keeps for its history windows. The binary
+	// form ends with IsComplete.
+	Copy topology.Copy `json:"copy,omitzero"`
 }
 
 // AppendFrame implements Message.
@@ -131,7 +139,8 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.First.Position), uint64(a.First.Offset),
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
-		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment))
+		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
+		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), encodeFlag(a.Copy.IsComplete))
 }
 
 func parseAck(body []byte) (*Ack, error) {
@@ -148,6 +157,12 @@ func parseAck(body []byte) (*Ack, error) {
 		Impaired:  fields.ReadUint64() != 0,
 
 		RelayAssignment: Stamp(fields.ReadUint64()),
+		Copy: topology.Copy{
+			Member:      ids.MemberID(fields.ReadUint64()),
+			Epoch:       ids.Epoch(fields.ReadUint64()),
+			OffsetRange: topology.OffsetRange{First: ids.Offset(fields.ReadUint64()), End: ids.Offset(fields.ReadUint64())},
+			IsComplete:  fields.ReadUint64() != 0,
+		},
 	}, err
 }
 
@@ -217,6 +232,8 @@ func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[Attached](body)
 	case TypeAnnounce:
 		return ParseJSON[Announce](body)
+	case TypeHolds:
+		return ParseJSON[Holds](body)
 	case TypeRelayOrder:
 		return ParseJSON[RelayOrder](body)
 	case TypeRelayAttach:

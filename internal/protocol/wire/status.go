@@ -28,6 +28,9 @@ type NodeStatus struct {
 	// HasDamagedHistory is true if there is damage in log that this node keeps
 	// for longer than its peers, so that they cannot repair it.
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
+	// Copy is the log that the node keeps for its history windows. It is zero
+	// unless the node is a confirmed member.
+	Copy topology.Copy `json:"copy,omitzero"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 }
@@ -63,4 +66,8 @@ type StandbyStatus struct {
 	// behind and below the write rate will never catch up.
 	ReceiveBytesPerSecond int64         `json:"receive_bytes_per_second"`
 	RoundTrip             time.Duration `json:"round_trip_ns"`
+	// Copy is the standby's last report in this term.
+	Copy topology.Copy `json:"copy,omitzero"`
+	// RejoinObstacle says why a standby that needs a resync is not joining.
+	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`
 }

@@ -73,7 +73,7 @@ func listSampleMessages() []Message {
 		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
 		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
-		&Ship{Stamp: 2, Urgent: true, Floor: 3, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, Batches: makeBatch()},
+		&Ship{Stamp: 2, Urgent: true, MinRetainedPosition: 3, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, Batches: makeBatch()},
 		&ack,
 		&CloseProducer{Log: 9, Producer: ids.ProducerID{1, 15: 2}},
 		&GetBounds{Log: 9},

@@ -39,12 +39,12 @@ func estimateFileBytes(segments []segment, index int) int64 {
 
 // FindSegmentStart returns the highest segment start that is at most position,
 // or First. It does no I/O.
-func (l *Log) FindSegmentStart(position ids.Position) ids.Position {
+func (l *Log) FindSegmentStart(position ids.Position) ids.Point {
 	view := l.getSnapshot()
 	if position <= view.First.Position || len(view.segments) == 0 {
-		return view.First.Position
+		return view.First
 	}
-	return view.findExtent(position).start.Position
+	return view.findExtent(position).start
 }
 
 // FindReleaseLimit returns the highest segment start before which every record

@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// diskPressureLead is how long before a disk would fill that a hold is dropped.
+const diskPressureLead = 2 * time.Second
+
+// holdState is the log that the primary keeps for one standby. Until the standby
+// answers in this term, its end is known only to lie between the two positions.
+type holdState struct {
+	// hold is the position from which the log is kept for it.
+	hold ids.Position
+	// missingFrom is the position from which it counts as lacking the log.
+	missingFrom ids.Position
+	// publishedHolds is what its current link was last sent.
+	publishedHolds []wire.Hold
+}
+
+// inheritHold continues the hold that the previous primary published. Log that
+// was saved between that publication and this term does not count as missing.
+func (p *primary) inheritHold(member *topology.Member) holdState {
+	node := p.node
+	state := holdState{missingFrom: p.markerEnd}
+	if member.State != topology.StateJoining {
+		state.hold = node.minRetainedPosition
+	}
+	if published := findHold(node.holds, member.ID); published != nil {
+		state.hold = max(state.hold, published.Position)
+		state.missingFrom -= min(state.missingFrom, ids.Position(published.MissingBytes))
+	}
+	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
+	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
+		state.hold = node.saved.Position // By the invariant.
+	}
+	return state
+}
+
+func findHold(holds []wire.Hold, member ids.MemberID) *wire.Hold {
+	if index := slices.IndexFunc(holds, func(hold wire.Hold) bool { return hold.Member == member }); index >= 0 {
+		return &holds[index]
+	}
+	return nil
+}
+
+// publishHolds derives the holds from the current members. Only the wait set
+// receives them, because the next primary comes from it.
+func (p *primary) publishHolds() {
+	node, saved := p.node, p.node.saved.Position
+	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position)}}
+	node.minRetainedPosition = saved
+	for _, s := range p.standbys {
+		if s.isHeld() {
+			holds = append(holds, wire.Hold{Member: s.member.ID, Position: min(s.getHold(), saved), MissingBytes: s.getMissingBytes()})
+			node.minRetainedPosition = min(node.minRetainedPosition, s.getHold())
+		}
+	}
+	node.holds = holds
+	for _, s := range p.standbys {
+		s.sendHolds()
+	}
+}
+
+func (s *standby) sendHolds() {
+	if holds := s.node.holds; s.attached && s.isAwaited && !slices.Equal(holds, s.publishedHolds) {
+		s.publishedHolds = holds
+		s.link.send(&wire.Holds{Holds: holds})
+	}
+}
+
+// isHeld is also true while a rejoin is proposed, so that no gap opens before it commits.
+func (s *standby) isHeld() bool {
+	return s.member.State != topology.StateNeedsResync || s.isRejoinProposed
+}
+
+// getHold returns the position from which the log is kept for the standby.
+func (s *standby) getHold() ids.Position { return max(s.hold, s.node.log.GetState().First.Position) }
+
+// getHeldBytes returns the saved log that is kept for the standby.
+func (s *standby) getHeldBytes() int64 {
+	if !s.isHeld() {
+		return 0
+	}
+	return measureDistance(s.getHold(), s.node.saved.Position)
+}
+
+// getMissingBytes returns the part of the hold that the standby is known to lack.
+func (s *standby) getMissingBytes() int64 {
+	return measureDistance(max(s.getHold(), s.missingFrom), s.node.saved.Position)
+}
+
+// findExcessiveHold returns the standby whose hold should be dropped, and why.
+// Time alone never drops a hold.
+func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
+	node, maxHoldBytes := p.node, p.node.getPolicy().MaxHoldBytes
+	// Dropping a hold frees no log that the window or the commit set still needs.
+	releaseLimit := node.findWindowStart(now, node.saved.Position).Position
+	for _, process := range node.GetConfiguration().CommitSet[1:] {
+		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
+	}
+	releaseLimit = node.log.FindSegmentStart(releaseLimit).Position
+	var slowest *standby
+	for _, s := range p.standbys {
+		if s.member.State == topology.StateNeedsResync || node.GetConfiguration().IsInCommitSet(s.member.ID) || p.isCaughtUp(s) {
+			continue
+		}
+		chargedBytes := s.getMissingBytes()
+		if s.member.State == topology.StateJoining {
+			chargedBytes = min(chargedBytes, measureDistance(s.getHold(), releaseLimit)) // It starts out lacking the whole window.
+		}
+		if maxHoldBytes > 0 && chargedBytes > maxHoldBytes {
+			return s, "its hold passed max_hold_bytes"
+		}
+		if slowest == nil || s.getHold() < slowest.getHold() {
+			slowest = s
+		}
+	}
+	if slowest != nil && slowest.getHold() < releaseLimit {
+		if name, found := p.findFillingDisk(slowest); found {
+			return slowest, "its hold would fill the disk of " + name
+		}
+	}
+	return nil, ""
+}
+
+// findFillingDisk returns a member, other than excluded, that is about to run
+// out of space.
+func (p *primary) findFillingDisk(excluded *standby) (name string, found bool) {
+	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
+	if p.node.log.GetFreeBytes() < minFreeBytes {
+		return p.node.self.Name, true
+	}
+	for _, s := range p.standbys {
+		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= excluded.getHold() {
+			return s.member.Name, true
+		}
+	}
+	return "", false
+}

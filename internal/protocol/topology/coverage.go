@@ -1,0 +1,194 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// UnboundedOffset is the end of a range that extends to the end of the log.
+const UnboundedOffset ids.Offset = 1<<53 - 1 // The largest integer that every JSON parser reads exactly.
+
+// OffsetRange is the records from First up to, but not including, End.
+type OffsetRange struct {
+	First ids.Offset `json:"first_offset"`
+	End   ids.Offset `json:"end_offset"`
+}
+
+// IsEmpty reports whether the range has no record.
+func (r OffsetRange) IsEmpty() bool { return r.First >= r.End }
+
+// FormatRanges returns text such as "offsets 0 to 41, 80 to 99". Both bounds are inclusive.
+func FormatRanges(ranges []OffsetRange) string {
+	parts := make([]string, len(ranges))
+	for index, r := range ranges {
+		if parts[index] = fmt.Sprintf("%d to %d", r.First, r.End-1); r.End == UnboundedOffset {
+			parts[index] = fmt.Sprintf("%d to the end", r.First)
+		}
+	}
+	return "offsets " + strings.Join(parts, ", ")
+}
+
+// Copy is the saved log that one member stores and its history windows cover.
+// Log that it stores only for a hold is excluded, since it may be released at any time.
+type Copy struct {
+	Member ids.MemberID `json:"member"`
+	// Epoch is the configuration whose windows the member applied.
+	Epoch ids.Epoch `json:"epoch"`
+	OffsetRange
+	// IsComplete is true if the windows cover no record before First.
+	IsComplete bool `json:"complete,omitempty"`
+	// IsCurrent is true for a process of the commit set, which has every saved record from End on too.
+	IsCurrent bool `json:"current,omitempty"`
+	// PolicyFirst is the value that First would have without the member's own window.
+	PolicyFirst ids.Offset `json:"policy_first_offset,omitempty"`
+	// Span holds the size and the age of the stored log. A longer window releases none of it.
+	Span HistoryWindow `json:"span,omitzero"`
+}
+
+// Includes reports whether w covers every record that other covers, at any write rate.
+func (w HistoryWindow) Includes(other HistoryWindow) bool {
+	return w.UntilTrim || !other.UntilTrim && w.Bytes >= other.Bytes && w.Age >= other.Age
+}
+
+// keepsWindow reports whether a member whose own window is own covers window.
+// Either may be nil, for the policy's window alone.
+func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
+	if window == nil {
+		return true
+	}
+	// A trim ends the policy's window and until_trim, but no other window of a member.
+	isTrimmed := c.TrimOffset > c.ForcedTrimOffset && !window.UntilTrim
+	return !isTrimmed && c.Policy.History.Includes(*window) || own != nil && own.Includes(*window) && (!isTrimmed || !own.UntilTrim)
+}
+
+// AssessCopies returns the ranges of which subject has the only copy, and the
+// entries of copies that lead to that result. A member without an entry is no
+// copy. If subject has none, it is assumed to store all that its own window covers.
+func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies []OffsetRange, evidence []Copy) {
+	var remaining OffsetRange
+	if own := findCopy(copies, subject.ID); own != nil {
+		remaining, evidence = own.OffsetRange, []Copy{*own}
+	} else if !c.keepsWindow(nil, subject.History) {
+		remaining = OffsetRange{End: UnboundedOffset}
+	}
+	type candidate struct {
+		OffsetRange
+		source Copy
+	}
+	var candidates []candidate
+	for _, entry := range copies {
+		if covered := c.findCoveredRange(entry, subject); !covered.IsEmpty() {
+			candidates = append(candidates, candidate{covered, entry})
+		}
+	}
+	for !remaining.IsEmpty() {
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.End <= remaining.First || other.First >= remaining.End })
+		if len(candidates) == 0 {
+			return append(lastCopies, remaining), evidence
+		}
+		best := slices.MinFunc(candidates, func(left, right candidate) int {
+			return cmp.Or(cmp.Compare(max(left.First, remaining.First), max(right.First, remaining.First)), cmp.Compare(right.End, left.End))
+		})
+		if best.First > remaining.First {
+			lastCopies = append(lastCopies, OffsetRange{remaining.First, best.First})
+		}
+		remaining.First, evidence = best.End, append(evidence, best.source)
+	}
+	return lastCopies, evidence
+}
+
+// findCoveredRange returns the range for which entry can replace the copy of subject.
+func (c *Configuration) findCoveredRange(entry Copy, subject *Member) OffsetRange {
+	holder, covered := c.FindMember(entry.Member), entry.OffsetRange
+	if holder == nil || holder.ID == subject.ID || holder.Retiring || holder.MayDiscardHistory || entry.Epoch != c.Epoch {
+		return OffsetRange{}
+	}
+	if entry.IsComplete && c.keepsWindow(holder.History, subject.History) {
+		covered.First = 0 // Any earlier record has expired for subject too, even if its report is older.
+	}
+	if entry.IsCurrent {
+		covered.End = UnboundedOffset
+	}
+	return covered
+}
+
+// FindHistorySubject returns the member whose copy of the log change may remove
+// or shorten, or nil.
+func (c *Configuration) FindHistorySubject(change Change) *Member {
+	member := c.FindMemberByName(change.Name)
+	if member == nil {
+		return nil
+	}
+	switch change.Kind {
+	case KindRemoveStandby, KindResyncStandby:
+		return member
+	case KindSetMember:
+		if window, err := parseMemberHistory(change.Value); change.Key == "history" && err == nil && !c.keepsWindow(window, member.History) {
+			return member
+		}
+	}
+	return nil
+}
+
+// FindHistoryLoss returns the ranges whose last copy change may remove, according to change.Copies.
+func (c *Configuration) FindHistoryLoss(change Change) []OffsetRange {
+	subject := c.FindHistorySubject(change)
+	if subject == nil {
+		return nil
+	}
+	lost, _ := c.AssessCopies(subject, change.Copies)
+	own := findCopy(change.Copies, subject.ID)
+	if change.Kind != KindSetMember || own == nil || own.Epoch != c.Epoch || own.Span == (HistoryWindow{}) {
+		return lost
+	}
+	// The member stays, with the policy's window and its new one.
+	if window, _ := parseMemberHistory(change.Value); window != nil && (window.Bytes > own.Span.Bytes || window.Age > own.Span.Age) {
+		return nil
+	}
+	for index := range lost {
+		lost[index].End = min(lost[index].End, own.PolicyFirst)
+	}
+	return slices.DeleteFunc(lost, OffsetRange.IsEmpty)
+}
+
+func findCopy(copies []Copy, member ids.MemberID) *Copy {
+	return findElement(copies, func(entry Copy) bool { return entry.Member == member })
+}
+
+// GetTrimOffset returns the offset before which member discards log whatever its
+// windows say. A window of its own, in bytes or age, outlasts an ordinary trim.
+func (c *Configuration) GetTrimOffset(member *Member) ids.Offset {
+	if member.History == nil || member.History.UntilTrim {
+		return c.TrimOffset
+	}
+	return c.ForcedTrimOffset
+}
+
+// checkHistoryLoss counts only copies of the current epoch, so that two changes
+// cannot each rely on the member that the other removes.
+func (c *Configuration) checkHistoryLoss(change Change) error {
+	lost := c.FindHistoryLoss(change)
+	if len(lost) == 0 || change.AllowHistoryLoss {
+		return nil
+	}
+	return RefuseHistoryLoss(change.Name, lost)
+}
+
+// RefuseHistoryLoss returns the refusal of a change that may remove the last copy of lost from the member name.
+func RefuseHistoryLoss(name string, lost []OffsetRange) error {
+	return Refuse("the change may remove the last copy of %s, which the history window of %s covers and no other reachable member keeps; "+
+		"start a member that keeps them, wait until they expire, or pass --allow-history-loss to give them up", FormatRanges(lost), name)
+}
+
+// parseMemberHistory returns nil for "default".
+func parseMemberHistory(value string) (*HistoryWindow, error) {
+	if value == "default" {
+		return nil, nil //nolint:nilnil // A nil window means the policy's.
+	}
+	window, err := ParseHistoryWindow(value)
+	return &window, err
+}

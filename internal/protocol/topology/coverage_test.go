@@ -1,0 +1,121 @@
+package topology
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// newHistoryConfiguration keeps 1 GiB everywhere, and 30 days on east-1 (4) and west-1 (5).
+func newHistoryConfiguration(t *testing.T) *Configuration {
+	t.Helper()
+	current := newRunningConfiguration(t)
+	current.Policy.History, current.Policy.SyncStandbys = HistoryWindow{Bytes: units.GiB}, 1
+	current.Members[3].History, current.Members[4].History = &HistoryWindow{Age: 30 * units.Day}, &HistoryWindow{Age: 30 * units.Day}
+	return current
+}
+
+func makeCopy(member ids.MemberID, first, end ids.Offset, isComplete bool) Copy {
+	return Copy{
+		Member: member, Epoch: 1, OffsetRange: OffsetRange{first, end}, IsComplete: isComplete, IsCurrent: member <= 3,
+		PolicyFirst: 900, Span: HistoryWindow{Bytes: 10 * units.GiB, Age: 10 * units.Day},
+	}
+}
+
+func TestChangesKeepTheLastCopy(t *testing.T) {
+	primary, subject := makeCopy(1, 900, 1000, true), makeCopy(5, 100, 1000, true)
+	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
+	setWindow := func(value string) Change { return Change{Kind: KindSetMember, Key: "history", Value: value} }
+	for _, test := range []struct {
+		name   string
+		change Change
+		copies []Copy
+		lost   string
+	}{
+		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
+		{"resync", resync, []Copy{primary, subject}, "offsets 100 to 899"},
+		{"default window", setWindow("default"), []Copy{subject}, "offsets 100 to 899"},
+		{"shorter window", setWindow("1d"), []Copy{primary, subject}, "offsets 100 to 899"},
+		{"window in another unit", setWindow("2GiB"), []Copy{primary, subject}, "offsets 100 to 899"},
+		{"shorter window that releases nothing yet", setWindow("20d"), []Copy{primary, subject}, ""},
+		{"longer window without evidence", setWindow("60d"), nil, ""},
+		{"replacement that joined later", remove, []Copy{primary, subject, makeCopy(4, 600, 1000, false)}, "offsets 100 to 599"},
+		{"replacement that lags", remove, []Copy{primary, subject, makeCopy(4, 100, 700, true)}, "offsets 700 to 899"},
+		{"equal window that expired a segment earlier", remove, []Copy{primary, subject, makeCopy(4, 110, 990, true)}, ""},
+		{"unreachable subject", remove, []Copy{primary}, "offsets 0 to 899"},
+		{"unreachable subject with a complete peer", remove, []Copy{primary, makeCopy(4, 100, 990, true)}, ""},
+		{"no evidence", remove, nil, "offsets 0 to the end"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			current, change := newHistoryConfiguration(t), test.change
+			change.Name, change.Copies = "west-1", test.copies
+			if _, err := Apply(current, change); (err != nil) != (test.lost != "") || err != nil && !strings.Contains(err.Error(), test.lost+", which") {
+				t.Errorf("expected the loss of %q, actual %v", test.lost, err)
+			}
+			change.AllowHistoryLoss = true
+			if _, err := Apply(current, change); err != nil {
+				t.Errorf("refused despite allow_history_loss: %v", err)
+			}
+		})
+	}
+}
+
+func TestTwoChangesCannotCountOnEachOther(t *testing.T) {
+	for _, first := range []Change{{Kind: KindRemoveStandby}, {Kind: KindResyncStandby}, {Kind: KindSetMember, Key: "history", Value: "default"}} {
+		copies := []Copy{makeCopy(1, 900, 1000, true), makeCopy(4, 100, 1000, true), makeCopy(5, 100, 1000, true)}
+		first.Name, first.Copies = "east-1", copies
+		next, err := Apply(newHistoryConfiguration(t), first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Apply(next, Change{Kind: KindRemoveStandby, Name: "west-1", Copies: copies}); err == nil {
+			t.Errorf("after %s of east-1, the removal of west-1 counted on it", first.Kind)
+		}
+	}
+}
+
+func TestAssessCopiesAgreesWithCountingEachOffset(t *testing.T) {
+	current, random := newHistoryConfiguration(t), rand.New(rand.NewPCG(1, 2))
+	const offsetCount = 12
+	for range 2000 {
+		var copies []Copy
+		for _, member := range current.Members {
+			bounds := OffsetRange{ids.Offset(random.IntN(offsetCount)), ids.Offset(random.IntN(offsetCount))}
+			copies = append(copies, Copy{Member: member.ID, Epoch: current.Epoch, OffsetRange: bounds})
+		}
+		lost, evidence := current.AssessCopies(&current.Members[0], copies)
+		if repeated, _ := current.AssessCopies(&current.Members[0], evidence); !slices.Equal(repeated, lost) {
+			t.Fatalf("copies %v lose %v, but their evidence %v loses %v", copies, lost, evidence, repeated)
+		}
+		for offset := range ids.Offset(offsetCount) {
+			contains := func(r OffsetRange) bool { return r.First <= offset && offset < r.End }
+			expected := contains(copies[0].OffsetRange) && !slices.ContainsFunc(copies[1:], func(other Copy) bool { return contains(other.OffsetRange) })
+			if slices.ContainsFunc(lost, contains) != expected {
+				t.Fatalf("copies %v lose %v, which is wrong for offset %d", copies, lost, offset)
+			}
+		}
+	}
+}
+
+func TestWindowNeedsItsUnit(t *testing.T) {
+	for _, text := range []string{"30", " 30 ", "2592000", "1.5", "30M", "30 M "} {
+		if window, err := ParseHistoryWindow(text); err == nil {
+			t.Errorf("history %q was read as %+v", text, window)
+		}
+	}
+	for value, expected := range map[string]int64{"500": 0, "500B": 500, "1gb": 1e9, "1 GiB": units.GiB, "1073741824": units.GiB, "2GiB\r": 2 * units.GiB} {
+		for _, key := range []string{"history_bytes", "max_hold_bytes"} {
+			var actual int64
+			if next, err := Apply(newRunningConfiguration(t), Change{Kind: KindSetPolicy, Key: key, Value: value}); err == nil {
+				actual = next.Policy.History.Bytes + next.Policy.MaxHoldBytes
+			}
+			if actual != expected {
+				t.Errorf("%s = %q: expected %d bytes, actual %d", key, value, expected, actual)
+			}
+		}
+	}
+}

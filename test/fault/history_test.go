@@ -1,0 +1,52 @@
+package fault
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+)
+
+func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, newTwoSiteTopology())
+	c.MustRun("", "standby", "set", "east-2", "history", "30d", "--yes")
+	writer := c.NewClient()
+	appendBytes(c, writer, 24*(128<<10))
+	for _, node := range []string{"main-1", "main-2", "main-3", "east-1"} {
+		awaitFirstOffsetAbove(t, writer, node, 12)
+	}
+	expectRefusal := func(arguments string) {
+		t.Helper()
+		if result := c.Run("", strings.Fields(arguments)...); result.Status != 3 || !strings.Contains(result.Stderr, "last copy of offsets 0 to ") {
+			t.Fatalf("%s: expected a refusal that names the range, actual %v", arguments, result)
+		}
+	}
+	expectOutput := func(arguments, expected string) {
+		t.Helper()
+		if actual := c.MustRun("", strings.Fields(arguments)...); !strings.Contains(actual, expected) {
+			t.Fatalf("%s: expected %q in %q", arguments, expected, actual)
+		}
+	}
+
+	// east-1 becomes a replacement that has the window, but not the history.
+	c.MustRun("", "standby", "set", "east-1", "history", "30d", "--yes")
+	expectOutput("standby resync east-1 --yes --wait", "it lacks offsets 0 to ")
+	expectOutput("standby remove east-2 --dry-run", "east-2 has the last reachable copy of offsets 0 to ")
+	expectRefusal("standby remove east-2 --yes")
+	expectRefusal("standby remove east-2")
+	expectRefusal("standby resync east-2 --yes")
+	expectRefusal("standby set east-2 history default --yes")
+	expectRefusal("standby set east-2 history 1MiB --yes")
+
+	expectOutput("trim 4 --yes", "except those in the history window of east-1, east-2")
+	c.MustRun("", "read", "--node", "east-2", "--from", "0", "--count", "1")
+	c.Must(c.Kill("east-2"))
+	expectRefusal("standby remove east-2 --yes")
+	c.MustRun("", "standby", "remove", "east-2", "--yes", "--allow-history-loss")
+
+	expectOutput("trim 23 --yes --allow-history-loss", "unreadable on every node")
+	for _, node := range []string{"main-1", "east-1"} {
+		awaitFirstOffsetAbove(t, writer, node, 22)
+	}
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// storedRange is the log on one disk.
+type storedRange struct{ first, end ids.Position }
+
+// diskSurvey is what every node's disk stored at one moment.
+type diskSurvey struct {
+	moment
+	stored map[*host]storedRange
+}
+
+// moment is a true time, and the end of the saved log then.
+type moment struct {
+	at    time.Duration
+	saved ids.Position
+}
+
+func (s *simulation) surveyDisks() diskSurvey {
+	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
+	for _, h := range s.listHosts(kindNode) {
+		if n := s.nodesByBoot[h.getBoot()]; n != nil {
+			survey.stored[h] = storedRange{n.first, n.tip.getEnd().Position}
+		}
+	}
+	return survey
+}
+
+func (h *host) getBoot() ids.BootID {
+	if h.process == nil {
+		return ""
+	}
+	return h.process.boot
+}
+
+// isInWindow reports whether window covers b at a moment.
+func (s *simulation) isInWindow(b *batch, window topology.HistoryWindow, when moment, trimOffset ids.Offset) bool {
+	switch {
+	case b.End().Offset <= trimOffset:
+		return false
+	case window.Bytes > 0:
+		return b.End().Position+ids.Position(window.Bytes) > when.saved
+	case window.Age > 0:
+		return when.at-b.sealedAt < window.Age-window.Age*time.Duration(s.maxDriftPPM)/1e6
+	default:
+		return true
+	}
+}
+
+// findLastCopy returns a saved batch of records that the own window of the member
+// name covers, and that no other member of configuration stored in survey.
+func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
+	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
+	if subject == nil || subject.History == nil || s.hasLostDisk {
+		return nil
+	}
+	stores := func(member *topology.Member, b *batch) bool {
+		stored := survey.stored[s.hostsByAddress[member.Address]]
+		return stored.first <= b.Start.Position && b.End().Position <= stored.end
+	}
+	for _, b := range t.batches {
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isInWindow(b, *subject.History, survey.moment, configuration.GetTrimOffset(subject)) &&
+			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
+			return b
+		}
+	}
+	return nil
+}
+
+// checkHistoryChange runs when a change is committed. The disks are
+// those of the time of the request, and the members those of the commit.
+func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, change topology.Change) {
+	if change.Kind == topology.KindFinishJoin || change.Kind == topology.KindDropHold {
+		// The process may still act on the earlier epoch.
+		s.hostsByAddress[next.FindMemberByName(change.Name).Address].disk.historyKeptFrom = next.Epoch
+	}
+	if change.Kind.GetOrigin() != topology.OriginOperator {
+		return
+	}
+	survey := s.operations[change.Request].disks
+	last := s.findLastCopy(previous, change.Name, survey)
+	switch change.Kind {
+	case topology.KindResyncStandby:
+		s.hostsByAddress[next.FindMemberByName(change.Name).Address].disk.historyKeptFrom = math.MaxUint64
+	case topology.KindRemoveStandby:
+	case topology.KindSetMember:
+		if member := next.FindMemberByName(change.Name); last == nil || s.isInWindow(last, next.Policy.History, survey.moment, next.TrimOffset) ||
+			member.History != nil && s.isInWindow(last, *member.History, survey.moment, next.GetTrimOffset(member)) {
+			return
+		}
+	default:
+		return
+	}
+	if last != nil && !change.AllowHistoryLoss {
+		s.fail(checkHistory, "%s of %s gives up the last copy of %+v, inside its history window", change.Kind, change.Name, last.Start)
+	} else if last != nil {
+		s.count("last copy was given up on request")
+	}
+}
+
+// recordRejoin runs when a primary proposes that a member join again.
+func (s *simulation) recordRejoin(proposer *nodeShell, name string) {
+	configuration := proposer.core.GetConfiguration()
+	if s.findLastCopy(configuration, name, s.surveyDisks()) == nil {
+		s.hostsByAddress[configuration.FindMemberByName(name).Address].disk.historyKeptFrom = math.MaxUint64
+	}
+}
+
+// checkDiscard runs when the node has emptied its log, which ended with previous.
+func (n *nodeShell) checkDiscard(previous *batch) {
+	s, survey := n.sim, n.sim.surveyDisks()
+	survey.stored[n.host] = storedRange{n.first, previous.getEnd().Position}
+	if last := s.findLastCopy(n.configuration, n.host.Name, survey); last != nil && n.configuration.Epoch >= n.host.disk.historyKeptFrom {
+		s.fail(checkHistory, "%s discarded the last copy of %+v, inside its history window", n.boot, last.Start)
+	}
+	if !s.hasLostDisk && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
+		s.fail(checkHistory, "%s quarantined log that has not diverged", n.boot)
+	}
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// holdSampleTicks is enough ticks for a primary to publish its holds once.
+const holdSampleTicks = 12
+
+// holdSample is where a primary held the log for each protected member.
+type holdSample struct {
+	positions map[ids.MemberID]ids.Position
+	// epoch is the primary's, and end the end of its log.
+	epoch ids.Epoch
+	end   ids.Position
+}
+
+// holdObservation follows a sample until the commit set must know it: the primary
+// has had time to publish it, and then saved log that it wrote after that.
+type holdObservation struct {
+	tickCount           int
+	taken, afterPublish *holdSample
+}
+
+// checkHolds requires that no hold moves back, across any number of primaries. With
+// checkRelease, which bounds it from the other side, that makes each hold exact.
+func (n *nodeShell) checkHolds() {
+	s, observed := n.sim, &n.holdObservation
+	if !n.isPrimary || n.hasEnded || n.configuration.Term != s.getNewest().Term {
+		*observed = holdObservation{}
+		return
+	}
+	if observed.tickCount++; observed.tickCount%holdSampleTicks != 0 {
+		return
+	}
+	status, saved := n.getStatus(), n.saved.getEnd().Position
+	if !status.Primary.SavedKnown {
+		return
+	}
+	current := &holdSample{positions: map[ids.MemberID]ids.Position{}, epoch: n.configuration.Epoch, end: n.tip.getEnd().Position}
+	for _, standby := range status.Primary.Standbys {
+		if !s.isProtectedSince(standby.Member, current.epoch) {
+			continue
+		}
+		position := saved - ids.Position(standby.HeldBytes)
+		current.positions[standby.Member] = position
+		if known := n.knownHolds; known != nil && s.isProtectedSince(standby.Member, known.epoch) {
+			if position < known.positions[standby.Member] {
+				s.fail(checkHolds, "%s holds log for %s from position %d, which had up to %d in epoch %d",
+					n.boot, standby.Name, position, known.positions[standby.Member], known.epoch)
+			}
+			if s.getConfiguration(known.epoch).Term != n.configuration.Term && !standby.Connected {
+				s.count("hold was inherited")
+			}
+		}
+	}
+	if pending := observed.afterPublish; pending == nil && observed.taken != nil {
+		observed.afterPublish, observed.taken.end = observed.taken, current.end
+	} else if pending != nil && saved > pending.end {
+		for _, entry := range n.configuration.CommitSet {
+			if slices.Contains(s.getConfiguration(pending.epoch).CommitSet, entry) && entry.Boot != "" {
+				s.nodesByBoot[entry.Boot].knownHolds = pending
+			}
+		}
+		observed.afterPublish = nil
+	}
+	observed.taken = current
+}
+
+// isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
+func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
+	if slices.ContainsFunc(s.epochs[since-1:], func(e *epoch) bool {
+		return !isActive(e.configuration.FindMember(id)) || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
+	}) {
+		return false
+	}
+	return s.getMemberHost(id).lostDataIn < since && s.isProtected(s.getNewest().FindMember(id))
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+func (c *scenario) saveBytes(byteCount int64) {
+	start := c.getNewestTimeline().getTip().End().Position
+	c.waitFor("the log has grown", func() bool { return int64(c.getNewestTimeline().getTip().End().Position-start) >= byteCount })
+}
+
+func (c *scenario) switchOver() {
+	c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})
+	c.waitForNewTerm()
+	c.waitForWrites()
+}
+
+func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
+	changes := map[string]func(*scenario){
+		"switchover":      (*scenario).switchOver,
+		"two switchovers": func(c *scenario) { c.switchOver(); c.switchOver() },
+		"two failovers": func(c *scenario) {
+			for range 2 {
+				primary := c.getPrimaryHost()
+				primary.killProcess()
+				c.waitForNewTerm()
+				primary.startProcess()
+				c.waitForWrites()
+			}
+		},
+	}
+	for name, changePrimary := range changes {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *scenario) {
+				const maxHoldBytes = 256 << 10
+				c.n4.cutPower()
+				c.saveBytes(maxHoldBytes / 2)
+				c.saveBytes(maxHoldBytes / 2)
+				c.n5.pauseProcess()
+				c.runFor(200 * time.Millisecond)
+				changePrimary(c)
+				c.removeStandby(c.n4)
+				c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: "256KiB"})
+				c.runFor(time.Second)
+
+				// Lazy flushes, acknowledgements in flight and the store interval cost a segment each.
+				for _, h := range []*host{c.n1, c.sync1, c.sync2, c.n6} {
+					extraBytes := int64(c.n5.disk.durable.End().Position - h.getNode().first)
+					c.require(extraBytes <= 3*c.policy.SegmentBytes, "%s keeps %d bytes that n5 has", h, extraBytes)
+				}
+				c.n5.resumeProcess()
+				c.waitForCatchUp(c.n5)
+				c.requireCount("epoch: drop_hold", 0)
+			})
+		})
+	}
+}
+
+// overloadLink makes the write rate exceed the link of n6 until its hold is dropped.
+func (c *scenario) overloadLink() {
+	c.maxRecordBytes, c.n6.bytesPerSecond = 16<<10, 50<<10
+	c.waitFor("the hold of n6 is dropped", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
+}
+
+func limitHolds(p *parameters) {
+	p.policy.MaxHoldBytes, p.policy.SegmentBytes, p.policy.WANCompression, p.windowBytes = 1<<20, 128<<10, false, 64<<10
+}
+
+func TestStandbyOnASlowLinkServesItsLogUntilTheLinkRecovers(t *testing.T) {
+	runScenario(t, limitHolds, func(c *scenario) {
+		c.overloadLink()
+		c.runFor(20 * time.Second)
+		c.requireCount("epoch: rejoin", 0)
+		c.requireCount("log was emptied", 0)
+		view := c.n6.getNode().core.GetReadView(c.n6.process.readClock())
+		c.require(view.CheckRequest(&wire.ReadRequest{}) == nil && view.Saved.Offset > view.FirstOffset, "n6 serves no records")
+		c.require(view.Lag.Staleness >= 20*time.Second && view.Lag.Bytes > 4<<20, "n6 reports a lag of %+v", view.Lag)
+
+		c.n6.bytesPerSecond = 0
+		c.runFor(10 * time.Second)
+		c.waitForCatchUp(c.n6)
+		c.requireCount("epoch: rejoin", 1)
+	})
+}
+
+func TestResyncKeepsALastCopyUntilAnOperatorGivesItUp(t *testing.T) {
+	configure := func(p *parameters) { limitHolds(p); p.ownWindows = []topology.HistoryWindow{{Age: time.Hour}} }
+	runScenario(t, configure, func(c *scenario) {
+		c.overloadLink()
+		c.runFor(time.Second)
+		c.n6.bytesPerSecond, c.maxRecordBytes = 0, 200
+		c.runFor(10 * time.Second)
+		c.require(c.n6.getNode().isReadable && c.n6.getNode().first == 0, "n6 no longer serves offset 0")
+		c.require(strings.Contains(c.findStandbyStatus(c.n6).RejoinObstacle, "last copy of offsets 0 to"), "the status of n6 is %+v", c.findStandbyStatus(c.n6))
+
+		resync := c.attachCopies(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), resync)
+		c.waitFor("the resync is refused", refused.isDenied)
+		resync.AllowHistoryLoss = true
+		c.commitChange(resync)
+		c.waitForCatchUp(c.n6)
+		c.require(c.n6.getNode().countQuarantines() == 0, "n6 quarantined log that has not diverged")
+	})
+}
+
+func TestAgeWindowIgnoresWallClocks(t *testing.T) {
+	const age = 5 * time.Second
+	steps := map[string]func(*scenario){
+		"forward step":  func(c *scenario) { c.n4.process.wallStep = time.Hour },
+		"late primary":  func(c *scenario) { c.n1.process.wallStep = -time.Hour },
+		"early primary": func(c *scenario) { c.n1.process.wallStep = time.Hour },
+	}
+	for name, stepClock := range steps {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { p.policy.History = topology.HistoryWindow{Age: age} }, func(c *scenario) {
+				stepClock(c)
+				c.runFor(2 * age)
+				added := c.addHost(kindNode, "n7", 1)
+				added.startProcess()
+				c.addStandby(added)
+				c.runFor(age / 2)
+				// The check of every release bounds the age from below.
+				for _, h := range c.listHosts(kindNode) {
+					n := h.getNode()
+					oldest := c.now - n.tip.findPrefix(n.first).sealedAt
+					c.require(oldest < age+time.Second+age/10, "%s keeps log that is %v old", h, oldest)
+				}
+			})
+		})
+	}
+}
