@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -70,8 +71,8 @@ func readPatch(fileSystem vfs.FS, directory string) (patch, error) {
 	if err != nil {
 		return patch{}, fmt.Errorf("read the doublewrite file: %w", err)
 	}
-	input := fieldReader{data: data}
-	return patch{input.readSegment(), int64(input.readField()), input.data}, nil
+	input := record.NewDecoder(data)
+	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, nil
 }
 
 // doublewrite is the open doublewrite file. flushMutex guards it.

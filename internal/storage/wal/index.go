@@ -54,19 +54,19 @@ func computeMaxIndexBytes(segmentBytes int64) int64 {
 // parseIndex returns nil unless data starts with an index of the extent.
 func parseIndex(data []byte, owner extent) *index {
 	body, err := envelope.Parse(data, segmentFormatVersion)
-	input := fieldReader{data: body}
-	if err != nil || input.readPoint() != owner.end {
+	input := record.NewDecoder(body)
+	if err != nil || input.ReadPoint() != owner.end {
 		return nil
 	}
-	parsed := &index{latestUnixNano: int64(input.readField()), points: []ids.Point{input.readPoint()}}
-	for len(input.data) > 0 {
-		point := input.readPoint()
+	parsed := &index{latestUnixNano: int64(input.ReadUint64()), points: []ids.Point{input.ReadPoint()}}
+	for len(input.GetRemainder()) > 0 {
+		point := input.ReadPoint()
 		if point.Position <= parsed.points[len(parsed.points)-1].Position || point.Position >= owner.end.Position {
 			return nil
 		}
 		parsed.points = append(parsed.points, point)
 	}
-	if input.failed || parsed.points[0] != owner.start {
+	if input.HasFailed() || parsed.points[0] != owner.start {
 		return nil
 	}
 	return parsed

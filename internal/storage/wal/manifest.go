@@ -49,8 +49,8 @@ func appendSegment(body []byte, s segment) []byte {
 	return appendFields(appendPoint(body, s.start), uint64(s.previousPosition), uint64(s.previousUnixNano))
 }
 
-func (r *fieldReader) readSegment() segment {
-	return segment{r.readPoint(), ids.Position(r.readField()), int64(r.readField())}
+func readSegmentFields(input *record.Decoder) segment {
+	return segment{input.ReadPoint(), ids.Position(input.ReadUint64()), int64(input.ReadUint64())}
 }
 
 // encode returns one copy of the manifest, which fills a block.
@@ -83,17 +83,17 @@ func parseManifest(data []byte) (manifest, error) {
 	if err != nil {
 		return manifest{}, fmt.Errorf("read the manifest: %w", err)
 	}
-	input := fieldReader{data: body}
-	flags := input.readField()
+	input := record.NewDecoder(body)
+	flags := input.ReadUint64()
 	parsed := manifest{
-		hasFirst: flags&manifestHasFirst != 0, isTruncating: flags&manifestIsTruncating != 0, first: input.readSegment(),
-		saved: input.readPoint(), savedChecksum: record.Checksum(input.readField()), savedSegment: input.readSegment(),
+		hasFirst: flags&manifestHasFirst != 0, isTruncating: flags&manifestIsTruncating != 0, first: readSegmentFields(&input),
+		saved: input.ReadPoint(), savedChecksum: record.Checksum(input.ReadUint64()), savedSegment: readSegmentFields(&input),
 	}
-	for count := min(input.readField(), maxManifestTerms); count > 0; count-- {
-		parsed.recentTerms = append(parsed.recentTerms, record.TermStart{Term: ids.Term(input.readField()), Start: input.readPoint()})
+	for count := min(input.ReadUint64(), maxManifestTerms); count > 0; count-- {
+		parsed.recentTerms = append(parsed.recentTerms, record.TermStart{Term: ids.Term(input.ReadUint64()), Start: input.ReadPoint()})
 	}
-	parsed.truncation = truncation{ids.Position(input.readField()), ids.Position(input.readField()), string(input.data)}
-	if input.failed {
+	parsed.truncation = truncation{ids.Position(input.ReadUint64()), ids.Position(input.ReadUint64()), string(input.GetRemainder())}
+	if input.HasFailed() {
 		return manifest{}, fmt.Errorf("read the manifest: %w: a body of %d bytes is too short", envelope.ErrCorrupt, len(body))
 	}
 	return parsed, nil
