@@ -93,7 +93,7 @@ func writeInspection(output io.Writer, report *wal.Report) {
 	if report.HasHint {
 		writeField("saved", "at least the records before offset %d", report.Saved.Offset)
 	} else if !report.IsQuarantine {
-		writeField("saved", "unknown: the hint file is missing or corrupt")
+		writeField("saved", "unknown: the manifest is missing or corrupt")
 	}
 	for _, term := range report.Terms {
 		writeField("term", "%d, from offset %d", term.Term, term.Start.Offset)

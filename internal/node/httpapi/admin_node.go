@@ -112,7 +112,7 @@ func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request 
 		case errors.Is(err, wal.ErrOutOfRange) && to > a.node.GetLog().GetState().End.Position:
 			return wire.NewError(wire.CodeOutOfRange, "%v", err)
 		case errors.Is(err, wal.ErrDamaged), errors.Is(err, wal.ErrOutOfRange):
-			list.Digests = append(list.Digests, admin.Digest{Damage: err.Error()})
+			list.Digests = append(list.Digests, admin.Digest{Damage: err.Error(), Misaligned: a.node.GetLog().IsInsideBatch(positions[index])})
 		default:
 			return err
 		}

@@ -683,3 +683,4 @@ components:
         checksum: {type: integer, format: int64}
         released: {type: boolean}
         damage: {type: string}
+        misaligned: {type: boolean, description: The range starts inside a batch.}

@@ -42,6 +42,8 @@ type Digest struct {
 	Released bool            `json:"released,omitempty"`
 	// Damage says why the range is not a valid sequence of whole batches.
 	Damage string `json:"damage,omitempty"`
+	// Misaligned is set if the range starts inside an intact batch.
+	Misaligned bool `json:"misaligned,omitempty"`
 }
 
 // DigestList is the response of PathDigests.
@@ -97,6 +99,8 @@ type replica struct {
 	starts   []ids.Point
 	endIndex int
 	digests  []Digest
+	// conflict is set if the batch boundaries are not those of the majority.
+	conflict *Difference
 }
 
 // Verify makes every reachable member reread its saved log from disk, in
@@ -116,6 +120,25 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 	}
 	runOnReplicas(replicas, func(target *replica) error { return c.fetchSegments(ctx, target) })
 
+	// A replica of another log contributes boundaries at which the others cannot
+	// be read, so they are read again without it.
+	for compared := replicas; ; {
+		boundaries := c.fetchAllDigests(ctx, compared, options)
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if !markConflicts(compared, boundaries) {
+			return compareReplicas(replicas, boundaries), nil
+		}
+		for _, target := range compared {
+			target.digests = nil
+		}
+		compared = slices.DeleteFunc(slices.Clone(compared), func(target *replica) bool { return target.conflict != nil })
+	}
+}
+
+// fetchAllDigests returns the boundaries of the ranges that it requested.
+func (c *Client) fetchAllDigests(ctx context.Context, replicas []*replica, options VerifyOptions) []ids.Point {
 	boundaries, totalBytes := listBoundaries(replicas)
 	var doneBytes atomic.Int64
 	started := time.Now()
@@ -126,10 +149,40 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 			}
 		})
 	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	return boundaries
+}
+
+// markConflicts marks the minority at the first boundary that is inside a batch
+// of some replica, and reports whether there is one. A tie goes to the earliest
+// replica.
+func markConflicts(replicas []*replica, boundaries []ids.Point) bool {
+	for index, boundary := range boundaries {
+		var sides [2][]*replica // The replicas with a boundary here, and those without.
+		for _, target := range replicas {
+			if digest := target.findDigest(index); digest != nil && digest.Misaligned {
+				sides[1] = append(sides[1], target)
+			} else if digest != nil && !digest.Released || len(target.starts) > 0 && target.End.Position == boundary.Position {
+				sides[0] = append(sides[0], target)
+			}
+		}
+		if len(sides[0]) == 0 || len(sides[1]) == 0 {
+			continue
+		}
+		minority, majority := sides[0], sides[1]
+		if cmp.Or(len(minority)-len(majority), slices.Index(replicas, majority[0])-slices.Index(replicas, minority[0])) > 0 {
+			minority, majority = majority, minority
+		}
+		var names []string
+		for _, target := range majority {
+			names = append(names, target.Name)
+		}
+		reason := fmt.Sprintf("another log: its batch boundaries at position %d are not those of %s", boundary.Position, formatNames(names))
+		for _, target := range minority {
+			target.conflict = &Difference{Name: target.Name, From: target.First, To: target.End, Reason: reason}
+		}
+		return true
 	}
-	return compareReplicas(replicas, boundaries), nil
+	return false
 }
 
 // runOnReplicas runs step in parallel on the replicas that have not failed.
@@ -171,7 +224,6 @@ func listBoundaries(replicas []*replica) (boundaries []ids.Point, totalBytes int
 			points[target.End.Position] = target.End
 		}
 		totalBytes += int64(target.End.Position - target.First.Position)
-		target.starts = nil
 	}
 	for _, point := range points {
 		boundaries = append(boundaries, point)
@@ -245,6 +297,9 @@ func compareReplicas(replicas []*replica, boundaries []ids.Point) *VerifyReport 
 		}
 	}
 	for _, target := range replicas {
+		if target.conflict != nil {
+			report.Differences = append(report.Differences, *target.conflict)
+		}
 		report.Replicas = append(report.Replicas, target.ReplicaReport)
 		report.Complete = report.Complete && target.Error == ""
 	}

@@ -20,7 +20,9 @@ const segmentBytes = 16 * units.MiB
 type fakeLog struct {
 	first, end                            int
 	releasedBefore, divergedAt, damagedAt int
-	isFailing                             bool
+	// A positive batchBytes puts batch boundaries only at its multiples.
+	batchBytes int
+	isFailing  bool
 }
 
 func newPoint(position int) ids.Point {
@@ -47,6 +49,8 @@ func (l fakeLog) serve(request *http.Request) (int, any, error) {
 		switch {
 		case from < l.first || to > l.end:
 			return 0, nil, fmt.Errorf("range %d to %d is outside the log", from, to)
+		case l.batchBytes > 0 && (from%l.batchBytes != 0 || to%l.batchBytes != 0):
+			digest.Damage, digest.Misaligned = "not a batch boundary", from%l.batchBytes != 0
 		case l.damagedAt > 0 && from <= l.damagedAt && l.damagedAt < to:
 			digest.Damage = "log is damaged"
 		case l.divergedAt > 0 && to > l.divergedAt:
@@ -103,6 +107,21 @@ func TestVerifyNamesTheNodeAndRange(t *testing.T) {
 			actual := report.Differences[0]
 			expectEqual(t, "difference", Difference{Name: test.node, From: newPoint(test.from), To: newPoint(test.to), Reason: actual.Reason}, actual)
 		})
+	}
+}
+
+func TestVerifyBlamesTheReplicaOfAnotherLog(t *testing.T) {
+	const end = 3 * segmentBytes
+	for _, foreignEnd := range []int{1000, end + 1000} {
+		for index, name := range []string{"main-1", "main-2", "main-3"} {
+			logs := []fakeLog{{end: end, batchBytes: 512}, {end: end, batchBytes: 512}, {end: end, batchBytes: 512}}
+			logs[index] = fakeLog{first: 1, end: foreignEnd, batchBytes: 1, divergedAt: 1}
+			report := verifyLogs(t, logs...)
+			if len(report.Differences) != 1 || report.Differences[0].Name != name {
+				t.Fatalf("expected one difference, on %s, actual %+v", name, report.Differences)
+			}
+			expectEqual(t, "bytes compared on an intact replica", end, report.Replicas[(index+1)%3].ComparedBytes)
+		}
 	}
 }
 

@@ -183,3 +183,12 @@ func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
 		requireContent(t, log.Log, log.history)
 	}
 }
+
+func TestIsInsideBatch(t *testing.T) {
+	t.Parallel()
+	log := newSavedLog(t, 2)
+	for _, batch := range log.batches {
+		require.Equal(t, "at the start of a batch", log.IsInsideBatch(batch.Start.Position), false)
+		require.Equal(t, "at its last byte", log.IsInsideBatch(batch.End().Position-1), true)
+	}
+}

@@ -29,6 +29,16 @@ func (l *Log) Seek(offset ids.Offset) (found ids.Point, err error) {
 	return found, err
 }
 
+// IsInsideBatch reports whether an intact batch starts before position and ends after it.
+func (l *Log) IsInsideBatch(position ids.Position) bool {
+	view := l.getSnapshot()
+	if position <= view.First.Position || position >= view.End.Position {
+		return false
+	}
+	_, end, err := l.findBatch(&view, view.findExtent(position-1), func(point ids.Point) bool { return point.Position >= position })
+	return err == nil && end.Position != position
+}
+
 // findBatch returns the bounds of the first batch of owner whose end satisfies
 // isAfter. The end of owner must satisfy it, and its start must not.
 func (l *Log) findBatch(view *snapshot, owner extent, isAfter func(ids.Point) bool) (start, end ids.Point, err error) {
