@@ -29,6 +29,7 @@ type output struct {
 // Write implements net.Conn. On a polled socket it never blocks: crypto/tls also writes from
 // Read, for a key update or an alert, and so on the goroutine that would have to wake it.
 func (s *socket) Write(ciphertext []byte) (int, error) {
+	s.runQueue.yield()
 	isPolled := s.polled.Load() != nil
 	s.output.mutex.Lock()
 	isCollecting := s.output.pending != nil

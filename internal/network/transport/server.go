@@ -54,6 +54,7 @@ type acceptor struct {
 	tlsConfig  *tls.Config
 	table      connectionTable
 	http       *httpServer
+	runQueue   runQueueLimiter
 	goroutines sync.WaitGroup
 }
 
@@ -84,6 +85,7 @@ func (s *Server) newAcceptor() (*acceptor, error) {
 	}
 	a := &acceptor{
 		Server: s, logger: cmp.Or(s.Logger, slog.Default()), logLimiter: rate.Sometimes{First: 20, Interval: time.Second},
+		runQueue:  newRunQueueLimiter(),
 		tlsConfig: s.Credentials.NewServerTLS(), table: connectionTable{maxClients: maxClients, entries: map[*socket]tableEntry{}},
 	}
 	if maxClients < cmp.Or(s.MaxConnections, DefaultMaxConnections) {
@@ -192,6 +194,9 @@ func (a *acceptor) establishHTTP(accepted *socket, connection *tls.Conn, peer pk
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", peer.Role, peer.Name, err)
+	}
+	if peer.Role.Permits(pki.RoleReader) { // Members and monitors make few requests, which report health.
+		accepted.runQueue = a.runQueue
 	}
 	a.http.serveConnection(connection)
 	return nil

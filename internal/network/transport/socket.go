@@ -22,6 +22,8 @@ type socket struct {
 	output output
 	// input, if set, buffers reads.
 	input *bufio.Reader
+	// runQueue is set once the socket is known to be an HTTP client's.
+	runQueue runQueueLimiter
 
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
 	limiter  *handshakeLimiter
@@ -55,6 +57,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.input.Read(buffer)
 	}
 	if s.limiter == nil {
+		defer s.runQueue.yield()
 		return s.getStream().Read(buffer)
 	}
 	s.releaseSlot()
