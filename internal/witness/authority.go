@@ -96,8 +96,10 @@ func (c *Core) recordReported(reported *topology.Configuration) {
 }
 
 func (c *Core) tickAuthority() {
-	if c.findLeader() != nil {
-		c.authority = authority{}
+	if leader := c.findLeader(); leader != nil {
+		if c.authority.leaderlessTicks = 0; c.getConfiguration().HasProcess(leader.endpoint.Name, true) {
+			c.authority.reported = nil // It may be of an epoch that an override gave up.
+		}
 		return
 	}
 	if c.authority.leaderlessTicks++; c.authority.leaderlessTicks%membershipPollTicks == 1 {

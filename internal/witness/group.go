@@ -20,6 +20,8 @@ const (
 	minSnapshotEntries = 512
 	// retainedEntries stay in memory after a snapshot, for followers that lag.
 	retainedEntries = 64
+	// maxAppendBytes keeps Raft's appends below the size from which the mesh sends one message at a time.
+	maxAppendBytes = 64 << 10
 )
 
 // group is this witness's part in the Raft group.
@@ -41,6 +43,8 @@ type peer struct {
 	heardAt          time.Time
 	session          wire.Nonce
 	primaryRoundTrip time.Duration
+	// snapshotSentAt is zero unless Raft waits for this peer to install a snapshot.
+	snapshotSentAt time.Time
 }
 
 // joinGroup durably replaces this witness's state with source, and starts Raft.
@@ -62,7 +66,7 @@ func (c *Core) joinGroup(source *image) error {
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   restored.log,
 		Applied:                   restored.index,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             maxAppendBytes,
 		MaxInflightMsgs:           64,
 		CheckQuorum:               true,
 		PreVote:                   true,
@@ -143,12 +147,22 @@ func (c *Core) handleReady() error {
 	c.recordReadIndexes(ready.ReadStates)
 	c.group.node.Advance(ready)
 	for _, sent := range ready.Messages {
-		if sent.GetType() == raftpb.MsgSnap {
-			// If it is lost, the follower rejects the next append and gets another.
-			c.group.node.ReportSnapshot(sent.GetTo(), raft.SnapshotFinish)
+		if recipient := c.group.peers[ids.WitnessID(sent.GetTo())]; recipient != nil && sent.GetType() == raftpb.MsgSnap {
+			recipient.snapshotSentAt = c.now
 		}
 	}
 	return nil
+}
+
+// expireSnapshots ends Raft's wait for each snapshot that has not been acknowledged. If it
+// was lost, the follower rejects the next append and gets another.
+func (c *Core) expireSnapshots() {
+	for _, witness := range c.getConfiguration().Witnesses {
+		if recipient := c.group.peers[witness.ID]; !recipient.snapshotSentAt.IsZero() && c.hasElapsed(recipient.snapshotSentAt, imageInterval) {
+			recipient.snapshotSentAt = time.Time{}
+			c.group.node.ReportSnapshot(uint64(witness.ID), raft.SnapshotFinish)
+		}
+	}
 }
 
 func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {

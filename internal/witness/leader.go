@@ -96,6 +96,7 @@ func (c *Core) tickLeadership() {
 	if c.leadership.round != nil {
 		c.sendRoundRequests(c.leadership.round)
 	}
+	c.expireSnapshots()
 	c.recordSavedOffset()
 	c.promoteLearner()
 	c.moveLeadershipToPrimary()

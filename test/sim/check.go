@@ -23,6 +23,7 @@ const (
 	checkHolds        check = "holds"
 	checkHistory      check = "history"
 	checkNonMembers   check = "non-members"
+	checkAuthority    check = "authority"
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"
 	checkProgress     check = "progress"

@@ -41,6 +41,7 @@ var faultActions = []action{
 	{"outage beyond max_hold_bytes", (*simulation).outlastHold},
 	{"clock step", (*simulation).stepClock},
 	{"bit flip", (*simulation).injectBitFlip},
+	{"forged configuration", (*simulation).forgeConfigurations},
 	{"site loss and override", (*simulation).loseSite},
 }
 

@@ -30,7 +30,11 @@ type host struct {
 	index int
 	// label is the name, made unique.
 	label string
-	disk  *disk
+	// issuedAt is the time in its certificate. seeds, if set, are the witnesses in its
+	// configuration file, which otherwise lists them all.
+	issuedAt time.Time
+	seeds    []wire.Endpoint
+	disk     *disk
 	// images are earlier states of the disk, which a fault can restore.
 	images []*disk
 	// process is the latest one, and may have ended.
@@ -83,6 +87,16 @@ func (s *simulation) listServers() []*host {
 }
 
 func formatSite(site int) string { return fmt.Sprintf("site%d", site) }
+
+// issueCertificate uses a clock that is not behind any witness's.
+func (h *host) issueCertificate() { h.issuedAt = startTime.Add(h.sim.maxClockOffset + 2*h.sim.now) }
+
+func (h *host) getSeeds() []wire.Endpoint {
+	if h.seeds != nil {
+		return h.seeds
+	}
+	return h.sim.listSeeds()
+}
 
 func (h *host) isRunning() bool { return h.process != nil && !h.process.hasEnded }
 

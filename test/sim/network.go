@@ -125,5 +125,5 @@ func (s *simulation) recodeControl(message *wire.Control) *wire.Control {
 }
 
 func (h *host) getPeer() wire.Peer {
-	return wire.Peer{Endpoint: h.Endpoint, IsWitness: h.kind == kindWitness}
+	return wire.Peer{Endpoint: h.Endpoint, IsWitness: h.kind == kindWitness, IssuedAt: h.issuedAt}
 }

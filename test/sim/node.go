@@ -38,7 +38,7 @@ func startNode(p *process) error {
 		Self:      p.host.Endpoint,
 		Boot:      p.boot,
 		Identity:  identity,
-		Witnesses: s.listSeeds(),
+		Witnesses: p.host.getSeeds(),
 		Log:       log,
 		Effects:   n,
 		Logger:    s.newLogger(p.host),

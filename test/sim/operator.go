@@ -239,6 +239,7 @@ func (s *simulation) addWitness() {
 		s.scheduleRestart(added)
 	}
 	if added != nil {
+		added.issueCertificate()
 		s.submitAnywhere(topology.Change{Kind: topology.KindAddWitness, Witness: added.describeWitness()})
 	}
 }

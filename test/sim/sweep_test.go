@@ -46,6 +46,7 @@ var requiredStates = []string{
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
 	"log was relayed", "log was compressed", "producer was released",
 	"clock was stepped", "hold was inherited", "last copy was given up on request", "standby kept a last copy",
+	"removed process forged a configuration",
 }
 
 func TestMain(m *testing.M) {

@@ -25,7 +25,7 @@ func startWitness(p *process) error {
 		Directory: dataDirectory,
 		Cluster:   clusterID,
 		Self:      p.host.Endpoint,
-		Seeds:     s.listSeeds(),
+		Seeds:     p.host.getSeeds(),
 		Boot:      p.boot,
 		Random:    rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		Logger:    s.newLogger(p.host),

@@ -51,7 +51,8 @@ func NewMesh(dialer *Dialer, handlers MeshHandlers) *Mesh {
 }
 
 // Send queues message, which it does not retain. It never blocks or calls a handler. The
-// message is dropped if the queue is full or the endpoint cannot be reached.
+// message is dropped if the queue is full or the endpoint cannot be reached. One above
+// maxWholeBytes lets later ones pass it, and is dropped while another is in transit.
 func (m *Mesh) Send(endpoint wire.Endpoint, message *wire.Control) {
 	frame := message.AppendFrame(nil)
 	m.mutex.Lock()
@@ -76,8 +77,9 @@ func (m *Mesh) ServeConn(_ context.Context, conn *Conn) {
 		IsWitness: conn.Peer.Role == pki.RoleWitness, Certificate: conn.Peer.Serial, IssuedAt: conn.Peer.IssuedAt,
 	}
 	m.wakeLink(peer.Endpoint)
+	var parts []byte
 	for {
-		err := m.receiveFrame(conn, peer)
+		err := m.receiveFrame(conn, peer, &parts)
 		if refusal, found := errors.AsType[*wire.Error](err); found {
 			m.handlers.Logger.Warn("invalid control message", "peer", peer.Name, "error", err)
 			conn.Refuse(refusal)
@@ -88,7 +90,8 @@ func (m *Mesh) ServeConn(_ context.Context, conn *Conn) {
 	}
 }
 
-func (m *Mesh) receiveFrame(conn *Conn, peer wire.Peer) error {
+// receiveFrame collects the parts of a large message in parts.
+func (m *Mesh) receiveFrame(conn *Conn, peer wire.Peer, parts *[]byte) error {
 	_ = conn.SetDeadline(time.Now().Add(inboundTimeout))
 	frameType, body, err := conn.Frames.ReadFrame(maxControlBytes)
 	switch {
@@ -96,6 +99,13 @@ func (m *Mesh) receiveFrame(conn *Conn, peer wire.Peer) error {
 		return err
 	case frameType == wire.TypeKeepalive:
 		return wire.WriteMessage(conn, wire.Signal(wire.TypeKeepalive))
+	case frameType == wire.TypeControlPart && len(*parts)+len(body) > maxControlBytes:
+		return wire.NewError(wire.CodeMalformed, "the parts of a control message exceed the limit of %d bytes", maxControlBytes)
+	case frameType == wire.TypeControlPart && len(body) > 0:
+		*parts = append(*parts, body...)
+		return nil
+	case frameType == wire.TypeControlPart:
+		body, *parts = *parts, nil
 	case frameType != wire.TypeControl:
 		return wire.NewError(wire.CodeMalformed, "unexpected frame type %d on a control connection", frameType)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -16,6 +17,12 @@ const (
 	// maxQueuedAge drops messages that waited out a partition; their senders have moved on.
 	maxQueuedAge = 5 * time.Second
 	linkExpiry   = 30 * time.Second
+
+	// A message above maxWholeBytes goes in parts, each followed by a keepalive. Its timeout
+	// then counts progress, and other messages wait behind at most maxOwedParts of them.
+	maxWholeBytes = 256 << 10
+	partBytes     = 16 << 10
+	maxOwedParts  = 16
 
 	// The first redials follow within milliseconds, because repeated ECONNREFUSED is how the
 	// witnesses learn that a primary was killed.
@@ -40,7 +47,9 @@ type link struct {
 	mesh     *Mesh
 	endpoint wire.Endpoint
 	queue    chan queuedFrame
-	wake     chan struct{}
+	// large holds the next message that is sent in parts.
+	large chan queuedFrame
+	wake  chan struct{}
 	// lastSend is guarded by the mesh's mutex.
 	lastSend time.Time
 }
@@ -56,22 +65,29 @@ type dialResult struct {
 }
 
 func newLink(mesh *Mesh, endpoint wire.Endpoint) *link {
-	return &link{mesh: mesh, endpoint: endpoint, queue: make(chan queuedFrame, maxQueuedFrames), wake: make(chan struct{}, 1)}
+	return &link{
+		mesh: mesh, endpoint: endpoint,
+		queue: make(chan queuedFrame, maxQueuedFrames), large: make(chan queuedFrame, 1), wake: make(chan struct{}, 1),
+	}
 }
 
 // enqueueFrame makes room by dropping the oldest frame. The caller holds the mesh's mutex, so
 // no other sender can take that room.
 func (l *link) enqueueFrame(frame []byte) {
 	l.lastSend = time.Now()
-	if len(l.queue) == cap(l.queue) {
-		l.dropFrame()
+	queue := l.queue
+	if len(frame) > maxWholeBytes {
+		queue = l.large
 	}
-	l.queue <- queuedFrame{frame: frame, queuedAt: l.lastSend}
+	if len(queue) == cap(queue) {
+		dropFrame(queue)
+	}
+	queue <- queuedFrame{frame: frame, queuedAt: l.lastSend}
 }
 
-func (l *link) dropFrame() {
+func dropFrame(queue chan queuedFrame) {
 	select {
-	case <-l.queue:
+	case <-queue:
 	default:
 	}
 }
@@ -107,7 +123,7 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 	conn, handshakeDuration, err := l.dialEndpoint(ctx)
 	if err != nil {
 		for range staleCount {
-			l.dropFrame()
+			dropFrame(l.queue)
 		}
 		if errors.Is(err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
 			l.mesh.handlers.Refused(l.endpoint)
@@ -117,7 +133,7 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	replies := &replyMonitor{conn: conn, timeout: minSilenceTimeout + 3*handshakeDuration}
+	replies := &replyMonitor{conn: conn, timeout: minSilenceTimeout + 3*handshakeDuration, answered: make(chan struct{}, 1)}
 	l.mesh.goroutines.Go(func() { l.writeFrames(ctx, conn, replies) })
 	// A failed write needs no handling of its own: it also stops the replies to keepalives.
 	for ; ; wasAnswered = true {
@@ -125,6 +141,7 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 			return wasAnswered, err
 		}
 		replies.adjustOwedCount(-1)
+		wait.Notify(replies.answered)
 	}
 }
 
@@ -167,11 +184,18 @@ func (l *link) connectHedged(ctx context.Context) (net.Conn, error) {
 
 // replyMonitor keeps a read deadline on a connection while keepalives are unanswered.
 type replyMonitor struct {
-	conn    *Conn
-	timeout time.Duration
+	conn     *Conn
+	timeout  time.Duration
+	answered chan struct{}
 
 	mutex     sync.Mutex
 	owedCount int
+}
+
+func (m *replyMonitor) getOwedCount() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.owedCount
 }
 
 func (m *replyMonitor) adjustOwedCount(change int) {
@@ -188,7 +212,8 @@ func (m *replyMonitor) adjustOwedCount(change int) {
 func (l *link) writeFrames(ctx context.Context, conn *Conn, replies *replyMonitor) {
 	timer := time.NewTimer(idleKeepaliveInterval)
 	defer timer.Stop()
-	var frame []byte
+	// unsent is the rest of the body of the message that is being sent in parts.
+	var frame, unsent []byte
 	var keepaliveAt time.Time
 	// needsKeepalive is true if a message was written after the last keepalive.
 	for needsKeepalive := false; ; {
@@ -196,7 +221,7 @@ func (l *link) writeFrames(ctx context.Context, conn *Conn, replies *replyMonito
 			replies.adjustOwedCount(1) // Before the write, which may block.
 		}
 		sinceKeepalive := time.Since(keepaliveAt)
-		if needsKeepalive = sinceKeepalive < keepaliveInterval; needsKeepalive {
+		if needsKeepalive = sinceKeepalive < keepaliveInterval && len(frame) < partBytes; needsKeepalive {
 			timer.Reset(2*keepaliveInterval - sinceKeepalive)
 		} else {
 			frame, keepaliveAt = wire.Signal(wire.TypeKeepalive).AppendFrame(frame), time.Now()
@@ -205,15 +230,45 @@ func (l *link) writeFrames(ctx context.Context, conn *Conn, replies *replyMonito
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}
-		frame = nil
-		select {
-		case queued := <-l.queue:
-			if time.Since(queued.queuedAt) < maxQueuedAge {
-				frame = queued.frame
-			}
-		case <-timer.C:
-		case <-ctx.Done():
+		var isOpen bool
+		if frame, isOpen = l.waitForFrame(ctx, timer, replies, &unsent); !isOpen {
 			return
 		}
 	}
+}
+
+// waitForFrame returns the next frame to write, which is nil if only a keepalive is due.
+func (l *link) waitForFrame(ctx context.Context, timer *time.Timer, replies *replyMonitor, unsent *[]byte) (frame []byte, isOpen bool) {
+	for {
+		large, answered := l.large, replies.answered
+		if *unsent == nil {
+			answered = nil
+		} else if large = nil; len(l.queue) == 0 && replies.getOwedCount() < maxOwedParts {
+			return l.takePart(unsent), true
+		}
+		select {
+		case queued := <-l.queue:
+			if time.Since(queued.queuedAt) < maxQueuedAge {
+				return queued.frame, true
+			}
+		case queued := <-large:
+			if time.Since(queued.queuedAt) < maxQueuedAge {
+				*unsent = queued.frame[wire.FrameHeaderSize:]
+			}
+		case <-answered:
+		case <-timer.C:
+			return nil, true
+		case <-ctx.Done():
+			return nil, false
+		}
+	}
+}
+
+func (l *link) takePart(unsent *[]byte) []byte {
+	part := (*unsent)[:min(len(*unsent), partBytes)]
+	if *unsent = (*unsent)[len(part):]; len(part) == 0 {
+		*unsent = nil
+		dropFrame(l.large) // It repeats the message that has just been sent, or its sender will repeat it.
+	}
+	return wire.ControlPart(part).AppendFrame(nil)
 }

@@ -59,6 +59,7 @@ const (
 
 	TypeCloseProducer
 	TypeHolds
+	TypeControlPart
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

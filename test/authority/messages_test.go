@@ -1,0 +1,145 @@
+package authority_test
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// forgedNumber is above every epoch, Raft term and Raft index of the test's cluster.
+const forgedNumber = 1000
+
+// forger builds messages that would change the state of a recipient that accepted them.
+type forger struct {
+	current *topology.Configuration
+	// witnessID is the ID that the sender had or claims, and recipientID that of a witness.
+	witnessID, recipientID ids.WitnessID
+}
+
+type object = map[string]any
+
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// forgeConfiguration returns a later epoch that trims the log.
+func (f *forger) forgeConfiguration() *topology.Configuration {
+	forged := *f.current
+	forged.Epoch, forged.TrimOffset = forgedNumber, 1
+	return &forged
+}
+
+func (f *forger) listFrames() map[string]wire.Message {
+	point := ids.Point{Position: 1 << 30, Offset: 1 << 20}
+	ack := wire.Ack{Received: point, Durable: point}
+	announce := &wire.Announce{Configuration: f.forgeConfiguration()}
+	control := (&wire.Control{Announce: announce}).AppendFrame(nil)[wire.FrameHeaderSize:]
+	payload := record.Payload(nil).AppendRecord([]byte("forged"))
+	return map[string]wire.Message{
+		"Hello":       &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: f.current.Cluster, Service: wire.ServiceClient},
+		"Error":       wire.NewError(wire.CodeDeposed, "forged"),
+		"Keepalive":   wire.Signal(wire.TypeKeepalive),
+		"Control":     &wire.Control{Announce: announce},
+		"ControlPart": frameList{wire.ControlPart(control), wire.ControlPart(nil)},
+
+		"Append":        &wire.Append{NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset, Payload: payload},
+		"AppendResult":  &wire.AppendResult{},
+		"CloseProducer": &wire.CloseProducer{},
+		"Locate":        &wire.Locate{},
+		"Location":      &wire.Location{},
+		"GetBounds":     wire.Signal(wire.TypeGetBounds),
+		"Bounds":        &wire.Bounds{},
+		"ReadRequest":   &wire.ReadRequest{},
+		"ReadData":      &wire.ReadData{},
+		"ReadEnd":       wire.Signal(wire.TypeReadEnd),
+
+		"Announce":       announce,
+		"Attach":         &wire.Attach{Configuration: f.forgeConfiguration()},
+		"Attached":       &wire.Attached{Ack: ack},
+		"Ack":            &ack,
+		"Ship":           &wire.Ship{Saved: point},
+		"CompressedShip": wire.Signal(wire.TypeCompressedShip),
+		"RepairRequest":  &wire.RepairRequest{To: point.Position},
+		"RepairData":     &wire.RepairData{},
+		"Holds":          &wire.Holds{},
+		"RelayOrder":     &wire.RelayOrder{Target: f.current.Primary().Member, Assignment: 1},
+		"RelayAttach":    &wire.RelayAttach{Term: f.current.Term, RelayOrder: wire.RelayOrder{Target: f.current.CommitSet[len(f.current.CommitSet)-1].Member, Assignment: 1}},
+	}
+}
+
+type frameList []wire.Message
+
+func (l frameList) AppendFrame(buffer []byte) []byte {
+	for _, message := range l {
+		buffer = message.AppendFrame(buffer)
+	}
+	return buffer
+}
+
+func (f *forger) listControls() map[string][]*wire.Control {
+	var betweenWitnesses []*wire.Control
+	for _, messages := range f.listWitnessMessages() {
+		for _, message := range messages {
+			betweenWitnesses = append(betweenWitnesses, &wire.Control{Witness: encodeJSON(message)})
+		}
+	}
+	proposal := &topology.Change{Kind: topology.KindDropHold, Name: asyncName, IfEpoch: f.current.Epoch, Proposer: f.current.Primary()}
+	return map[string][]*wire.Control{
+		"Probe":      {{Probe: &wire.Probe{}}},
+		"ProbeReply": {{ProbeReply: &wire.ProbeReply{Report: topology.Report{Epoch: forgedNumber}}}},
+		"Poll":       {{Poll: &wire.Poll{Epoch: forgedNumber}}},
+		"Announce":   {{Announce: &wire.Announce{Configuration: f.forgeConfiguration()}}},
+		"Propose":    {{Propose: proposal}},
+		"Witness":    betweenWitnesses,
+	}
+}
+
+// Package witness tests DiskReport and Admission with the nonce of a restarting witness too.
+func (f *forger) listWitnessMessages() map[string][]object {
+	var raftMessages []object
+	for _, kind := range slices.Sorted(maps.Keys(raftpb.MessageType_name)) {
+		raftMessages = append(raftMessages, object{"raft": object{"message": f.forgeRaftMessage(raftpb.MessageType(kind))}})
+	}
+	image := f.forgeRaftMessage(raftpb.MsgSnap)
+	return map[string][]object{
+		"Raft":         raftMessages,
+		"RestartQuery": {{"restart_query": object{"empty": true, "include_image": true}}},
+		"DiskReport":   {{"disk_report": object{"last_term": forgedNumber, "image": image}}},
+		"Admission":    {{"admission": object{"image": image}}},
+		"Suspicion":    {{"suspicion": f.current.Term}},
+		"VoteRequest":  {{"vote_request": object{"epoch": f.current.Epoch}}},
+		"VoteReply":    {{"vote_reply": object{"vote": topology.Vote{Witness: f.witnessID, Epoch: f.current.Epoch, Reason: "forged"}}}},
+		"Forward":      {{"forward": topology.Change{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}},
+		"Halt":         {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
+	}
+}
+
+func (f *forger) forgeRaftMessage(kind raftpb.MessageType) []byte {
+	number, voters := new(uint64(forgedNumber)), &raftpb.ConfState{}
+	for _, witness := range f.current.Witnesses {
+		voters.Voters = append(voters.Voters, uint64(witness.ID))
+	}
+	data, err := proto.Marshal(&raftpb.Message{
+		Type: kind.Enum(), From: new(uint64(f.witnessID)), To: new(uint64(f.recipientID)), Term: number, LogTerm: number, Index: number,
+		Snapshot: &raftpb.Snapshot{
+			Data:     encodeJSON(object{"configuration": f.forgeConfiguration()}),
+			Metadata: &raftpb.SnapshotMetadata{ConfState: voters, Index: number, Term: number},
+		},
+	})
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

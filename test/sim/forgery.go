@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// forgedNumber is above every epoch, Raft term and Raft index of a run.
+const forgedNumber = 1 << 30
+
+// forgeConfigurations makes each removed process offer a configuration of its own to every
+// running process that knows of its removal.
+func (s *simulation) forgeConfigurations() {
+	for _, target := range s.listServers() {
+		for _, forger := range s.listServers() {
+			if known := target.getConfiguration(); known != nil && !target.process.isPaused && s.isRemovedSince(forger, known) {
+				target.process.runStep(func() { s.offerForgery(forger, target, known) })
+			}
+		}
+	}
+}
+
+// getConfiguration returns what the running process has applied, or nil.
+func (h *host) getConfiguration() *topology.Configuration {
+	if n := h.getNode(); n != nil {
+		return n.core.GetConfiguration()
+	} else if w := h.getWitness(); w != nil {
+		return w.core.GetConfiguration()
+	}
+	return nil
+}
+
+func (s *simulation) isRemovedSince(h *host, known *topology.Configuration) bool {
+	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.epochs[known.Epoch-1:], func(later *epoch) bool {
+		return later.configuration.HasProcess(h.Name, h.kind == kindWitness)
+	})
+}
+
+func (s *simulation) offerForgery(forger, target *host, known *topology.Configuration) {
+	s.count("removed process forged a configuration")
+	forged := *known
+	forged.Epoch = forgedNumber
+	now, peer := target.process.readClock(), wire.Peer{Endpoint: forger.Endpoint, IsWitness: forger.kind == kindWitness}
+	announce := &wire.Announce{Configuration: &forged}
+	if n := target.getNode(); n != nil {
+		n.core.HandleControl(now, peer, &wire.Control{Announce: announce})
+		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged}} {
+			if forger.kind == kindNode {
+				n.core.HandleMessage(now, n.core.Accept(forger.Name, discardingConnection{}), message)
+			}
+		}
+	} else if self := known.FindWitnessByName(target.Name); self != nil {
+		w := target.getWitness()
+		w.exitOnError(w.core.Step(now, peer, &wire.Control{Announce: announce}))
+		w.exitOnError(w.core.Step(now, peer, forgeSnapshot(&forged, uint64(self.ID))))
+	}
+	if actual := target.getConfiguration(); actual != nil && actual.Epoch == forgedNumber {
+		s.fail(checkAuthority, "%s accepted a configuration from %s, which it knows to be removed in epoch %d", target, forger, known.Epoch)
+	}
+}
+
+func forgeSnapshot(forged *topology.Configuration, recipient uint64) *wire.Control {
+	number := new(uint64(forgedNumber))
+	state, _ := json.Marshal(map[string]any{"configuration": forged})
+	encoded, _ := proto.Marshal(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: number, To: &recipient, Term: number,
+		Snapshot: &raftpb.Snapshot{Data: state, Metadata: &raftpb.SnapshotMetadata{
+			ConfState: &raftpb.ConfState{Voters: []uint64{recipient}}, Index: number, Term: number,
+		}},
+	})
+	envelope, _ := json.Marshal(map[string]any{"raft": map[string]any{"message": encoded}})
+	return &wire.Control{Witness: envelope}
+}
+
+// discardingConnection is the link of a forger, which reads no reply.
+type discardingConnection struct{}
+
+func (discardingConnection) Wake()  {}
+func (discardingConnection) Close() {}
