@@ -50,6 +50,10 @@ pgconn checks `target_session_attrs` with SQL, which a physical replication conn
 for a cascading walsender, so no commit could wait for it. It does not drop a slot that it finds on a standby, because failover managers copy slots there
 on purpose. Without a `connect_timeout`, a silent first host used up the whole setup timeout on every attempt, so the default is 5 s.
 
+"The first primary" was not enough either: after a promotion, the old primary may still run and come first. A server that is fenced or does not continue
+the log is now skipped, and that is final only if every host was. The receiver learns of a fence from a refused append, so it leaves an old primary that
+writes nothing only once that server writes WAL or stops.
+
 ## Passwords
 
 Better redaction patterns cannot work, since in a malformed DSN any part may be the password. A parse error now keeps only pgconn's fixed words. Two other

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"regexp"
 	"slices"
@@ -99,7 +100,7 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 	r := &receiver{options: options, config: config, client: logClient}
 	for delay, lastMessage := minRetryDelay, ""; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
-		err := r.runSession(ctx)
+		err := r.streamFromAnyHost(ctx)
 		if time.Since(start) > maxRetryDelay {
 			delay, lastMessage = minRetryDelay, ""
 		}
@@ -138,12 +139,31 @@ func hasSQLState(err error, prefixes ...string) bool {
 	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }
 
-// runSession streams on one connection. It returns nil at a timeline's end.
-func (r *receiver) runSession(ctx context.Context) error {
-	conn, err := pgconn.ConnectConfig(ctx, r.config)
-	if err != nil {
-		return err
+// streamFromAnyHost runs a session with the first primary that continues the log.
+// After a promotion, an earlier host of the DSN may still be the old primary.
+func (r *receiver) streamFromAnyHost(ctx context.Context) error {
+	rejections := map[string]error{}
+	config := restrictHosts(r.config, func(address string) bool { return rejections[address] == nil })
+	for {
+		conn, err := pgconn.ConnectConfig(ctx, config)
+		if err != nil {
+			// A rejection is not permanent while another host may become the primary.
+			for _, address := range slices.Sorted(maps.Keys(rejections)) {
+				err = fmt.Errorf("%s: %s; %w", address, rejections[address].Error(), err)
+			}
+			return err
+		}
+		address := getAddress(conn)
+		err = r.runSession(ctx, conn)
+		if isRejected := errors.Is(err, ErrMismatch) || errors.Is(err, errFenced); !isRejected || len(rejections)+1 >= countHosts(r.config) {
+			return err
+		}
+		rejections[address] = err
 	}
+}
+
+// runSession streams on conn, and closes it. It returns nil at a timeline's end.
+func (r *receiver) runSession(ctx context.Context, conn *pgconn.PgConn) error {
 	defer conn.Conn().Close()
 	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -162,9 +182,9 @@ func (r *receiver) runSession(ctx context.Context) error {
 	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
 	if hasSQLState(err, stateNotInPrerequisite) {
-		r.invalidatedAt = conn.Conn().RemoteAddr().String()
+		r.invalidatedAt = getAddress(conn)
 	} else if err == nil {
-		r.options.Logger.Info("streaming WAL", "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
+		r.options.Logger.Info("streaming WAL", "server", getAddress(conn), "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		err = r.streamWhileSynchronous(ctx, conn, start)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
@@ -178,7 +198,8 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, conn *pgconn.PgCo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.watchSettings(ctx) })
+	address := getAddress(conn)
+	group.Go(func() error { return r.watchSettings(ctx, address) })
 	group.Go(func() error {
 		defer cancel()
 		return r.streamWAL(ctx, conn, start)
@@ -206,7 +227,7 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 			return cursor{}, err
 		}
 	}
-	isSlotInvalidated := r.invalidatedAt == source.conn.Conn().RemoteAddr().String()
+	isSlotInvalidated := r.invalidatedAt == getAddress(source.conn)
 	if r.invalidatedAt = ""; isSlotInvalidated {
 		if err := pglogrepl.DropReplicationSlot(ctx, source.conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
 			return cursor{}, err

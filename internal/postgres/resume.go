@@ -3,10 +3,13 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/epochlog/epochlog/client"
 )
+
+var errFenced = errors.New("fenced for a promotion")
 
 // cursor is the point at which WAL continues the log.
 type cursor struct {
@@ -46,8 +49,8 @@ func planResume(ctx context.Context, a *archive, source *server, allowFork bool)
 		return cursor{}, fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
 	}
 	if source.flushed.Timeline <= a.fencedTimeline {
-		return cursor{}, fmt.Errorf("timeline %d is fenced for a promotion, and the server is on timeline %d; connect the receiver to the promoted server, "+
-			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, source.flushed.Timeline)
+		return cursor{}, fmt.Errorf("timeline %d is %w, and the server is on timeline %d; connect the receiver to the promoted server, "+
+			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, errFenced, source.flushed.Timeline)
 	}
 	// A log that has released its history is taken to share the server's.
 	index := source.history.find(end.Timeline)

@@ -107,15 +107,15 @@ func (r *receiver) applySettings(current settings) error {
 	return nil
 }
 
-// watchSettings applies the server's settings periodically, until that fails or ctx ends.
-func (r *receiver) watchSettings(ctx context.Context) error {
+// watchSettings applies the settings of the server at address periodically, until that fails or ctx ends.
+func (r *receiver) watchSettings(ctx context.Context, address string) error {
 	interval := maxSettingsInterval
 	if r.options.AsyncTimeout > 0 {
 		interval = min(interval, r.options.AsyncTimeout)
 	}
 	for hasFailed := false; ; {
 		wait.Sleep(ctx, interval)
-		current, err := r.fetchSettings(ctx)
+		current, err := r.fetchSettings(ctx, address)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The session has ended.
@@ -131,10 +131,10 @@ func (r *receiver) watchSettings(ctx context.Context) error {
 }
 
 // fetchSettings uses a connection of its own, since one that streams takes no commands.
-func (r *receiver) fetchSettings(ctx context.Context) (settings, error) {
+func (r *receiver) fetchSettings(ctx context.Context, address string) (settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	config := r.config.Copy()
+	config := restrictHosts(r.config, func(other string) bool { return other == address })
 	config.RuntimeParams["application_name"] = "settings check of " + r.options.ApplicationName
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {

@@ -268,7 +268,12 @@ func (r *operatorRun) promoteReplica() {
 	if signal != 0 {
 		r.stopDatabase(signal)
 	}
-	r.expectStatus(0, "", "postgres", "fence", "--dsn", replica.dsn)
+	// Without a fence, it is still enough that nothing appends any more.
+	if signal != 0 && r.random.IntN(2) == 0 {
+		r.receiver.stop(syscall.SIGKILL)
+	} else {
+		r.expectStatus(0, "", "postgres", "fence", "--dsn", replica.dsn)
+	}
 	replica.execute("SELECT pg_promote()")
 	r.expectAllCommits(replica.awaitWritable())
 	r.replaceDatabase(replica, name)

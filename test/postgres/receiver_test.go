@@ -127,6 +127,32 @@ func TestPostgresReceiverAttachesOnlyToThePrimary(t *testing.T) {
 	f.startReceiver(joinHosts("target_session_attrs=read-write", standby.getPort())).awaitOutput("default_transaction_read_only")
 }
 
+func TestPostgresReceiverSkipsAnOldPrimaryThatStillRuns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary("wal_keep_size=64MB")
+	primary.takeBackup("replica", "--wal-method=stream", "--write-recovery-conf")
+	replica := f.startServer("replica", synchronousSetting, "wal_keep_size=64MB")
+	replica.awaitCondition("pg_is_in_recovery()")
+	receiver.stop(syscall.SIGTERM)
+	hosts := joinHosts("", primary.getPort(), replica.getPort())
+	receiver = f.startReceiver(hosts)
+	primary.execute("INSERT INTO commits VALUES (1)")
+
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", replica.dsn)
+	primary.execute("CHECKPOINT")
+	replica.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (2)")
+
+	// The log has now left the old primary's timeline, whose settings no longer matter.
+	receiver.stop(syscall.SIGTERM)
+	primary.changeSetting("synchronous_commit", "local")
+	receiver = f.startReceiver(hosts, "--async-timeout", "100ms")
+	replica.execute("INSERT INTO commits VALUES (3)", "SELECT pg_sleep(0.5)", "INSERT INTO commits VALUES (4)")
+	replica.stop(syscall.SIGINT)
+	receiver.awaitOutput("does not descend")
+	replica.restart("replica", synchronousSetting).execute("INSERT INTO commits VALUES (5)")
+}
+
 func TestPostgresStopsWhileTheLogRefusesWrites(t *testing.T) {
 	t.Parallel()
 	// The second case has more WAL than the client buffers, so the receiver no longer reads.
