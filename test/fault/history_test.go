@@ -3,6 +3,7 @@ package fault
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
@@ -48,5 +49,29 @@ func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
 	expectOutput("trim 23 --yes --allow-history-loss", "unreadable on every node")
 	for _, node := range []string{"main-1", "east-1"} {
 		awaitFirstOffsetAbove(t, writer, node, 22)
+	}
+}
+
+func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
+	t.Parallel()
+	description := newTwoSiteTopology()
+	description.Policy.MaxHoldBytes = 10 * historyBytes
+	c := clustertest.Start(t, description)
+	writer := c.NewClient()
+	c.Must(c.Kill("east-1"))
+	appendBytes(c, writer, 8*historyBytes)
+	c.MustRun("", "read", "--node", "east-2", "--from", "31", "--min-offset", "31")
+	time.Sleep(500 * time.Millisecond) // Its lazy flush.
+	c.Must(c.Pause("east-2"))
+	c.MustRun("", "switchover")
+	c.MustRun("", "standby", "remove", "east-1", "--yes")
+	appendBytes(c, writer, 4*historyBytes)
+	for _, node := range []string{"main-1", "main-2", "main-3"} {
+		awaitFirstOffsetAbove(t, writer, node, 16)
+	}
+	c.Must(c.Resume("east-2"))
+	c.AwaitHealthy()
+	if history := c.MustRun("", "history"); strings.Contains(history, "resync") {
+		t.Fatalf("east-2 lost its hold:\n%s", history)
 	}
 }

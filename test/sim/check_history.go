@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -92,6 +93,9 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 		s.hostsByAddress[next.FindMemberByName(change.Name).Address].disk.historyKeptFrom = math.MaxUint64
 	case topology.KindRemoveStandby:
 	case topology.KindSetMember:
+		if last != nil {
+			last = s.getNewestTimeline().findSegmentEnd(last) // A window keeps whole segments.
+		}
 		if member := next.FindMemberByName(change.Name); last == nil || s.isInWindow(last, next.Policy.History, survey.moment, next.TrimOffset) ||
 			member.History != nil && s.isInWindow(last, *member.History, survey.moment, next.GetTrimOffset(member)) {
 			return
@@ -104,6 +108,14 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 	} else if last != nil {
 		s.count("last copy was given up on request")
 	}
+}
+
+// findSegmentEnd returns the last saved batch of the segment that holds b.
+func (t *timeline) findSegmentEnd(b *batch) *batch {
+	for b.depth+1 < len(t.batches) && t.batches[b.depth+1].Kind != record.KindCheckpoint {
+		b = t.batches[b.depth+1]
+	}
+	return b
 }
 
 // recordRejoin runs when a primary proposes that a member join again.

@@ -29,11 +29,14 @@ type holdObservation struct {
 // checkRelease, which bounds it from the other side, that makes each hold exact.
 func (n *nodeShell) checkHolds() {
 	s, observed := n.sim, &n.holdObservation
-	if !n.isPrimary || n.hasEnded || n.configuration.Term != s.getNewest().Term {
+	if !n.isPrimary || n.hasEnded {
 		*observed = holdObservation{}
 		return
 	}
-	if observed.tickCount++; observed.tickCount%holdSampleTicks != 0 {
+	if observed.tickCount == 0 {
+		n.limitKnownHolds()
+	}
+	if observed.tickCount++; observed.tickCount%holdSampleTicks != 0 || n.configuration.Term != s.getNewest().Term {
 		return
 	}
 	status, saved := n.getStatus(), n.saved.getEnd().Position
@@ -68,6 +71,16 @@ func (n *nodeShell) checkHolds() {
 		observed.afterPublish = nil
 	}
 	observed.taken = current
+}
+
+// limitKnownHolds runs in a new primary, whose holds replace those of every other
+// node. They are older if it has restarted, or has just entered the commit set.
+func (n *nodeShell) limitKnownHolds() {
+	for _, h := range n.sim.listHosts(kindNode) {
+		if other := h.getNode(); other != nil && other.knownHolds != n.knownHolds {
+			other.knownHolds = nil
+		}
+	}
 }
 
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
