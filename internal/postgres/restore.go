@@ -22,7 +22,7 @@ import (
 // error of Restore that may end a recovery; any other must abort it.
 var ErrNotFound = errors.New("beyond the end of the WAL in the log")
 
-var errOwnSegment = fmt.Errorf("in pg_wal, with all that is not %w", ErrNotFound)
+var errOwnSegment = fmt.Errorf("already in pg_wal, and its rest is %w", ErrNotFound)
 
 const compareBlockBytes = 256 << 10
 

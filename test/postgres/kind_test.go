@@ -89,7 +89,7 @@ func TestPostgresLogReleasesNoWALThatABackupNeeds(t *testing.T) {
 	primary.execute("INSERT INTO commits SELECT generate_series(1, 50000)")
 	getSavedOffset := func() string { return fmt.Sprint(*f.cluster.GetStatus().SavedOffset) }
 
-	f.cluster.MustRun("", "standby", "set", "east-1", "history", "1KiB", "--yes")
+	f.cluster.MustRun("", "standby", "set", "east-1", "history", "1GiB", "--yes")
 	f.expectStatus(3, "postgres trim", "", "policy", "set", "history_bytes", "1MiB", "--yes")
 	f.expectStatus(3, "postgres trim", "", "policy", "set", "history_age", "1s", "--yes")
 	f.expectStatus(3, "stop the receiver", "", "trim", getSavedOffset(), "--yes")
@@ -98,7 +98,7 @@ func TestPostgresLogReleasesNoWALThatABackupNeeds(t *testing.T) {
 	if err := f.cluster.NewClient().Trim(f.cluster.NewContext(), 20); !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("an application's trim gave %v, expected ErrRefused", err)
 	}
-	expectCommits(f.startRecovery("backup", "restored", "--node east-1").awaitWritable(), 1, 50000)
+	expectCommits(f.startRecovery("backup", "restored", "--site main").awaitWritable(), 1, 50000)
 
 	// Starting over, here with another database.
 	clustertest.WaitUntil(t, func() error {
@@ -116,5 +116,6 @@ func TestPostgresLogReleasesNoWALThatABackupNeeds(t *testing.T) {
 	other.execute("CREATE TABLE commits (id bigint)")
 	other.takeBackup("other-backup")
 	other.execute("INSERT INTO commits VALUES (7)")
-	expectCommits(f.startRecovery("other-backup", "other-restored", "--site main").awaitWritable(), 7)
+	expectCommits(f.startRecovery("other-backup", "other-restored", "--node east-1").awaitWritable(), 7)
+	f.expectStatus(3, "released", "", "read", "--node", "east-1", "--from", "0")
 }

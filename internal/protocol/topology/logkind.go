@@ -1,5 +1,7 @@
 package topology
 
+import "slices"
+
 // LogKind says what a log holds, and so who may append to it and trim it.
 type LogKind string
 
@@ -42,9 +44,10 @@ func (c *Configuration) IsStartOver(change Change) bool {
 	return change.Kind == KindTrim && c.LogKind == LogKindPostgres && change.LogKind != LogKindPostgres
 }
 
-// checkStartOver allows only the trim of a whole log whose receiver has stopped.
-// Any other would leave a log that looks usable, and backups that are not.
-func (c *Configuration) checkStartOver(change Change) error {
+// startOver allows only the trim of a whole log whose receiver has stopped. Any
+// other would leave a log that looks usable, and backups that are not. It
+// overrides the members' own windows, since a restore must not mix WAL of both starts.
+func (c *Configuration) startOver(change Change) error {
 	const prefix = "the log holds PostgreSQL WAL, which only `epochlog postgres trim BACKUP_DIRECTORY` releases; to start over and give up every base backup, "
 	var primary *Report
 	if change.Evidence != nil {
@@ -57,6 +60,9 @@ func (c *Configuration) checkStartOver(change Change) error {
 		return Refuse(prefix + "first stop the receiver")
 	case change.Offset < primary.End.Offset:
 		return Refuse(prefix+"trim to the log's end, offset %d, instead of %d", primary.End.Offset, change.Offset)
+	case change.ByWriter && slices.ContainsFunc(c.Members, func(member Member) bool { return member.History != nil }):
+		return Refuse(prefix + "use role admin, because a member has its own history window")
 	}
+	c.TrimOffset, c.ForcedTrimOffset = change.Offset, change.Offset
 	return nil
 }

@@ -164,9 +164,7 @@ func trimHistory(c *Configuration, change Change) error {
 		return Refuse("trim requires role admin, because history_until_trim is not set; with it, role writer may trim too")
 	}
 	if c.IsStartOver(change) {
-		if err := c.checkStartOver(change); err != nil {
-			return err
-		}
+		return c.startOver(change)
 	}
 	if change.ByWriter && change.AllowHistoryLoss {
 		return Refuse("a trim with allow_history_loss requires role admin")

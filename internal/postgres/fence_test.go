@@ -1,0 +1,36 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+)
+
+// A promoted server that had streamed beyond the log's end sends the rest of the
+// old timeline. If its receiver stops there, the old primary must stay refused.
+func TestFenceOutlastsWALFromThePromotedServer(t *testing.T) {
+	const startLSN, branchLSN = 1 << 20, 3 << 20
+	cluster := clustertest.Start(t, nil)
+	logClient := cluster.NewClient()
+	writeWAL(cluster, logClient, &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: startLSN}}, make([]byte, 1000))
+	resume := func(timeline Timeline, historyFile []byte) (cursor, error) {
+		a, err := openArchive(t.Context(), logClient, Source{})
+		cluster.Must(err)
+		source := &server{database: testDatabase, flushed: Position{Timeline: timeline, LSN: 2 * branchLSN}, pageBytes: 8192}
+		source.history, err = parseHistory(timeline, historyFile)
+		cluster.Must(err)
+		return planResume(t.Context(), a, source, false)
+	}
+	_, err := Fence(t.Context(), logClient, FenceOptions{})
+	cluster.Must(err)
+	for _, byteCount := range []int{1000, 1 << 20, 0} {
+		if _, err := resume(1, nil); err == nil || isPermanent(err) || !strings.Contains(err.Error(), "fenced") {
+			t.Fatalf("the old primary's receiver got error %v, expected a fence that it retries", err)
+		}
+		promoted, err := resume(2, fmt.Appendf(nil, "1\t%s\n", LSN(branchLSN)))
+		cluster.Must(err)
+		writeWAL(cluster, logClient, &promoted, make([]byte, byteCount))
+	}
+}
