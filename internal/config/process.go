@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
+
+	"golang.org/x/net/proxy"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -29,7 +32,7 @@ type Process struct {
 	TLS           pki.Files
 	// Witnesses are contacted until the process knows a configuration.
 	Witnesses []wire.Endpoint
-	// LinkEmulator, if set, is the address through which a development cluster dials.
+	// LinkEmulator, if set, is the URL of the proxy through which the process dials.
 	LinkEmulator string
 	// CacheBytes, ReserveBytes and MaxConnections have a default if zero.
 	CacheBytes     int64
@@ -54,7 +57,7 @@ type processFile struct {
 	Cluster ids.ClusterID `toml:"cluster"`
 	processKeys
 	DataDirectory string          `toml:"data_directory"`
-	LinkEmulator  string          `toml:"link_emulator,omitempty"`
+	LinkEmulator  string          `toml:"proxy,omitempty"`
 	TLS           pki.Files       `toml:"tls"`
 	Witnesses     []wire.Endpoint `toml:"witnesses"`
 }
@@ -101,7 +104,7 @@ func (f *processFile) validate() error {
 	if len(f.Witnesses) == 0 {
 		return errors.New("expected at least one [[witnesses]] entry")
 	}
-	return cmp.Or(requireKey("cluster", string(f.Cluster)), requireKey("address", f.Address), f.processKeys.validate(),
+	return cmp.Or(requireKey("cluster", string(f.Cluster)), requireKey("address", f.Address), f.processKeys.validate(), validateProxy(f.LinkEmulator),
 		requireKey("data_directory", f.DataDirectory), requireTLS(f.TLS), validateEndpoints("witnesses", f.Witnesses))
 }
 
@@ -123,6 +126,20 @@ func (k *processKeys) validate() error {
 func validateListenAddress(key, address string) error {
 	if _, _, err := net.SplitHostPort(address); err != nil && address != "" {
 		return fmt.Errorf("%s %.80q must have the form HOST:PORT or :PORT", key, address)
+	}
+	return nil
+}
+
+func validateProxy(text string) error {
+	if text == "" {
+		return nil
+	}
+	proxyURL, err := url.Parse(text)
+	if err != nil || proxyURL.Host == "" {
+		return errors.New("proxy must have the form socks5://[USER:PASSWORD@]HOST:PORT") // The value may hold a password.
+	}
+	if _, err := proxy.FromURL(proxyURL, proxy.Direct); err != nil {
+		return fmt.Errorf("proxy has the scheme %.20q, expected socks5", proxyURL.Scheme)
 	}
 	return nil
 }

@@ -147,6 +147,9 @@ func (c *Cluster) loadManifest() error {
 		if err := errors.Join(c.ports.ReserveAgain(definition.Address), c.ports.ReserveAgain(definition.EmulatorAddress)); err != nil {
 			return fmt.Errorf("another program has a port of %s: %w", definition.Name, err)
 		}
+		if err := migrateConfig(c.GetConfigPath(definition.Name)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -180,10 +183,11 @@ func (c *Cluster) provisionCluster() error {
 func (c *Cluster) assignPorts(node *config.Node, isWitness bool) (definition Definition, err error) {
 	node.ListenAddress, node.HealthAddress = "", ""
 	if node.Address, err = c.ports.ReserveFree(); err == nil {
-		node.LinkEmulator, err = c.ports.ReserveFree()
+		definition.EmulatorAddress, err = c.ports.ReserveFree()
 	}
+	node.LinkEmulator = linkemulator.FormatProxyURL(definition.EmulatorAddress)
 	host := linkemulator.Host{Name: node.Name, Site: node.Site, Address: node.Address}
-	return Definition{Host: host, IsWitness: isWitness, EmulatorAddress: node.LinkEmulator}, err
+	return Definition{Host: host, IsWitness: isWitness, EmulatorAddress: definition.EmulatorAddress}, err
 }
 
 func (c *Cluster) registerProcess(definition Definition) error {

@@ -4,11 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"syscall"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -24,7 +21,7 @@ type Dialer struct {
 	Address string
 	// LogKind is what a client declares in its Hello, if anything.
 	LogKind topology.LogKind
-	// LinkEmulator, if set, is the proxy through which a development cluster dials.
+	// LinkEmulator, if set, is the URL of a proxy, such as socks5://HOST:PORT, through which to dial.
 	LinkEmulator string
 }
 
@@ -121,53 +118,4 @@ func (d *Dialer) runHandshake(ctx context.Context, connection net.Conn, endpoint
 		return nil, pki.Identity{}, fmt.Errorf("TLS handshake with %s: %w", endpoint.Address, err)
 	}
 	return secured, peer, nil
-}
-
-// Replies of the link emulator to the line that names the target address.
-const (
-	emulatorConnected = 'C'
-	emulatorRefused   = 'R'
-	emulatorDirect    = 'D'
-)
-
-func (d *Dialer) dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	var dialer net.Dialer
-	if d.LinkEmulator == "" {
-		return dialer.DialContext(ctx, "tcp", address)
-	}
-	connection, err := dialer.DialContext(ctx, "tcp", d.LinkEmulator)
-	if err != nil {
-		// Not wrapped: the emulator's ECONNREFUSED is no evidence that the target is gone.
-		return nil, fmt.Errorf("dial %s through the link emulator: %s", address, err.Error())
-	}
-	reply, err := requestLink(ctx, connection, address)
-	if err == nil && reply == emulatorConnected {
-		return connection, nil
-	}
-	_ = connection.Close()
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("dial %s through the link emulator: %w", address, err)
-	case reply == emulatorRefused:
-		return nil, fmt.Errorf("dial tcp %s: %w", address, syscall.ECONNREFUSED)
-	case reply == emulatorDirect:
-		return dialer.DialContext(ctx, "tcp", address)
-	default:
-		return nil, fmt.Errorf("dial %s through the link emulator: unexpected reply %q", address, reply)
-	}
-}
-
-func requestLink(ctx context.Context, emulator net.Conn, address string) (byte, error) {
-	stop := context.AfterFunc(ctx, func() { _ = emulator.SetDeadline(time.Now()) })
-	var reply [1]byte
-	_, err := io.WriteString(emulator, address+"\n")
-	if err == nil {
-		_, err = io.ReadFull(emulator, reply[:])
-	}
-	if !stop() {
-		err = ctx.Err()
-	}
-	return reply[0], err
 }

@@ -1,8 +1,8 @@
 package transport
 
 import (
-	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -119,18 +119,18 @@ func TestMeshRefusesAMalformedMessage(t *testing.T) {
 func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)
-	emulator := startFakeEmulator(t, emulatorConnected)
-	pair.dialer.LinkEmulator = emulator.address
+	relay := startFakeProxy(t)
+	pair.dialer.LinkEmulator = relay.url
 	pair.deliverPoll(t, 1)
 
 	// Connections opened before or during the partition stay silent forever.
-	emulator.generation.Add(1)
-	emulator.isPartitioned.Store(true)
+	relay.generation.Add(1)
+	relay.isPartitioned.Store(true)
 	for epoch := range ids.Epoch(10 * maxQueuedFrames) {
 		pair.sendPoll(1000 + epoch) // Must not block.
 	}
-	require.WaitUntil(t, testTimeout, "the mesh dials beside a hung dial", func() bool { return emulator.dialCount.Load() >= 3 })
-	emulator.isPartitioned.Store(false)
+	require.WaitUntil(t, testTimeout, "the mesh dials beside a hung dial", func() bool { return relay.dialCount.Load() >= 3 })
+	relay.isPartitioned.Store(false)
 	pair.deliverPoll(t, 2)
 	if count := pair.refusedCount.Load(); count != 0 {
 		t.Errorf("a partition caused %d refusals, which witnesses take as proof of a crash", count)
@@ -141,16 +141,16 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 func TestMeshReplacesAConnectionThatLostItsLastMessage(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)
-	emulator := startFakeEmulator(t, emulatorConnected)
-	pair.dialer.LinkEmulator = emulator.address
+	relay := startFakeProxy(t)
+	pair.dialer.LinkEmulator = relay.url
 	pair.deliverPoll(t, 1)
 	time.Sleep(3*keepaliveInterval + minSilenceTimeout)
-	require.Equal(t, "dials of an idle link", emulator.dialCount.Load(), 1)
+	require.Equal(t, "dials of an idle link", relay.dialCount.Load(), 1)
 
 	pair.deliverPoll(t, 2)
-	emulator.generation.Add(1)
+	relay.generation.Add(1)
 	pair.sendPoll(3)
-	require.WaitUntil(t, testTimeout, "the mesh dials again", func() bool { return emulator.dialCount.Load() > 1 })
+	require.WaitUntil(t, testTimeout, "the mesh dials again", func() bool { return relay.dialCount.Load() > 1 })
 }
 
 func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
@@ -173,86 +173,90 @@ func TestMeshDoesNotPileHandshakesOnASlowPeer(t *testing.T) {
 func TestOnlyTheTargetsRefusalIsECONNREFUSED(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(pki.RoleNode, "main-2")
-	dialThrough := func(emulator string) error {
-		dialer.LinkEmulator = emulator
+	dialThrough := func(proxy string) error {
+		dialer.LinkEmulator = proxy
 		_, err := server.connect(t, dialer, wire.ServiceControl)
 		return err
 	}
-	require.NoError(t, dialThrough(startFakeEmulator(t, emulatorDirect).address))
-	if err := dialThrough(startFakeEmulator(t, emulatorRefused).address); !errors.Is(err, syscall.ECONNREFUSED) {
-		t.Errorf("error is %v, expected ECONNREFUSED", err)
+	relay := startFakeProxy(t)
+	require.NoError(t, dialThrough(relay.url))
+	require.Equal(t, "dials of the proxy", relay.dialCount.Load(), 1)
+	relay.listener.Close()
+	if err := dialThrough(relay.url); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("error is %v without a proxy, expected one that is not ECONNREFUSED", err)
 	}
-	stopped := startFakeEmulator(t, emulatorConnected)
-	stopped.listener.Close()
-	if err := dialThrough(stopped.address); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
-		t.Errorf("error is %v without an emulator, expected one that is not ECONNREFUSED", err)
+	server.stop()
+	if err := dialThrough(""); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("error is %v, expected ECONNREFUSED", err)
 	}
 }
 
 func TestCancellationEndsAHungDial(t *testing.T) {
-	server, emulator := startTestServer(t), startFakeEmulator(t, emulatorConnected)
-	emulator.isPartitioned.Store(true)
-	for _, proxy := range []string{"", emulator.address} {
+	server, relay := startTestServer(t), startFakeProxy(t)
+	relay.isPartitioned.Store(true)
+	for _, proxy := range []string{"", relay.url} {
 		dialer := server.newDialer(pki.RoleWriter, "app")
 		dialer.LinkEmulator = proxy
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		if _, err := dialer.Dial(ctx, wire.Endpoint{Address: emulator.address}, wire.ServiceClient); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := dialer.Dial(ctx, wire.Endpoint{Address: relay.address}, wire.ServiceClient); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("error is %v, expected the context's", err)
 		}
 		cancel()
 	}
 }
 
-// fakeEmulator speaks the link emulator's protocol, with a fixed reply.
-type fakeEmulator struct {
+// fakeProxy is a SOCKS5 proxy to loopback ports.
+type fakeProxy struct {
 	listener      net.Listener
-	address       string
+	address, url  string
 	isPartitioned atomic.Bool
 	// generation silences the existing connections when it changes.
 	generation, dialCount atomic.Int64
 	goroutines            sync.WaitGroup
 }
 
-func startFakeEmulator(t *testing.T, reply byte) *fakeEmulator {
+func startFakeProxy(t *testing.T) *fakeProxy {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	emulator := &fakeEmulator{listener: listener, address: listener.Addr().String()}
+	relay := &fakeProxy{listener: listener, address: listener.Addr().String(), url: "socks5://" + listener.Addr().String()}
 	context.AfterFunc(t.Context(), func() { listener.Close() })
-	t.Cleanup(emulator.goroutines.Wait)
-	emulator.goroutines.Go(func() {
+	t.Cleanup(relay.goroutines.Wait)
+	relay.goroutines.Go(func() {
 		for {
 			source, err := listener.Accept()
 			if err != nil {
 				return
 			}
 			context.AfterFunc(t.Context(), func() { source.Close() })
-			emulator.dialCount.Add(1)
-			if !emulator.isPartitioned.Load() {
-				emulator.goroutines.Go(func() { emulator.relayConnection(t.Context(), source, reply) })
+			relay.dialCount.Add(1)
+			if !relay.isPartitioned.Load() {
+				relay.goroutines.Go(func() { relay.relayConnection(t.Context(), source) })
 			}
 		}
 	})
-	return emulator
+	return relay
 }
 
-func (e *fakeEmulator) relayConnection(ctx context.Context, source net.Conn, reply byte) {
-	address, _ := bufio.NewReader(source).ReadString('\n')
-	if _, err := source.Write([]byte{reply}); err != nil || reply != emulatorConnected {
-		return
-	}
-	target, err := net.Dial("tcp", strings.TrimSpace(address))
+func (p *fakeProxy) relayConnection(ctx context.Context, source net.Conn) {
+	// The greeting offers one method, and the request names an IPv4 address (RFC 1928).
+	var request [10]byte
+	_, _ = io.ReadFull(source, request[:3])
+	_, _ = source.Write([]byte{5, 0})
+	_, _ = io.ReadFull(source, request[:])
+	_, _ = source.Write([]byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0})
+	target, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(binary.BigEndian.Uint16(request[8:]))})
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { target.Close() })
-	generation := e.generation.Load()
+	generation := p.generation.Load()
 	forward := func(to io.Writer, from io.Reader) {
 		buffer := make([]byte, 4096)
-		for count, err := from.Read(buffer); err == nil && generation == e.generation.Load(); count, err = from.Read(buffer) {
+		for count, err := from.Read(buffer); err == nil && generation == p.generation.Load(); count, err = from.Read(buffer) {
 			_, _ = to.Write(buffer[:count])
 		}
 	}
-	e.goroutines.Go(func() { forward(target, source) })
+	p.goroutines.Go(func() { forward(target, source) })
 	forward(source, target)
 }
