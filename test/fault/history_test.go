@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
@@ -73,5 +75,25 @@ func TestNewPrimaryChargesEachStandbyWithItsOwnHold(t *testing.T) {
 	c.AwaitHealthy()
 	if history := c.MustRun("", "history"); strings.Contains(history, "resync") {
 		t.Fatalf("east-2 lost its hold:\n%s", history)
+	}
+}
+
+func TestStandbyOnASlowLinkKeepsItsLogUntilTheLinkRecovers(t *testing.T) {
+	t.Parallel()
+	description := newTwoSiteTopology()
+	description.Policy.MaxHoldBytes, description.Policy.WANCompression = 4*historyBytes, false
+	c := startLoadedCluster(t, description)
+	c.Must(c.SetLink(linkemulator.Link{A: "main", B: "east-2", Shape: linkemulator.Shape{BytesPerSecond: recordRate * recordBytes / 4}}))
+	status := c.AwaitFullStatus("the link of east-2 has failed a test", func(status *admin.Status) bool {
+		member := status.FindMember("east-2")
+		return strings.Contains(member.RejoinObstacle, "too slow") && member.Reachable
+	})
+	if member := status.FindMember("east-2"); !member.Readable || *member.RetainedBytes < historyBytes || *member.LagSeconds < 2 {
+		t.Fatalf("expected east-2 to serve its log with its lag, actual %+v", member)
+	}
+	c.ResetLinks()
+	c.AwaitHealthy()
+	if history := c.MustRun("", "history"); strings.Count(history, "started to join again") != 1 {
+		t.Fatalf("expected one resync:\n%s", history)
 	}
 }

@@ -96,8 +96,12 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 		if last != nil {
 			last = s.getNewestTimeline().findSegmentEnd(last) // A window keeps whole segments.
 		}
-		if member := next.FindMemberByName(change.Name); last == nil || s.isInWindow(last, next.Policy.History, survey.moment, next.TrimOffset) ||
-			member.History != nil && s.isInWindow(last, *member.History, survey.moment, next.GetTrimOffset(member)) {
+		keeps := func(window topology.HistoryWindow, trimOffset ids.Offset) bool {
+			// A node may underestimate an age, and then keeps the log although the true clock would not.
+			return window.Age > 0 && s.now-last.sealedAt < window.Age+s.measureAgeError(previous.FindMemberByName(change.Name)) || s.isInWindow(last, window, survey.moment, trimOffset)
+		}
+		if member := next.FindMemberByName(change.Name); last == nil || keeps(next.Policy.History, next.TrimOffset) ||
+			member.History != nil && keeps(*member.History, next.GetTrimOffset(member)) {
 			return
 		}
 	default:
@@ -108,6 +112,12 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 	} else if last != nil {
 		s.count("last copy was given up on request")
 	}
+}
+
+// measureAgeError bounds by how much a member may underestimate the age of its log.
+// It need not count the time before its process started.
+func (s *simulation) measureAgeError(member *topology.Member) time.Duration {
+	return s.hostsByAddress[member.Address].process.startedAt + time.Second + s.now/10
 }
 
 // findSegmentEnd returns the last saved batch of the segment that holds b.

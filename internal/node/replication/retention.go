@@ -76,12 +76,14 @@ func (n *Node) findOffsetBefore(position ids.Position) ids.Offset {
 // describeCopy returns the saved log that this member keeps for its windows. A
 // window in bytes is measured from the primary's end, however far behind this node is.
 func (n *Node) describeCopy(now time.Time) topology.Copy {
-	configuration, first, end := n.GetConfiguration(), n.log.GetState().First, max(n.saved.Position, n.follower.primarySaved.Position)
+	configuration, state := n.GetConfiguration(), n.log.GetState()
+	first, end := state.First, max(n.saved.Position, n.follower.primarySaved.Position)
 	start := n.findWindowStart(now, end).Offset
 	return topology.Copy{
 		Member:      n.member.ID,
 		Epoch:       configuration.Epoch,
 		OffsetRange: topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
+		StoredEnd:   state.End.Offset,
 		IsComplete:  start >= first.Offset,
 		IsCurrent:   slices.Contains(configuration.CommitSet, n.getProcess()),
 		PolicyFirst: max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),

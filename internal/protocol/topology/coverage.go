@@ -39,6 +39,8 @@ type Copy struct {
 	// Epoch is the configuration whose windows the member applied.
 	Epoch ids.Epoch `json:"epoch"`
 	OffsetRange
+	// StoredEnd is the end of its log. A node that has restarted may not know how much of that is saved.
+	StoredEnd ids.Offset `json:"stored_end_offset,omitempty"`
 	// IsComplete is true if the windows cover no record before First.
 	IsComplete bool `json:"complete,omitempty"`
 	// IsCurrent is true for a process of the commit set, which has every saved record from End on too.
@@ -71,7 +73,7 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies []OffsetRange, evidence []Copy) {
 	var remaining OffsetRange
 	if own := findCopy(copies, subject.ID); own != nil {
-		remaining, evidence = own.OffsetRange, []Copy{*own}
+		remaining, evidence = OffsetRange{own.First, max(own.End, own.StoredEnd)}, []Copy{*own}
 	} else if !c.keepsWindow(nil, subject.History) {
 		remaining = OffsetRange{End: UnboundedOffset}
 	}

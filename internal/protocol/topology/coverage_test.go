@@ -37,6 +37,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		lost   string
 	}{
 		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
+		{"resync of a node that knows no saved offset", resync, []Copy{primary, {Member: 5, Epoch: 1, StoredEnd: 50}}, "offsets 0 to 49"},
 		{"resync", resync, []Copy{primary, subject}, "offsets 100 to 899"},
 		{"default window", setWindow("default"), []Copy{subject}, "offsets 100 to 899"},
 		{"shorter window", setWindow("1d"), []Copy{primary, subject}, "offsets 100 to 899"},

@@ -66,7 +66,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes       = 1 + 9*8
-	ackFixedBytes        = 1 + 18*8
+	ackFixedBytes        = 1 + 19*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -140,7 +140,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), encodeFlag(a.Copy.IsComplete))
+		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), uint64(a.Copy.StoredEnd), encodeFlag(a.Copy.IsComplete))
 }
 
 func parseAck(body []byte) (*Ack, error) {
@@ -161,6 +161,7 @@ func parseAck(body []byte) (*Ack, error) {
 			Member:      ids.MemberID(fields.ReadUint64()),
 			Epoch:       ids.Epoch(fields.ReadUint64()),
 			OffsetRange: topology.OffsetRange{First: ids.Offset(fields.ReadUint64()), End: ids.Offset(fields.ReadUint64())},
+			StoredEnd:   ids.Offset(fields.ReadUint64()),
 			IsComplete:  fields.ReadUint64() != 0,
 		},
 	}, err
