@@ -39,6 +39,8 @@ type fakeCluster struct {
 	term           ids.Term
 	latencySeconds float64
 	err            error
+	// adjust, if set, changes each status.
+	adjust func(*admin.Status)
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
@@ -59,8 +61,8 @@ func (c *fakeCluster) GetStatus(context.Context) (*admin.Status, error) {
 	for range 100 {
 		c.histogram.Observe(c.latencySeconds)
 	}
-	return &admin.Status{
-		Cluster: "cluster" + markup, Time: time.Unix(c.tickCount, 0), Epoch: 2, Term: c.term, Primary: "main-1", Reason: "reason" + markup,
+	status := &admin.Status{
+		Cluster: "cluster" + markup, Time: time.Unix(c.tickCount, 0), Epoch: 2, Term: c.term, Primary: "main-1", WitnessMajority: true, Reason: "reason" + markup,
 		SavedOffset: new(ids.Offset(100 * c.tickCount)),
 		Members: []admin.MemberStatus{
 			{Name: "main-1", Site: "main", Role: topology.RolePrimary, Reachable: true, Address: c.primary.Listener.Addr().String()},
@@ -68,7 +70,11 @@ func (c *fakeCluster) GetStatus(context.Context) (*admin.Status, error) {
 		},
 		Witnesses: []admin.WitnessStatus{{Name: "witness" + markup, Site: "main"}},
 		Findings:  []admin.Finding{{Severity: admin.SeverityWarning, Message: "finding" + markup, Command: "command" + markup}},
-	}, c.err
+	}
+	if c.adjust != nil {
+		c.adjust(status)
+	}
+	return status, c.err
 }
 
 func (c *fakeCluster) GetHistory(context.Context) ([]topology.HistoryEntry, error) {
@@ -111,6 +117,16 @@ func TestSamples(t *testing.T) {
 	}
 }
 
+func TestNoMeanSpansAGap(t *testing.T) {
+	poller, start := &sampler{cluster: newFakeCluster(t)}, time.Now()
+	require.NoError(t, poller.takeSample(t.Context(), start.Add(-time.Hour)))
+	require.Equal(t, "validity of an old sample", poller.getSnapshot(0).ValidMilli, 0)
+	require.NoError(t, poller.takeSample(t.Context(), start))
+	if actual := poller.getSnapshot(0).Samples[1]; actual.RecordsPerSecond != nil || actual.LatencySeconds != nil {
+		t.Errorf("the sample after an hour's gap is %+v, expected unknown rate and latency", actual)
+	}
+}
+
 func TestTokenWorksOnce(t *testing.T) {
 	links := startDashboard(t)
 	base, token, _ := strings.Cut(<-links, "/#token=")
@@ -145,21 +161,25 @@ func TestTokenWorksOnce(t *testing.T) {
 	sendRequest(http.MethodPost, "/api/session", "", nextToken, http.StatusOK)
 }
 
-// renderPage returns the DOM and the browser's log after a few polls. Only
-// 127.0.0.1 resolves, so the browser can reach nothing else.
-func renderPage(t *testing.T, chromium, link string) (page, log string) {
+// listChromiumArguments lets only 127.0.0.1 resolve, so the browser can reach nothing else.
+func listChromiumArguments(t *testing.T) []string {
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run", "--user-data-dir=" + t.TempDir(), "--enable-logging=stderr",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=2500", "--dump-dom",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start its sandbox as root.
 	}
+	return arguments
+}
+
+// renderPage returns the DOM and the browser's log after a few polls.
+func renderPage(t *testing.T, chromium, link string) (page, log string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	defer cancel()
 	var stderr strings.Builder
-	command := exec.CommandContext(ctx, chromium, append(arguments, link)...)
+	command := exec.CommandContext(ctx, chromium, append(listChromiumArguments(t), "--virtual-time-budget=2500", "--dump-dom", link)...)
 	command.Stderr = &stderr
 	stdout, err := command.Output()
 	if err != nil {

@@ -2,6 +2,8 @@ package dashboard
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -10,12 +12,16 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
 	sampleInterval = time.Second
-	// fetchTimeout bounds the requests that follow the status in one sample.
-	fetchTimeout      = time.Second
+	// fetchTimeout bounds the scrape that follows the status in one sample.
+	fetchTimeout = time.Second
+	// maxAge is how long a sample counts as current. One takes up to two seconds
+	// if a process is frozen.
+	maxAge            = 5 * time.Second
 	maxSamples        = 600
 	maxHistoryEntries = 100
 )
@@ -41,9 +47,13 @@ type sample struct {
 
 // snapshot is everything that the page shows.
 type snapshot struct {
-	// Status is the last one collected. Error says why it is out of date.
-	Status  *admin.Status           `json:"status"`
-	Error   string                  `json:"error,omitempty"`
+	// Status is the last one collected. It is current for ValidMilli longer, and
+	// Error says why it is not, if that is known.
+	Status     *admin.Status `json:"status"`
+	ValidMilli int64         `json:"valid_ms"`
+	Error      string        `json:"error,omitempty"`
+	// Colors numbers every name that was a member, so that all pages color it alike.
+	Colors  map[string]int          `json:"colors"`
 	History []topology.HistoryEntry `json:"history"`
 	Samples []sample                `json:"samples"`
 }
@@ -53,15 +63,25 @@ type snapshot struct {
 type sampler struct {
 	cluster Cluster
 	latency latencyTracker
-	// sampledAt is the time of the newest sample.
-	sampledAt time.Time
 
 	mutex sync.Mutex
-	// current is replaced, never modified, and only by takeSample.
-	current snapshot
+	// current and sampledAt, the time of its newest sample, are replaced only by
+	// takeSample. history is replaced only by refreshHistory.
+	current   snapshot
+	sampledAt time.Time
+	history   []topology.HistoryEntry
 }
 
+// runUntilDone fetches the history beside the samples, because without a witness
+// majority that takes longer than a sample may.
 func (s *sampler) runUntilDone(ctx context.Context) {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	fetching.Go(func() {
+		for s.refreshHistory(ctx); wait.Sleep(ctx, sampleInterval/4) == nil; {
+			s.refreshHistory(ctx)
+		}
+	})
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -77,39 +97,76 @@ func (s *sampler) runUntilDone(ctx context.Context) {
 // takeSample dates a sample by its start, which is about when the primary
 // answers. A status is complete only after a frozen process has timed out.
 func (s *sampler) takeSample(ctx context.Context, now time.Time) error {
-	next := s.current
+	next, sampledAt := s.current, s.sampledAt
 	status, err := s.cluster.GetStatus(ctx)
+	if err == nil && !hasAnyReply(status) {
+		err = errors.New("no process of the cluster answers this machine")
+	}
 	if err != nil {
 		next.Error = err.Error()
 	} else {
 		point := newSample(now, status)
-		point.RecordsPerSecond = computeRate(next.Status, status, now.Sub(s.sampledAt))
-		s.sampledAt = now
+		// A mean over a gap would be shown as the current value.
+		if age := measureAge(sampledAt, now); age <= maxAge {
+			point.RecordsPerSecond = computeRate(next.Status, status, now.Sub(sampledAt))
+		} else {
+			s.latency = latencyTracker{}
+		}
+		sampledAt = now
 		point.LatencySeconds = s.latency.measureQuantiles(ctx, s.cluster.GetHTTPClient(), status)
 		next = snapshot{
 			Status:  status,
-			History: s.refreshHistory(ctx, next.History, status.Epoch),
+			Colors:  assignColors(next.Colors, status),
 			Samples: slices.Concat(getSuffix(next.Samples, maxSamples-1), []sample{point}),
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.current = next
+	s.current, s.sampledAt = next, sampledAt
 	return err
 }
 
-// refreshHistory keeps the known entries while no witness answers.
-func (s *sampler) refreshHistory(ctx context.Context, known []topology.HistoryEntry, epoch ids.Epoch) []topology.HistoryEntry {
-	if len(known) > 0 && known[len(known)-1].Epoch >= epoch {
-		return known
+// hasAnyReply is false for a status that only repeats the last known configuration.
+func hasAnyReply(status *admin.Status) bool {
+	return slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool { return member.Reachable }) ||
+		slices.ContainsFunc(status.Witnesses, func(witness admin.WitnessStatus) bool { return witness.Reachable })
+}
+
+// measureAge uses the wall clock too, since the monotonic one stops while the machine is suspended.
+func measureAge(then, now time.Time) time.Duration {
+	return max(now.Sub(then), now.Round(0).Sub(then))
+}
+
+func assignColors(known map[string]int, status *admin.Status) map[string]int {
+	colors := map[string]int{}
+	maps.Copy(colors, known)
+	for _, member := range status.Members {
+		if _, found := colors[member.Name]; !found {
+			colors[member.Name] = len(colors)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	return colors
+}
+
+// refreshHistory keeps the known entries while no witness answers.
+func (s *sampler) refreshHistory(ctx context.Context) {
+	s.mutex.Lock()
+	epoch := s.current.Status.Epoch
+	s.mutex.Unlock()
+	if len(s.history) > 0 && s.history[len(s.history)-1].Epoch >= epoch {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	entries, err := s.cluster.GetHistory(ctx)
-	if err != nil {
-		return known
+	if err != nil || len(entries) == 0 || entries[len(entries)-1].Epoch < epoch {
+		wait.Sleep(ctx, sampleInterval)
 	}
-	return slices.Clone(getSuffix(entries, maxHistoryEntries))
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.history = slices.Clone(getSuffix(entries, maxHistoryEntries))
+	}
 }
 
 // getSnapshot returns the current snapshot with the samples after a time.
@@ -117,6 +174,10 @@ func (s *sampler) getSnapshot(afterUnixMilli int64) snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	result := s.current
+	result.History = s.history
+	if result.Error == "" {
+		result.ValidMilli = max(0, maxAge-measureAge(s.sampledAt, time.Now())).Milliseconds()
+	}
 	for len(result.Samples) > 0 && result.Samples[0].UnixMilli <= afterUnixMilli {
 		result.Samples = result.Samples[1:]
 	}

@@ -35,14 +35,31 @@ export function findElement(selector) {
   return /** @type {HTMLElement} */ (document.querySelector(selector));
 }
 
+/** @type {(node: Node) => string} */
+const getKey = (node) => (node instanceof HTMLElement ? `${node.tagName} ${node.className} ${node.title} ${node.dataset.key}` : node.nodeName);
+
 /**
- * Replaces the children only if they differ, so that a selection survives a poll.
- * @param {string} selector
- * @param {Element[]} children
+ * Makes the children of parent equal to the given ones. A node that has a counterpart, by
+ * tag, class, title and data-key, stays in the page, so that a selection in it survives a poll.
+ * @param {Node} parent
+ * @param {Node[]} children
  * @returns {void}
  */
-export function updateChildren(selector, children) {
-  const parent = findElement(selector);
-  const isCurrent = parent.children.length === children.length && children.every((child, index) => child.isEqualNode(parent.children[index]));
-  if (!isCurrent) parent.replaceChildren(...children);
+function patchChildren(parent, children) {
+  const remaining = [...parent.childNodes];
+  for (const child of children) {
+    const index = remaining.findIndex((old) => getKey(old) === getKey(child));
+    if (index < 0) {
+      parent.insertBefore(child, remaining[0] ?? null);
+      continue;
+    }
+    for (const skipped of remaining.splice(0, index)) skipped.remove();
+    const kept = /** @type {Node} */ (remaining.shift());
+    if (kept.nodeValue !== child.nodeValue) kept.nodeValue = child.nodeValue;
+    patchChildren(kept, [...child.childNodes]);
+  }
+  for (const old of remaining) old.remove();
 }
+
+/** @type {(selector: string, children: Node[]) => void} */
+export const updateChildren = (selector, children) => patchChildren(findElement(selector), children);

@@ -14,6 +14,9 @@ export const formatCount = (count) => (count == null ? UNKNOWN : Math.round(coun
 /** @type {(time: number|string) => string} */
 export const formatClock = (time) => new Date(time).toLocaleTimeString("en-GB");
 
+/** @type {(time: number|string) => string} */
+export const formatClockWithZone = (time) => new Date(time).toLocaleTimeString("en-GB", { timeZoneName: "short" });
+
 /**
  * @param {OptionalNumber} bytes
  * @returns {string}
@@ -39,11 +42,12 @@ export function formatSeconds(seconds) {
 }
 
 /**
- * Returns the time of day, with the date unless it is today's.
+ * Returns the time of day and its zone, with the date unless it is today's.
  * @param {string} time
  * @returns {string}
  */
 export function formatTimestamp(time) {
   const date = new Date(time);
-  return date.toDateString() === new Date().toDateString() ? formatClock(time) : date.toLocaleString("sv-SE");
+  const day = date.toDateString() === new Date().toDateString() ? "" : `${date.toLocaleDateString("sv-SE")} `;
+  return day + formatClockWithZone(time);
 }

@@ -2,14 +2,15 @@
 // Opens a session, polls for snapshots and draws them.
 
 import { findElement, updateChildren } from "./dom.js";
-import { formatBytes, formatClock, formatSeconds } from "./format.js";
-import { renderEpoch, renderFinding, renderSites, renderSummary } from "./panels.js";
+import { formatBytes, formatSeconds, formatTimestamp } from "./format.js";
+import { renderEpoch, renderFinding, renderSites, renderSummary, renderUnknownSummary } from "./panels.js";
 import { drawPlot, roundBytesStep, roundSecondsStep } from "./plot.js";
 
 /**
  * @typedef {{time: number, epoch: number, term: number, records_per_second?: number, latency_seconds: Record<string, number>|null,
  *   lag_seconds: Record<string, number>, held_bytes: Record<string, number>}} Sample
- * @typedef {{status: import("./panels.js").Status, error?: string, history: import("./panels.js").HistoryEntry[]|null, samples: Sample[]}} Snapshot
+ * @typedef {{status: import("./panels.js").Status, valid_ms: number, error?: string, colors: Record<string, number>,
+ *   history: import("./panels.js").HistoryEntry[]|null, samples: Sample[]}} Snapshot
  */
 
 const POLL_INTERVAL_MS = 1000;
@@ -19,13 +20,13 @@ const COLOR_COUNT = 10;
 
 class UnauthorizedError extends Error {}
 
-/** @type {Map<string, number>} */
-const colorIndexes = new Map();
+/** @type {{snapshot?: Snapshot, samples: Sample[], requestedAt: number, problem: string}} */
+const state = { samples: [], requestedAt: 0, problem: "" };
 
 /** @type {(name: string) => string} */
 function getColorClass(name) {
-  if (!colorIndexes.has(name)) colorIndexes.set(name, colorIndexes.size % COLOR_COUNT);
-  return `color-${colorIndexes.get(name)}`;
+  const index = state.snapshot?.colors[name] ?? 0;
+  return `color-${index % COLOR_COUNT}${Math.floor(index / COLOR_COUNT) % 2 ? " dashed" : ""}`;
 }
 
 /** @type {import("./plot.js").Plot[]} */
@@ -58,41 +59,59 @@ async function openSession() {
 
 /** @type {(message: string) => void} */
 function showProblem(message) {
-  findElement("#problem").textContent = message;
+  updateChildren("#problem", [document.createTextNode(message)]);
   findElement("#problem").hidden = !message;
-  findElement("main").classList.toggle("stale", Boolean(message));
 }
 
-/** @type {(snapshot: Snapshot, samples: Sample[]) => void} */
-function drawPage({ status, error, history: entries }, samples) {
+/** Without current data, only the plots and the epochs stay, which carry their times. */
+function drawPage() {
+  const { snapshot, samples, problem } = state;
+  // Date.now(), unlike performance.now(), advances while the machine is suspended.
+  const isCurrent = !problem && state.requestedAt <= Date.now() && Date.now() < state.requestedAt + (snapshot?.valid_ms ?? 0);
+  if (!snapshot) return showProblem(problem);
+  const { status, history: entries } = snapshot;
+  const cause = problem || (snapshot.error ? `Cause: ${snapshot.error}.` : "No newer status has arrived.");
+  showProblem(isCurrent ? "" : `The cluster's state is unknown since ${formatTimestamp(status.time)}. ${cause}`);
   findElement("main").hidden = false;
-  showProblem(error ? `The figures below are out of date: ${error}` : "");
-  findElement("#cluster").textContent = status.cluster;
-  findElement("#updated").textContent = `updated ${formatClock(status.time)}`;
-  updateChildren("#summary", renderSummary(status, samples[samples.length - 1]));
-  updateChildren("#findings", (status.findings ?? []).map(renderFinding));
-  updateChildren("#sites", renderSites(status, getColorClass));
+  findElement("main").classList.toggle("stale", !isCurrent);
+  updateChildren("#cluster", [document.createTextNode(status.cluster)]);
+  findElement("#updated").textContent = `updated ${formatTimestamp(status.time)}`;
+  updateChildren("#summary", isCurrent ? renderSummary(status, samples[samples.length - 1]) : renderUnknownSummary());
+  updateChildren("#findings", isCurrent ? (status.findings ?? []).map(renderFinding) : []);
+  updateChildren("#sites", isCurrent ? renderSites(status, getColorClass) : []);
   updateChildren("#epochs", (entries ?? []).map(renderEpoch).reverse());
-  for (const plot of plots) drawPlot(plot, samples);
+  const isHistoryCurrent = isCurrent && status.witness_majority && (entries?.at(-1)?.epoch ?? 0) >= status.epoch;
+  findElement("#epochs-note").textContent = isHistoryCurrent ? "newest first"
+    : entries?.length ? "later epochs may be missing" : "no witness has sent the history";
+  for (const plot of plots) drawPlot(plot, samples, isCurrent);
+}
+
+/** @returns {Promise<void>} */
+async function fetchSnapshot() {
+  const requestedAt = Date.now();
+  try {
+    /** @type {Snapshot} */
+    const snapshot = await callServer("GET", `/api/snapshot?after=${state.samples.at(-1)?.time ?? 0}`, await openSession());
+    Object.assign(state, { snapshot, requestedAt, problem: "", samples: [...state.samples, ...snapshot.samples].slice(-MAX_SAMPLES) });
+  } catch (error) {
+    state.problem = error instanceof UnauthorizedError
+      ? "This link was already used. Open the newest link that “epochlog dashboard” printed."
+      : "“epochlog dashboard” does not answer. If it has ended, run it again and open the link that it prints.";
+  }
 }
 
 /** @returns {Promise<void>} */
 async function pollSnapshots() {
-  /** @type {Sample[]} */
-  let samples = [];
-  for (;;) {
-    try {
-      /** @type {Snapshot} */
-      const snapshot = await callServer("GET", `/api/snapshot?after=${samples.at(-1)?.time ?? 0}`, await openSession());
-      samples = [...samples, ...snapshot.samples].slice(-MAX_SAMPLES);
-      drawPage(snapshot, samples);
-    } catch (error) {
-      showProblem(error instanceof UnauthorizedError
-        ? "This link was already used. Open the newest link that “epochlog dashboard” printed."
-        : `No data from “epochlog dashboard”: ${error}`);
-    }
+  for (let expiry; ;) {
+    await fetchSnapshot();
+    drawPage();
+    // The next request may hang for longer than this snapshot is valid.
+    clearTimeout(expiry);
+    expiry = setTimeout(drawPage, state.requestedAt + (state.snapshot?.valid_ms ?? 0) - Date.now() + 1);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
+// A browser delays the timers of a hidden tab.
+document.addEventListener("visibilitychange", drawPage);
 pollSnapshots();

@@ -11,7 +11,7 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  * @typedef {Process & {role: string, retiring: boolean, connected: boolean, lag_seconds: OptionalNumber, held_bytes: OptionalNumber,
  *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, catch_up_seconds: OptionalNumber}} Member
  * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
- * @typedef {{severity: string, message: string, command?: string}} Finding
+ * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
  * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
  *   saved_offset: OptionalNumber, write_bytes_per_second: OptionalNumber, witness_majority: boolean,
  *   members: Member[], witnesses: Witness[], findings: Finding[]|null}} Status
@@ -24,18 +24,38 @@ function createTile(label, value, detail, severity = "") {
     createElement("span", "muted", label), createElement("strong", "", value), createElement("span", "muted", detail));
 }
 
+/**
+ * Reports whether no later epoch can have moved the roles: a witness majority answered, or the primary confirmed its term.
+ * @type {(status: Status) => boolean}
+ */
+const isConfirmed = (status) => status.witness_majority || status.saved_offset != null;
+
+/**
+ * A primary that does not answer this machine may well accept the writes of others.
+ * @type {(status: Status) => HTMLElement}
+ */
+function renderWrites(status) {
+  if (status.writable) return createTile("Writes", "Accepted", `primary ${status.primary}`, "ok");
+  const hasAnswered = status.members.every((member) => member.name !== status.primary || member.reachable);
+  if (!isConfirmed(status)) return createTile("Writes", "Unknown", "neither a primary nor a witness majority confirms the epoch", "critical");
+  return createTile("Writes", hasAnswered ? "Not accepted" : "Unknown", status.reason, "critical");
+}
+
+/** @type {() => HTMLElement[]} */
+export const renderUnknownSummary = () => [createTile("Writes", "Unknown", "no current data", "critical")];
+
 /** @type {(status: Status, sample: Sample) => HTMLElement[]} */
 export function renderSummary(status, sample) {
   const voters = status.witnesses.filter((witness) => !witness.learner);
   const votingCount = voters.filter((witness) => witness.voting).length;
   const witnessSeverity = votingCount < voters.length ? "warning" : "";
   return [
-    status.writable ? createTile("Writes", "Accepted", `primary ${status.primary}`, "ok") : createTile("Writes", "Not accepted", status.reason, "critical"),
+    renderWrites(status),
     createTile("Records per second", formatCount(sample.records_per_second),
       status.write_bytes_per_second == null ? UNKNOWN : `${formatBytes(status.write_bytes_per_second)}/s`),
     createTile("Commit latency, p99", formatSeconds(sample.latency_seconds?.p99), `p50 ${formatSeconds(sample.latency_seconds?.p50)}`),
     createTile("Saved offset", formatCount(status.saved_offset), status.saved_offset == null ? "not confirmed" : "confirmed by the primary"),
-    createTile("Epoch", String(status.epoch), `term ${status.term}`),
+    createTile("Epoch", `${status.witness_majority ? "" : "≥ "}${status.epoch}`, isConfirmed(status) ? `term ${status.term}` : "term not confirmed"),
     createTile("Witnesses voting", `${votingCount} of ${voters.length}`,
       status.witness_majority ? "majority present" : "no majority", status.witness_majority ? witnessSeverity : "critical"),
   ];
@@ -44,7 +64,9 @@ export function renderSummary(status, sample) {
 /** @type {(finding: Finding) => HTMLElement} */
 export function renderFinding(finding) {
   const command = finding.command ? [createElement("code", "", finding.command)] : [];
-  return createElement("p", `finding ${finding.severity}`, createElement("span", "", finding.message), ...command);
+  const element = createElement("p", `finding ${finding.severity}`, createElement("span", "", finding.message), ...command);
+  element.dataset.key = finding.command ?? finding.code; // A selected command never turns into another.
+  return element;
 }
 
 /** @type {(status: Status, getColorClass: (name: string) => string) => HTMLElement[]} */
@@ -55,7 +77,7 @@ export function renderSites(status, getColorClass) {
     const witnesses = status.witnesses.filter((witness) => witness.site === site);
     const reachableCount = [...members, ...witnesses].filter((process) => process.reachable).length;
     const header = createElement("tr", "", ...["Node", "Role", "Lag", "Held", "Free"].map((title) => createElement("th", "", title)));
-    const rows = members.flatMap((member) => renderMember(member, getColorClass(member.name)));
+    const rows = members.flatMap((member) => renderMember(member, getColorClass(member.name), isConfirmed(status)));
     return createElement("article", "card site",
       createElement("div", "heading", createElement("h2", "", site),
         createElement("span", "muted", `${reachableCount} of ${members.length + witnesses.length} reachable`)),
@@ -64,12 +86,12 @@ export function renderSites(status, getColorClass) {
   });
 }
 
-/** @type {(member: Member, colorClass: string) => HTMLElement[]} */
-function renderMember(member, colorClass) {
+/** @type {(member: Member, colorClass: string, isRoleConfirmed: boolean) => HTMLElement[]} */
+function renderMember(member, colorClass, isRoleConfirmed) {
   const isPrimary = member.role === "primary";
   const cells = [
     [createElement("i", `swatch ${colorClass}`), member.name],
-    [createElement("span", `role ${member.role}`, member.role.replace("_", " "))],
+    [createElement("span", `role ${isRoleConfirmed ? member.role : ""}`, (isRoleConfirmed ? "" : "was ") + member.role.replace("_", " "))],
     [isPrimary ? "" : formatSeconds(member.lag_seconds)],
     [isPrimary ? "" : formatBytes(member.held_bytes)],
     [formatBytes(member.free_bytes)],
@@ -109,9 +131,11 @@ const keepNamesWhole = (text) => text.split(/(\w+-\w+,?)/).map((part, index) => 
 /** @type {(entry: HistoryEntry) => HTMLElement} */
 export function renderEpoch({ epoch, term, summary, change }) {
   const origin = [change.time ? formatTimestamp(change.time) : "", change.actor ?? ""].filter(Boolean).join(" · ");
-  return createElement("li", epoch === term ? "new-term" : "",
+  const element = createElement("li", epoch === term ? "new-term" : "",
     createElement("span", "number", String(epoch)),
     createElement("span", "muted", origin),
     createElement("span", "", ...keepNamesWhole(summary)),
     ...(change.reason ? [createElement("q", "muted", change.reason)] : []));
+  element.dataset.key = String(epoch);
+  return element;
 }

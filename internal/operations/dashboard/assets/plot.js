@@ -2,7 +2,7 @@
 // Line plots of the samples, in SVG.
 
 import { createElement, createShape, findElement } from "./dom.js";
-import { formatClock } from "./format.js";
+import { formatClock, formatClockWithZone } from "./format.js";
 
 /**
  * @typedef {import("./main.js").Sample} Sample
@@ -17,7 +17,7 @@ import { formatClock } from "./format.js";
 
 const MIN_SPAN_MS = 60_000;
 const GRID_STEP_COUNT = 4;
-const MAX_LEGEND_ENTRIES = 9;
+const MIN_MIDDLE_LABEL_WIDTH = 280;
 /** Samples further apart than this are not joined by a line. */
 const MAX_GAP_MS = 5000;
 
@@ -40,12 +40,13 @@ export function roundSecondsStep(minimum) {
 export const roundBytesStep = (minimum) => 2 ** Math.ceil(Math.log2(Math.max(minimum, 1024)));
 
 /**
- * Draws the plot. Its legend shows the sample under the pointer, or else the newest.
+ * Draws the plot. Its legend shows the sample under the pointer, or else the newest while that is current.
  * @param {Plot} plot
  * @param {Sample[]} samples At least one.
+ * @param {boolean} isCurrent
  * @returns {void}
  */
-export function drawPlot(plot, samples) {
+export function drawPlot(plot, samples, isCurrent) {
   const container = findElement(`${plot.selector} .plot`);
   const values = samples.map((sample) => getValueMap(plot, sample));
   const names = [...new Set(values.flatMap((entry) => [...entry.keys()]))].sort();
@@ -68,7 +69,7 @@ export function drawPlot(plot, samples) {
     const index = found < 0 ? samples.length - 1 : found;
     cursor.setAttribute("transform", `translate(${scaleTime(frame, samples[index].time)})`);
     cursor.setAttribute("visibility", pointerX ? "visible" : "hidden");
-    drawLegend(plot, values[index]);
+    drawLegend(plot, pointerX || isCurrent ? values[index] : new Map());
   };
   container.onpointermove = (event) => {
     container.dataset.pointerX = String(event.clientX - container.getBoundingClientRect().left);
@@ -92,7 +93,9 @@ function drawAxes(plot, frame) {
   }
   ["start", "middle", "end"].forEach((anchor, index) => {
     const time = frame.start + ((frame.end - frame.start) * index) / 2;
-    shapes.push(createShape("text", { x: scaleTime(frame, time), y: frame.bottom + 17, "text-anchor": anchor }, formatClock(time)));
+    if (anchor === "middle" && frame.right - frame.left < MIN_MIDDLE_LABEL_WIDTH) return;
+    const label = anchor === "end" ? formatClockWithZone(time) : formatClock(time);
+    shapes.push(createShape("text", { x: scaleTime(frame, time), y: frame.bottom + 17, "text-anchor": anchor }, label));
   });
   return shapes;
 }
@@ -128,8 +131,7 @@ function drawLine(frame, samples, values, colorClass) {
 
 /** @type {(plot: Plot, values: Map<string, number>) => void} */
 function drawLegend(plot, values) {
-  const highest = [...values].sort((left, right) => right[1] - left[1]).slice(0, MAX_LEGEND_ENTRIES);
-  const entries = highest.map(([name]) => name).sort().map((name) => createElement("span", "",
+  const entries = [...values.keys()].sort().map((name) => createElement("span", "",
     createElement("i", `swatch ${plot.getColorClass(name)}`), createElement("span", "name", name), createElement("b", "", plot.formatValue(values.get(name)))));
   findElement(`${plot.selector} .legend`).replaceChildren(...(entries.length ? entries : [createElement("span", "", "no data")]));
 }
