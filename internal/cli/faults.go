@@ -27,6 +27,8 @@ type harnessFlags struct {
 	directory         string
 	topology          string
 	historyBytes      units.Bytes
+	sharedWriters     int
+	maxRecordBytes    units.Bytes
 }
 
 func newFaultsCommand() *cobra.Command {
@@ -48,6 +50,13 @@ func (f *harnessFlags) addLoadFlags(command *cobra.Command, rate, connections in
 	}
 }
 
+func (f *harnessFlags) addMixFlags(command *cobra.Command) {
+	f.maxRecordBytes = 16 << 20
+	command.Flags().Lookup("rate").Usage = "records per second from --connections"
+	command.Flags().IntVar(&f.sharedWriters, "shared-writers", 2000, "number of further goroutines that share two clients")
+	command.Flags().Var(&f.maxRecordBytes, "max-record-bytes", "largest size in the mix of records (0: all have 1 KiB)")
+}
+
 func (f *harnessFlags) addClusterFlags(command *cobra.Command) {
 	f.historyBytes = 256 << 20
 	command.Flags().StringVar(&f.topology, "topology", "birchmoor", "birchmoor, small or a topology `file`")
@@ -55,7 +64,10 @@ func (f *harnessFlags) addClusterFlags(command *cobra.Command) {
 }
 
 func (f *harnessFlags) getSessionOptions(contextPath string) faults.Options {
-	return faults.Options{ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections, RecordBytes: experiment.RecordBytes}
+	return faults.Options{
+		ContextPath: contextPath, Directory: f.directory, Rate: f.rate, Connections: f.connections,
+		RecordBytes: experiment.RecordBytes, MaxRecordBytes: int(f.maxRecordBytes), SharedWriters: f.sharedWriters,
+	}
 }
 
 func (f *harnessFlags) runWithCluster(ctx context.Context, directLocal bool, use func(*devcluster.Cluster) error) error {
@@ -74,11 +86,14 @@ func newFaultsRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Inject seeded faults into a temporary cluster, and check every promise",
-		Long: "Start a temporary cluster under a mixed load, then kill, pause, partition, wipe and roll back its processes\n" +
-			"and change its membership. Every call and result is checked. The exit status is 1 on a violation.",
+		Long: "Start a temporary cluster under a mixed load, then kill, pause, partition, slow, wipe and roll back its processes\n" +
+			"and change its membership and retention. Every call and result is checked. The exit status is 1 on a violation.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {
 				schedule.Seed = uint64(rand.Uint32())
+			}
+			if err := schedule.Validate(); err != nil {
+				return withExitStatus(exitUsage, err)
 			}
 			schedule.Log = newProgressLog(command)
 			schedule.Log("seed %d", schedule.Seed)
@@ -95,9 +110,11 @@ func newFaultsRunCommand() *cobra.Command {
 		},
 	}
 	flags.addLoadFlags(command, 2000, 100)
+	flags.addMixFlags(command)
 	flags.addClusterFlags(command)
+	command.Flags().StringSliceVar(&schedule.Episodes, "episodes", faults.FullCycle, "cycle of episodes")
 	command.Flags().Uint64Var(&schedule.Seed, "seed", 0, "seed of the fault schedule (default random)")
-	command.Flags().Var((*units.Duration)(&schedule.Duration), "duration", "how long to start new faults")
+	command.Flags().Var((*units.Duration)(&schedule.Duration), "duration", "how long to start new faults (0: one cycle)")
 	command.Flags().Var((*units.Duration)(&maxPause), "max-pause", "longest wait to accept during an async change")
 	return command
 }
@@ -128,6 +145,7 @@ func newFaultsObserveCommand() *cobra.Command {
 		},
 	}
 	flags.addLoadFlags(command, 2000, 100)
+	flags.addMixFlags(command)
 	command.Flags().Var((*units.Duration)(&duration), "duration", "how long to offer load")
 	return command
 }

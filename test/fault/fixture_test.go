@@ -66,11 +66,16 @@ type loadedCluster struct {
 
 func startLoadedCluster(t *testing.T, description *config.Topology) *loadedCluster {
 	t.Helper()
+	return startClusterWithLoad(t, description, faults.Options{})
+}
+
+// startClusterWithLoad adds the ordinary load to options.
+func startClusterWithLoad(t *testing.T, description *config.Topology, options faults.Options) *loadedCluster {
+	t.Helper()
 	c := &loadedCluster{Cluster: clustertest.Start(t, description), t: t}
 	var err error
-	c.session, err = faults.StartSession(c.NewContext(), faults.Options{
-		ContextPath: c.GetContextPath(), Rate: recordRate, Connections: 16, RecordBytes: recordBytes, MaxPause: maxPause,
-	})
+	options.ContextPath, options.Rate, options.Connections, options.RecordBytes, options.MaxPause = c.GetContextPath(), recordRate, 16, recordBytes, maxPause
+	c.session, err = faults.StartSession(c.NewContext(), options)
 	c.Must(err)
 	c.inject = faults.NewInjector(c.session, c.Cluster.Cluster)
 	t.Cleanup(func() { c.checkPromises() })

@@ -33,6 +33,17 @@ type episode struct {
 	changes                         sync.WaitGroup
 }
 
+// overlapSlowdownsAndFaults starts the faults on slow disks or links, and under other retention settings.
+func (e *episode) overlapSlowdownsAndFaults(ctx context.Context) error {
+	defer e.changes.Wait()
+	for range 1 + e.random.IntN(maxStepCount) {
+		if err := pickElement(e.random, []func(context.Context) error{e.limitProcesses, e.dropPackets, e.varyRetention})(ctx); err != nil {
+			return err
+		}
+	}
+	return e.overlapFaults(ctx)
+}
+
 func (e *episode) overlapFaults(ctx context.Context) error {
 	defer e.changes.Wait()
 	steps := []func(context.Context) error{
@@ -187,12 +198,17 @@ func (e *episode) submitChange(ctx context.Context) error {
 			{Kind: topology.KindRequestSwitchover, Name: pickElement(e.random, e.configuration.Members).Name},
 			{Kind: topology.KindRemoveStandby, Name: name},
 			{Kind: topology.KindResyncStandby, Name: pickElement(e.random, e.configuration.Members).Name},
-			{Kind: topology.KindSetPolicy, Key: "max_record_bytes", Value: strconv.Itoa(8<<20 + e.random.IntN(8<<20))},
+			{Kind: topology.KindSetPolicy, Key: "max_record_bytes", Value: strconv.Itoa(minRecordLimit + e.random.IntN(maxRecordBytes-minRecordLimit))},
 		})
 	} else if !e.claimDiskLoss(name) {
 		return nil
 	}
-	e.Log("  submit %s %s%s", change.Kind, change.Name, change.Key)
+	e.submitInBackground(ctx, change)
+	return nil
+}
+
+func (e *episode) submitInBackground(ctx context.Context, change topology.Change) {
+	e.Log("  submit %s %s%s %s", change.Kind, change.Name, change.Key, change.Value)
 	e.changes.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
@@ -200,5 +216,4 @@ func (e *episode) submitChange(ctx context.Context) error {
 			e.Log("  %s: %v", change.Kind, err)
 		}
 	})
-	return nil
 }

@@ -24,7 +24,7 @@ func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
 		return call.GetFloor(), err
 	}
 	s.checker.RecordSavedOffset(call, bounds.SavedOffset)
-	status, err := devcluster.WaitForStatus(waiting, s.admin, findExcessRetention)
+	status, err := devcluster.WaitForStatus(waiting, s.admin, s.findExcessRetention)
 	s.checker.RecordCheck(history.PromiseNoHoldAfterRemoval, err)
 	if status == nil || s.options.ExternalWriter {
 		return call.GetFloor(), err
@@ -43,10 +43,10 @@ func (s *Session) checkFinalState(ctx context.Context) (ids.Offset, error) {
 
 // findExcessRetention finds a node that keeps log which neither the history
 // window nor any member needs.
-func findExcessRetention(status *admin.Status) error {
+func (s *Session) findExcessRetention(status *admin.Status) error {
 	policy := status.Configuration.Policy
 	// A segment ends with the batch that fills it, so it can be somewhat larger.
-	limit := policy.History.Bytes + 2*policy.SegmentBytes + policy.MaxRecordBytes/4
+	limit := policy.History.Bytes + 2*policy.SegmentBytes + policy.MaxRecordBytes/4 + int64(s.options.MaxRecordBytes)
 	for _, member := range status.Members {
 		switch {
 		case member.RetainedBytes == nil:

@@ -109,6 +109,13 @@ func (i *Injector) DegradeLink(link linkemulator.Link) error {
 	return i.cluster.SetLink(link)
 }
 
+// Limit slows the disks or interfaces of processes until RestoreAll. The checker
+// is not told, since no limit justifies a failover or a resync.
+func (i *Injector) Limit(limits devcluster.Limits, names ...string) error {
+	i.session.isFaultActive.Store(true)
+	return i.cluster.SetLimits(limits, names...)
+}
+
 func (i *Injector) recordNetworkFault(affects func(source, target linkemulator.Host) bool) {
 	i.session.isFaultActive.Store(true)
 	processes := i.cluster.ListProcesses()
@@ -138,6 +145,7 @@ func endFaults(ends []func()) {
 // RestoreAll ends every fault.
 func (i *Injector) RestoreAll() error {
 	i.Heal()
+	i.cluster.ResetLimits()
 	return i.Restore(slices.Collect(maps.Keys(i.processFaults))...)
 }
 

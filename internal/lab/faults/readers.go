@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,7 +26,9 @@ const (
 
 // readCursor is the state that a reader keeps between streams.
 type readCursor struct {
-	next ids.Offset
+	// client defaults to the session's.
+	client *client.Client
+	next   ids.Offset
 	// isReleased makes the next stream start at the node's first offset.
 	isReleased  bool
 	recordCount int
@@ -51,12 +54,16 @@ func (s *Session) repeatOnRandomNodes(ctx context.Context, timeout time.Duration
 	})
 }
 
-func (s *Session) querySavedOffsetRepeatedly(ctx context.Context) {
+func (s *Session) querySavedOffsetRepeatedly(ctx context.Context, through *client.Client) {
 	for wait.Sleep(ctx, queryInterval) == nil {
-		call := s.checker.BeginCall()
-		if bounds, err := s.client.GetBounds(ctx); err == nil {
-			s.checker.RecordSavedOffset(call, bounds.SavedOffset)
-		}
+		s.querySavedOffset(ctx, through)
+	}
+}
+
+func (s *Session) querySavedOffset(ctx context.Context, through *client.Client) {
+	call := s.checker.BeginCall()
+	if bounds, err := through.GetBounds(ctx); err == nil {
+		s.checker.RecordSavedOffset(call, bounds.SavedOffset)
 	}
 }
 
@@ -83,7 +90,7 @@ func (s *Session) readRecords(ctx context.Context, cursor *readCursor, options c
 	if !cursor.isReleased {
 		options.From = new(cursor.next)
 	}
-	reader := s.client.NewReader(options)
+	reader := cmp.Or(cursor.client, s.client).NewReader(options)
 	defer reader.Close()
 	for {
 		record, err := reader.Next(ctx)
@@ -128,9 +135,11 @@ func (s *Session) readOldRange(ctx context.Context, node string) {
 
 // readToEnd checks that a read which names no node has every record that was
 // saved before it began.
-func (s *Session) readToEnd(ctx context.Context, _ string) {
+func (s *Session) readToEnd(ctx context.Context, _ string) { s.readToEndWith(ctx, s.client) }
+
+func (s *Session) readToEndWith(ctx context.Context, through *client.Client) {
 	call := s.checker.BeginCall()
-	cursor := readCursor{next: max(call.GetFloor(), s.startOffset+oldRangeLength) - oldRangeLength}
+	cursor := readCursor{client: through, next: max(call.GetFloor(), s.startOffset+oldRangeLength) - oldRangeLength}
 	if errors.Is(s.readRecords(ctx, &cursor, client.ReadOptions{}), io.EOF) {
 		s.checker.RecordFreshRead(call, "the primary", 0, cursor.next)
 	}

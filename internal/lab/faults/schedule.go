@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,10 +21,44 @@ import (
 type Schedule struct {
 	// Seed fixes the choices. The processes' timing still differs between runs.
 	Seed uint64
-	// Duration is the time after which no further episode starts.
+	// Episodes is the cycle of kinds, from ListEpisodeKinds. The default, which
+	// needs no writer in the session, is one async change and four of faults.
+	Episodes []string
+	// Duration is the time after which no further episode starts. Zero means one cycle.
 	Duration time.Duration
 	// Log receives a line for each step.
 	Log func(format string, values ...any)
+}
+
+// FullCycle has every kind of episode.
+var FullCycle = []string{
+	"async-change", "faults", "overload", "slow-faults", "hold-limit", "faults", "slow-async", "slow-faults",
+	"last-copy", "faults", "slow-member", "slow-faults", "flapping", "faults",
+}
+
+var episodeKinds = map[string]func(*episode, context.Context) error{
+	"async-change": (*episode).replaceAsyncStandby,
+	"faults":       (*episode).overlapFaults,
+	"slow-faults":  (*episode).overlapSlowdownsAndFaults,
+	"overload":     (*episode).overloadClient,
+	"hold-limit":   (*episode).testHoldAcrossSwitchover,
+	"last-copy":    (*episode).testLastCopy,
+	"slow-async":   (*episode).slowAsyncStandbys,
+	"slow-member":  (*episode).slowCommitSetMember,
+	"flapping":     (*episode).flapSyncStandby,
+}
+
+// ListEpisodeKinds returns the names that Schedule.Episodes may hold.
+func ListEpisodeKinds() []string { return slices.Sorted(maps.Keys(episodeKinds)) }
+
+// Validate returns an error that names the first unknown kind of episode.
+func (s Schedule) Validate() error {
+	for _, kind := range s.Episodes {
+		if episodeKinds[kind] == nil {
+			return fmt.Errorf("unknown episode %q; expected one of %s", kind, strings.Join(ListEpisodeKinds(), ", "))
+		}
+	}
+	return nil
 }
 
 // scheduler is the state of RunSchedule.
@@ -31,15 +66,22 @@ type scheduler struct {
 	*Injector
 	Schedule
 	// imageOwners holds the processes that have a saved image, oldest first.
-	imageOwners []string
+	imageOwners   []string
+	initialPolicy topology.Policy
 }
 
 // RunSchedule runs episodes until the schedule's time is over, ctx ends or a
 // promise is violated. It leaves no fault in effect.
 func (i *Injector) RunSchedule(ctx context.Context, schedule Schedule) {
-	s := &scheduler{Injector: i, Schedule: schedule}
+	if len(schedule.Episodes) == 0 {
+		schedule.Episodes = []string{"async-change", "faults", "faults", "faults", "faults"}
+	}
+	s := &scheduler{Injector: i, Schedule: schedule, initialPolicy: i.session.admin.LearnConfiguration(nil).Policy}
 	deadline := time.Now().Add(schedule.Duration)
-	for number := uint64(1); time.Now().Before(deadline) && ctx.Err() == nil && i.session.checker.IsPassing(); number++ {
+	isDue := func(number uint64) bool {
+		return time.Now().Before(deadline) || schedule.Duration == 0 && number <= uint64(len(schedule.Episodes))
+	}
+	for number := uint64(1); isDue(number) && ctx.Err() == nil && i.session.checker.IsPassing(); number++ {
 		err := errors.Join(s.runEpisode(ctx, number), i.RestoreAll())
 		if crashes := i.cluster.ListCrashes(); err == nil && len(crashes) > 0 {
 			err = errors.New(strings.Join(crashes, "; "))
@@ -57,21 +99,23 @@ func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
-	s.Log("episode %d: epoch %d, commit set %s, saved offset %d",
-		number, status.Epoch, strings.Join(status.Configuration.ListCommitSetNames(), " "), s.session.checker.GetFloor())
+	kind := s.Episodes[(number-1)%uint64(len(s.Episodes))]
+	s.Log("episode %d (%s): epoch %d, commit set %s, saved offset %d",
+		number, kind, status.Epoch, strings.Join(status.Configuration.ListCommitSetNames(), " "), s.session.checker.GetFloor())
 	// A source for each episode keeps one different draw from changing the rest.
 	e := &episode{scheduler: s, random: rand.New(rand.NewPCG(s.Seed, number)), configuration: status.Configuration}
-	if number%5 == 1 {
-		err = e.replaceAsyncStandby(ctx)
-	} else {
-		err = e.overlapFaults(ctx)
+	for _, step := range []func(context.Context) error{
+		func(ctx context.Context) error { return episodeKinds[kind](e, ctx) },
+		s.restoreRetention, s.restoreMembership, s.waitForProgress, s.session.waitForSharedClients,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	if err := s.restoreMembership(ctx); err != nil {
-		return err
-	}
+	return nil
+}
+
+func (s *scheduler) waitForProgress(ctx context.Context) error {
 	return s.session.WaitForProgress(ctx, s.session.options.Connections)
 }
 
@@ -101,20 +145,12 @@ func (s *scheduler) restoreMembership(ctx context.Context) error {
 // replaceAsyncStandby removes a standby, restarts it as a non-member and adds it
 // again, with no other fault, so that any pause is due to the changes.
 func (e *episode) replaceAsyncStandby(ctx context.Context) error {
-	if err := e.waitUntilStable(ctx); err != nil {
+	defer e.session.suspendLargeRecords()()
+	names, err := e.listAsyncStandbys(ctx)
+	if err != nil || len(names) == 0 {
 		return err
 	}
-	configuration, err := e.cluster.GetAdmin().GetConfiguration(ctx)
-	if err != nil {
-		return err
-	}
-	candidates := slices.DeleteFunc(slices.Clone(configuration.Members), func(member topology.Member) bool {
-		return configuration.IsInCommitSet(member.ID)
-	})
-	if len(candidates) == 0 {
-		return nil
-	}
-	name := pickElement(e.random, candidates).Name
+	name := pickElement(e.random, names)
 	e.Log("  remove %s, restart it, and add it again", name)
 	if err := e.ApplyAsyncChange(ctx, topology.Change{Kind: topology.KindRemoveStandby, Name: name}); err != nil {
 		return err
@@ -124,6 +160,23 @@ func (e *episode) replaceAsyncStandby(ctx context.Context) error {
 	}
 	wait.Sleep(ctx, 2*time.Second)
 	return e.ApplyAsyncChange(ctx, e.cluster.FindProcess(name).NewAddChange())
+}
+
+// listAsyncStandbys waits until the cluster is stable.
+func (e *episode) listAsyncStandbys(ctx context.Context) (names []string, err error) {
+	if err := e.waitUntilStable(ctx); err != nil {
+		return nil, err
+	}
+	configuration, err := e.cluster.GetAdmin().GetConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range configuration.Members {
+		if !configuration.IsInCommitSet(member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	return names, nil
 }
 
 func pickElement[T any](random *rand.Rand, elements []T) T {

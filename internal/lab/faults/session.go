@@ -27,6 +27,9 @@ const (
 	recoveryTimeout = 2 * time.Minute
 	// PromisedMaxPause is the longest wait that an async change may cause.
 	PromisedMaxPause = 200 * time.Millisecond
+
+	maxSharedWriters = 100_000
+	maxRecordBytes   = 16 << 20
 )
 
 // Options describes a Session.
@@ -36,6 +39,12 @@ type Options struct {
 	Directory string
 	// Rate is in records per second, over all Connections.
 	Rate, Connections, RecordBytes int
+	// MaxRecordBytes, if positive, replaces RecordBytes by a mix of sizes from 0
+	// up to it. Those over 32 KiB come from one more writer, and need SharedWriters.
+	MaxRecordBytes int
+	// SharedWriters is the number of further goroutines that share two clients with
+	// small buffers, to append, pipeline, query the bounds and read.
+	SharedWriters int
 	// MaxPause defaults to PromisedMaxPause.
 	MaxPause time.Duration
 	// ExternalFaults must be set unless every fault goes through an Injector.
@@ -53,6 +62,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("rate (%d) and connections (%d) must be positive", o.Rate, o.Connections)
 	case o.RecordBytes < history.MinRecordBytes || o.RecordBytes > 1<<20:
 		return fmt.Errorf("record size is %d, expected %d bytes to 1 MiB", o.RecordBytes, history.MinRecordBytes)
+	case o.SharedWriters < 0 || o.SharedWriters > maxSharedWriters:
+		return fmt.Errorf("the number of shared writers is %d, expected 0 to %d", o.SharedWriters, maxSharedWriters)
+	case o.MaxRecordBytes < 0 || o.MaxRecordBytes > maxRecordBytes:
+		return fmt.Errorf("the maximum record size is %d, expected 0 to %d bytes", o.MaxRecordBytes, maxRecordBytes)
 	}
 	return nil
 }
@@ -70,6 +83,11 @@ type Session struct {
 	// produce refused and unknown outcomes.
 	isFaultActive atomic.Bool
 
+	sharedClients     []*client.Client
+	cancelSharedCalls context.CancelFunc
+	// largeRecordMutex is held for each append of a large record.
+	largeRecordMutex sync.Mutex
+
 	httpAppendCount, httpRetryCount, httpRecordCount atomic.Uint64
 
 	stopWriters, stopReaders context.CancelFunc
@@ -82,12 +100,13 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
+	options.MaxPause = cmp.Or(options.MaxPause, PromisedMaxPause)
 	s := &Session{options: options}
 	configuration, err := s.connect(ctx)
 	if err == nil {
 		s.checker, err = history.NewChecker(history.Options{
 			Directory: options.Directory, StartOffset: s.startOffset,
-			MaxPause: cmp.Or(options.MaxPause, PromisedMaxPause), ExternalFaults: options.ExternalFaults, ExternalWriter: options.ExternalWriter,
+			MaxPause: options.MaxPause, ExternalFaults: options.ExternalFaults, ExternalWriter: options.ExternalWriter,
 		})
 	}
 	if err != nil {
@@ -100,10 +119,13 @@ func StartSession(ctx context.Context, options Options) (*Session, error) {
 	reading, stopReaders := context.WithCancel(context.WithoutCancel(ctx))
 	s.stopWriters, s.stopReaders = stopWriters, stopReaders
 	s.readers.Go(func() { s.observer.sampleRepeatedly(reading) })
-	s.readers.Go(func() { s.querySavedOffsetRepeatedly(reading) })
+	s.readers.Go(func() { s.querySavedOffsetRepeatedly(reading, s.client) })
 	if !options.ExternalWriter {
 		s.startReaders(reading)
 		s.startWriters(writing, s.connectWriters(ctx))
+		if options.SharedWriters > 0 {
+			s.startSharedWriters(writing)
+		}
 	}
 	return s, nil
 }
@@ -126,12 +148,25 @@ func (s *Session) connect(ctx context.Context) (*topology.Configuration, error) 
 	if err != nil {
 		return nil, err
 	}
+	for s.options.SharedWriters > 0 && len(s.sharedClients) < sharedClientCount {
+		shared, err := s.newSharedClient()
+		if err != nil {
+			return nil, err
+		}
+		s.sharedClients = append(s.sharedClients, shared)
+	}
 	bounds, err := s.client.GetBounds(ctx)
 	s.startOffset = bounds.SavedOffset
 	return status.Configuration, err
 }
 
 func (s *Session) closeClients() {
+	if s.cancelSharedCalls != nil {
+		s.cancelSharedCalls()
+	}
+	for _, shared := range s.sharedClients {
+		shared.Close()
+	}
 	if s.client != nil {
 		s.client.Close()
 	}

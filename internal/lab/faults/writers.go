@@ -78,12 +78,12 @@ func (s *Session) listConnections() []connection {
 
 func (s *Session) newConnection(recordCount int, step func(*writer, context.Context)) connection {
 	w := &writer{session: s, client: s.client.Clone(), records: s.newRecords()}
-	return connection{w.client.Connect, w.client.Close, func(ctx context.Context) { step(w, ctx) }, recordCount}
+	return connection{w.client.Connect, w.client.Close, func(ctx context.Context) { step(w, ctx); s.varyRecords(w.records) }, recordCount}
 }
 
 func (s *Session) newHTTPConnection(recordCount int, step func(*httpWriter, context.Context)) connection {
 	w := s.newHTTPWriter()
-	return connection{w.connect, w.close, func(ctx context.Context) { step(w, ctx) }, recordCount}
+	return connection{w.connect, w.close, func(ctx context.Context) { step(w, ctx); s.varyRecords(w.records) }, recordCount}
 }
 
 // connectWriters opens every connection before the load starts, so that no
@@ -122,13 +122,24 @@ func (s *Session) startWriters(ctx context.Context, connections []connection) {
 
 func (s *Session) newRecords() (records [][]byte) {
 	for range atomicSize {
-		data := make([]byte, s.options.RecordBytes)
-		for index := range data {
-			data[index] = byte(rand.Uint32())
+		byteCount := s.options.RecordBytes
+		if s.options.MaxRecordBytes > 0 {
+			byteCount = pickSize(0, min(maxSmallBytes, s.options.MaxRecordBytes))
 		}
-		records = append(records, data)
+		records = append(records, newRecord(byteCount))
 	}
 	return records
+}
+
+// varyRecords replaces records if the load mixes sizes.
+func (s *Session) varyRecords(records [][]byte) {
+	if s.options.MaxRecordBytes > 0 {
+		copy(records, s.newRecords())
+	}
+}
+
+func isTooLarge(err error) bool {
+	return errors.Is(err, client.ErrTooLarge) && errors.Is(err, client.ErrRefused)
 }
 
 // extendContext returns a context that ends some time after ctx does.
