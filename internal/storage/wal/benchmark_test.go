@@ -196,6 +196,34 @@ func BenchmarkCommit(b *testing.B) {
 	})
 }
 
+// BenchmarkDoublewrite times flushes that end inside a block, in turn with ones
+// that are padded to its end and so never use the doublewrite file.
+func BenchmarkDoublewrite(b *testing.B) {
+	for _, flushBytes := range []int{200, 1 << 10, 20_000, 200_000, 2_000_000} {
+		b.Run(fmt.Sprint(flushBytes), func(b *testing.B) {
+			logs, sizes := newCommitSet(b, 1)[:2], [...]int{flushBytes, int(roundUp(int64(flushBytes), blockSize))}
+			var latencies [2][]time.Duration
+			for b.Loop() {
+				for index, log := range logs {
+					log.appendRecords(sizes[index])
+					if state := log.GetState(); index == 1 && (state.End.Position-state.LastCheckpoint.Position)%blockSize != 0 {
+						log.appendRecords(2*blockSize - int(state.End.Position-state.LastCheckpoint.Position)%blockSize)
+					}
+					start := time.Now()
+					log.flush()
+					latencies[index] = append(latencies[index], time.Since(start))
+				}
+			}
+			for index, name := range []string{"doublewrite", "padded"} {
+				slices.Sort(latencies[index])
+				for _, percent := range []int{50, 75, 99} {
+					b.ReportMetric(float64(latencies[index][(b.N-1)*percent/100].Microseconds()), fmt.Sprintf("%s-p%d-µs", name, percent))
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkBulk compares three logs with direct writes to three plain files.
 func BenchmarkBulk(b *testing.B) {
 	const flushBytes = 4 << 20
