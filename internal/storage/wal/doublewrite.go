@@ -77,6 +77,7 @@ func readPatch(fileSystem vfs.FS, directory string) (patch, error) {
 
 // doublewrite is the open doublewrite file. flushMutex guards it.
 type doublewrite struct {
+	path string
 	// file is nil while the volume has had no space to create it.
 	file   vfs.File
 	buffer []byte
@@ -86,7 +87,8 @@ type doublewrite struct {
 
 // recoverDoublewrite makes the stored patch pending if its segment differs from it.
 func (l *Log) recoverDoublewrite() (err error) {
-	if err := l.syncAndDropCache(filepath.Join(l.directory, doublewriteName)); err != nil {
+	l.doublewrite.path = filepath.Join(l.directory, doublewriteName)
+	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
 		return err
 	}
 	stored, err := readPatch(l.fs, l.directory)
@@ -111,7 +113,7 @@ func (l *Log) openDoublewrite() error {
 	if l.doublewrite.file != nil {
 		return nil
 	}
-	file, err := l.fs.Open(filepath.Join(l.directory, doublewriteName), vfs.ReadWrite|vfs.Create|vfs.Direct)
+	file, err := l.fs.Open(l.doublewrite.path, vfs.ReadWrite|vfs.Create|vfs.Direct)
 	if err != nil {
 		return markNoSpace(err)
 	}

@@ -90,9 +90,11 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	if err != nil {
 		return err
 	}
-	next := &segmentWriter{segment: target.segment, file: file, end: target.start.Position, hasIndex: trailer != nil}
+	next := &segmentWriter{
+		segment: target.segment, path: l.getPath(target.segment), file: file, end: target.start.Position, hasIndex: trailer != nil,
+	}
 	if err = l.writeDurably(next, target.end.Position, trailer); err == nil {
-		err = markNoSpace(l.fs.Rename(file.path, l.getPath(target.segment)))
+		err = markNoSpace(l.fs.Rename(file.path, next.path))
 	}
 	if err != nil {
 		// The file holds batches at their own positions, so it is no spare.

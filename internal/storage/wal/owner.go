@@ -56,9 +56,9 @@ func (l *Log) checkDirectory() error {
 // checkWrittenFiles fails the log unless a restart would find what a flush has
 // written. The caller holds flushMutex.
 func (l *Log) checkWrittenFiles() error {
-	err := l.writer.file.CheckPath(l.getPath(l.writer.segment))
+	err := l.writer.file.CheckPath(l.writer.path)
 	if err == nil && len(l.pending.data) > 0 && l.doublewrite.file != nil {
-		err = l.doublewrite.file.CheckPath(filepath.Join(l.directory, doublewriteName))
+		err = l.doublewrite.file.CheckPath(l.doublewrite.path)
 	}
 	return l.recordDetachment(err)
 }

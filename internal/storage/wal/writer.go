@@ -117,6 +117,8 @@ func (f *writableFile) Close() error {
 // segmentWriter appends to the last segment on disk. flushMutex guards it.
 type segmentWriter struct {
 	segment
+	// path is kept because formatting it would cost a flush as much as checking it.
+	path string
 	file *writableFile
 	// end is the durable end of the segment.
 	end ids.Position
@@ -132,12 +134,13 @@ type segmentWriter struct {
 
 // resumeWriter makes Flush continue a segment that is durable up to end.
 func (l *Log) resumeWriter(last segment, end, staleEnd ids.Position) error {
-	file, err := l.openWritable(l.getPath(last), vfs.Create)
+	path := l.getPath(last)
+	file, err := l.openWritable(path, vfs.Create)
 	if err != nil {
 		return err
 	}
 	next := &segmentWriter{
-		segment: last, file: file, end: end, attemptedEnd: end, staleEnd: staleEnd,
+		segment: last, path: path, file: file, end: end, attemptedEnd: end, staleEnd: staleEnd,
 		partialBlock: make([]byte, last.getFileOffset(end)%l.blockSize),
 	}
 	if err := l.readFileRange(last, next.partialBlock, next.getTail().offset); err != nil {
