@@ -122,6 +122,8 @@ func suggestSpaceCommand(status *Status) string {
 	largest := slices.MaxFunc(status.Members, func(left, right MemberStatus) int { return cmp.Compare(getHeldBytes(&left), getHeldBytes(&right)) })
 	window := status.Configuration.Policy.History
 	switch {
+	case status.Configuration.LogKind == topology.LogKindPostgres:
+		return "epochlog postgres trim BACKUP_DIRECTORY"
 	case window.UntilTrim:
 		return "epochlog trim OFFSET"
 	case getHeldBytes(&largest) > max(window.Bytes, getRetainedBytes(status.primary)/2):
