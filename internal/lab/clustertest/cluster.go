@@ -56,7 +56,18 @@ func StartWithExecutable(t testing.TB, topology *config.Topology, executable str
 		topology = devcluster.NewSmallTopology()
 	}
 	topology.Policy.SegmentBytes = min(topology.Policy.SegmentBytes, SegmentBytes)
-	opened, err := devcluster.Open(devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
+	return open(t, devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
+}
+
+// Reopen is Start for the cluster that is in directory already.
+func Reopen(t testing.TB, directory string) *Cluster {
+	t.Helper()
+	return open(t, devcluster.Options{Directory: directory, Executable: GetBinary(t)})
+}
+
+func open(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	opened, err := devcluster.Open(options)
 	if err != nil {
 		t.Fatal(err)
 	}

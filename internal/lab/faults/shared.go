@@ -67,7 +67,7 @@ func (s *Session) startSharedWriters(ctx context.Context) {
 	}
 	if s.options.MaxRecordBytes > maxSmallBytes {
 		s.writers.Go(func() {
-			for byteCount := s.options.MaxRecordBytes; ctx.Err() == nil; byteCount = s.pickLargeSize() {
+			for byteCount := s.getRecordLimit(); ctx.Err() == nil; byteCount = s.pickLargeSize() {
 				s.appendLargeRecord(calling, byteCount)
 				wait.Sleep(ctx, time.Duration(byteCount)*time.Second/largeBytesPerSecond)
 			}
@@ -95,12 +95,16 @@ func (s *Session) callSharedClient(ctx context.Context, shared *client.Client) {
 	}
 }
 
+func (s *Session) getRecordLimit() int {
+	return min(s.options.MaxRecordBytes, int(s.admin.LearnConfiguration(nil).Policy.MaxRecordBytes))
+}
+
 func (s *Session) pickLargeSize() int {
-	limit := min(s.options.MaxRecordBytes, int(s.admin.LearnConfiguration(nil).Policy.MaxRecordBytes))
+	limit := s.getRecordLimit()
 	if rand.N(5) == 0 {
 		return limit
 	}
-	return pickSize(maxSmallBytes, limit)
+	return pickSize(min(maxSmallBytes, limit), limit)
 }
 
 // appendLargeRecord also reads the record back, since a small history window may

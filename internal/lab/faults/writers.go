@@ -124,7 +124,7 @@ func (s *Session) newRecords() (records [][]byte) {
 	for range atomicSize {
 		byteCount := s.options.RecordBytes
 		if s.options.MaxRecordBytes > 0 {
-			byteCount = pickSize(0, min(maxSmallBytes, s.options.MaxRecordBytes))
+			byteCount = pickSize(0, min(maxSmallBytes, s.getRecordLimit()))
 		}
 		records = append(records, newRecord(byteCount))
 	}
