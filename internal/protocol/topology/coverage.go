@@ -151,6 +151,9 @@ func (c *Configuration) FindHistoryLoss(change Change) []OffsetRange {
 	if window, _ := parseMemberHistory(change.Value); window != nil && (window.Bytes > own.Span.Bytes || window.Age > own.Span.Age) {
 		return nil
 	}
+	if !own.IsCurrent {
+		return lost // It may measure the policy's window from too early an end.
+	}
 	for index := range lost {
 		lost[index].End = min(lost[index].End, own.PolicyFirst)
 	}

@@ -28,6 +28,8 @@ func makeCopy(member ids.MemberID, first, end ids.Offset, isComplete bool) Copy 
 
 func TestChangesKeepTheLastCopy(t *testing.T) {
 	primary, subject := makeCopy(1, 900, 1000, true), makeCopy(5, 100, 1000, true)
+	synchronous, lagging := subject, subject
+	synchronous.IsCurrent, lagging.End, lagging.PolicyFirst = true, 200, 100
 	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
 	setWindow := func(value string) Change { return Change{Kind: KindSetMember, Key: "history", Value: value} }
 	for _, test := range []struct {
@@ -39,7 +41,9 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
 		{"resync of a node that knows no saved offset", resync, []Copy{primary, {Member: 5, Epoch: 1, StoredEnd: 50}}, "offsets 0 to 49"},
 		{"resync", resync, []Copy{primary, subject}, "offsets 100 to 899"},
-		{"default window", setWindow("default"), []Copy{subject}, "offsets 100 to 899"},
+		{"default window", setWindow("default"), []Copy{primary, subject}, "offsets 100 to 899"},
+		{"default window of the only reachable node", setWindow("default"), []Copy{synchronous}, "offsets 100 to 899"},
+		{"default window of a node that lags", setWindow("default"), []Copy{primary, lagging}, "offsets 100 to 199"},
 		{"shorter window", setWindow("1d"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"window in another unit", setWindow("2GiB"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"shorter window that releases nothing yet", setWindow("20d"), []Copy{primary, subject}, ""},
