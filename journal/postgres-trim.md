@@ -38,3 +38,7 @@ every script passes protects nobody. The proof does.
 `TestPostgresSeededOperator` takes twelve actions in a random order in each round, under load. The seed fixes the actions, not the timing.
 At `c337096ee795`, seeds 1 to 4 all failed within their first four actions. After a short history window (1) or a foreign backup (2, 4), the good backup's
 recovery aborted with "was released". After a stray append (3), no commit returned.
+
+Now seeds 1 to 3 pass four rounds and seeds 4 to 7 six (3, 6 and 7 on PostgreSQL 18), with 14,000 to 25,000 commits each. With `postgres fence` made to do
+nothing, seed 1 lost 62 commits at its promotion. Seed 5 first failed through the test's own `SELECT pg_promote()`: that query holds a snapshot, so the replay
+that it waited for waited for it, until a recovery conflict canceled it after 30 s. The test now runs `pg_ctl promote`, as the docs do.

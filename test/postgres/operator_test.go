@@ -274,7 +274,7 @@ func (r *operatorRun) promoteReplica() {
 	} else {
 		r.expectStatus(0, "", "postgres", "fence", "--dsn", replica.dsn)
 	}
-	replica.execute("SELECT pg_promote()")
+	r.run("pg_ctl", "promote", "--no-wait", "--pgdata", name) // The snapshot of a pg_promote() call would block the remaining replay.
 	r.expectAllCommits(replica.awaitWritable())
 	r.replaceDatabase(replica, name)
 	// The old database may have run until now.
