@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/bench"
-	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/experiment"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 const (
@@ -37,7 +37,7 @@ type suite struct {
 // runSuite returns what it measured even if it ends early.
 func runSuite(ctx context.Context, options *settings, progress io.Writer) (_ *results, err error) {
 	s := &suite{settings: options, progress: progress}
-	isMemoryBacked := devcluster.IsMemoryBacked(s.directory)
+	isMemoryBacked := vfs.IsMemoryBacked(s.directory)
 	if isMemoryBacked && !s.allowsMemoryBacked {
 		return nil, fmt.Errorf("--directory %s is memory-backed, expected a disk", s.directory)
 	}

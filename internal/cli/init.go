@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/provision"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 type initReport struct {
@@ -44,7 +46,12 @@ certificate, and 'standby add' and 'cert' need it.`,
 				return err
 			}
 			report := initReport{Cluster: cluster.Genesis.Cluster, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}}
-			for _, finding := range admin.CheckWitnessPlacement(cluster.Genesis) {
+			findings := slices.Concat(admin.CheckWitnessPlacement(cluster.Genesis), admin.CheckCopyCount(cluster.Genesis))
+			if vfs.IsMemoryBacked(directory) {
+				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
+					"authority and every data directory that stays in it; move it to a disk"})
+			}
+			for _, finding := range findings {
 				report.Warnings = append(report.Warnings, finding.Message)
 				printProgress(command, "warning: %s", finding.Message)
 			}

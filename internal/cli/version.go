@@ -38,7 +38,8 @@ func describeBuild() buildReport {
 	report := buildReport{
 		Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Protocol: wire.ProtocolVersion,
 		Formats: map[string]int{
-			"batch": record.FormatVersion, "segment": wal.FormatVersion, "node_state": replication.IdentityFormatVersion,
+			"batch": record.FormatVersion, "segment": wal.SegmentFormatVersion, "log_directory": wal.FormatVersion,
+			"node_state":    replication.IdentityFormatVersion,
 			"witness_state": witness.FormatVersion, "configuration_file": config.FormatVersion,
 		},
 	}

@@ -7,20 +7,14 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 const startTimeout = 2 * time.Minute
 
-// IsMemoryBacked reports whether a flush in directory reaches no disk.
-func IsMemoryBacked(directory string) bool {
-	var stat unix.Statfs_t
-	return unix.Statfs(directory, &stat) == nil && (stat.Type == unix.TMPFS_MAGIC || stat.Type == unix.RAMFS_MAGIC)
-}
-
 // GetDiskTemporaryDirectory returns $TMPDIR or, if that is memory-backed, /var/tmp.
 func GetDiskTemporaryDirectory() string {
-	if IsMemoryBacked(os.TempDir()) {
+	if vfs.IsMemoryBacked(os.TempDir()) {
 		return "/var/tmp"
 	}
 	return os.TempDir()

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -62,7 +62,7 @@ func MeasureMachine(directory string) (machine Machine, err error) {
 	if err := unix.Statfs(directory, &stat); err != nil {
 		return machine, fmt.Errorf("directory %s: %w", directory, err)
 	}
-	machine = Machine{Cores: runtime.GOMAXPROCS(0), MemoryBacked: devcluster.IsMemoryBacked(directory), FreeBytes: int64(stat.Bavail) * stat.Bsize}
+	machine = Machine{Cores: runtime.GOMAXPROCS(0), MemoryBacked: vfs.IsMemoryBacked(directory), FreeBytes: int64(stat.Bavail) * stat.Frsize}
 	flush, err := measureFlush(directory, 64<<10)
 	if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
 		return machine, err

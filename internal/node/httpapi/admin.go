@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // clusterMember is what data nodes and witnesses have in common.
@@ -23,6 +24,8 @@ type clusterMember interface {
 type clusterAPI struct {
 	self clusterMember
 	name string
+	// isMemoryBacked is read once, so that a status never waits for a disk.
+	isMemoryBacked bool
 	// client reaches the other processes under this one's certificate.
 	client *admin.Client
 	// describeSelf fills in the part of a ProcessStatus that depends on the kind
@@ -33,7 +36,7 @@ type clusterAPI struct {
 func newClusterAPI(self clusterMember, process *config.Process, describeSelf func(context.Context, *admin.ProcessStatus)) *clusterAPI {
 	dialer := &transport.Dialer{Credentials: self.GetCredentials(), Cluster: process.Cluster, LinkEmulator: process.LinkEmulator}
 	client := admin.NewClientWithHTTP(dialer.NewHTTPClient(), process.Cluster, process.Witnesses)
-	return &clusterAPI{self: self, name: process.Name, client: client, describeSelf: describeSelf}
+	return &clusterAPI{self: self, name: process.Name, isMemoryBacked: vfs.IsMemoryBacked(process.DataDirectory), client: client, describeSelf: describeSelf}
 }
 
 func (a *clusterAPI) listRoutes() []route {
@@ -63,7 +66,7 @@ func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.
 	if query.err != nil {
 		return query.err
 	}
-	status := &admin.ProcessStatus{Name: a.name, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
+	status := &admin.ProcessStatus{Name: a.name, MemoryBacked: a.isMemoryBacked, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
 	a.describeSelf(request.Context(), status)
 	// Read last, so that it is no older than the epoch in the rest of the status.
 	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch {

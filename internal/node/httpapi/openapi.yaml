@@ -663,6 +663,7 @@ components:
       properties:
         name: {type: string}
         certificate_expiry: {type: string, format: date-time}
+        memory_backed: {type: boolean, description: The data directory is on a file system such as tmpfs.}
         configuration: {$ref: "#/components/schemas/Configuration"}
         node: {type: object, description: Set by a data node.}
         bounds: {$ref: "#/components/schemas/Bounds"}

@@ -21,6 +21,8 @@ import (
 type ProcessStatus struct {
 	Name              string    `json:"name"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// MemoryBacked is true if the data directory is on a file system such as tmpfs.
+	MemoryBacked bool `json:"memory_backed,omitempty"`
 	// Configuration is the newest one that the process knows. It is omitted if
 	// there is none, or if the caller already knows its epoch.
 	Configuration *topology.Configuration `json:"configuration,omitempty"`

@@ -117,11 +117,10 @@ func (osFS) GetBlockSize(path string) (int64, error) {
 	return max(MinBlockSize, int64(status.Dio_offset_align)), newPathError("statx", path, err)
 }
 
-// IsVolatile reports whether path is on a file system that exists only in memory.
-func IsVolatile(path string) (bool, error) {
+// IsMemoryBacked reports whether path exists, and a flush in it reaches no disk.
+func IsMemoryBacked(path string) bool {
 	var volume unix.Statfs_t
-	err := unix.Statfs(path, &volume)
-	return volume.Type == unix.TMPFS_MAGIC || volume.Type == unix.RAMFS_MAGIC, newPathError("statfs", path, err)
+	return unix.Statfs(path, &volume) == nil && (volume.Type == unix.TMPFS_MAGIC || volume.Type == unix.RAMFS_MAGIC)
 }
 
 type osFile struct {

@@ -41,8 +41,8 @@ func FuzzIndex(f *testing.F) {
 	body, _ := envelope.Parse((&index{points: []ids.Point{{}, {Position: indexInterval, Offset: 5}}}).encode(owner.end), FormatVersion)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if parsed := parseIndex(envelope.Append(nil, segmentFormatVersion, body), owner); parsed != nil {
-			require.Equal(t, "encoded index", parsed.encode(owner.end), envelope.Append(nil, segmentFormatVersion, body))
+		if parsed := parseIndex(envelope.Append(nil, SegmentFormatVersion, body), owner); parsed != nil {
+			require.Equal(t, "encoded index", parsed.encode(owner.end), envelope.Append(nil, SegmentFormatVersion, body))
 		}
 	})
 }

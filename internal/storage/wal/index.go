@@ -43,7 +43,7 @@ func (x *index) encode(end ids.Point) []byte {
 	for _, point := range x.points {
 		body = appendPoint(body, point)
 	}
-	return envelope.Append(nil, segmentFormatVersion, body)
+	return envelope.Append(nil, SegmentFormatVersion, body)
 }
 
 // computeMaxIndexBytes bounds the encoded index of a segment of segmentBytes.
@@ -53,7 +53,7 @@ func computeMaxIndexBytes(segmentBytes int64) int64 {
 
 // parseIndex returns nil unless data starts with an index of the extent.
 func parseIndex(data []byte, owner extent) *index {
-	body, err := envelope.Parse(data, segmentFormatVersion)
+	body, err := envelope.Parse(data, SegmentFormatVersion)
 	input := record.NewDecoder(body)
 	if err != nil || input.ReadPoint() != owner.end {
 		return nil

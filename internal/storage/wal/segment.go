@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// segmentFormatVersion covers the name, the layout and the index of a segment.
-	segmentFormatVersion = 1
+	// SegmentFormatVersion covers the name, the layout and the index of a segment.
+	SegmentFormatVersion = 1
 	segmentSuffix        = ".v1.log"
 	sparePrefix          = "spare-"
 )
@@ -82,7 +82,7 @@ func listFiles(fileSystem vfs.FS, directory string) (segments []segment, spareNu
 			segments = append(segments, parsed)
 		case strings.HasSuffix(name, ".log"):
 			return nil, nil, fmt.Errorf("%s is not named as a segment of format version %d",
-				filepath.Join(directory, name), segmentFormatVersion)
+				filepath.Join(directory, name), SegmentFormatVersion)
 		case isSpare:
 			if number, err := strconv.Atoi(digits); err == nil {
 				spareNumbers = append(spareNumbers, number)

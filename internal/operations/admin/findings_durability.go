@@ -1,0 +1,40 @@
+package admin
+
+import "github.com/epochlog/epochlog/internal/protocol/topology"
+
+// diagnoseDurability reports the settings under which one failure loses saved records.
+func diagnoseDurability(status *Status, replies replySet) []Finding {
+	findings := findingList(CheckCopyCount(status.Configuration))
+
+	checkProcess := func(name, address string, severity Severity) {
+		if process, _ := replies.findProcess(name, address); process != nil && process.MemoryBacked {
+			findings.add(severity, "memory_backed", "",
+				"the data directory of %s is in memory, so a reboot erases it; stop the process and move the directory to a disk", name)
+		}
+	}
+	for _, member := range status.Members {
+		severity := SeverityWarning
+		if member.Role == topology.RolePrimary || member.Role == topology.RoleSync {
+			severity = SeverityCritical
+		}
+		checkProcess(member.Name, member.Address, severity)
+	}
+	for _, witness := range status.Witnesses {
+		checkProcess(witness.Name, witness.Address, SeverityWarning)
+	}
+	return findings
+}
+
+// CheckCopyCount warns if a record is saved once it is on a single disk.
+func CheckCopyCount(configuration *topology.Configuration) []Finding {
+	var findings findingList
+	if configuration.Policy.SyncStandbys == 0 {
+		command := "epochlog policy set sync_standbys 1"
+		if len(configuration.Members) == 1 {
+			command = "epochlog standby add NAME --site SITE --address HOST:PORT"
+		}
+		findings.add(SeverityWarning, "single_copy", command,
+			"sync_standbys is 0, so no failover is possible, and the loss of the primary's disk loses saved records")
+	}
+	return findings
+}
