@@ -74,6 +74,10 @@ That is why the command first checks the replica's `synchronous_standby_names`.
 whole record after an LSN. That test had a fault, found by reading: after a crash inside a large record, PostgreSQL writes new records
 within the length that the aborted one declared, and they counted as its rest. It now checks each page's continuation flag.
 
+A test of two failovers in a row failed with `there is a gap`. The fence had approved a standby that was copied after the log's end,
+so no receiver could continue the log from it, and its commits would have waited forever. The command now streams the first
+missing byte from a replica that is ahead, before it fences.
+
 ## Patroni
 
 Read in Patroni's settings and replication-mode docs and in the source of 3.0.2; not run. `pre_promote` runs after the leader lock is

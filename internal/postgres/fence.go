@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -124,6 +125,7 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 // replica is a hot standby, on a connection that takes both SQL and replication commands.
 type replica struct {
 	server
+	config      *pgconn.Config
 	replayedLSN LSN
 }
 
@@ -138,7 +140,7 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", "epochlog fence"
 	config.ValidateConnect = nil
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	return &replica{server: server{conn: conn}}, err
+	return &replica{server: server{conn: conn}, config: config}, err
 }
 
 // readProgress reads the replay position before the timeline, so that the
@@ -158,7 +160,7 @@ func (r *replica) readProgress(ctx context.Context) error {
 }
 
 // checkPromotable refuses a replica that would, once promoted, return a COMMIT
-// that the log lacks.
+// that the log lacks, or be unable to continue the log.
 func (r *replica) checkPromotable(ctx context.Context, a *archive, receiverName string) error {
 	if err := r.readProgress(ctx); err != nil {
 		return err
@@ -173,8 +175,40 @@ func (r *replica) checkPromotable(ctx context.Context, a *archive, receiverName 
 	if err := current.checkSynchronous(receiverName); err != nil {
 		return fmt.Errorf("after this replica's promotion, %w", err)
 	}
-	_, err = r.hasReplayed(ctx, a)
-	return err
+	if isCurrent, err := r.hasReplayed(ctx, a); !isCurrent {
+		return err
+	}
+	return r.checkWALAfter(ctx, a.last.getEnd().LSN)
+}
+
+// checkWALAfter fails if the replica is ahead of end and cannot send the WAL from
+// there. Only streaming tells that to a role without further privileges.
+func (r *replica) checkWALAfter(ctx context.Context, end LSN) error {
+	if r.replayedLSN <= end {
+		return nil
+	}
+	conn, err := pgconn.ConnectConfig(ctx, r.config)
+	if err != nil {
+		return err
+	}
+	defer conn.Conn().Close()
+	timeline := r.history.listSpans(len(r.history)-1, end, end+1)[0].timeline
+	// pglogrepl cannot stream without a slot.
+	conn.Frontend().SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", end, timeline)})
+	for err = conn.Frontend().Flush(); err == nil; {
+		var received pgproto3.BackendMessage
+		received, err = conn.ReceiveMessage(ctx)
+		switch message := received.(type) {
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.CopyData:
+			if len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("the log ends at %s, and the replica, which is at %s, cannot supply the WAL in between; "+
+		"let the receiver catch up from the primary, or promote another replica: %w", end, r.replayedLSN, err)
 }
 
 // hasReplayed reports whether the replica has replayed every whole record of the

@@ -146,6 +146,32 @@ func TestPostgresFenceStopsARunningPrimary(t *testing.T) {
 	expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), append(transactions.committed, 0)...)
 }
 
+func TestPostgresFenceCoversATimelineThatTheLogHasNotReached(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.execute("CREATE ROLE epochlog LOGIN REPLICATION")
+	second := f.startStandby(primary, "second", "")
+	third := f.startStandby(second, "third", "")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", fmt.Sprintf("host=127.0.0.1 port=%d user=epochlog", second.getPort()))
+	second.execute("SELECT pg_promote()")
+
+	// The second failover starts before any receiver has reached timeline 2.
+	// A standby that was copied since then lacks the start of that timeline.
+	late := f.startStandby(second, "late", "")
+	f.expectStatus(3, "has already been removed", "", "postgres", "fence", "--dsn", late.dsn)
+	third.awaitCondition("count(*) = 1 FROM pg_stat_wal_receiver WHERE received_tli = 2 AND flushed_lsn = pg_last_wal_replay_lsn()")
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", third.dsn)
+	f.startReceiver(second).awaitOutput("timeline 2 is fenced")
+	third.execute("SELECT pg_promote()")
+	f.startReceiver(third)
+	third.execute("INSERT INTO commits VALUES (2)")
+	expectCommits(third, 1, 2)
+}
+
 func TestPostgresFenceFailsUnlessThePromotionIsSafe(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
