@@ -93,6 +93,11 @@ func (s *Session) getWatcherCount(now time.Time, view *View) int {
 // the primary, are answering. It dials one at a time, and passes over a silent
 // one without abandoning it, so that an overloaded node's work is not wasted.
 func (s *Session) extendSearch(now time.Time, view *View, watcherCount int) {
+	// A removed node may still answer at the address that its name used to have.
+	s.closeLinks(func(l *Link) bool {
+		endpoint, isKnown := view.FindEndpoint(l.Endpoint.Name)
+		return isKnown && endpoint != l.Endpoint && l != s.active
+	})
 	// When a new term is known, a watcher at its primary is about to report it.
 	// Any other work now, by thousands of Sessions, would delay that report.
 	if appointee := s.findLink(view.Candidates[0].Name); appointee != nil && appointee != s.active && appointee.term < view.Term {

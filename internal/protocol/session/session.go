@@ -145,7 +145,7 @@ func (s *Session) reconcile(now time.Time) {
 		return
 	}
 	view := s.cluster.GetView()
-	if s.active != nil && s.active.term < view.Term && !view.HasPrimary(s.active.Endpoint.Name) {
+	if s.active != nil && s.active.term < view.Term && s.active.Endpoint != view.Candidates[0] {
 		s.deactivateLink()
 	}
 	if s.Producer.IsAwaitingResume() && s.hasPassed(now, s.resendTime) {
