@@ -98,6 +98,20 @@ func TestIdleClientConnectsAheadOfASwitchover(t *testing.T) {
 	}
 }
 
+// The node that was removed still runs, and still answers under its name.
+func TestMemberThatTookOverANameIsFoundAtItsOwnAddress(t *testing.T) {
+	f := newFakeCluster(t)
+	replacement := f.addNode("second")
+	done := startAppend(t.Context(), f.newClient(), "a")
+	receive(t, f.nodes[0].appends)
+	require.WaitUntil(t, time.Minute, "the client watches the successor", func() bool { return f.nodes[1].connectionCount.Load() > 0 })
+	f.change(func(location *wire.Location) {
+		location.Term, location.Members = 2, []wire.MemberLocation{{Endpoint: replacement.endpoint}, location.Members[2]}
+	})
+	receive(t, replacement.appends).answer(wire.CodeOK, 7)
+	expectSaved(t, done, 7)
+}
+
 func TestBrokenConnectionIsRedialed(t *testing.T) {
 	f := newFakeCluster(t)
 	done := startAppend(t.Context(), f.newClient(), "a")

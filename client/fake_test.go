@@ -61,28 +61,35 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	defer f.mutex.Unlock()
 	f.location = wire.Location{Epoch: 1, Term: 1, MaxRecordBytes: 1 << 20, FailureTimeout: fakeFailureTimeout}
 	for _, name := range []string{"first", "second", "third"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		node := &fakeNode{
-			cluster: f, endpoint: Endpoint{Name: name, Address: listener.Addr().String()},
-			appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.CloseProducer, 1024),
-		}
+		node := f.addNode(name)
 		f.nodes, f.location.Members = append(f.nodes, node), append(f.location.Members, wire.MemberLocation{Endpoint: node.endpoint})
-		server := &transport.Server{
-			Credentials: f.authority.IssueCredentials(pki.RoleNode, name), Cluster: f.authority.Cluster, Logger: slog.New(slog.DiscardHandler),
-			Services: map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: node.serveClient, wire.ServiceRead: node.serveRead},
-		}
-		served := make(chan error)
-		go func() { served <- server.Serve(t.Context(), listener) }()
-		t.Cleanup(func() {
-			if err := <-served; err != nil {
-				t.Error(err)
-			}
-		})
 	}
 	return f
+}
+
+// addNode starts a node that is not a member yet.
+func (f *fakeCluster) addNode(name string) *fakeNode {
+	t := f.t
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := &fakeNode{
+		cluster: f, endpoint: Endpoint{Name: name, Address: listener.Addr().String()},
+		appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.CloseProducer, 1024),
+	}
+	server := &transport.Server{
+		Credentials: f.authority.IssueCredentials(pki.RoleNode, name), Cluster: f.authority.Cluster, Logger: slog.New(slog.DiscardHandler),
+		Services: map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: node.serveClient, wire.ServiceRead: node.serveRead},
+	}
+	served := make(chan error)
+	go func() { served <- server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() {
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	return node
 }
 
 // newOptions returns options with a certificate from authority.
@@ -162,7 +169,7 @@ func (n *fakeNode) answerLocate(ctx context.Context, conn *transport.Conn, minTe
 		location, changed := n.cluster.location, n.cluster.changed
 		n.cluster.mutex.Unlock()
 		if location.Term >= minTerm || isExpired {
-			location.IsPrimary = location.Members[0].Name == n.endpoint.Name
+			location.IsPrimary = location.Members[0].Endpoint == n.endpoint
 			_ = wire.WriteMessage(conn, &location)
 			return
 		}
