@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +37,7 @@ func measureAppends(b *testing.B, writerCount int, write func(c *client.Client, 
 	b.ReportMetric(float64(b.N)/float64(writeCount.Load()), "appends/write")
 }
 
-// The default buffer holds 4,000 of these appends. Run with -benchtime 100000x.
+// The default buffer holds 4,000 of these appends. Run with -benchtime 160000x.
 func BenchmarkGoroutinesOnOneClient(b *testing.B) {
 	data := newRandomBytes(4 << 10)
 	for _, goroutineCount := range []int{2000, 8000, 40_000} {
@@ -64,4 +66,26 @@ func BenchmarkPipelinesOnOneClient(b *testing.B) {
 			})
 		})
 	}
+}
+
+// Ten buffers of appends arrive while the primary is frozen. The result is the
+// time from the first save after the failover to the last. Run with -benchtime 1x.
+func BenchmarkBacklogAfterAFailover(b *testing.B) {
+	data := newRandomBytes(4 << 10)
+	cluster := clustertest.Start(b, nil)
+	cluster.MustRun("", "policy", "set", "segment_bytes", "64MiB", "--yes")
+	c := cluster.NewClient()
+	cluster.Must(c.Connect(b.Context()))
+	cluster.Must(cluster.Pause(cluster.GetStatus().Primary))
+	getFirstSaveTime := sync.OnceValue(time.Now)
+	var group errgroup.Group
+	for range 10 * client.DefaultBufferBytes / len(data) {
+		group.Go(func() error {
+			_, err := c.Append(b.Context(), data)
+			getFirstSaveTime()
+			return err
+		})
+	}
+	cluster.Must(group.Wait())
+	b.ReportMetric(time.Since(getFirstSaveTime()).Seconds(), "s/backlog")
 }

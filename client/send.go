@@ -108,7 +108,8 @@ func (n *connection) returnSocket(socket *transport.Conn) {
 func (n *connection) writeOutput(socket *transport.Conn, mayBlock bool) (isComplete bool) {
 	c := n.client
 	pooled, _ := writeBufferPool.Get().(*[]byte)
-	buffer, requestCount := append((*pooled)[:0], n.queuedFrames...), 0
+	buffer, requestCount := (*pooled)[:0], 0
+	buffer = append(buffer, n.queuedFrames...)
 	n.queuedFrames = nil
 	// largePayload is sent from the producer's memory, and so is not copied under the mutex.
 	var largePayload []byte

@@ -47,7 +47,7 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	var group errgroup.Group
 	group.Go(func() error {
 		for {
-			if _, err := c.GetBounds(ctx); ctx.Err() != nil {
+			if _, err := c.GetBounds(ctx); errors.Is(err, context.Canceled) {
 				return nil
 			} else if err != nil {
 				return err
@@ -72,7 +72,20 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	cluster.Must(group.Wait())
 }
 
-// The appends overrun the buffer twenty times, while reads and GetBounds
+// appendRecords makes one append for each element of offsets, and stores its offset there.
+func appendRecords(ctx context.Context, c *client.Client, isPipelined bool, getRecord func(index int) []byte, offsets []client.Offset) (err error) {
+	pipeline := c.NewPipeline(ctx)
+	for index := 0; index < len(offsets) && err == nil; index++ {
+		if offset := &offsets[index]; isPipelined {
+			err = pipeline.Append(func(saved client.Offset, _ error) { *offset = saved }, getRecord(index))
+		} else {
+			*offset, err = c.Append(ctx, getRecord(index))
+		}
+	}
+	return errors.Join(err, pipeline.Close())
+}
+
+// The appends overrun the buffer many times, while reads and GetBounds
 // share the Client.
 func TestThousandsOfGoroutinesAppendPipelineAndReadOnOneClient(t *testing.T) {
 	t.Parallel()
@@ -95,17 +108,9 @@ func TestThousandsOfGoroutinesAppendPipelineAndReadOnOneClient(t *testing.T) {
 	offsets := make([][appendsPerGoroutine]client.Offset, goroutineCount)
 	group, ctx := errgroup.WithContext(cluster.NewContext())
 	for goroutine := range goroutineCount {
-		group.Go(func() (err error) {
-			pipeline := c.NewPipeline(ctx)
-			for index := 0; index < appendsPerGoroutine && err == nil; index++ {
-				offset, data := &offsets[goroutine][index], getRecord(goroutine, index)
-				if goroutine%2 == 0 {
-					*offset, err = c.Append(ctx, data)
-				} else {
-					err = pipeline.Append(func(saved client.Offset, _ error) { *offset = saved }, data)
-				}
-			}
-			if err = errors.Join(err, pipeline.Close()); err != nil {
+		group.Go(func() error {
+			getOwnRecord := func(index int) []byte { return getRecord(goroutine, index) }
+			if err := appendRecords(ctx, c, goroutine%2 == 1, getOwnRecord, offsets[goroutine][:]); err != nil {
 				return err
 			}
 			if !slices.IsSorted(offsets[goroutine][:]) {

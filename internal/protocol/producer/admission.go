@@ -99,6 +99,7 @@ func (p *Producer) admitWaiting() {
 			return
 		}
 		p.waiting.Remove(p.waiting.Front())
+		first.stream.waiting[0] = nil // The stream must not keep the caller's records alive.
 		first.stream.waiting = first.stream.waiting[1:]
 		err := validateAppend(first.stream, len(first.records), first.size)
 		if err == nil {
