@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	httpTimeout    = 5 * time.Second
-	trimRetryDelay = 200 * time.Millisecond
+	// httpTimeoutStep is added to the timeout of a request in each round, so that
+	// a slow link or nameserver delays a trim and does not prevent it.
+	httpTimeoutStep = 5 * time.Second
+	trimRetryDelay  = 200 * time.Millisecond
 )
 
 // Trim discards the records before offset, which must not exceed the saved
@@ -42,6 +44,7 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	defer httpClient.CloseIdleConnections()
 	outcome, lastErr := ErrRefused, errors.New("no witness is reachable")
 	for witnesses := c.cluster.options.Witnesses; ctx.Err() == nil; witnesses = c.fetchWitnesses(ctx, httpClient) {
+		httpClient.Timeout += httpTimeoutStep
 		for _, witness := range witnesses {
 			status, mayBeApplied, err := postTrim(ctx, httpClient, witness, body)
 			if err == nil {
@@ -97,8 +100,6 @@ func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, bo
 }
 
 func exchangeJSON(ctx context.Context, httpClient *http.Client, method, url string, body []byte, reply any) (status int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, httpTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
