@@ -57,6 +57,17 @@ func writeFixture(t *testing.T, directory string) {
 	require.NoError(t, log.Close())
 }
 
+// zeroPatchedRange leaves the doublewrite file with the only copy of its bytes.
+func zeroPatchedRange(t *testing.T, directory string) {
+	t.Helper()
+	stored, err := readPatch(vfs.OS, directory)
+	require.NoError(t, err)
+	require.Equal(t, "the fixture has a patch", len(stored.data) > 0, true)
+	require.NoError(t, updateFile(vfs.OS, filepath.Join(directory, stored.segment.formatName()), func(file vfs.File) error {
+		return writeZeros(file, stored.offset, stored.getEnd())
+	}))
+}
+
 // Every release must open the directories that earlier ones wrote.
 func TestFixturesOpen(t *testing.T) {
 	t.Parallel()
@@ -68,6 +79,9 @@ func TestFixturesOpen(t *testing.T) {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/v%d", version))))
 		var expected fixtureContent
 		require.NoError(t, vfs.ReadDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, &expected))
+		if version >= 2 {
+			zeroPatchedRange(t, filepath.Join(directory, logDirectoryName))
+		}
 
 		log, err := Open(Options{Directory: directory})
 		require.NoError(t, err)
