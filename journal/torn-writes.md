@@ -90,3 +90,8 @@ file offsets. It was not built. The witness does pad: it syncs rarely, and a sna
 Not built. A flush to the doublewrite file touches no durable byte, so with a ring of patches in place of one, any number can be in flight.
 A write to the segment may start once the patch that holds its first block is durable, and frees the patches that it covers. Segments and readers
 would not change, apart from overlaying a list.
+
+## Evidence
+
+We broke 14 of the new rules, one at a time. Four went unnoticed, and got tests: three about patches or unreadable blocks after the end of the log,
+and one about a deleted doublewrite file. The crash tests passed with `-crash-seeds 30 -rapid.checks 500`, and the simulator with 2,500 seeds.

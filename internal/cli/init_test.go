@@ -13,7 +13,7 @@ import (
 func TestInitWarnsOfASingleCopyInMemory(t *testing.T) {
 	directory, err := os.MkdirTemp("/dev/shm", "epochlog-test") //nolint:usetesting // It must be on tmpfs.
 	require.NoError(t, err)
-	defer os.RemoveAll(directory)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	topologyPath := filepath.Join(directory, "topology.toml")
 	require.NoError(t, os.WriteFile(topologyPath, []byte(singleNodeTopology), 0o600))
 	var output bytes.Buffer

@@ -112,6 +112,28 @@ func TestPatchDoesNotApplyToALaterSegmentOfTheSameName(t *testing.T) {
 	requireContent(t, log.Log, log.history)
 }
 
+// A flush that starts a block goes straight to the segment, and replaces no patch.
+func TestPatchOfAnIndexDoesNotApplyToLaterBatches(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 0, 0)
+	appendAndFlush(t, log.Log, log.addAlignedBatch())
+	expected := log.clone()
+	appendAndFlush(t, log.Log, log.addCheckpoint())
+	log.flipBit(t, 1, log.batches[1].Length+20)
+	scrubWholeLog(t, log.Log)
+	next := expected.addRecords(100)
+	checkContinuation := func(t require.Test, truncated *Log) {
+		if truncated.GetState().End == expected.getPoint(2) {
+			appendAndFlush(t, truncated, next)
+			image, _ := truncated.fs.(*vfs.Memory)
+			image.Crash()
+			requireContent(t, openLog(t, image), expected)
+		}
+	}
+	log.crashAtEverySync(t, func() { require.NoError(t, log.Truncate(expected.getPoint(2))) }, checkContinuation)
+	checkContinuation(t, log.Log)
+}
+
 func TestInspectIncludesThePendingPatch(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 0, 0)

@@ -41,13 +41,24 @@ func TestLogOpensWithAnyBlockUnreadable(t *testing.T) {
 	}
 }
 
+func TestUnreadableBlockAfterTheEndIsOverwritten(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 8, 3000)
+	maintainUntilIdle(t, log.Log)
+	path := log.getPath(log.segments[0])
+	require.NoError(t, log.memory.MarkUnreadable(path, log.writer.file.size.Load()-1))
+	log.crashAndOpen(t)
+	_, err := vfs.ReadFile(log.memory, path)
+	require.NoError(t, err)
+}
+
 func TestLogOpensOnAFullCopyOnWriteVolume(t *testing.T) {
 	t.Parallel()
 	_, _, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
 		image := w.memory.Clone(uint64(callIndex))
 		image.Crash()
 		stored, _, err := readManifest(image, filepath.Join(testDirectory, logDirectoryName))
-		if err != nil || stored.isTruncating {
+		if isManifestLost(err) || stored.isTruncating {
 			return nil // Creating a log and completing a truncation need space.
 		}
 		image.SetCopyOnWrite()
@@ -128,6 +139,13 @@ func TestFlushThatStartsASegmentNoticesThatTheLastWasDeleted(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 1, 100)
 	require.NoError(t, errors.Join(log.memory.Remove(log.getPath(log.segments[0])), log.Append(log.addCheckpoint())))
+	require.ErrorIs(t, log.Flush(), vfs.ErrDetached)
+}
+
+func TestFlushNoticesThatTheDoublewriteFileWasDeleted(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 100)
+	require.NoError(t, errors.Join(log.memory.Remove(log.doublewrite.path), log.Append(log.addRecords(100))))
 	require.ErrorIs(t, log.Flush(), vfs.ErrDetached)
 }
 
