@@ -37,8 +37,8 @@ release nothing until then. The last record would not do, as it may be the stray
 `history_bytes` as its policy, was reopened. It refused an append before any receiver ran, resumed, and restored both rows.
 
 The documented start-over is a plain trim of everything, which is also the worst mistake. It stays possible, but only at the exact
-end and while no receiver is connected to the primary. An idle receiver that has not reconnected since a failover of the log is not
-seen. The start-over overrides the members' own windows: the search for a segment assumes that positions only grow.
+end and while no receiver is connected to the primary. The
+start-over overrides the members' own windows: the search for a segment assumes that positions only grow.
 
 ## The last segment
 
@@ -78,9 +78,17 @@ A test of two failovers in a row failed with `there is a gap`. The fence had app
 so no receiver could continue the log from it, and its commits would have waited forever. The command now streams the first
 missing byte from a replica that is ahead, before it fences.
 
+A receiver learned of a fence only when an append conflicted, so an old primary without any writes kept it from the promoted server.
+An idle receiver now asks for the log's end every second. That also reconnects it after a failover of the log, where the guard of the
+start-over looks for it.
+
 ## Patroni
 
-Read in Patroni's settings and replication-mode docs and in the source of 3.0.2; not run. `pre_promote` runs after the leader lock is
+Read in Patroni's settings and replication-mode docs and in the source of 3.0.2. `pre_promote` runs after the leader lock is
 taken, and a non-zero status releases it. Patroni cancels the script if it loses the lock, which leaves the fence for the next
 candidate. With `synchronous_mode`, it empties `synchronous_standby_names`, or sets it to `*`, just before `pre_promote`, and later lists
 only its own members. It drops unknown slots unless `ignore_slots` names them.
+
+One run by hand, with Patroni 3.0.2, PostgreSQL 15, the documented settings and one client: a switchover, and then a kill of the
+leader's Patroni alone, which left its PostgreSQL committing as a second primary. The other node fenced it and was promoted, and the receiver
+streamed the new timeline 0.85 s after the fence. All 1,487 commits that had returned were on the final primary.

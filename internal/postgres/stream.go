@@ -28,6 +28,8 @@ const (
 	// the receiver disconnects. A walsender that stops waits, without a timeout,
 	// for the flush of all that it sent, and PostgreSQL's shutdown waits for it.
 	logStallTimeout = 5 * time.Second
+	// idleCheckInterval is how often a receiver without WAL to append looks for a fence.
+	idleCheckInterval = time.Second
 	// postgresEpochMicroseconds is 2000-01-01 in Unix time.
 	postgresEpochMicroseconds = 946_684_800_000_000
 )
@@ -45,6 +47,8 @@ type stream struct {
 	serverTimeout *atomic.Int64
 	// pendingCount is the number of appends without a result.
 	pendingCount atomic.Int64
+	// nextOffset publishes the cursor's offset, before the append that leads to it.
+	nextOffset atomic.Uint64
 
 	mutex sync.Mutex
 	// saved is the LSN to report, or 0, which PostgreSQL takes as none.
@@ -68,7 +72,9 @@ func (r *receiver) streamWAL(ctx context.Context, conn *pgconn.PgConn, start cur
 	if s.hasPrefix && len(s.overlap) == 0 {
 		s.reportSaved(s.next.LSN, false)
 	}
+	s.nextOffset.Store(uint64(s.offset))
 	go s.reportPeriodically(ctx)
+	go s.watchLogEnd(ctx, r.client)
 	err = s.receive(hijacked.Frontend)
 	return cmp.Or(s.pipeline.Close(), err)
 }
@@ -130,6 +136,7 @@ func (s *stream) appendWAL(lsn LSN, data []byte) error {
 		var records [][]byte
 		records, data = s.advance(&s.buffer, data)
 		end := s.next.LSN
+		s.nextOffset.Store(uint64(s.offset))
 		s.pendingCount.Add(1)
 		err := s.pipeline.AppendAt(expectedOffset, func(_ client.Offset, err error) {
 			s.pendingCount.Add(-1)
@@ -157,6 +164,24 @@ func (s *stream) reportPeriodically(ctx context.Context) {
 			return
 		}
 		wait.Sleep(ctx, min(maxStatusInterval, s.getServerTimeout()/4))
+	}
+}
+
+// watchLogEnd closes the connection if the log grows while the server sends no WAL.
+// An idle primary that was fenced would otherwise keep the receiver from the promoted one.
+func (s *stream) watchLogEnd(ctx context.Context, logClient *client.Client) {
+	for {
+		previousOffset := s.nextOffset.Load()
+		if wait.Sleep(ctx, idleCheckInterval); ctx.Err() != nil {
+			return
+		} else if s.nextOffset.Load() != previousOffset {
+			continue // An append finds any other record, as a conflict.
+		}
+		if bounds, err := logClient.GetBounds(ctx); err == nil && uint64(bounds.SavedOffset) > s.nextOffset.Load() {
+			s.logger.Info("a fence or another receiver has appended to the log; reconnecting", "saved_offset", bounds.SavedOffset)
+			s.conn.Close()
+			return
+		}
 	}
 }
 

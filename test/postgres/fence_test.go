@@ -146,6 +146,20 @@ func TestPostgresFenceStopsARunningPrimary(t *testing.T) {
 	expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), append(transactions.committed, 0)...)
 }
 
+func TestPostgresReceiverLeavesAFencedPrimaryThatSendsNoWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary("autovacuum=off")
+	// The background writer would log the running transactions every 15 s.
+	processIDs, err := query[int32](primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(int(processIDs[0]), syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(int(processIDs[0]), syscall.SIGCONT) }()
+	primary.execute("INSERT INTO commits VALUES (1)")
+	f.cluster.MustRun("", "postgres", "fence")
+	receiver.awaitOutput("timeline 1 is fenced")
+}
+
 func TestPostgresFenceCoversATimelineThatTheLogHasNotReached(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
