@@ -5,95 +5,102 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
-	// maxAppendBytes bounds the appends that are admitted and not yet resolved.
-	// Writers beyond it wait in order of arrival.
-	maxAppendBytes = 64 << 20
+	// maxUploadBytes bounds the appends that are being received or wait for maxUnsavedBytes.
+	maxUploadBytes = 128 << 20
+	// maxUnsavedBytes bounds the appends that a replica has not answered. It admits one
+	// record of 16 MiB at a time, so a small append never waits for more than that.
+	maxUnsavedBytes = 48 << 20
 	// appendOverheadBytes is charged for each append beside its payload.
 	appendOverheadBytes = 128
-	// admissionTimeout is when backpressure turns into refusal.
-	admissionTimeout = 2 * time.Second
 )
 
-// tryAdmit takes budget for an append, if that needs no wait. returnBudget gives
-// it back.
-func (s *Server) tryAdmit(payloadBytes int) bool {
-	return payloadBytes <= record.MaxPayloadBytes && s.appendBudget.TryAcquire(int64(payloadBytes+appendOverheadBytes))
+func getAppendCost(payloadBytes int) int64 { return int64(payloadBytes + appendOverheadBytes) }
+
+func (h *Host) newOverloadError() *wire.Error {
+	return wire.NewError(wire.CodeOverloaded, "%s is overloaded: its append buffers are full, and have not drained for %s", h.process.Name, budgetStallTimeout)
 }
 
-// isBudgetAwaited reports whether an append waits in admitAppend. The semaphore serves
-// in order, so it then refuses even a request for 0 bytes.
-func (s *Server) isBudgetAwaited() bool { return !s.appendBudget.TryAcquire(0) }
-
-// admitAppend waits for budget for an append.
-func (s *Server) admitAppend(ctx context.Context, payloadBytes int) *wire.Error {
-	if payloadBytes > record.MaxPayloadBytes {
-		return replication.NewPayloadSizeError(payloadBytes)
+// deliverResults passes each result to the goroutine that writes its reply.
+func (h *Host) deliverResults(results []replication.Result) {
+	if len(results) == 0 {
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	if s.appendBudget.Acquire(ctx, int64(payloadBytes+appendOverheadBytes)) != nil {
-		return wire.NewError(wire.CodeOverloaded, "%s is overloaded: no room among %d MiB of unsaved appends for %s",
-			s.process.Name, maxAppendBytes>>20, admissionTimeout)
+	var cost int64
+	for index := range results {
+		result := &results[index]
+		cost += getAppendCost(result.PayloadBytes)
+		switch caller := result.Caller.(type) {
+		case *session:
+			caller.loop.queueResult(result)
+		case appendCall:
+			caller <- result.AppendResult
+		}
 	}
-	return nil
-}
-
-// validateAppend returns the budget of an admitted append if it is malformed.
-func (s *Server) validateAppend(message wire.Append, writer replication.Writer) (replication.Request, *wire.Error) {
-	request, refusal := replication.NewRequest(message, writer)
-	if refusal != nil {
-		s.returnBudget(1, len(message.Payload))
+	for _, loop := range h.clientLoops {
+		loop.wakeForResults()
 	}
-	return request, refusal
+	h.unsaved.release(cost)
 }
 
-func (s *Server) returnBudget(appendCount, payloadBytes int) {
-	s.appendBudget.Release(int64(payloadBytes + appendCount*appendOverheadBytes))
-}
+// appendCall is the replication.Caller of one call of Append.
+type appendCall chan wire.AppendResult
 
-func makeRefusal(message wire.Append, refusal *wire.Error) wire.AppendResult {
-	return message.NewResult(refusal.Code, refusal.Message)
-}
-
-// Append stores an append and waits for its result. If ctx ends after it was
-// submitted, the outcome is unknown, and the code is wire.CodeDeposed.
-func (s *Server) Append(ctx context.Context, message wire.Append) wire.AppendResult {
+// Append stores an append and waits for its result. If ctx ends first, the outcome is
+// unknown, and the code is wire.CodeDeposed. It keeps the payload only until it returns.
+func (h *Host) Append(ctx context.Context, message wire.Append) wire.AppendResult {
 	startedAt := time.Now()
-	result := s.awaitAppend(ctx, message)
-	s.metrics.observeAppend(result.Code, len(message.Payload), time.Since(startedAt))
+	result := h.awaitAppend(ctx, message)
+	h.metrics.observeAppend(result.Code, len(message.Payload), time.Since(startedAt))
 	return result
 }
 
-func (s *Server) awaitAppend(ctx context.Context, message wire.Append) wire.AppendResult {
-	if refusal := s.admitAppend(ctx, len(message.Payload)); refusal != nil {
-		return makeRefusal(message, refusal)
+func (h *Host) awaitAppend(ctx context.Context, message wire.Append) wire.AppendResult {
+	call := make(appendCall, 1)
+	r, request, refusal := h.validateAppend(message, call)
+	if refusal == nil && !h.acquireUnsaved(ctx, getAppendCost(len(message.Payload))) {
+		refusal = h.newOverloadError()
 	}
-	call := &appendCall{server: s, results: make(chan wire.AppendResult, 1)}
-	request, refusal := s.validateAppend(message, call)
 	if refusal != nil {
-		return makeRefusal(message, refusal)
+		return message.NewResult(refusal.Code, refusal.Message)
 	}
-	s.updateAndSend(nil, func(now time.Time) { s.core.Submit(now, &request) })
+	r.startFlush(r.handleEvents(event{request: request}))
 	select {
-	case result := <-call.results:
+	case result := <-call:
 		return result
 	case <-ctx.Done():
+		r.GetStatus() // Events run in order, so the payload has been copied once this returns.
 		return message.NewResult(wire.CodeDeposed, "the request ended before the append was saved")
 	}
 }
 
-// appendCall is the replication.Writer of one call of Append.
-type appendCall struct {
-	server  *Server
-	results chan wire.AppendResult
+func (h *Host) validateAppend(message wire.Append, caller replication.Caller) (*replica, replication.Request, *wire.Error) {
+	r, refusal := h.findReplica(message.Log)
+	if refusal != nil {
+		return nil, replication.Request{}, refusal
+	}
+	request, refusal := replication.NewRequest(message, caller)
+	return r, request, refusal
 }
 
-func (c *appendCall) Resolve(result wire.AppendResult, payloadBytes int) {
-	c.server.returnBudget(1, payloadBytes)
-	c.results <- result
+func (h *Host) acquireUnsaved(ctx context.Context, cost int64) bool {
+	if h.unsaved.tryAcquire(cost) {
+		return true
+	}
+	answer := make(chan bool, 1)
+	h.unsaved.enqueue(cost, func(isGranted bool) { answer <- isGranted })
+	select {
+	case isGranted := <-answer:
+		return isGranted
+	case <-ctx.Done():
+		go func() {
+			if <-answer {
+				h.unsaved.release(cost)
+			}
+		}()
+		return false
+	}
 }

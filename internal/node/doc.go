@@ -1,31 +1,23 @@
-// Package node runs a data node: it gives the state machine of package
-// replication its sockets, goroutines, disk and clock, and bounds the memory
-// that clients can make it use. It decides nothing about the log.
+// Package node is the process of a data node. A Host gives the state machines of package
+// replication their sockets, goroutines, disk and clock, and bounds the memory that clients
+// can make it use. It decides nothing about a log.
 //
-// One mutex guards the state machine. Nothing on the write path waits for the
-// disk or the network while it is held.
+// Three rules shape it:
+//
+//   - One goroutine at a time owns a replica, and never waits for a disk or a socket, so
+//     neither does a probe or a status. Others queue events, or read what it has published.
+//   - Every connection has one writer: a session's loop, or whoever holds a link's one frame.
+//   - Decoding, checksums, encryption and replies run outside the owner.
 //
 // # The path of an append
 //
-//	eventLoop.run       the client loop finds input                  loop.go
-//	advanceStage        read a frame, take budget, validate it       session.go, requests.go
-//	submitQueued        pass the round's appends to Node.Submit      submissions.go
-//	flushLog            seal the batch, and flush it                 flush.go
-//	sendInline          ship it first, on the same goroutine         inline.go, link.go
-//	receiveFrames       the link loop reads the acknowledgements     link.go
-//	deliverResolutions  write the results that they produced         replies.go
+//	advanceStage    a client loop reads the frame, validates it and takes budget  requests.go
+//	handleEvents    the round's appends go to the replica, which seals a batch    replica.go
+//	send            the batch goes to the synchronous standbys                    link.go
+//	runDiskRequest  meanwhile it is flushed here                                  replica.go
+//	receiveFrames   a standby flushes and acknowledges, and the primary reads it  link.go
+//	answerResults   the session's loop writes the reply                           clientloop.go
 //
-// An HTTP append enters at Server.Append. Package replication lists the steps
-// inside the state machine.
-//
-// # The other files
-//
-//	server.go, effects.go       start, stop, and the state machine's mutex and effects
-//	append.go                   the memory budget of appends
-//	locate.go                   tell writers where the primary is
-//	read.go, readconnection.go  stream saved records
-//	readview.go                 the state that all readers share
-//	readbudget.go               leases on the memory of read messages
-//	readoutput.go               send a message in pieces, and resume it
-//	background.go, scrub.go     ticks, log maintenance and verification
+// An HTTP append enters at Host.Append. Package replication lists the steps inside the
+// state machine, and package reads serves readers.
 package node

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,7 +37,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // testNode is a data node of a cluster with no synchronous standby and one witness.
 type testNode struct {
-	*Server
+	*Host
 	t           *testing.T
 	dialer      *transport.Dialer
 	disk        *faultyDisk
@@ -104,53 +106,52 @@ func startServing(t *testing.T, serve func(context.Context, http.Handler) error)
 func startProcess(t *testing.T, process *config.Process, dialer *transport.Dialer) *testNode {
 	t.Helper()
 	disk, attachCount := &faultyDisk{FS: vfs.OS}, new(attachCounter)
-	server := must(openServer(process, slog.New(slog.NewTextHandler(attachCount, nil)), disk))(t)
-	n := &testNode{Server: server, t: t, dialer: dialer, disk: disk, attachCount: attachCount, stop: startServing(t, server.Serve)}
+	server := must(openHost(process, slog.New(slog.NewTextHandler(attachCount, nil)), disk))(t)
+	n := &testNode{Host: server, t: t, dialer: dialer, disk: disk, attachCount: attachCount, stop: startServing(t, server.Serve)}
 	t.Cleanup(func() {
-		require.WaitUntil(n.t, testTimeout, "every session has ended", func() bool { return len(n.listSessions()) == 0 })
+		require.WaitUntil(n.t, testTimeout, "every session has ended", n.hasNoSession)
 		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {
-			return n.readers.streamCount.Load() == 0 && n.isBudgetFree(maxAppendBytes) &&
-				n.readers.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) && n.readers.large.bytes.TryAcquire(largeReadBudgetBytes)
+			return n.uploads.usedBytes.Load() == 0 && n.unsaved.usedBytes.Load() == 0
 		})
 	})
 	return n
 }
 
-func (n *testNode) isBudgetFree(byteCount int64) bool {
-	isFree := n.appendBudget.TryAcquire(byteCount)
-	if isFree {
-		n.appendBudget.Release(byteCount)
-	}
-	return isFree
-}
-
-// occupyBudget takes the whole append budget until release is called.
-func (n *testNode) occupyBudget() (release func()) {
-	require.NoError(n.t, n.appendBudget.Acquire(n.t.Context(), maxAppendBytes))
-	release = sync.OnceFunc(func() { n.appendBudget.Release(maxAppendBytes) })
+// occupy takes byteCount of source until release is called.
+func (n *testNode) occupy(source *budget, byteCount int64) (release func()) {
+	source.usedBytes.Add(byteCount)
+	release = sync.OnceFunc(func() { source.release(byteCount) })
 	n.t.Cleanup(release)
 	return release
 }
 
-func (n *testNode) listSessions() (sessions []*session) {
-	for _, value := range n.sessions.sessions.Range {
-		sessions = append(sessions, value.(*session))
+// occupyBudget keeps every append from the replica until release is called.
+func (n *testNode) occupyBudget() (release func()) { return n.occupy(n.unsaved, maxUnsavedBytes) }
+
+// countSessions calls matches on the loop of each session.
+func (n *testNode) countSessions(matches func(*session) bool) (sessionCount int) {
+	for _, loop := range n.clientLoops {
+		counts := make(chan int, 1)
+		loop.poller.Post(func() {
+			counts <- len(slices.DeleteFunc(slices.Collect(maps.Keys(loop.sessions)), func(c *session) bool { return !matches(c) }))
+		})
+		select {
+		case count := <-counts:
+			sessionCount += count
+		case <-n.lifetime.Done():
+		}
 	}
-	return sessions
+	return sessionCount
+}
+
+func (n *testNode) hasNoSession() bool {
+	return n.countSessions(func(*session) bool { return true }) == 0
 }
 
 func (n *testNode) waitForStage(expected stage, sessionCount int) {
 	n.t.Helper()
 	require.WaitUntil(n.t, testTimeout, "the sessions reach the stage", func() bool {
-		actualCount := 0
-		for _, c := range n.listSessions() {
-			c.reading.Lock()
-			if c.inbox.stage == expected {
-				actualCount++
-			}
-			c.reading.Unlock()
-		}
-		return actualCount == sessionCount
+		return n.countSessions(func(c *session) bool { return c.inbox.stage == expected }) == sessionCount
 	})
 }
 
@@ -185,7 +186,7 @@ func (c *testClient) send(data []byte) {
 	must(c.Write(data))(c.t)
 }
 
-// receive returns the body of the next frame, other than an unrequested Location.
+// receive returns the body of the next frame, other than an unrequested Location or a Keepalive.
 func (c *testClient) receive(expected wire.Type) []byte {
 	c.t.Helper()
 	for {
@@ -193,7 +194,7 @@ func (c *testClient) receive(expected wire.Type) []byte {
 		require.NoError(c.t, err)
 		if actual == expected {
 			return body
-		} else if actual != wire.TypeLocation {
+		} else if actual != wire.TypeLocation && actual != wire.TypeKeepalive {
 			c.t.Fatalf("frame type is %d, expected %d", actual, expected)
 		}
 	}

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/poller"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -17,187 +17,158 @@ import (
 const (
 	// maxUnflushedBytes is the log that a standby takes ahead of its disk.
 	maxUnflushedBytes = 32 << 20
-	// maxRetainedBufferBytes is the largest frame buffer that a sender keeps.
+	// maxRetainedBufferBytes is the largest frame buffer that a link keeps.
 	maxRetainedBufferBytes = 2 << 20
-	// maxInlineBytes is the most log that sendInline ships. Encrypting
-	// and copying more would take longer than waking the sender's thread.
-	maxInlineBytes = 64 << 10
+	// A frame of up to maxInlineSendBytes is sent by the goroutine that caused it, and a
+	// flush of up to maxInlineFlushBytes is run by the one that received the log. With
+	// more, the work takes longer than waking a thread for it.
+	maxInlineSendBytes  = 64 << 10
+	maxInlineFlushBytes = 128 << 10
+	// maxInlineDepth keeps a busy link from capturing a goroutine that has other work.
+	maxInlineDepth = 2
 )
 
-// linkConnection carries one replication link, at either end. The link loop reads
-// it, and a goroutine sends what sendInline does not.
+// linkConnection carries one replication link, at either end. One goroutine reads it. It
+// has one writer, because the replica gives it one frame at a time.
 type linkConnection struct {
-	server *Server
-	link   *replication.Link
-	wakeup signal
+	replica *replica
+	link    *replication.Link
 	// lifetime ends when the link is closed.
 	lifetime context.Context
-	cancel   context.CancelFunc
-	// isPaused stops reading while too much log is unflushed, which makes TCP stop the sender.
-	isPaused atomic.Bool
-
-	// sending is held by whoever sends, and guards the remaining fields.
-	sending sync.Mutex
-	// conn is nil until the link is connected.
+	close    context.CancelFunc
+	// conn is set before the first frame.
 	conn   *transport.Conn
 	buffer []byte
-	// handedOver is output that sendInline took and left to the sender.
-	handedOver *replication.Output
+	// inlineDepth counts the nested calls of send.
+	inlineDepth atomic.Int32
 }
 
-func (s *Server) newLinkConnection() *linkConnection {
-	c := &linkConnection{server: s, wakeup: newSignal()}
-	c.lifetime, c.cancel = context.WithCancel(s.lifetime)
+func (r *replica) newLinkConnection() *linkConnection {
+	c := &linkConnection{replica: r}
+	c.lifetime, c.close = context.WithCancel(r.host.lifetime)
 	return c
 }
 
-// Wake implements replication.Connection.
-func (c *linkConnection) Wake() {
-	if !c.server.inline.addLink(c) {
-		c.wakeup.raise()
-	}
+func getLinkConnection(link *replication.Link) *linkConnection {
+	return link.Connection.(*linkConnection)
 }
 
-// Close implements replication.Connection.
-func (c *linkConnection) Close() { c.cancel() }
-
-func (s *Server) dialLink(link *replication.Link) *linkConnection {
-	c := s.newLinkConnection()
-	c.link = link
-	s.workers.Go(func() {
-		conn, err := s.dialer.Dial(c.lifetime, link.Peer, wire.ServiceReplication)
-		if err != nil {
-			c.fail(err)
-			return
+func (r *replica) dialLink(link *replication.Link) {
+	c := r.newLinkConnection()
+	c.link, link.Connection = link, c
+	r.host.workers.start(func() {
+		var err error
+		if c.conn, err = r.host.dialer.Dial(c.lifetime, link.Peer, wire.ServiceReplication); err == nil {
+			r.post(func(time.Time) { r.core.HandleConnected(link) })
+			err = c.receiveFrames()
 		}
-		c.run(conn)
-	})
-	return c
-}
-
-func (s *Server) serveLink(_ context.Context, conn *transport.Conn) {
-	conn.BufferInput()
-	c := s.newLinkConnection()
-	s.updateCore(func(time.Time) { c.link = s.core.Accept(conn.Peer.Name, c) })
-	c.run(conn)
-}
-
-func (c *linkConnection) run(conn *transport.Conn) {
-	context.AfterFunc(c.lifetime, func() { _ = conn.Close() })
-	if err := c.server.linkLoop.poller.Add(conn, func() { c.receiveFrames(conn) }); err != nil {
 		c.fail(err)
-		return
-	}
-	c.fail(c.runSender(conn))
+	})
+}
+
+func (h *Host) serveLink(_ context.Context, conn *transport.Conn) {
+	conn.BufferInput()
+	c := h.newLinkConnection()
+	c.conn, c.link = conn, h.core.Accept(conn.Peer.Name, c)
+	stopped := make(chan struct{})
+	// On a worker, because a flush to a hung disk must not keep the listener from stopping.
+	h.workers.start(func() {
+		defer close(stopped)
+		c.fail(c.receiveFrames())
+	})
+	wait.Receive(h.lifetime, stopped)
 }
 
 func (c *linkConnection) fail(cause error) {
-	if c.server.lifetime.Err() == nil {
-		c.server.updateCore(func(now time.Time) { c.server.core.HandleClosed(now, c.link, cause) })
+	if r := c.replica; c.lifetime.Err() == nil {
+		r.post(func(now time.Time) { r.core.HandleClosed(now, c.link, cause) })
 	}
 }
 
-func (c *linkConnection) runSender(conn *transport.Conn) (err error) {
-	for err == nil && wait.Receive(c.lifetime, c.wakeup) {
-		c.sending.Lock()
-		c.conn = conn
-		err = c.sendFrames()
-		c.sending.Unlock()
+// send never blocks.
+func (c *linkConnection) send(frame *replication.Frame) {
+	r := c.replica
+	if c.inlineDepth.Load() >= maxInlineDepth || !r.encoder.IsCheap(frame, maxInlineSendBytes) {
+		r.host.workers.start(func() { c.finishFrame(frame, c.sendFrame(frame)) })
+		return
 	}
-	return cmp.Or(err, c.lifetime.Err())
+	c.inlineDepth.Add(1)
+	defer c.inlineDepth.Add(-1)
+	encoded, err := c.encodeFrame(frame)
+	isComplete := false
+	if err == nil {
+		isComplete, err = c.conn.TrySend(encoded)
+	}
+	if isComplete || err != nil {
+		c.finishFrame(frame, err)
+	} else {
+		r.host.workers.start(func() { c.finishFrame(frame, c.conn.FinishSend()) })
+	}
 }
 
-func (c *linkConnection) sendFrames() error {
-	if err := c.conn.FinishSend(); err != nil {
+func (c *linkConnection) sendFrame(frame *replication.Frame) error {
+	encoded, err := c.encodeFrame(frame)
+	if err == nil {
+		err = c.conn.Send(encoded)
+	}
+	if err != nil {
 		return err
 	}
-	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
-		frame, err := c.encodeFrame(&output)
-		if err == nil {
-			err = c.conn.Send(frame)
-		}
-		if err == nil {
-			err = output.SendRemainder(c.buffer, c.server.log, c.sendPiece)
-		}
-		if err != nil {
+	return c.replica.encoder.SendRemainder(frame, c.buffer, func(piece []byte) error {
+		c.replica.host.metrics.linkBytes.Add(float64(len(piece)))
+		return cmp.Or(c.lifetime.Err(), c.conn.Send(piece))
+	})
+}
+
+// encodeFrame checks the link afterward: it is closed before its log is truncated.
+func (c *linkConnection) encodeFrame(frame *replication.Frame) ([]byte, error) {
+	encoded, err := c.replica.encoder.Encode(frame, c.buffer)
+	c.replica.host.metrics.linkBytes.Add(float64(len(encoded)))
+	if cap(encoded) <= maxRetainedBufferBytes {
+		c.buffer = encoded
+	}
+	return encoded, cmp.Or(c.lifetime.Err(), err)
+}
+
+func (c *linkConnection) finishFrame(frame *replication.Frame, err error) {
+	if r := c.replica; err == nil {
+		r.post(func(time.Time) { r.core.HandleSent(frame) })
+	} else {
+		c.fail(err)
+	}
+}
+
+// receiveFrames delivers messages until the link fails. It holds a small flush back while
+// more input is at hand, and then runs it itself: log that arrives meanwhile could not be
+// flushed any sooner, so it waits in the socket.
+func (c *linkConnection) receiveFrames() error {
+	r := c.replica
+	context.AfterFunc(c.lifetime, func() { _ = c.conn.Close() })
+	var flush *replication.DiskRequest
+	defer func() { r.startFlush(flush) }()
+	spinner, handled := poller.Spinner{}, make(chan struct{}, 1)
+	for {
+		c.conn.SetReadBlocking(flush == nil && !spinner.Spin(r.host.spinPolicy.getMaxSpin()))
+		message, err := readLinkMessage(c.conn)
+		if errors.Is(err, transport.ErrWouldBlock) {
+			if flush != nil {
+				r.startFlush(r.runDiskRequest(flush))
+				flush = nil
+			}
+			continue
+		} else if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (c *linkConnection) sendPiece(piece []byte) error {
-	c.server.metrics.linkBytes.Add(float64(len(piece)))
-	return c.conn.Send(piece)
-}
-
-// sendInline sends on the calling goroutine whatever is small and fits in the
-// socket, which saves a thread wake-up. It leaves the rest to the sender.
-func (c *linkConnection) sendInline() {
-	if !c.sending.TryLock() {
-		c.wakeup.raise()
-		return
-	}
-	defer c.sending.Unlock()
-	if c.conn == nil {
-		c.wakeup.raise()
-		return
-	}
-	for output, found := c.takeOutput(); found; output, found = c.takeOutput() {
-		if output.GetLogBytes() > maxInlineBytes || output.MayCompress() {
-			c.handedOver = new(output)
-			c.wakeup.raise()
-			return
-		}
-		frame, err := c.encodeFrame(&output)
-		isComplete := false
-		if err == nil {
-			isComplete, err = c.conn.TrySend(frame)
-		}
-		if err != nil {
-			c.fail(err)
-		}
-		if !isComplete {
-			c.wakeup.raise()
-			return
-		}
-	}
-}
-
-func (c *linkConnection) takeOutput() (output replication.Output, found bool) {
-	if handedOver := c.handedOver; handedOver != nil {
-		c.handedOver = nil
-		return *handedOver, true
-	}
-	c.server.updateCore(func(now time.Time) { output, found = c.server.core.TakeOutput(now, c.link) })
-	return output, found
-}
-
-func (c *linkConnection) encodeFrame(output *replication.Output) ([]byte, error) {
-	c.server.truncation.RLock()
-	defer c.server.truncation.RUnlock()
-	frame, err := output.Encode(c.buffer, c.server.log)
-	c.server.metrics.linkBytes.Add(float64(len(frame)))
-	if cap(frame) <= maxRetainedBufferBytes {
-		c.buffer = frame
-	}
-	return frame, err
-}
-
-// receiveFrames delivers frames until it would have to wait.
-func (c *linkConnection) receiveFrames(conn *transport.Conn) {
-	for c.lifetime.Err() == nil && !c.isPaused.Load() {
-		message, err := readLinkMessage(conn)
-		if err != nil {
-			if !errors.Is(err, transport.ErrWouldBlock) {
-				c.fail(err)
-			}
-			return
-		}
-		c.deliverMessage(message)
-		if _, isShip := message.(*wire.Ship); isShip && c.server.isDiskBehind() {
-			c.isPaused.Store(true)
-			go c.resumeAfterFlush(conn)
+		spinner.EndWait()
+		flush = cmp.Or(r.handleEvents(event{run: func(now time.Time) {
+			r.core.HandleMessage(now, c.link, message)
+			handled <- struct{}{}
+		}}), flush)
+		<-handled // The message aliases the connection's buffer.
+		if _, isShip := message.(*wire.Ship); !isShip || flush != nil && !flush.IsUrgent || r.getUnflushedBytes() > maxInlineFlushBytes {
+			r.startFlush(flush)
+			flush = nil
+			c.awaitDisk(isShip)
 		}
 	}
 }
@@ -210,29 +181,16 @@ func readLinkMessage(conn *transport.Conn) (wire.Message, error) {
 	return wire.ParseLinkMessage(frameType, body)
 }
 
-func (c *linkConnection) deliverMessage(message wire.Message) {
-	server := c.server
-	handle := func(now time.Time) { server.core.HandleMessage(now, c.link, message) }
-	if _, mayTruncate := message.(*wire.Attach); mayTruncate {
-		server.truncation.Lock()
-		defer server.truncation.Unlock()
-		server.updateCore(handle)
-	} else {
-		server.updateAndSend(server.linkLoop, handle)
-	}
-}
-
-func (s *Server) isDiskBehind() bool {
-	state := s.log.GetState()
-	return state.End.Position-state.Durable.Position > maxUnflushedBytes
-}
-
-func (c *linkConnection) resumeAfterFlush(conn *transport.Conn) {
-	for c.server.isDiskBehind() {
-		if flushed := c.server.flushed.subscribe(); c.server.isDiskBehind() && !wait.Receive(c.lifetime, flushed) {
+// awaitDisk stops reading while too much log is unflushed, which makes TCP stop the sender.
+func (c *linkConnection) awaitDisk(isShip bool) {
+	for r := c.replica; isShip && r.getUnflushedBytes() > maxUnflushedBytes; {
+		if flushed := r.flushed.Subscribe(); r.getUnflushedBytes() > maxUnflushedBytes && !wait.Receive(c.lifetime, flushed) {
 			return
 		}
 	}
-	c.isPaused.Store(false)
-	conn.RequestPoll()
+}
+
+func (r *replica) getUnflushedBytes() int64 {
+	state := r.disk.Log.GetState()
+	return int64(state.End.Position - state.Durable.Position)
 }

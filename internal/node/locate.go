@@ -5,63 +5,74 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // serveLocate answers at once if the term has reached minTerm. Otherwise
 // announceLocation answers, or else the timer: a held Locate has no goroutine,
 // so thousands cost a new primary nothing but their replies.
-func (c *session) serveLocate(minTerm ids.Term) {
-	c.holdLocate() // First, so that a term that begins now is not missed.
-	if location := c.server.GetLocation(); location.Term >= minTerm {
+func (c *session) serveLocate(r *replica, minTerm ids.Term) {
+	if location := r.GetLocation(); location.Term >= minTerm {
 		c.answerLocate(&location)
+		return
 	}
+	if c.locateTimer != nil {
+		return
+	}
+	var timer *time.Timer
+	timer = c.startTimer(wire.MaxLocateWait, func() {
+		if c.locateTimer == timer {
+			c.answerLocate(new(r.GetLocation()))
+		}
+	})
+	c.locateTimer = timer
+	c.requestCount++
 }
 
-func (c *session) holdLocate() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.locateTimer == nil {
-		c.requestCount++
-		c.locateTimer = time.AfterFunc(wire.MaxLocateWait, func() { c.answerLocate(new(c.server.GetLocation())) })
+// answerLocate also answers any held Locate.
+func (c *session) answerLocate(location wire.Message) {
+	if c.locateTimer != nil {
+		c.locateTimer.Stop()
+		c.locateTimer = nil
+		c.requestCount--
 	}
+	c.addReply(location)
 }
 
-func (c *session) answerLocate(location *wire.Location) {
-	if c.queueLocation(location, false) {
-		go c.writeReplies()
+// runLocationUpdates passes each configuration on to the listener, and a new or
+// coming primary on to the writers.
+func (r *replica) runLocationUpdates() {
+	for previous := r.GetLocation(); ; {
+		changed := r.locationChanged.Subscribe()
+		if configuration := r.GetConfiguration(); configuration != nil {
+			r.host.listener.SetRevocations(configuration.Revocations)
+		}
+		location := r.GetLocation()
+		r.host.announceLocation(&previous, &location)
+		if previous = location; !wait.Receive(r.host.lifetime, changed) {
+			return
+		}
 	}
-}
-
-// queueLocation is queueMessage for a Location, which answers any held Locate.
-// Without one it is sent only if isUnsolicited.
-func (c *session) queueLocation(location wire.Message, isUnsolicited bool) (mustWrite bool) {
-	c.mutex.Lock()
-	timer := c.locateTimer
-	c.locateTimer = nil
-	c.mutex.Unlock()
-	if timer == nil {
-		return isUnsolicited && c.queueMessage(location, 0)
-	}
-	timer.Stop()
-	return c.queueMessage(location, 1)
 }
 
 // announceLocation tells the writers of a new or coming primary. The other
 // standbys answer only those who wait: every writer hears from a primary, and
 // further copies would compete with the new one's first appends.
-func (s *Server) announceLocation(previous, location *wire.Location) {
+func (h *Host) announceLocation(previous, location *wire.Location) {
 	if location.Term == previous.Term && location.SwitchoverTarget == previous.SwitchoverTarget &&
 		findSuccessor(location) == findSuccessor(previous) {
 		return
 	}
-	frame := wire.Message(encodedFrame(location.AppendFrame(nil)))
-	var writers []*session
-	for _, value := range s.sessions.sessions.Range {
-		if c, _ := value.(*session); c.queueLocation(frame, previous.IsPrimary || location.IsPrimary) {
-			writers = append(writers, c)
-		}
+	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), previous.IsPrimary || location.IsPrimary
+	for _, loop := range h.clientLoops {
+		loop.poller.Post(func() {
+			for c := range loop.sessions {
+				if isUnsolicited || c.locateTimer != nil {
+					c.answerLocate(frame)
+				}
+			}
+		})
 	}
-	fanOutReplies(writers)
 }
 
 func findSuccessor(location *wire.Location) wire.Endpoint {

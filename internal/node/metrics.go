@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -13,12 +14,11 @@ type metrics struct {
 	appends       *prometheus.CounterVec
 	savedAppends  prometheus.Counter
 	savedBytes    prometheus.Counter
-	readBytes     prometheus.Counter
 	linkBytes     prometheus.Counter
 	commitSeconds prometheus.Histogram
 	flushSeconds  prometheus.Histogram
 	sessionCount  prometheus.Gauge
-	readerCount   prometheus.Gauge
+	reads         reads.Metrics
 }
 
 func newMetrics() *metrics {
@@ -34,12 +34,14 @@ func newMetrics() *metrics {
 	m := &metrics{
 		appends:       prometheus.NewCounterVec(prometheus.CounterOpts(describe("appends_total", "Append requests, by result.")), []string{"result"}),
 		savedBytes:    prometheus.NewCounter(prometheus.CounterOpts(describe("append_bytes_total", "Payload bytes of saved appends."))),
-		readBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("read_bytes_total", "Bytes of log sent to readers."))),
 		linkBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("replication_bytes_total", "Bytes sent on replication links, after compression."))),
 		commitSeconds: newLatencyHistogram("commit_duration_seconds", "Time from the arrival of an append until it is saved."),
 		flushSeconds:  newLatencyHistogram("flush_duration_seconds", "Duration of a flush of the local log."),
 		sessionCount:  prometheus.NewGauge(prometheus.GaugeOpts(describe("client_connections", "Open native client connections."))),
-		readerCount:   prometheus.NewGauge(prometheus.GaugeOpts(describe("read_streams", "Reads in progress."))),
+		reads: reads.Metrics{
+			Bytes:       prometheus.NewCounter(prometheus.CounterOpts(describe("read_bytes_total", "Bytes of log sent to readers."))),
+			StreamCount: prometheus.NewGauge(prometheus.GaugeOpts(describe("read_streams", "Reads in progress."))),
+		},
 	}
 	m.savedAppends = m.appends.WithLabelValues(wire.CodeOK.String())
 	return m
@@ -66,7 +68,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for _, collector := range []prometheus.Collector{
-		m.appends, m.savedBytes, m.readBytes, m.linkBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.readerCount,
+		m.appends, m.savedBytes, m.reads.Bytes, m.linkBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.reads.StreamCount,
 	} {
 		collector.Collect(samples)
 	}

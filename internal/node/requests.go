@@ -4,33 +4,35 @@ import (
 	"math"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/buffers"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
-	// maxHeadBytes is the part of a frame that is read before it is admitted. It
+	// maxHeadBytes is the part of a frame that counts as its connection's memory. It
 	// bounds any request but an append, and holds most appends whole.
 	maxHeadBytes = 16 << 10
-	// While others wait for budget, an admitted append is refused if none of its
-	// body has arrived for bodyStallTimeout, or it is incomplete after bodyTimeout.
-	bodyStallTimeout = 250 * time.Millisecond
-	bodyTimeout      = 10 * time.Second
+	// progressInterval is the period at which a client is told that its append is still
+	// arriving or waiting. An upload that stalls for that long gives up its budget to any
+	// append that needs it.
+	progressInterval = 250 * time.Millisecond
 
 	discardEverything = math.MaxInt
 )
 
-// stage is how far a request has been read. The stages follow in this order.
+// stage is how far a request has been read.
 type stage uint8
 
 const (
 	stageHeader stage = iota
 	stageHead
-	// stageQueued: a goroutine waits for admission.
-	stageQueued
-	// stageRest holds budget, and reads the part of an append after its head.
+	// stageRest reads the part of an append after its head.
 	stageRest
+	// stageQueued waits for a budget, before or after stageRest.
+	stageQueued
 	// stageDiscard skips the rest of a refused request.
 	stageDiscard
 )
@@ -45,33 +47,36 @@ type inbox struct {
 	bodyLength   int
 	payloadBytes int
 	discardBytes int
-	bodyTimer    *time.Timer
+	// uploadBytes is what the request holds of Host.uploads.
+	uploadBytes   int64
+	progressTimer *time.Timer
 }
 
-func (in *inbox) awaitHeader() {
-	in.releaseBody()
-	in.stage, in.missing = stageHeader, in.header[:]
-}
+func (in *inbox) awaitHeader() { in.stage, in.missing = stageHeader, in.header[:] }
 
-func (in *inbox) awaitDiscard(byteCount int) {
-	in.releaseBody()
-	in.stage, in.missing, in.discardBytes = stageDiscard, nil, byteCount
-}
-
-func (in *inbox) releaseBody() {
+// endRequest frees what the current request holds, and skips discardBytes of input.
+func (c *session) endRequest(discardBytes int) {
+	in := &c.inbox
 	if in.body != nil {
-		putBuffer(in.body)
+		buffers.Put(in.body)
 	}
-	if in.bodyTimer != nil {
-		in.bodyTimer.Stop()
+	if in.uploadBytes > 0 {
+		c.host.uploads.release(in.uploadBytes)
 	}
-	in.body, in.bodyTimer = nil, nil
+	if in.progressTimer != nil {
+		in.progressTimer.Stop()
+	}
+	if *in = (inbox{stage: stageDiscard, discardBytes: discardBytes}); discardBytes == 0 {
+		in.awaitHeader()
+	}
 }
+
+func (c *session) abandonRequest() { c.endRequest(discardEverything) }
 
 // advanceStage finishes the current stage, or returns transport.ErrWouldBlock.
 func (c *session) advanceStage() error {
 	in := &c.inbox
-	if in.stage == stageQueued || (in.stage == stageHeader && c.pauseIfFull()) {
+	if c.isPaused = in.stage == stageHeader && c.isFull(); c.isPaused || in.stage == stageQueued {
 		return transport.ErrWouldBlock
 	}
 	for len(in.missing) > 0 {
@@ -88,7 +93,10 @@ func (c *session) advanceStage() error {
 	case stageRest:
 		c.finishAppend()
 	case stageQueued, stageDiscard:
-		c.discardInput()
+		if c.endRequest(in.discardBytes); in.discardBytes > 0 {
+			in.body = buffers.Get(min(in.discardBytes, maxHeadBytes))
+			in.missing, in.discardBytes = *in.body, in.discardBytes-len(*in.body)
+		}
 	}
 	return nil
 }
@@ -98,7 +106,7 @@ func (c *session) finishHeader() error {
 	frameType, bodyLength := wire.ParseFrameHeader(in.header)
 	switch {
 	case frameType.IsIgnored() && bodyLength <= wire.MaxFrameBytes:
-		in.awaitDiscard(bodyLength)
+		c.endRequest(bodyLength)
 		return nil
 	case frameType != wire.TypeAppend && frameType != wire.TypeLocate && frameType != wire.TypeGetBounds && frameType != wire.TypeCloseProducer:
 		return wire.NewError(wire.CodeMalformed, "frame type %d is not valid on a client connection", frameType)
@@ -107,7 +115,7 @@ func (c *session) finishHeader() error {
 	case bodyLength > wire.MaxFrameBytes:
 		return wire.NewError(wire.CodeTooLarge, "frame of %d bytes exceeds the limit of %d", bodyLength, wire.MaxFrameBytes)
 	}
-	in.body = getBuffer(min(bodyLength, maxHeadBytes))
+	in.body = buffers.Get(min(bodyLength, maxHeadBytes))
 	in.stage, in.missing, in.bodyLength = stageHead, *in.body, bodyLength
 	return nil
 }
@@ -115,126 +123,110 @@ func (c *session) finishHeader() error {
 func (c *session) finishHead() error {
 	in := &c.inbox
 	if frameType, _ := wire.ParseFrameHeader(in.header); frameType != wire.TypeAppend {
-		defer in.awaitHeader()
+		defer c.endRequest(0)
 		return c.serveQuery(frameType, *in.body)
 	}
 	message, err := wire.ParseAppend(*in.body)
 	if err != nil {
 		return err
 	}
-	payloadBytes := len(message.Payload) + in.bodyLength - len(*in.body)
-	in.payloadBytes = payloadBytes
-	c.countRequest(message.Sequence, payloadBytes)
-	switch peer := &c.conn.Peer; {
-	case !peer.Role.Permits(pki.RoleWriter):
-		// A result, because a closed connection would leave the outcome unknown.
-		c.refuseAppend(message, wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and appending needs role %s",
-			peer.Name, peer.Role, pki.RoleWriter))
-	case c.server.tryAdmit(payloadBytes):
+	in.payloadBytes = len(message.Payload) + in.bodyLength - len(*in.body)
+	c.countAppend(message.Sequence, in.payloadBytes)
+	switch refusal := c.checkWriter("appending"); {
+	case refusal != nil:
+		c.refuseAppend(refusal) // A result, because a closed connection would leave the outcome unknown.
+	case in.payloadBytes > record.MaxPayloadBytes:
+		c.refuseAppend(replication.NewPayloadSizeError(in.payloadBytes))
+	case len(*in.body) == in.bodyLength:
+		c.finishAppend()
+	case c.host.uploads.tryAcquire(int64(in.bodyLength)):
 		c.awaitRest()
 	default:
-		in.stage = stageQueued
-		go c.awaitAdmission(message, payloadBytes)
+		c.awaitBudget(c.host.uploads, int64(in.bodyLength), c.awaitRest)
 	}
 	return nil
 }
 
-func (c *session) awaitAdmission(message wire.Append, payloadBytes int) {
-	refusal := c.server.admitAppend(c.lifetime, payloadBytes)
-	defer c.server.submitQueued()
-	c.reading.Lock()
-	defer c.reading.Unlock()
-	switch {
-	case c.inbox.stage != stageQueued && refusal == nil: // The session has ended.
-		c.server.returnBudget(1, payloadBytes)
-	case c.inbox.stage != stageQueued:
-	case refusal != nil:
-		c.refuseAppend(message, refusal)
-	default:
-		c.awaitRest()
-	}
-	c.conn.RequestPoll()
-}
-
-func (c *session) refuseAppend(message wire.Append, refusal *wire.Error) {
-	in := &c.inbox
-	if c.queueResult(time.Now(), new(makeRefusal(message, refusal)), in.payloadBytes) {
-		c.writeReplies()
-	}
-	in.awaitDiscard(in.bodyLength - len(*in.body) + len(in.missing))
-}
-
-// awaitRest continues an append that has been admitted. Its budget must not
-// depend on another poll, which a client that neither reads nor writes never gets.
+// awaitRest continues an append that has its share of Host.uploads.
 func (c *session) awaitRest() {
-	in := &c.inbox
-	head := in.body
-	if len(*head) == in.bodyLength {
-		c.finishAppend()
-		return
-	}
-	in.stage, in.body = stageRest, getBuffer(in.bodyLength)
+	in, head := &c.inbox, c.inbox.body
+	in.stage, in.body, in.uploadBytes = stageRest, buffers.Get(in.bodyLength), int64(in.bodyLength)
 	in.missing = (*in.body)[copy(*in.body, *head):]
-	putBuffer(head)
-	c.watchBody(time.Now().Add(bodyTimeout))
-}
-
-// watchBody keeps a sender that has stopped in the middle of an append from
-// holding budget that other writers need.
-func (c *session) watchBody(deadline time.Time) {
-	in := &c.inbox
-	missingBytes := len(in.missing)
-	var timer *time.Timer
-	timer = time.AfterFunc(bodyStallTimeout, func() {
-		c.reading.Lock()
-		defer c.reading.Unlock()
-		if in.bodyTimer != timer {
-			return
-		}
-		if len(in.missing) < missingBytes {
-			c.postMessage(wire.Signal(wire.TypeKeepalive), 0) // The client cannot see past its socket's buffer.
-		}
-		if isProgressing := len(in.missing) < missingBytes && time.Now().Before(deadline); isProgressing || !c.server.isBudgetAwaited() {
-			c.watchBody(deadline)
-			return
-		}
-		message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
-		c.server.returnBudget(1, in.payloadBytes)
-		c.refuseAppend(message, wire.NewError(wire.CodeOverloaded, "%s is overloaded, and the last %d bytes of this append were slow to arrive",
-			c.server.process.Name, len(in.missing)))
-	})
-	in.bodyTimer = timer
+	buffers.Put(head)
+	c.watchProgress()
 }
 
 func (c *session) finishAppend() {
 	message, _ := wire.ParseAppend(*c.inbox.body) // finishHead has parsed it once.
-	request, refusal := c.server.validateAppend(message, c)
-	if refusal != nil {
-		c.refuseAppend(message, refusal)
-		return
-	}
+	r, request, refusal := c.host.validateAppend(message, c)
 	request.LogKind = c.conn.Hello.LogKind
-	c.server.submissions.push(&request, c.inbox.body)
+	switch cost := getAppendCost(len(message.Payload)); {
+	case refusal != nil:
+		c.refuseAppend(refusal)
+	case c.host.unsaved.tryAcquire(cost):
+		c.submitAppend(r, &request)
+	default:
+		queued := request
+		c.awaitBudget(c.host.unsaved, cost, func() { c.submitAppend(r, &queued) })
+	}
+}
+
+func (c *session) submitAppend(r *replica, request *replication.Request) {
+	c.loop.addEvent(r, event{request: *request, body: c.inbox.body})
 	c.inbox.body = nil
-	c.inbox.awaitHeader()
+	c.endRequest(0)
 }
 
-func (c *session) discardInput() {
-	in := &c.inbox
-	if in.discardBytes == 0 {
-		in.awaitHeader()
-		return
-	}
-	in.releaseBody()
-	in.body = getBuffer(min(in.discardBytes, maxHeadBytes))
-	in.missing, in.discardBytes = *in.body, in.discardBytes-len(*in.body)
+// awaitBudget stops reading until the append has byteCount of source, and then calls proceed.
+func (c *session) awaitBudget(source *budget, byteCount int64, proceed func()) {
+	c.inbox.stage = stageQueued
+	c.watchProgress()
+	source.enqueue(byteCount, func(isGranted bool) {
+		c.loop.poller.Post(func() {
+			switch {
+			case c.isClosed && isGranted:
+				source.release(byteCount)
+			case c.isClosed:
+			case isGranted:
+				proceed()
+			default:
+				c.refuseAppend(c.host.newOverloadError())
+			}
+			c.socket.Schedule()
+		})
+	})
 }
 
-// abandonRequest gives up the request that is being read.
-func (c *session) abandonRequest() {
+func (c *session) refuseAppend(refusal *wire.Error) {
 	in := &c.inbox
-	if in.stage == stageRest {
-		c.server.returnBudget(1, in.payloadBytes)
+	message, _ := wire.ParseAppend(*in.body) // finishHead has parsed it once.
+	c.answerAppend(time.Now(), new(message.NewResult(refusal.Code, refusal.Message)), in.payloadBytes)
+	c.endRequest(in.bodyLength - len(*in.body) + len(in.missing))
+}
+
+// watchProgress runs at each progressInterval of an append that is not complete at once.
+func (c *session) watchProgress() {
+	in := &c.inbox
+	if in.progressTimer != nil {
+		in.progressTimer.Stop()
 	}
-	in.awaitDiscard(discardEverything)
+	var timer *time.Timer
+	missingBytes := len(in.missing)
+	timer = c.startTimer(progressInterval, func() {
+		switch uploads := c.host.uploads; {
+		case in.progressTimer != timer:
+			return
+		case in.stage == stageQueued:
+			c.addReply(wire.Signal(wire.TypeKeepalive))
+		case len(in.missing) < missingBytes:
+			uploads.hasProgress.Store(true)
+			c.addReply(wire.Signal(wire.TypeKeepalive))
+		case uploads.isAwaited():
+			c.refuseAppend(wire.NewError(wire.CodeOverloaded, "%s is overloaded, and none of the last %d bytes of this append arrived for %s",
+				c.host.process.Name, len(in.missing), progressInterval))
+			return
+		}
+		c.watchProgress()
+	})
+	in.progressTimer = timer
 }

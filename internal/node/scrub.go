@@ -12,48 +12,48 @@ import (
 // The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and pauses
 // between passes.
 const (
-	scrubStepBytes = 256 << 10
-	scrubStepPause = 100 * time.Millisecond
-	scrubPassPause = time.Hour
+	scrubStepBytes     = 256 << 10
+	scrubStepPause     = 100 * time.Millisecond
+	scrubPassPause     = time.Hour
+	scrubStateInterval = time.Second
 )
 
 // runScrub rereads the log, so that damage is found and repaired while the
 // other replicas still have that range.
-func (s *Server) runScrub() {
+func (r *replica) runScrub() {
 	// A node with known damage is not appointed, so damage in old history that
 	// is found any earlier could leave a restarted cluster without a primary.
-	for !s.isServing() {
-		if wait.Sleep(s.lifetime, scrubStepPause) != nil {
+	for !r.isServing() {
+		if wait.Sleep(r.host.lifetime, scrubStepPause) != nil {
 			return
 		}
 	}
-	s.logScrubError(s.log.ResumeScrub())
+	r.logScrubError(r.disk.Log.ResumeScrub())
 	var nextPassAt, storedAt time.Time
-	for pause := scrubStepPause; wait.Sleep(s.lifetime, pause) == nil; {
+	for pause := scrubStepPause; wait.Sleep(r.host.lifetime, pause) == nil; {
 		// Between passes the state is still stored, because reads find damage too.
-		if pause = stateStorageInterval; time.Now().After(nextPassAt) {
-			passComplete, err := s.log.Scrub(scrubStepBytes)
-			s.logScrubError(err)
+		if pause = scrubStateInterval; time.Now().After(nextPassAt) {
+			passComplete, err := r.disk.Log.Scrub(scrubStepBytes)
+			r.logScrubError(err)
 			if pause = scrubStepPause; passComplete {
 				nextPassAt = time.Now().Add(scrubPassPause)
 			}
 		}
-		if time.Since(storedAt) >= stateStorageInterval {
-			s.logScrubError(s.log.StoreScrubState())
+		if time.Since(storedAt) >= scrubStateInterval {
+			r.logScrubError(r.disk.Log.StoreScrubState())
 			storedAt = time.Now()
 		}
 	}
-	s.logScrubError(s.log.StoreScrubState())
+	r.logScrubError(r.disk.Log.StoreScrubState())
 }
 
-func (s *Server) isServing() bool {
-	view := queryCore(s, s.core.GetReadView)
-	return view.CheckRequest(&wire.ReadRequest{}) == nil
+func (r *replica) isServing() bool {
+	return r.GetReadView().CheckRequest(&wire.ReadRequest{}) == nil
 }
 
 // logScrubError omits a full disk, which status reports.
-func (s *Server) logScrubError(err error) {
+func (r *replica) logScrubError(err error) {
 	if err != nil && !errors.Is(err, wal.ErrNoSpace) {
-		s.logger.Error("scrub failed", "error", err)
+		r.host.logger.Error("scrub failed", "error", err)
 	}
 }

@@ -4,48 +4,43 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/poller"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
-	// A session reads no further ahead than this, so that one busy writer takes
-	// only a share of maxAppendBytes, and one that reads no replies is stopped.
-	maxSessionRequests = 2 * wire.MaxUnresolvedAppends
+	// A session reads no further ahead than this, so that one busy writer takes only a
+	// share of maxUnsavedBytes, and one that reads no replies is stopped.
+	maxSessionRequests = 8 * wire.MaxUnresolvedAppends
 	maxSessionBytes    = 8 << 20
+	maxReplyBytes      = 16 << 10
 	// refusalLinger is how long a connection stays open after a protocol error.
 	// Closing it with unread input would reset it, and could lose the message.
 	refusalLinger = 200 * time.Millisecond
 )
 
-// session serves one client connection: appends, Locate and GetBounds. It has no
-// goroutine of its own at work: the client loop reads its requests (requests.go), and a
-// reply worker writes its replies (replies.go).
+// session serves one client connection: appends, Locate and GetBounds. Only the
+// goroutine of its loop uses it.
 type session struct {
-	server *Server
+	host   *Host
+	loop   *clientLoop
 	conn   *transport.Conn
-	// lifetime ends when the connection is closed.
-	lifetime context.Context
+	socket *poller.Socket
+	inbox  inbox
 
-	// reading guards inbox.
-	reading sync.Mutex
-	inbox   inbox
-
-	mutex sync.Mutex
-	// requestCount and requestBytes cover requests whose reply is not written.
+	// requestCount and requestBytes cover the requests that have no reply yet.
 	requestCount, requestBytes int
-	// isPaused is set while reading waits for those counts to fall.
+	replies                    []byte
+	// isPaused is set while reading waits for replies to be written.
 	isPaused bool
 	// isEnding is set once the client has sent its last request.
-	isEnding  bool
-	outbox    outbox
-	isWriting bool
+	isEnding, isClosed bool
 	// timedSequence is the append whose latency is being measured since timedAt.
 	timedSequence ids.Sequence
 	timedAt       time.Time
@@ -53,73 +48,79 @@ type session struct {
 	locateTimer *time.Timer
 }
 
-func (s *Server) serveSession(ctx context.Context, conn *transport.Conn) {
-	c := &session{server: s, conn: conn, lifetime: ctx}
+func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
+	loop := h.clientLoops[h.sessionCount.Add(1)%uint64(len(h.clientLoops))]
+	c := &session{host: h, loop: loop, conn: conn}
 	c.inbox.awaitHeader()
-	if err := s.clientLoop.poller.Add(conn, c.readRequests); err != nil {
-		s.logger.Debug("cannot poll a client connection", "error", err)
+	var err error
+	if c.socket, err = loop.poller.Adopt(conn, c.handleReady); err != nil {
+		h.logger.Debug("cannot poll a client connection", "error", err)
 		return
 	}
 	if conn.Hello.LogKind == topology.LogKindPostgres {
-		s.updateCore(func(time.Time) { s.core.CountReceivers(1) })
-		defer s.updateCore(func(time.Time) { s.core.CountReceivers(-1) })
+		h.post(func(time.Time) { h.core.CountReceivers(1) })
+		defer h.post(func(time.Time) { h.core.CountReceivers(-1) })
 	}
-	s.sessions.add(c)
-	s.metrics.sessionCount.Inc()
+	h.metrics.sessionCount.Inc()
+	loop.poller.Post(func() {
+		loop.sessions[c] = struct{}{}
+		if c.socket.Start() != nil {
+			c.close()
+		}
+	})
 	<-ctx.Done()
-	s.metrics.sessionCount.Dec()
-	s.sessions.remove(c)
-	c.reading.Lock()
-	defer c.reading.Unlock()
-	c.abandonRequest()
+	h.metrics.sessionCount.Dec()
+	loop.poller.Post(c.close)
 }
 
-// readRequests reads and starts requests until it would have to wait.
-func (c *session) readRequests() {
-	c.reading.Lock()
-	defer c.reading.Unlock()
-	err := c.lifetime.Err()
-	for err == nil {
+func (c *session) close() {
+	if !c.isClosed {
+		c.isClosed = true
+		c.abandonRequest()
+		delete(c.loop.sessions, c)
+		_ = c.conn.Close()
+	}
+}
+
+// startTimer runs expired on the session's loop.
+func (c *session) startTimer(delay time.Duration, expired func()) *time.Timer {
+	return time.AfterFunc(delay, func() { c.loop.poller.Post(expired) })
+}
+
+// handleReady reads and starts requests until it would have to wait.
+func (c *session) handleReady() {
+	var err error
+	for err == nil && !c.isClosed && !c.isEnding {
 		err = c.advanceStage()
 	}
-	if errors.Is(err, transport.ErrWouldBlock) {
-		return
+	switch refusal, isRefusal := errors.AsType[*wire.Error](err); {
+	case err == nil, errors.Is(err, transport.ErrWouldBlock):
+	case isRefusal:
+		c.abandonRequest()
+		c.addReply(refusal)
+		c.socket.Schedule()
+		c.startTimer(refusalLinger, c.close)
+	case errors.Is(err, io.EOF) && c.inbox.stage != stageRest:
+		c.abandonRequest()
+		c.isEnding = true
+	default:
+		c.close()
 	}
-	isHalfClosed := errors.Is(err, io.EOF) && c.inbox.stage != stageRest
-	c.abandonRequest()
-	if refusal, ok := errors.AsType[*wire.Error](err); ok {
-		c.postMessage(refusal, 0)
-		c.conn.RequestPoll()
-		time.AfterFunc(refusalLinger, c.close)
-	} else if !isHalfClosed || !c.deferClose() {
+	c.closeIfFinished()
+}
+
+func (c *session) closeIfFinished() {
+	if c.isEnding && c.requestCount == 0 && len(c.replies) == 0 && !c.socket.HasUnsentOutput() {
 		c.close()
 	}
 }
 
-// deferClose reports whether a reply is outstanding. finishWrite then closes
-// the connection after the last reply.
-func (c *session) deferClose() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isEnding = true
-	return c.requestCount > 0 || c.isWriting
+// isFull reports whether the session must answer some requests before it reads another.
+func (c *session) isFull() bool {
+	return c.requestCount >= maxSessionRequests || c.requestBytes >= maxSessionBytes || len(c.replies) >= maxReplyBytes || c.socket.HasUnsentOutput()
 }
 
-func (c *session) close() { _ = c.conn.Close() }
-
-// pauseIfFull reports whether the session must answer some requests before it
-// reads another. finishWrite resumes it.
-func (c *session) pauseIfFull() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isPaused = c.requestCount >= maxSessionRequests || c.requestBytes >= maxSessionBytes
-	return c.isPaused
-}
-
-// countRequest notes a request that will be answered.
-func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *session) countAppend(sequence ids.Sequence, payloadBytes int) {
 	c.requestCount++
 	c.requestBytes += payloadBytes
 	if c.timedSequence == 0 {
@@ -127,52 +128,81 @@ func (c *session) countRequest(sequence ids.Sequence, payloadBytes int) {
 	}
 }
 
+func (c *session) answerAppend(now time.Time, result *wire.AppendResult, payloadBytes int) {
+	var latency time.Duration
+	if result.Sequence == c.timedSequence {
+		c.timedSequence, latency = 0, now.Sub(c.timedAt)
+	}
+	c.host.metrics.observeAppend(result.Code, payloadBytes, latency)
+	c.requestCount--
+	c.requestBytes -= payloadBytes
+	c.addReply(result)
+}
+
+// addReply sends message at the end of the round, together with the session's other replies.
+func (c *session) addReply(message wire.Message) {
+	if len(c.replies) == 0 {
+		c.loop.writers = append(c.loop.writers, c)
+	}
+	c.replies = message.AppendFrame(c.replies)
+}
+
+// writeReplies never blocks: the socket keeps what the kernel does not take.
+func (c *session) writeReplies() {
+	_, err := c.conn.Write(c.replies)
+	if c.replies = c.replies[:0]; err != nil {
+		c.close()
+	} else if c.isPaused {
+		c.socket.Schedule()
+	}
+	c.closeIfFinished()
+}
+
 // serveQuery starts a request other than an append.
 func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 	if frameType == wire.TypeCloseProducer {
-		return c.releaseProducer(body)
+		return c.closeProducer(body)
 	}
 	query, err := wire.ParseJSON[wire.Locate](body) // A GetBounds has only its Log.
 	if err != nil {
 		return err
 	}
-	if refusal := wire.CheckLog(query.Log); refusal != nil {
-		c.countRequest(0, 0)
-		c.postMessage(refusal, 1)
-	} else if frameType == wire.TypeGetBounds {
-		c.countRequest(0, 0)
-		c.server.updateAndSend(nil, func(now time.Time) { c.server.core.ConfirmBounds(now, c.answerBounds) })
-	} else {
-		c.serveLocate(query.MinTerm)
+	switch r, refusal := c.host.findReplica(query.Log); {
+	case refusal != nil:
+		c.addReply(refusal)
+	case frameType == wire.TypeGetBounds:
+		c.requestCount++
+		c.loop.addEvent(r, event{run: func(now time.Time) { r.core.ConfirmBounds(now, c) }})
+	default:
+		c.serveLocate(r, query.MinTerm)
 	}
 	return nil
 }
 
-func (c *session) releaseProducer(body []byte) error {
-	if peer := &c.conn.Peer; !peer.Role.Permits(pki.RoleWriter) {
-		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and releasing a producer needs role %s", peer.Name, peer.Role, pki.RoleWriter)
+func (c *session) handleBounds(bounds wire.Bounds, refusal *wire.Error) {
+	c.loop.poller.Post(func() {
+		if c.requestCount--; refusal != nil {
+			c.addReply(refusal)
+		} else {
+			c.addReply(&bounds)
+		}
+	})
+}
+
+func (c *session) closeProducer(body []byte) error {
+	if refusal := c.checkWriter("closing a producer"); refusal != nil {
+		return refusal
 	}
-	release, err := wire.ParseCloseProducer(body)
-	if err == nil && release.Log == ids.DefaultLog {
-		c.server.awaitSubmitted() // The producer's earlier appends come first.
-		c.server.updateCore(func(time.Time) { c.server.core.ReleaseProducer(release.Producer) })
+	message, err := wire.ParseCloseProducer(body)
+	if r, refusal := c.host.findReplica(message.Log); err == nil && refusal == nil {
+		c.loop.addEvent(r, event{run: func(time.Time) { r.core.ReleaseProducer(message.Producer) }})
 	}
 	return err
 }
 
-func (c *session) answerBounds(bounds wire.Bounds, refusal *wire.Error) {
-	if refusal != nil {
-		c.postMessage(refusal, 1)
-	} else {
-		c.postMessage(&bounds, 1)
+func (c *session) checkWriter(action string) *wire.Error {
+	if peer := &c.conn.Peer; !peer.Role.Permits(pki.RoleWriter) {
+		return wire.NewError(wire.CodeForbidden, "certificate %s has role %s, and %s needs role %s", peer.Name, peer.Role, action, pki.RoleWriter)
 	}
+	return nil
 }
-
-// sessionSet holds the open sessions.
-type sessionSet struct {
-	sessions sync.Map
-}
-
-func (s *sessionSet) add(c *session) { s.sessions.Store(c, c) }
-
-func (s *sessionSet) remove(c *session) { s.sessions.Delete(c) }

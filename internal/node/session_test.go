@@ -27,6 +27,16 @@ func encodeHeader(frameType wire.Type, bodyLength int) []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, uint32(bodyLength)), byte(frameType))
 }
 
+// callbackSink is a wire.ReadSink without output.
+type callbackSink func(*wire.ReadData)
+
+func (c callbackSink) Encode(data *wire.ReadData, _ io.Writer) error {
+	c(data)
+	return nil
+}
+
+func (callbackSink) Send([]byte) error { return nil }
+
 // readLog returns every saved record.
 func (n *testNode) readLog() (records [][]byte) {
 	n.t.Helper()
@@ -118,14 +128,14 @@ func TestDisconnectionAtEachStageStoresNothing(t *testing.T) {
 	}{{stageHeader, 3}, {stageHead, 100}, {stageRest, 2 * maxHeadBytes}, {stageQueued, 2 * maxHeadBytes}} {
 		release := func() {}
 		if test.stage == stageQueued {
-			release = n.occupyBudget()
+			release = n.occupy(n.uploads, maxUploadBytes)
 		}
 		client := n.connect(wire.ServiceClient)
 		client.send(client.encodeAppend(makeRecord(3 * maxHeadBytes))[:test.sentBytes])
 		n.waitForStage(test.stage, 1)
 		client.Close()
 		release()
-		require.WaitUntil(n.t, testTimeout, "the session has ended", func() bool { return len(n.listSessions()) == 0 })
+		require.WaitUntil(n.t, testTimeout, "the session has ended", n.hasNoSession)
 	}
 	n.requireLog()
 }
@@ -148,9 +158,7 @@ func TestStalledBodyYieldsItsBudget(t *testing.T) {
 	n := startNode(t)
 	data := makeRecord(4 * maxHeadBytes)
 	// Leave room for one such append.
-	const occupiedBytes = maxAppendBytes - 6*maxHeadBytes
-	require.NoError(t, n.appendBudget.Acquire(t.Context(), occupiedBytes))
-	defer n.appendBudget.Release(occupiedBytes)
+	n.occupy(n.uploads, maxUploadBytes-10*maxHeadBytes)
 	stalled, other := n.connect(wire.ServiceClient), n.connect(wire.ServiceClient)
 	frame := stalled.encodeAppend(data)
 	stalled.send(frame[:2*maxHeadBytes])
@@ -171,13 +179,11 @@ func TestClientThatReadsNoReplyStopsOnlyItself(t *testing.T) {
 	defer sending.Wait()
 	sending.Go(func() { blocked.send(bytes.Repeat((&wire.Locate{}).AppendFrame(nil), requestCount)) })
 	require.WaitUntil(n.t, testTimeout, "the session is paused", func() bool {
-		return slices.ContainsFunc(n.listSessions(), func(c *session) bool {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			if c.requestCount > maxSessionRequests {
-				t.Errorf("requestCount is %d, expected at most %d", c.requestCount, maxSessionRequests)
+		return 1 == n.countSessions(func(c *session) bool {
+			if len(c.replies) > 2*maxReplyBytes {
+				t.Errorf("the session holds %d bytes of replies, expected at most %d", len(c.replies), 2*maxReplyBytes)
 			}
-			return c.isPaused && c.isWriting
+			return c.isPaused && c.socket.HasUnsentOutput()
 		})
 	})
 	for index := range 6 {
@@ -246,7 +252,7 @@ func TestReaderThatTakesNoDataStopsOnlyItself(t *testing.T) {
 	blocked.send((&wire.ReadRequest{Follow: true}).AppendFrame(nil))
 	blocked.receive(wire.TypeReadData)
 	// Each is larger than a reader's first reservation, and together than the socket buffers.
-	expected := slices.Repeat([][]byte{makeRecord(4 * readChunkBytes)}, 12)
+	expected := slices.Repeat([][]byte{makeRecord(1 << 20)}, 12)
 	for _, data := range expected {
 		writer.requireSaved(data)
 	}

@@ -43,6 +43,15 @@ func (n *nodeShell) checkRecovery() {
 		s.count("restart lost log that had been durable")
 	}
 	disk.durable = n.tip
+	if stored := n.getStatus().Report.Epoch; stored < disk.reportedEpoch && !disk.hasRegressed {
+		s.fail(checkEpochs, "%s starts in epoch %d, and its predecessor reported epoch %d", n.boot, stored, disk.reportedEpoch)
+	}
+}
+
+func (n *nodeShell) observeReportedEpoch() {
+	if !n.hasIdentityError {
+		n.host.disk.reportedEpoch = n.getStatus().Report.Epoch
+	}
 }
 
 func (n *nodeShell) checkState() {
@@ -60,10 +69,6 @@ func (n *nodeShell) checkState() {
 	n.checkInvariant()
 	n.checkStaleness(&view)
 	n.checkReadable(&view)
-	for _, run := range n.deferred {
-		run()
-	}
-	n.deferred = n.deferred[:0]
 }
 
 func (n *nodeShell) observeConfiguration(isPrimary bool) {
@@ -75,6 +80,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
 	}
 	s.checkConfiguration(n.process, current)
+	n.observeReportedEpoch()
 	n.host.disk.term = max(n.host.disk.term, current.Term)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return

@@ -22,8 +22,10 @@ type disk struct {
 	// durable is the last batch that the log reported durable, or nil.
 	durable *batch
 	// term is the newest one that a process on this disk has known.
-	term  ids.Term
-	flips []bitFlip
+	term ids.Term
+	// reportedEpoch is the last that a process on this disk showed to an operator.
+	reportedEpoch ids.Epoch
+	flips         []bitFlip
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool

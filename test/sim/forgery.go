@@ -52,7 +52,7 @@ func (s *simulation) offerForgery(forger, target *host, known *topology.Configur
 		n.core.HandleControl(now, peer, &wire.Control{Announce: announce})
 		for _, message := range []wire.Message{announce, &wire.Attach{Configuration: &forged}} {
 			if forger.kind == kindNode {
-				n.core.HandleMessage(now, n.core.Accept(forger.Name, discardingConnection{}), message)
+				n.core.HandleMessage(now, n.acceptDeadLink(forger.Name), message)
 			}
 		}
 	} else if self := known.FindWitnessByName(target.Name); self != nil {
@@ -77,9 +77,3 @@ func forgeSnapshot(forged *topology.Configuration, recipient uint64) *wire.Contr
 	envelope, _ := json.Marshal(map[string]any{"raft": map[string]any{"message": encoded}})
 	return &wire.Control{Witness: envelope}
 }
-
-// discardingConnection is the link of a forger, which reads no reply.
-type discardingConnection struct{}
-
-func (discardingConnection) Wake()  {}
-func (discardingConnection) Close() {}

@@ -122,8 +122,8 @@ func (h *host) getWitness() *witnessShell {
 // its sockets, disk and clock.
 type shell interface {
 	handleControl(from *host, message *wire.Control)
-	// checkState runs after every step of the process.
-	checkState()
+	// finishStep runs after every step of the process.
+	finishStep()
 	// releaseResources runs after the process has ended.
 	releaseResources()
 }
@@ -281,6 +281,6 @@ func (p *process) runStep(run func()) {
 
 func (p *process) finishStep() {
 	if !p.hasEnded && p.shell != nil {
-		p.shell.checkState()
+		p.shell.finishStep()
 	}
 }

@@ -13,66 +13,64 @@ type linkEnd struct {
 	node   *nodeShell
 	link   *replication.Link
 	socket *socket
-	// isSending is true while the sender has an event scheduled.
-	isSending bool
+	// unsent is the frame that waits for room in the socket's window, or nil.
+	unsent      *replication.Frame
+	isConnected bool
 	// isRelay is true at a relay's end of a link to its target.
 	isRelay bool
 }
 
-// Dial implements replication.Effects.
-func (n *nodeShell) Dial(link *replication.Link) replication.Connection {
+func getLinkEnd(link *replication.Link) *linkEnd { return link.Connection.(*linkEnd) }
+
+func (n *nodeShell) dialLink(link *replication.Link) {
 	local := &linkEnd{node: n, link: link}
+	link.Connection = local
 	local.socket = n.dial(link.Peer, local, func(remote *nodeShell, accepted *socket) socketHandler {
-		end := &linkEnd{node: remote, socket: accepted}
+		end := &linkEnd{node: remote, socket: accepted, isConnected: true}
 		end.link = remote.core.Accept(n.host.Name, end)
 		return end
 	})
-	return local
 }
 
-// Wake implements replication.Connection.
-func (e *linkEnd) Wake() {
-	if !e.isSending && e.socket.isWritable() {
-		e.isSending = true
-		e.node.scheduleSoon(e.sendFrames)
+// acceptDeadLink returns a link whose frames reach nobody.
+func (n *nodeShell) acceptDeadLink(peerName string) *replication.Link {
+	end := &linkEnd{node: n, socket: n.openSocket(nil)}
+	end.link = n.core.Accept(peerName, end)
+	return end.link
+}
+
+func (e *linkEnd) handleWritable() {
+	if frame := e.unsent; frame != nil && e.socket.isWritable() {
+		e.unsent = nil
+		e.node.core.HandleSent(frame)
+	} else if !e.isConnected {
+		e.isConnected = true
+		e.node.core.HandleConnected(e.link)
 	}
 }
-
-// Close implements replication.Connection.
-func (e *linkEnd) Close() { e.socket.close() }
-
-func (e *linkEnd) handleWritable() { e.Wake() }
 
 func (e *linkEnd) handleClosed() { e.node.core.HandleClosed(e.node.readClock(), e.link, io.EOF) }
 
-// sendFrames sometimes lets other events come between TakeOutput and Encode,
-// since the real sender holds no lock there.
-func (e *linkEnd) sendFrames() {
+// startFrame sometimes lets other events come first, as when the host wakes a thread for it.
+func (e *linkEnd) startFrame(frame *replication.Frame) {
 	n := e.node
-	for e.socket.isWritable() {
-		output, found := n.core.TakeOutput(n.readClock(), e.link)
-		if !found {
-			break
-		}
-		n.checkShipTarget(e)
-		if n.sim.drawChance(0.05) {
-			n.scheduleSoon(func() {
-				e.encodeFrame(output)
-				e.sendFrames()
-			})
-			return
-		}
-		e.encodeFrame(output)
+	n.checkShipTarget(e)
+	if n.sim.drawChance(0.2) {
+		n.scheduleSoon(func() { e.sendFrame(frame) })
+	} else {
+		n.schedule(0, func() { e.sendFrame(frame) })
 	}
-	e.isSending = false
 }
 
-func (e *linkEnd) encodeFrame(output replication.Output) {
+func (e *linkEnd) sendFrame(frame *replication.Frame) {
 	n := e.node
-	frame, err := output.Encode(n.sim.frameBuffer, n.log)
+	if e.socket.isClosed || e.socket.peer == nil {
+		return
+	}
+	encoded, err := n.encoder.Encode(frame, n.sim.frameBuffer)
 	if err == nil {
-		err = output.SendRemainder(nil, n.log, func(piece []byte) error {
-			frame = append(frame, piece...)
+		err = n.encoder.SendRemainder(frame, nil, func(piece []byte) error {
+			encoded = append(encoded, piece...)
 			return nil
 		})
 	}
@@ -80,33 +78,22 @@ func (e *linkEnd) encodeFrame(output replication.Output) {
 		n.core.HandleClosed(n.readClock(), e.link, err)
 		return
 	}
-	n.sim.frameBuffer = frame
-	e.checkFrame(frame)
-	e.socket.send(slices.Clone(frame), len(frame))
+	n.sim.frameBuffer = encoded
+	e.checkFrame(encoded)
+	e.socket.send(slices.Clone(encoded), len(encoded))
+	e.unsent = frame
+	e.handleWritable()
 }
 
 func (e *linkEnd) handleMessage(message any) bool {
 	n := e.node
 	frame, _ := message.([]byte)
 	frameType := wire.Type(frame[wire.FrameHeaderSize-1])
-	if (frameType == wire.TypeAttach || frameType == wire.TypeRepairData) && !n.tryFinishFlush() {
-		return false
-	}
 	parsed, err := wire.ParseLinkMessage(frameType, frame[wire.FrameHeaderSize:])
 	if err != nil {
 		n.sim.fail(checkSavedLog, "%s sent an invalid frame to %s: %v", e.socket.peer.process.boot, n.boot, err)
 	}
 	n.sim.traceLink(e.socket.peer.process.host, n.host, parsed)
-	if frameType == wire.TypeAttach && n.crash == nil && n.sim.drawChance(n.sim.truncationCrashRate) {
-		n.sim.armCrash(n.process, 12)
-		defer n.disarmTruncationCrash()
-	}
 	n.core.HandleMessage(n.readClock(), e.link, parsed)
 	return true
-}
-
-func (n *nodeShell) disarmTruncationCrash() {
-	if n.crash = nil; n.hasEnded {
-		n.sim.count("crash during a truncation")
-	}
 }

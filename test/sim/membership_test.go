@@ -51,7 +51,7 @@ func TestRemovalFreesTheDiskThatAStuckStandbyFilled(t *testing.T) {
 		c.waitFor("appends are refused for lack of space", func() bool { return c.counts["append result: disk_full"] > 0 })
 		c.removeStandby(c.n4)
 		c.waitForWrites()
-		c.waitFor("n1 has stored the new epoch", func() bool { return c.n1.getNode().storedIdentity.Configuration.Epoch == c.getNewest().Epoch })
+		c.waitFor("n1 has stored the new epoch", func() bool { return c.n1.disk.reportedEpoch == c.getNewest().Epoch })
 		c.require(c.n1.startCount == 1 && c.getPrimaryHost() == c.n1, "n1 restarted or was deposed")
 	})
 }

@@ -15,11 +15,11 @@ type nodeShell struct {
 	core *replication.Node
 	log  *wal.Log
 	flusher
-	storedIdentity replication.Identity
-	// deferred holds the callbacks that the core made during the current step.
-	// They run after the checks have seen the step.
-	deferred  []func()
-	sinceTick time.Duration
+	disk             replication.Disk
+	encoder          replication.Encoder
+	ready            replication.Ready
+	hasIdentityError bool
+	sinceTick        time.Duration
 	nodeObservation
 }
 
@@ -33,21 +33,20 @@ func startNode(p *process) error {
 	if err != nil || p.hasEnded {
 		return err
 	}
-	n := &nodeShell{process: p, log: log, storedIdentity: identity}
+	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, FS: memory, Directory: dataDirectory}, encoder: replication.Encoder{Log: log}}
 	n.core = replication.NewNode(replication.Options{
-		Self:      p.host.Endpoint,
-		Boot:      p.boot,
-		Identity:  identity,
-		Witnesses: p.host.getSeeds(),
-		Log:       log,
-		Effects:   n,
-		Logger:    s.newLogger(p.host),
+		Self:               p.host.Endpoint,
+		Boot:               p.boot,
+		Identity:           identity,
+		Witnesses:          p.host.getSeeds(),
+		Log:                log,
+		SavedPointInterval: s.stateStorageInterval,
+		Logger:             s.newLogger(p.host),
 	}, p.readClock())
 	p.shell, s.nodesByBoot[p.boot] = n, n
 	n.checkRecovery()
 
 	p.repeat(replication.TickInterval, n.tick)
-	p.repeat(s.stateStorageInterval, n.storeState)
 	p.repeat(s.scrubInterval, n.scrubLog)
 	p.scheduleSoon(n.maintainLog)
 	return nil
@@ -58,7 +57,8 @@ func (n *nodeShell) tick() {
 	if n.sinceTick += replication.TickInterval; n.sinceTick >= n.core.GetTickInterval() {
 		n.sinceTick = 0
 		n.core.Tick(n.readClock())
-		n.deferred = append(n.deferred, n.checkHolds)
+		n.checkState()
+		n.checkHolds()
 	}
 }
 
@@ -76,25 +76,55 @@ func (n *nodeShell) handleControl(from *host, message *wire.Control) {
 	}
 }
 
-// SendControl implements replication.Effects.
-func (n *nodeShell) SendControl(to wire.Endpoint, message *wire.Control) {
-	if change := message.Propose; change != nil && change.Kind == topology.KindSetCommitSet && !n.hasEnded {
-		n.sim.recordProposal(change)
+// finishStep acts on the replica's output once the checks have seen the step. Sometimes
+// it lets more events come first, as a busy host does.
+func (n *nodeShell) finishStep() {
+	if n.sim.drawChance(0.05) {
+		n.checkState()
+		n.scheduleSoon(func() {})
+	} else {
+		n.handleReady()
 	}
-	if change := message.Propose; change != nil && change.Kind == topology.KindRejoin {
-		n.sim.recordRejoin(n, change.Name)
-	}
-	n.sendControl(to, message)
 }
 
-// NotifySaved implements replication.Effects. Simulated readers poll.
-func (n *nodeShell) NotifySaved() {}
-
-// NotifyConfiguration implements replication.Effects. Simulated writers poll.
-func (n *nodeShell) NotifyConfiguration() {}
-
-// Halt implements replication.Effects.
-func (n *nodeShell) Halt(err error) { n.exitOnError(err) }
+func (n *nodeShell) handleReady() {
+	ready := &n.ready
+	defer ready.Reset()
+	n.core.TakeReady(n.readClock(), ready)
+	if n.exitOnError(ready.Halt); n.hasEnded {
+		return
+	}
+	n.checkState()
+	for _, link := range ready.Dials {
+		n.dialLink(link)
+	}
+	for _, link := range ready.Closes {
+		getLinkEnd(link).socket.close()
+	}
+	for _, frame := range ready.Frames {
+		getLinkEnd(frame.Link).startFrame(frame)
+	}
+	for _, request := range ready.DiskRequests {
+		n.startDiskRequest(request)
+	}
+	for _, control := range ready.Controls {
+		if change := control.Message.Propose; change != nil && change.Kind == topology.KindSetCommitSet {
+			n.sim.recordProposal(change)
+		}
+		if change := control.Message.Propose; change != nil && change.Kind == topology.KindRejoin {
+			n.sim.recordRejoin(n, change.Name)
+		}
+		n.sendControl(control.To, control.Message)
+	}
+	for _, result := range ready.Results {
+		result.Caller.(*nodeAppend).resolve(result.AppendResult)
+	}
+	for _, result := range ready.Bounds {
+		if result.Refusal == nil {
+			n.checkOffsetAnswer(result.Caller.(offsetQuery), "bounds", result.Bounds.SavedOffset)
+		}
+	}
+}
 
 func (n *nodeShell) getStatus() wire.NodeStatus { return n.core.GetStatus(n.readClock()) }
 
@@ -106,18 +136,6 @@ func (n *nodeShell) maintainLog() {
 	}
 	n.schedule(pause, n.maintainLog)
 	n.checkBackgroundError(err)
-}
-
-func (n *nodeShell) storeState() {
-	if saved := n.core.GetReadView(n.readClock()).Saved; saved != n.log.GetSaved() {
-		n.checkBackgroundError(n.log.RecordSaved(saved))
-	}
-	if identity := n.core.GetIdentity(); identity != n.storedIdentity {
-		err := replication.StoreIdentity(n.host.disk.memory, dataDirectory, identity)
-		if n.checkBackgroundError(err); err == nil {
-			n.storedIdentity = identity
-		}
-	}
 }
 
 func (n *nodeShell) scrubLog() {

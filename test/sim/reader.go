@@ -130,12 +130,5 @@ func (s *simulation) queryBounds() {
 		return
 	}
 	n := drawElement(s.random, leaders...).getNode()
-	n.runStep(func() {
-		query := n.startOffsetQuery()
-		n.core.ConfirmBounds(n.readClock(), func(bounds wire.Bounds, refusal *wire.Error) {
-			if refusal == nil {
-				n.deferred = append(n.deferred, func() { n.checkOffsetAnswer(query, "bounds", bounds.SavedOffset) })
-			}
-		})
-	})
+	n.runStep(func() { n.core.ConfirmBounds(n.readClock(), n.startOffsetQuery()) })
 }

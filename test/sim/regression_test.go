@@ -109,6 +109,7 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 			}
 			c.n4.flipBit(path, 0)
 		}
+		c.n4.flipBit(dataDirectory+"/log/doublewrite", 0) // It may hold an intact copy of the checkpoint.
 		c.n4.startProcess()
 		c.require(c.n4.getNode().log.HasUncertainTerms(), "the damage does not hide the start of term %d", term)
 		c.waitForCatchUp(c.n4)

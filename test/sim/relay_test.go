@@ -152,14 +152,6 @@ func TestTargetKeepsItsOwnHold(t *testing.T) {
 }
 
 // recordedConnection is a replication.Connection that carries nothing.
-type recordedConnection struct {
-	isClosed bool
-}
-
-func (*recordedConnection) Wake() {}
-
-func (c *recordedConnection) Close() { c.isClosed = true }
-
 // A relay's dial may be delayed across a failover, in either direction. After
 // one with data loss, the relay's saved log is not a prefix of the target's primary's.
 func TestTargetAcceptsOnlyARelayOfItsOwnTerm(t *testing.T) {
@@ -171,12 +163,14 @@ func TestTargetAcceptsOnlyARelayOfItsOwnTerm(t *testing.T) {
 		c.waitForCatchUp(c.n5)
 		target, term := c.n5.getNode(), c.getNewest().Term
 		for _, relayTerm := range []ids.Term{oldTerm, term + 1, term} {
-			connection := &recordedConnection{}
-			link := target.core.Accept(c.n4.Name, connection)
+			link := target.acceptDeadLink(c.n4.Name)
 			order := wire.RelayOrder{Target: target.core.GetIdentity().Member, Assignment: 1}
 			target.core.HandleMessage(target.readClock(), link, &wire.RelayAttach{Term: relayTerm, RelayOrder: order})
-			c.require(connection.isClosed == (relayTerm != term), "in term %d, a relay of term %d is refused: %t", term, relayTerm, connection.isClosed)
+			target.handleReady()
+			isClosed := getLinkEnd(link).socket.isClosed
+			c.require(isClosed == (relayTerm != term), "in term %d, a relay of term %d is refused: %t", term, relayTerm, isClosed)
 			target.core.HandleClosed(target.readClock(), link, io.EOF)
+			target.handleReady()
 		}
 	})
 }

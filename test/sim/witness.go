@@ -89,4 +89,6 @@ func (w *witnessShell) trustDisks() {
 	w.exitOnError(err)
 }
 
+func (w *witnessShell) finishStep() { w.checkState() }
+
 func (w *witnessShell) releaseResources() {}

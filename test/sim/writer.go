@@ -263,7 +263,6 @@ func (c *nodeSession) handleMessage(message any) bool {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
 	}
 	n.core.Submit(n.readClock(), &request)
-	n.core.EndSubmissions(n.readClock())
 	return true
 }
 
@@ -275,24 +274,21 @@ type nodeAppend struct {
 	isResolved     bool
 }
 
-// Resolve implements replication.Writer.
-func (a *nodeAppend) Resolve(result wire.AppendResult, _ int) {
+func (a *nodeAppend) resolve(result wire.AppendResult) {
 	n := a.node
 	if a.isResolved {
 		n.sim.fail(checkAppends, "%s resolved sequence %d twice", n.boot, result.Sequence)
 	}
 	a.isResolved = true
-	n.deferred = append(n.deferred, func() {
-		switch {
-		case result.Code == wire.CodeConflict && result.Offset == a.expectedOffset:
-			n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)
-		case result.Code == wire.CodeConflict:
-			n.checkOffsetAnswer(a.query, "conflict", result.Offset)
-		case result.Code == wire.CodeOK && result.Offset < a.query.lowest:
-			n.sim.count("retry was deduplicated")
-		case result.Code != wire.CodeOK:
-			n.sim.count("append result: " + result.Code.String())
-		}
-		a.socket.send(result, 0)
-	})
+	switch {
+	case result.Code == wire.CodeConflict && result.Offset == a.expectedOffset:
+		n.sim.fail(checkLinearizable, "%s reports a conflict at the expected offset, %d", n.boot, result.Offset)
+	case result.Code == wire.CodeConflict:
+		n.checkOffsetAnswer(a.query, "conflict", result.Offset)
+	case result.Code == wire.CodeOK && result.Offset < a.query.lowest:
+		n.sim.count("retry was deduplicated")
+	case result.Code != wire.CodeOK:
+		n.sim.count("append result: " + result.Code.String())
+	}
+	a.socket.send(result, 0)
 }

@@ -2,15 +2,11 @@ package transport
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 )
 
-// maxPooledOutputBytes is the largest ciphertext buffer that is reused, and the most that a
-// polled socket keeps for a peer that does not read, beyond what Send and TrySend were given.
+// maxPooledOutputBytes is the largest ciphertext buffer that is reused.
 const maxPooledOutputBytes = 2 << 20
-
-var errOutputFull = fmt.Errorf("output buffer exceeded %d bytes: peer is not reading", maxPooledOutputBytes)
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -22,38 +18,28 @@ type output struct {
 	// pending is nil unless ciphertext is being collected or sent. While it is set, whatever TLS
 	// writes is added to it, so records stay in order.
 	pending *[]byte
-	// requestedBytes is the plaintext that Send and TrySend have added to pending.
-	requestedBytes int
 }
 
-// Write implements net.Conn. On a polled socket it never blocks: crypto/tls also writes from
-// Read, for a key update or an alert, and so on the goroutine that would have to wake it.
+// Write implements net.Conn.
 func (s *socket) Write(ciphertext []byte) (int, error) {
 	s.runQueue.yield()
-	isPolled := s.polled.Load() != nil
+	if polled := s.polled.Load(); polled != nil {
+		return (*polled).Write(ciphertext)
+	}
 	s.output.mutex.Lock()
-	isCollecting := s.output.pending != nil
-	if !isCollecting && !isPolled {
+	if s.output.pending == nil {
 		s.output.mutex.Unlock()
 		return s.writeAll(ciphertext)
 	}
 	defer s.output.mutex.Unlock()
-	s.output.startCollecting()
-	if isPolled && len(*s.output.pending) > maxPooledOutputBytes+s.output.requestedBytes {
-		return 0, errOutputFull
-	}
 	*s.output.pending = append(*s.output.pending, ciphertext...)
-	if isCollecting {
-		return len(ciphertext), nil
-	}
-	_, err := s.tryFlush() // What does not fit goes out ahead of the next frame.
-	return len(ciphertext), err
+	return len(ciphertext), nil
 }
 
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 	for sentBytes < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.getStream().WriteSome(data[sentBytes:], true)
+		byteCount, err = s.runtime.WriteSome(data[sentBytes:], true)
 		sentBytes += byteCount
 	}
 	return sentBytes, err
@@ -62,7 +48,7 @@ func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 // tryFlush sends as much pending output as fits. The caller holds output.mutex.
 func (s *socket) tryFlush() (isComplete bool, err error) {
 	pending := s.output.pending
-	byteCount, err := s.getStream().WriteSome(*pending, false)
+	byteCount, err := s.runtime.WriteSome(*pending, false)
 	if errors.Is(err, ErrWouldBlock) {
 		err = nil
 	}
@@ -110,5 +96,5 @@ func (o *output) release() {
 		*o.pending = (*o.pending)[:0]
 		outputPool.Put(o.pending)
 	}
-	o.pending, o.requestedBytes = nil, 0
+	o.pending = nil
 }

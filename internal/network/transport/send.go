@@ -15,6 +15,9 @@ type sender struct {
 
 // Write is Send, as an io.Writer.
 func (c *Conn) Write(data []byte) (int, error) {
+	if c.getSocket().polled.Load() != nil {
+		return c.tlsConn.Write(data)
+	}
 	if err := c.Send(data); err != nil {
 		return 0, err
 	}
@@ -88,7 +91,6 @@ func (c *Conn) encrypt(data []byte) error {
 	collected := &c.getSocket().output
 	collected.mutex.Lock()
 	collected.startCollecting()
-	collected.requestedBytes += len(data)
 	collected.mutex.Unlock()
 	_, err := c.tlsConn.Write(data)
 	return err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 )
@@ -18,7 +19,7 @@ type socket struct {
 	closed  atomic.Bool
 	runtime *runtimeStream
 	// polled, if set, has replaced runtime and Conn.
-	polled atomic.Pointer[PolledStream]
+	polled atomic.Pointer[io.ReadWriteCloser]
 	output output
 	// input, if set, buffers reads.
 	input *bufio.Reader
@@ -39,7 +40,7 @@ func newSocket(connection net.Conn) (*socket, error) {
 	return &socket{Conn: connection, runtime: stream}, nil
 }
 
-func (s *socket) getStream() Stream {
+func (s *socket) getStream() io.Reader {
 	if polled := s.polled.Load(); polled != nil {
 		return *polled
 	}
@@ -74,8 +75,7 @@ func (s *socket) Close() error {
 	}
 	err := s.Conn.Close()
 	if polled := s.polled.Load(); polled != nil {
-		(*polled).Close()
-		return nil
+		return (*polled).Close()
 	}
 	return err
 }

@@ -10,31 +10,17 @@ import (
 // can resume a read only after an error that is a temporary net.Error, as this one is.
 var ErrWouldBlock error = syscall.EAGAIN
 
-// Stream is the I/O of a socket.
-type Stream interface {
-	io.Reader
-	// WriteSome sends a prefix of data. Unless mayWait, it returns ErrWouldBlock instead of waiting.
-	WriteSome(data []byte, mayWait bool) (int, error)
-}
-
-// PolledStream is the Stream of a socket that a poller has taken over from the Go runtime.
-type PolledStream interface {
-	Stream
-	// RequestPoll makes the poller report the socket again, once it is readable or writable.
-	RequestPoll()
-	// Close may be called more than once.
-	Close()
-}
-
 // Detach takes the socket out of the Go runtime's poller, so that its deadlines no longer work.
 // It closes the descriptor that it passes to adopt, which must return a stream of a duplicate.
-func (c *Conn) Detach(adopt func(descriptor uintptr) (PolledStream, error)) error {
+// The stream's Write must take all of its data without blocking. From then on, only Read and Write
+// may be used, by the goroutine that owns the stream.
+func (c *Conn) Detach(adopt func(descriptor uintptr) (io.ReadWriteCloser, error)) error {
 	s := c.getSocket()
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	var stream PolledStream
+	var stream io.ReadWriteCloser
 	var adoptErr error
 	err = raw.Control(func(descriptor uintptr) { stream, adoptErr = adopt(descriptor) })
 	if err = errors.Join(err, adoptErr); err != nil {
@@ -42,10 +28,13 @@ func (c *Conn) Detach(adopt func(descriptor uintptr) (PolledStream, error)) erro
 	}
 	s.polled.Store(&stream)
 	if err = s.Conn.Close(); err != nil { // A concurrent Close came first.
-		stream.Close()
+		_ = stream.Close()
 	}
 	return err
 }
 
-// RequestPoll calls that method of the stream to which the connection was detached.
-func (c *Conn) RequestPoll() { (*c.getSocket().polled.Load()).RequestPoll() }
+// SetReadBlocking says whether a read waits for input, or returns ErrWouldBlock and can be
+// resumed. Only the goroutine that reads may call it.
+func (c *Conn) SetReadBlocking(isBlocking bool) {
+	c.getSocket().runtime.isReadNonblocking = !isBlocking
+}

@@ -11,8 +11,9 @@ import (
 
 // runtimeStream waits on the Go runtime's network poller.
 type runtimeStream struct {
-	raw            syscall.RawConn
-	reader, writer transfer
+	raw               syscall.RawConn
+	reader, writer    transfer
+	isReadNonblocking bool
 }
 
 // transfer holds the arguments and results of a call, so that making it allocates nothing.
@@ -39,7 +40,7 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 }
 
 func (s *runtimeStream) Read(buffer []byte) (int, error) {
-	return s.reader.run(s.raw.Read, buffer, true)
+	return s.reader.run(s.raw.Read, buffer, !s.isReadNonblocking)
 }
 
 func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {

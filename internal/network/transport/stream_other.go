@@ -5,10 +5,14 @@ package transport
 import "net"
 
 // runtimeStream uses the blocking calls of a net.Conn, so TrySend leaves everything to FinishSend.
-type runtimeStream struct{ net.Conn }
+type runtimeStream struct {
+	net.Conn
+	// isReadNonblocking has no effect: only a data node sets it.
+	isReadNonblocking bool
+}
 
 func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
-	return &runtimeStream{connection}, nil
+	return &runtimeStream{Conn: connection}, nil
 }
 
 func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {

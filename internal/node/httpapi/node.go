@@ -16,7 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// Node is the part of node.Server that the HTTP interface uses.
+// Node is the part of node.Host that the HTTP interface uses.
 type Node interface {
 	Append(context.Context, wire.Append) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error

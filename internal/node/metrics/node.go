@@ -9,7 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Node is the part of node.Server that its metrics come from.
+// Node is the part of node.Host that its metrics come from.
 type Node interface {
 	Process
 	GetStatus() wire.NodeStatus

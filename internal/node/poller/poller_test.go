@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -64,11 +63,11 @@ func (c *testClient) Send(data []byte) error {
 // polledConn is the server's end of a connection.
 type polledConn struct {
 	*transport.Conn
-	stream *polledStream
+	poller *Poller
+	socket *Socket
 	reads  chan struct{}
 	// readHook, if set, replaces the reads of readInput.
-	readHook                  atomic.Pointer[func()]
-	readerCount, overlapCount atomic.Int32
+	readHook atomic.Pointer[func()]
 
 	mutex sync.Mutex
 	input []byte
@@ -77,29 +76,25 @@ type polledConn struct {
 
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
-	poller, err := New(func() {})
+	poller, err := New()
 	require.NoError(t, err)
 	var running sync.WaitGroup
-	running.Go(func() {
-		for batch := poller.NewEventBatch(); batch.Await(time.Millisecond); {
-			batch.ReadConnections()
-		}
-	})
+	running.Go(func() { poller.Run(func() {}, func() time.Duration { return time.Millisecond }) })
 	t.Cleanup(func() {
 		poller.Stop()
 		running.Wait()
-		poller.Close()
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &polledServer{poller: poller, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}
 	server := transport.Server{Credentials: s.authority.IssueCredentials(pki.RoleNode, "main-1"), Cluster: s.authority.Cluster}
 	server.Services = map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: func(ctx context.Context, conn *transport.Conn) {
-		polled := &polledConn{Conn: conn, reads: make(chan struct{}, 1)}
+		polled := &polledConn{Conn: conn, poller: poller, reads: make(chan struct{}, 1)}
 		var err error
-		if polled.stream, err = poller.addStream(conn, polled.readInput); err != nil {
+		if polled.socket, err = poller.Adopt(conn, polled.readInput); err != nil {
 			t.Error(err)
 		}
+		polled.run(func() { require.NoError(t, polled.socket.Start()) })
 		s.accepted <- polled
 		<-ctx.Done()
 	}}
@@ -125,11 +120,22 @@ func (s *polledServer) connectPair(t *testing.T) (client *testClient, polled *po
 	return client, polled
 }
 
+// run returns once the poller's goroutine has called task.
+func (c *polledConn) run(task func()) {
+	done := make(chan struct{})
+	c.poller.Post(func() {
+		defer close(done)
+		task()
+	})
+	<-done
+}
+
+func (c *polledConn) write(data []byte) (err error) {
+	c.run(func() { _, err = c.Write(data) })
+	return err
+}
+
 func (c *polledConn) readInput() {
-	if c.readerCount.Add(1) > 1 {
-		c.overlapCount.Add(1)
-	}
-	defer c.readerCount.Add(-1)
 	if hook := c.readHook.Load(); hook != nil {
 		(*hook)()
 		return
@@ -188,12 +194,12 @@ func TestPolledReadResumesAtEveryByteOfARecord(t *testing.T) {
 
 func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 	server := startPolledServer(t)
-	for _, length := range []int{0, 1, maxReadBytes, 8 * maxReadBytes} {
+	for _, length := range []int{0, 1, maxTurnBytes, 8 * maxTurnBytes} {
 		// The poller is held in a read, so that input and its end arrive as one event.
 		_, holder := server.connectPair(t)
 		client, polled := server.connectPair(t)
 		holder.mutex.Lock()
-		holder.RequestPoll()
+		holder.poller.Post(holder.socket.Schedule)
 		expected := makeData(length)
 		require.NoError(t, client.Send(expected[:min(length, 1)]))
 		finish := func() {
@@ -211,54 +217,25 @@ func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 	}
 }
 
-func TestFinishSendCompletesTrySendInOrder(t *testing.T) {
-	client, polled := startPolledServer(t).connectPair(t)
-	var expected []byte
-	for piece, isComplete := makeData(100_003), true; isComplete; expected = append(expected, piece...) {
-		var err error
-		isComplete, err = polled.TrySend(piece)
-		require.NoError(t, err)
+// fillSocket writes until the kernel takes no more, and returns what it wrote.
+func fillSocket(t *testing.T, polled *polledConn) (written []byte) {
+	t.Helper()
+	for piece, isFull := makeData(100_003), false; !isFull; written = append(written, piece...) {
+		require.NoError(t, polled.write(piece))
+		polled.run(func() { isFull = polled.socket.HasUnsentOutput() })
 	}
-	last := makeData(6 << 20)
-	expected = append(expected, last...)
-	sent := make(chan error)
-	go func() { sent <- errors.Join(polled.FinishSend(), polled.Send(last[:1], last[1:])) }()
+	return written
+}
+
+func TestUnsentOutputFollowsInOrder(t *testing.T) {
+	client, polled := startPolledServer(t).connectPair(t)
+	expected := append(fillSocket(t, polled), "last"...)
+	require.NoError(t, polled.write([]byte("last")))
 	actual := make([]byte, len(expected))
 	_, err := io.ReadFull(client, actual)
-	require.NoError(t, errors.Join(err, <-sent))
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Fatal("the bytes received differ from those sent")
-	}
-}
-
-func TestCloseEndsBlockedSend(t *testing.T) {
-	_, polled := startPolledServer(t).connectPair(t)
-	fillSocket(t, polled)
-	sent := make(chan error)
-	go func() { sent <- polled.Send(makeData(16 << 20)) }()
-	polled.Close()
-	if err := <-sent; !errors.Is(err, net.ErrClosed) {
-		t.Fatalf("error is %v, expected net.ErrClosed", err)
-	}
-}
-
-// fillSocket writes until the kernel takes no more, and leaves no output pending.
-func fillSocket(t *testing.T, polled *polledConn) {
-	t.Helper()
-	stream := polled.stream
-	for data := make([]byte, 64<<10); ; {
-		if _, err := stream.WriteSome(data, false); errors.Is(err, transport.ErrWouldBlock) {
-			break
-		} else if err != nil {
-			t.Fatal(err)
-		}
-	}
-	// Acknowledgements may still free some space. A smaller buffer stays full.
-	require.NoError(t, syscall.SetsockoptInt(stream.descriptor, syscall.SOL_SOCKET, syscall.SO_SNDBUF, 1))
-	for {
-		if _, err := stream.WriteSome([]byte{0}, false); err != nil {
-			return
-		}
 	}
 }
 
@@ -283,8 +260,8 @@ func TestOutputOfAPolledSocketIsBounded(t *testing.T) {
 	_, polled := startPolledServer(t).connectPair(t)
 	fillSocket(t, polled)
 	data := make([]byte, 16<<10)
-	for range 4 << 20 / len(data) {
-		if _, err := polled.NetConn().Write(data); err != nil && strings.Contains(err.Error(), "peer is not reading") {
+	for range 16 << 20 / len(data) {
+		if err := polled.write(data); err != nil && strings.Contains(err.Error(), "peer is not reading") {
 			return
 		}
 	}
@@ -298,8 +275,7 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 		closed.Close()
 		client, polled := server.connectPair(t)
 		closed.Close()
-		closed.RequestPoll()
-		if _, err := closed.TrySend([]byte("late")); !errors.Is(err, net.ErrClosed) {
+		if err := closed.write([]byte("late")); !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("error is %v, expected net.ErrClosed", err)
 		}
 		require.NoError(t, client.Send([]byte("data")))
@@ -309,18 +285,51 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 	}
 }
 
-// The answer to a repair request is one frame, which holds a whole batch.
-func TestTrySendTakesTheLargestFrame(t *testing.T) {
-	client, polled := startPolledServer(t).connectPair(t)
-	expected := makeData(wire.MaxFrameBytes)
-	_, err := polled.TrySend(expected)
+func TestBusyConnectionStarvesNoOther(t *testing.T) {
+	server := startPolledServer(t)
+	busyClient, busy := server.connectPair(t)
+	client, polled := server.connectPair(t)
+	// Whatever is read is sent again, and below TLS every read is full, so the socket is never drained.
+	const readBytes = 1 << 10
+	source, destination := busy.NetConn(), busyClient.NetConn()
+	var readCount atomic.Int64
+	var isFilled atomic.Bool
+	busy.readHook.Store(new(func() {
+		for buffer := make([]byte, readBytes); isFilled.Load(); readCount.Add(1) {
+			byteCount, err := source.Read(buffer)
+			if err == nil {
+				_, err = destination.Write(buffer[:byteCount])
+			}
+			if err != nil {
+				return
+			}
+		}
+	}))
+	_, err := destination.Write(make([]byte, 32*readBytes))
 	require.NoError(t, err)
-	sent := make(chan error, 1)
-	go func() { sent <- polled.FinishSend() }()
-	actual := make([]byte, len(expected))
-	_, err = io.ReadFull(client, actual)
-	require.NoError(t, errors.Join(err, <-sent))
-	if !bytes.Equal(actual, expected) {
-		t.Fatal("the bytes received differ from those sent")
+	isFilled.Store(true)
+	busy.poller.Post(busy.socket.Schedule)
+	require.WaitUntil(t, testTimeout, "the connection is busy", func() bool { return readCount.Load() > 100 })
+	require.NoError(t, client.Send([]byte("data")))
+	polled.awaitInput(t, []byte("data"), transport.ErrWouldBlock)
+	previousCount := readCount.Load()
+	require.WaitUntil(t, testTimeout, "the busy connection gets further reads", func() bool {
+		return readCount.Load() > previousCount+2*maxTurnBytes/readBytes
+	})
+}
+
+func TestNoPostedTaskIsLost(t *testing.T) {
+	_, polled := startPolledServer(t).connectPair(t)
+	const posterCount, taskCount = 4, 2000
+	var posting sync.WaitGroup
+	runCount := 0
+	for range posterCount {
+		posting.Go(func() {
+			for range taskCount {
+				polled.run(func() { runCount++ })
+			}
+		})
 	}
+	posting.Wait()
+	require.Equal(t, "the count of tasks", runCount, posterCount*taskCount)
 }

@@ -10,26 +10,19 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Writer receives the results of its appends.
-type Writer interface {
-	// Resolve is called exactly once for each submitted Request, with the size
-	// of its payload. It must not block or call back into the Node.
-	Resolve(result wire.AppendResult, payloadBytes int)
-}
-
 // Request is an append whose checksum and encoding have been validated.
 type Request struct {
 	wire.Append
 	// LogKind is the kind of log that the writer declared, if any.
 	LogKind            topology.LogKind
-	writer             Writer
+	caller             Caller
 	recordCount        int
 	largestRecordBytes int
 }
 
 // NewRequest validates an append. It needs no Node, so that the cost of
 // walking the payload is paid in parallel, by the connections.
-func NewRequest(message wire.Append, writer Writer) (Request, *wire.Error) {
+func NewRequest(message wire.Append, caller Caller) (Request, *wire.Error) {
 	if refusal := wire.CheckLog(message.Log); refusal != nil {
 		return Request{}, refusal
 	}
@@ -49,7 +42,7 @@ func NewRequest(message wire.Append, writer Writer) (Request, *wire.Error) {
 		return Request{}, wire.NewError(wire.CodeMalformed, "append has %d unresolved predecessors, the limit is %d",
 			message.UnresolvedCount, wire.MaxUnresolvedAppends-1)
 	}
-	return Request{Append: message, writer: writer, recordCount: recordCount, largestRecordBytes: largestRecordBytes}, nil
+	return Request{Append: message, caller: caller, recordCount: recordCount, largestRecordBytes: largestRecordBytes}, nil
 }
 
 // NewPayloadSizeError is the refusal of an append above record.MaxPayloadBytes.
@@ -58,17 +51,17 @@ func NewPayloadSizeError(payloadBytes int) *wire.Error {
 		payloadBytes, record.MaxPayloadBytes)
 }
 
-func (r *Request) refuse(refusal *wire.Error) {
-	r.writer.Resolve(r.NewResult(refusal.Code, refusal.Message), len(r.Payload))
+func (n *Node) refuseAppend(request *Request, refusal *wire.Error) {
+	n.resolveAppend(request.caller, request.NewResult(refusal.Code, refusal.Message), len(request.Payload))
 }
 
-// Submit starts an append. It does not keep the request's payload.
+// Submit starts an append, which gets exactly one Result. It does not keep the request's payload.
 func (n *Node) Submit(now time.Time, request *Request) {
 	switch p := n.primary; {
 	case p == nil:
-		request.refuse(n.newNotPrimaryError())
+		n.refuseAppend(request, n.newNotPrimaryError())
 	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes:
-		request.refuse(wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
+		n.refuseAppend(request, wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
 			request.largestRecordBytes, n.getPolicy().MaxRecordBytes))
 	case p.refusal == nil:
 		p.sequenceAppend(now, request)
@@ -77,16 +70,7 @@ func (n *Node) Submit(now time.Time, request *Request) {
 		deferred.Payload = slices.Clone(request.Payload)
 		p.deferred = append(p.deferred, deferred)
 	default:
-		request.refuse(p.refusal)
-	}
-}
-
-// EndSubmissions reports that no further append is waiting. If the open batch is
-// worth a message, it is shipped now, and the standbys' flushes need not wait for
-// the end of the local one.
-func (n *Node) EndSubmissions(now time.Time) {
-	if n.primary != nil && len(n.primary.sequencer.open) > earlyBatchBytes {
-		n.primary.sealBatch(now)
+		n.refuseAppend(request, p.refusal)
 	}
 }
 
@@ -103,15 +87,15 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		// A NotBefore beyond the log dates from before a failover with data loss.
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeExpired, "the producer's deduplication state has expired"))
 	case code != wire.CodeOK:
-		request.refuse(wire.NewError(code, "sequence %d cannot be stored: %s", request.Sequence, code))
+		p.node.refuseAppend(request, wire.NewError(code, "sequence %d cannot be stored: %s", request.Sequence, code))
 	case kindRefusal != nil:
-		request.refuse(kindRefusal)
+		p.node.refuseAppend(request, kindRefusal)
 	case request.ExpectedOffset != wire.AnyOffset && request.ExpectedOffset != nextOffset:
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeConflict,
 			"expected offset %d, but the next offset is %d", request.ExpectedOffset, nextOffset))
 	default:
 		if p.sequencer.isBatchEmpty() {
-			p.node.effects.RequestFlush()
+			p.node.requestFlush()
 		}
 		p.sequencer.add(now, &record.Entry{
 			Producer:        request.Producer,

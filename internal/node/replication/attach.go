@@ -14,6 +14,19 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
+// pendingAttach is an Attach whose link is not answered yet. Its zero value is none.
+type pendingAttach struct {
+	link   *Link
+	attach *wire.Attach
+}
+
+func (f *follower) deferAttach(link *Link, attach *wire.Attach) {
+	if f.pending.link != nil {
+		f.pending.link.close()
+	}
+	f.pending = pendingAttach{link, attach}
+}
+
 func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) {
 	node := f.node
 	if !node.learnConfiguration(now, attach.Configuration) {
@@ -34,23 +47,14 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	f.detach()
 	f.primaryFirst = attach.First.Position
-	node.replay = producerReplay{} // It may cover log that is about to be truncated.
-	err := f.reconcileLog(attach)
-	if errors.Is(err, wal.ErrDamaged) && !slices.Contains(configuration.CommitSet, node.getProcess()) {
-		// Damage hides the point to truncate at. A process of the commit set may
-		// not give up saved log, so it halts, and its successor does this.
-		err = f.discardLog(ids.Point{}, "damaged")
+	if !f.isDiscarding {
+		f.reconcileLog(now, attach)
 	}
-	node.dropForeignAges()
-	if err != nil {
-		link.close()
-		if errors.Is(err, wal.ErrNoSpace) {
-			node.logger.Error("cannot follow the primary until there is space to quarantine diverged log", "error", err)
-		} else {
-			node.halt(now, err)
-		}
+	if f.isDiscarding || node.halted {
+		f.deferAttach(link, attach)
 		return
 	}
+	node.dropForeignAges()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
 	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
 	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now)})
@@ -58,9 +62,9 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		"end_offset", node.log.GetState().End.Offset)
 }
 
-// reconcileLog makes the local log a prefix of the primary's that shipping can
-// extend.
-func (f *follower) reconcileLog(attach *wire.Attach) error {
+// reconcileLog starts a discard, unless the local log is a prefix of the primary's
+// that shipping can extend. It runs again after each one.
+func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	node := f.node
 	state := node.log.GetState()
 	// The primary's own term has no end yet: it never takes back a batch.
@@ -69,59 +73,86 @@ func (f *follower) reconcileLog(attach *wire.Attach) error {
 	isCopied := common.Position < attach.First.Position && node.mayDiscardLog(node.member)
 	switch {
 	case state.End.Position == 0:
-		return nil
 	case f.diverged:
 		f.diverged = false
-		return f.discardLog(ids.Point{}, "checksum-mismatch")
+		f.discardLog(ids.Point{}, "checksum-mismatch")
 	case common != state.End && node.log.HasUncertainTerms() && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):
-		return f.discardLog(ids.Point{}, "damaged") // What seems to diverge may be saved log.
+		f.discardLog(ids.Point{}, "damaged") // What seems to diverge may be saved log.
 	case common != state.End && node.predatesOverride():
-		if err := f.discardLog(common, "diverged"); err != nil {
-			return err
-		}
-		return f.reconcileLog(attach)
+		f.discardLog(common, "diverged")
 	case common.Position < node.saved.Position:
-		return fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
-			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset)
+		node.halt(now, fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
+			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset))
 	case isJoining && node.isDamaged():
-		return f.discardLog(ids.Point{}, "damaged")
+		f.discardLog(ids.Point{}, "damaged")
 	case isCopied && node.member.History != nil && !node.member.MayDiscardHistory:
 		// Writes wait for this member of the commit set, and no other node may have that log.
-		return f.discardLog(ids.Point{}, "extended-history")
+		f.discardLog(ids.Point{}, "extended-history")
 	case isCopied:
-		return f.discardLog(ids.Point{}, "")
+		f.discardLog(ids.Point{}, "")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
-		err := node.log.Truncate(common)
-		// If all that precedes common was released, the log is now empty.
-		node.saved = findEarliestPoint(node.saved, node.log.GetState().End)
-		return err
-	default:
-		return nil
+		f.startDiscard(common, "")
 	}
 }
 
 // discardLog removes log that may have been read. With a quarantineLabel it is
 // kept for an operator to inspect.
-func (f *follower) discardLog(from ids.Point, quarantineLabel string) error {
+func (f *follower) discardLog(from ids.Point, quarantineLabel string) {
 	node := f.node
 	node.generation++
 	node.minRetainedPosition = 0
 	node.requireCatchUp()
 	f.freshness = freshness{}
+	node.logger.Warn("discarding log that the primary cannot extend", "from_offset", from.Offset)
+	f.startDiscard(from, quarantineLabel)
+}
+
+func (f *follower) startDiscard(from ids.Point, quarantineLabel string) {
+	node := f.node
+	if from.Position <= node.log.GetState().First.Position {
+		from = ids.Point{} // All that precedes it was released, so the log becomes empty.
+	}
+	f.isDiscarding, f.discardedFrom = true, from
+	node.saved, node.replay = findEarliestPoint(node.saved, from), replayState{}
 	var directory string
-	var err error
-	if quarantineLabel == "" {
-		err = node.log.Truncate(from)
-	} else {
-		directory, err = node.log.Quarantine(from, quarantineLabel)
+	node.disk.queue = append(node.disk.queue, &DiskRequest{
+		Kind: DiskDiscard, IsUrgent: true,
+		run: func(disk *Disk) (err error) {
+			if quarantineLabel == "" {
+				return disk.Log.Truncate(from)
+			}
+			directory, err = disk.Log.Quarantine(from, quarantineLabel)
+			return err
+		},
+		complete: func(now time.Time, err error) {
+			if directory != "" {
+				node.logger.Warn("quarantined log", "from_offset", from.Offset, "directory", directory)
+			}
+			f.finishDiscard(now, err)
+		},
+	})
+}
+
+func (f *follower) finishDiscard(now time.Time, err error) {
+	node, pending := f.node, f.pending
+	f.isDiscarding = false
+	switch {
+	case errors.Is(err, wal.ErrDamaged) && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):
+		// Damage hides the point to truncate at. A process of the commit set may
+		// not give up saved log, so it halts, and its successor does this.
+		f.discardLog(ids.Point{}, "damaged")
+		return
+	case errors.Is(err, wal.ErrNoSpace):
+		node.logger.Error("cannot follow the primary until there is space to quarantine diverged log", "error", err)
+		pending.link.close()
+	case err != nil:
+		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
 	}
-	if err != nil {
-		return fmt.Errorf("discard the log from offset %d: %w", from.Offset, err)
-	}
-	node.saved = findEarliestPoint(node.saved, node.log.GetState().End)
-	node.logger.Warn("discarded log that the primary cannot extend", "from_offset", from.Offset, "quarantine", directory)
-	return nil
+	f.pending = pendingAttach{}
+	node.dropForeignAges()
+	node.assumeRole(now) // An appointment waits for the discard.
+	node.HandleMessage(now, pending.link, pending.attach)
 }
 
 // fence detaches from a primary that the configuration no longer names. This

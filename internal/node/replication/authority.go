@@ -60,7 +60,7 @@ func (n *Node) handleNonMemberMessage(now time.Time, link *Link, message wire.Me
 		}
 		if witnesses := attach.Configuration.Witnesses; n.isIsolated() && len(witnesses) <= topology.MaxWitnesses {
 			for _, witness := range witnesses {
-				n.effects.SendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
+				n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
 			}
 		}
 	}

@@ -24,29 +24,31 @@ type barrier struct {
 	done      func(*wire.Error)
 }
 
-// ConfirmBounds calls done with the first offset and a linearizable saved
-// offset, or with a refusal. done must not block or call back into the Node.
-func (n *Node) ConfirmBounds(now time.Time, done func(wire.Bounds, *wire.Error)) {
-	if n.primary == nil {
-		done(wire.Bounds{}, n.newNotPrimaryError())
-		return
+// ConfirmBounds asks for the first offset and a linearizable saved offset. It gets
+// exactly one BoundsResult.
+func (n *Node) ConfirmBounds(now time.Time, caller Caller) {
+	answer := func(refusal *wire.Error) {
+		bounds := wire.Bounds{FirstOffset: n.getFirstOffset(), SavedOffset: n.saved.Offset}
+		n.ready.Bounds = append(n.ready.Bounds, BoundsResult{caller, bounds, refusal})
 	}
-	n.primary.addBarrier(now, 0, func(refusal *wire.Error) {
-		done(wire.Bounds{FirstOffset: n.getFirstOffset(), SavedOffset: n.saved.Offset}, refusal)
-	})
+	if n.primary == nil {
+		answer(n.newNotPrimaryError())
+	} else {
+		n.primary.addBarrier(now, 0, answer)
+	}
 }
 
 // refuseWhenConfirmed sends a refusal that reveals the end of the log, once
 // that end is certain. A deposed primary would otherwise report a wrong one.
 func (p *primary) refuseWhenConfirmed(now time.Time, request *Request, refusal *wire.Error) {
-	writer, payloadBytes := request.writer, len(request.Payload)
+	caller, payloadBytes := request.caller, len(request.Payload)
 	result := request.NewResult(refusal.Code, refusal.Message)
 	result.Offset = p.sequencer.getNextOffset()
 	p.addBarrier(now, result.Offset, func(failure *wire.Error) {
 		if failure != nil {
 			result.Code, result.Offset, result.Message = failure.Code, 0, failure.Message
 		}
-		writer.Resolve(result, payloadBytes)
+		p.node.resolveAppend(caller, result, payloadBytes)
 	})
 }
 

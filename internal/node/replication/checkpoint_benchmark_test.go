@@ -38,8 +38,8 @@ func addProducers(t testing.TB, s *sequencer, count int) (longest time.Duration)
 	return longest
 }
 
-// BenchmarkCheckpointStall reports for how long one event holds the state
-// machine: on the primary, and on the standby that replays its checkpoints.
+// BenchmarkCheckpointStall reports for how long one event holds the primary's state
+// machine, and how long a standby's disk request takes to replay the checkpoint.
 func BenchmarkCheckpointStall(b *testing.B) {
 	for _, producerCount := range []int{3000, 30_000, 300_000} {
 		b.Run(fmt.Sprint(producerCount), func(b *testing.B) {
@@ -51,19 +51,15 @@ func BenchmarkCheckpointStall(b *testing.B) {
 				startedAt := time.Now()
 				require.NoError(b, s.writeCheckpoint(startedAt))
 				writes = append(writes, time.Since(startedAt))
-				var longestTick time.Duration
-				for replay.checkpoint != nil || replay.position < s.end.Position {
-					startedAt = time.Now()
-					require.NoError(b, replay.advance(s.log, maxReplayBytesPerTick))
-					longestTick = max(longestTick, time.Since(startedAt))
-				}
-				replays = append(replays, longestTick)
+				startedAt = time.Now()
+				require.NoError(b, replay.advance(s.log.(*wal.Log)))
+				replays = append(replays, time.Since(startedAt))
 			}
 			slices.Sort(writes)
 			slices.Sort(replays)
 			b.ReportMetric(longestAdd.Seconds()*1e3, "longest-add-ms")
 			b.ReportMetric(writes[len(writes)/2].Seconds()*1e3, "write-ms")
-			b.ReportMetric(replays[len(replays)/2].Seconds()*1e3, "replay-tick-ms")
+			b.ReportMetric(replays[len(replays)/2].Seconds()*1e3, "replay-ms")
 			b.ReportMetric(float64(len(s.producers.producers)), "producers")
 		})
 	}

@@ -33,7 +33,7 @@ type waitEntry struct {
 
 // waiter is an append that is in the log but not known to be saved.
 type waiter struct {
-	writer       Writer
+	caller       Caller
 	log          ids.LogID
 	producer     ids.ProducerID
 	sequence     ids.Sequence
@@ -42,9 +42,9 @@ type waiter struct {
 	payloadBytes int
 }
 
-func (w *waiter) resolve(result wire.AppendResult) {
+func (w *waiter) resolve(node *Node, result wire.AppendResult) {
 	result.Log, result.Producer, result.Sequence = w.log, w.producer, w.sequence
-	w.writer.Resolve(result, w.payloadBytes)
+	node.resolveAppend(w.caller, result, w.payloadBytes)
 }
 
 func (p *primary) isSavedKnown() bool { return p.node.saved.Position >= p.markerEnd }
@@ -71,7 +71,7 @@ func (p *primary) advanceSaved(now time.Time) {
 
 func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
 	p.waiters = append(p.waiters, waiter{
-		writer:       request.writer,
+		caller:       request.caller,
 		log:          request.Log,
 		producer:     request.Producer,
 		sequence:     request.Sequence,
@@ -88,7 +88,7 @@ func (p *primary) resolveWaiters() {
 	count := 0
 	for ; count < len(p.waiters) && p.waiters[count].endOffset <= p.node.saved.Offset; count++ {
 		saved := &p.waiters[count]
-		saved.resolve(wire.AppendResult{Offset: saved.offset})
+		saved.resolve(p.node, wire.AppendResult{Offset: saved.offset})
 	}
 	p.waiters = slices.Delete(p.waiters, 0, count)
 }
@@ -96,7 +96,7 @@ func (p *primary) resolveWaiters() {
 // abandonWaiters answers everyone who waits, when the term ends.
 func (p *primary) abandonWaiters(refusal *wire.Error) {
 	for _, unsaved := range p.waiters {
-		unsaved.resolve(wire.AppendResult{Code: wire.CodeDeposed, Message: "the primary lost its term before the append was saved"})
+		unsaved.resolve(p.node, wire.AppendResult{Code: wire.CodeDeposed, Message: "the primary lost its term before the append was saved"})
 	}
 	p.waiters = nil
 	p.finishBarriers(refusal, func(barrier) bool { return true })

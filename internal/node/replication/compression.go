@@ -18,9 +18,8 @@ const (
 )
 
 // chunkCache compresses saved log once for all senders. Those that keep up
-// start each frame at the same position, so it identifies a chunk. The cache
-// belongs to one term, in which the log never changes. It is safe for
-// concurrent use, because Encode runs outside the state machine.
+// start each frame at the same position, and a primary's log never changes
+// within its term, so those two identify a chunk.
 type chunkCache struct {
 	mutex     sync.Mutex
 	chunks    [cachedChunkCount]*chunk
@@ -29,6 +28,7 @@ type chunkCache struct {
 
 // chunk is the log of one frame.
 type chunk struct {
+	term  ids.Term
 	start ids.Position
 	// once is run by the first sender, and sets the remaining fields.
 	once   sync.Once
@@ -38,15 +38,15 @@ type chunk struct {
 }
 
 // getChunk returns the chunk at start, which replaces the oldest if it is new.
-func (c *chunkCache) getChunk(start ids.Position) *chunk {
+func (c *chunkCache) getChunk(term ids.Term, start ids.Position) *chunk {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, cached := range c.chunks {
-		if cached != nil && cached.start == start {
+		if cached != nil && cached.term == term && cached.start == start {
 			return cached
 		}
 	}
-	added := &chunk{start: start}
+	added := &chunk{term: term, start: start}
 	c.chunks[c.nextIndex], c.nextIndex = added, (c.nextIndex+1)%cachedChunkCount
 	return added
 }
@@ -67,26 +67,15 @@ func (p *primary) isCompressedFor(s *standby) bool {
 	return p.node.getPolicy().WANCompression && !s.isAwaited && s.member.Site != p.node.member.Site
 }
 
-// selectChunkCache returns nil if the next frame to s is not to be compressed.
-func (p *primary) selectChunkCache(s *standby) *chunkCache {
-	if !p.isCompressedFor(s) || s.link.cursor < s.link.compressFrom {
-		return nil
-	}
-	return &p.chunks
-}
-
-// MayCompress reports whether Encode may compress, or wait for a sender that does.
-func (o *Output) MayCompress() bool { return o.chunks != nil && o.link.cursor < o.limit }
-
 // encodeCompressed returns false if the log must be sent as it is. Another
-// sender's chunk may end beyond o.limit, but holds only saved log as well.
-func (o *Output) encodeCompressed(buffer []byte, log *wal.Log) ([]byte, bool) {
-	shared := o.chunks.getChunk(o.link.cursor)
-	shared.once.Do(func() { shared.compress(buffer, log, o.limit) })
+// sender's chunk may end beyond frame.limit, but holds only saved log as well.
+func (e *Encoder) encodeCompressed(frame *Frame, buffer []byte) ([]byte, bool) {
+	shared := e.chunks.getChunk(frame.compressionTerm, frame.cursor)
+	shared.once.Do(func() { shared.compress(buffer, e.Log, frame.limit) })
 	if shared.compressed == nil {
-		o.link.compressFrom = shared.start + skipFactor*shared.length
+		frame.compressFrom = shared.start + skipFactor*shared.length
 		return nil, false
 	}
-	o.link.cursor += shared.length
-	return o.ship.AppendCompressedFrame(buffer[:0], shared.compressed), true
+	frame.cursor += shared.length
+	return frame.ship.AppendCompressedFrame(buffer[:0], shared.compressed), true
 }

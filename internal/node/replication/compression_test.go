@@ -34,24 +34,24 @@ func newLogWithRecord(t *testing.T, data []byte) (*wal.Log, ids.Position) {
 	return log, start
 }
 
-func encodeShip(t *testing.T, log *wal.Log, chunks *chunkCache, start ids.Position) (*Link, wire.Type) {
+func encodeShip(t *testing.T, encoder *Encoder, start ids.Position) (*Frame, wire.Type) {
 	t.Helper()
-	output := Output{link: &Link{cursor: start}, limit: log.GetState().End.Position, chunks: chunks}
-	frame, err := output.Encode(nil, log)
-	if err != nil || output.link.cursor != output.limit {
-		t.Fatalf("Encode moved the cursor to %d, expected %d; error %v", output.link.cursor, output.limit, err)
+	frame := &Frame{cursor: start, limit: encoder.Log.GetState().End.Position, compressionTerm: 1}
+	encoded, err := encoder.Encode(frame, nil)
+	if err != nil || frame.cursor != frame.limit {
+		t.Fatalf("Encode moved the cursor to %d, expected %d; error %v", frame.cursor, frame.limit, err)
 	}
-	return output.link, wire.Type(frame[wire.FrameHeaderSize-1])
+	return frame, wire.Type(encoded[wire.FrameHeaderSize-1])
 }
 
 func TestSendersShareOneCompression(t *testing.T) {
 	log, start := newLogWithRecord(t, bytes.Repeat([]byte("row;"), 1000))
-	var chunks chunkCache
-	encodeShip(t, log, &chunks, start)
+	encoder := &Encoder{Log: log}
+	encodeShip(t, encoder, start)
 	if err := log.Close(); err != nil { // A sender that read the log again would now fail.
 		t.Fatal(err)
 	}
-	if _, frameType := encodeShip(t, log, &chunks, start); frameType != wire.TypeCompressedShip {
+	if _, frameType := encodeShip(t, encoder, start); frameType != wire.TypeCompressedShip {
 		t.Fatalf("the frame has type %d, expected a compressed one", frameType)
 	}
 }
@@ -60,15 +60,15 @@ func TestIncompressibleLogSuspendsCompression(t *testing.T) {
 	data := make([]byte, 4000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
 	log, start := newLogWithRecord(t, data)
-	link, frameType := encodeShip(t, log, new(chunkCache), start)
-	if frameType != wire.TypeShip || link.compressFrom < start+skipFactor*4000 {
-		t.Fatalf("the frame has type %d, and the next attempt is at position %d", frameType, link.compressFrom)
+	frame, frameType := encodeShip(t, &Encoder{Log: log}, start)
+	if frameType != wire.TypeShip || frame.compressFrom < start+skipFactor*4000 {
+		t.Fatalf("the frame has type %d, and the next attempt is at position %d", frameType, frame.compressFrom)
 	}
 }
 
 func TestOversizedBatchIsSentUncompressed(t *testing.T) {
 	log, start := newLogWithRecord(t, make([]byte, wire.MaxCompressibleBytes))
-	if _, frameType := encodeShip(t, log, new(chunkCache), start); frameType != wire.TypeShip {
+	if _, frameType := encodeShip(t, &Encoder{Log: log}, start); frameType != wire.TypeShip {
 		t.Fatalf("the frame has type %d, which the standby would refuse", frameType)
 	}
 }

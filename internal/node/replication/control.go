@@ -22,10 +22,10 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 	case !from.IsWitness || n.halted:
 	case message.Probe != nil && n.isMemberPeer(from.Name, true):
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
-		n.effects.SendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
+		n.sendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
 	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
 		// Witnesses whose disks were rolled back recover the configuration this way.
-		n.effects.SendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
+		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
 	case message.Announce != nil && n.isMemberPeer(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
 	case message.Announce != nil && n.mayIntroduceMembers(from):
@@ -68,7 +68,7 @@ func (n *Node) pollWitnesses(now time.Time) {
 	witnesses := n.GetConfiguration().Witnesses
 	n.pollCount++
 	witness := witnesses[n.pollCount%len(witnesses)]
-	n.effects.SendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: poll})
+	n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: poll})
 }
 
 func (n *Node) sendToWitnesses(message *wire.Control) {
@@ -85,7 +85,7 @@ func (n *Node) sendToWitnesses(message *wire.Control) {
 		}
 	}
 	for _, endpoint := range endpoints {
-		n.effects.SendControl(endpoint, message)
+		n.sendControl(endpoint, message)
 	}
 }
 
@@ -102,6 +102,9 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		First:       state.First,
 		End:         state.End,
 	}
+	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
+		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)
+	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved
 	}
@@ -112,7 +115,7 @@ func (n *Node) isHealthy(now time.Time) bool {
 	if n.primary != nil && n.primary.isStuckAtDamage() {
 		return false
 	}
-	return n.member == nil || n.getFlushDuration(now) <= n.getPolicy().FailureTimeout
+	return n.member == nil || n.getWriteDuration(now) <= n.getPolicy().FailureTimeout
 }
 
 // proposeChange sends a change that is valid only at the current epoch. It returns

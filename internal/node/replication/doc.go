@@ -1,9 +1,11 @@
 // Package replication holds every decision of a data node: sequencing,
 // shipping, the commit set, truncation, retention and what may be read.
 //
-// Node is a deterministic state machine. It is given the time, and it acts
-// through Effects and Connection; package node supplies sockets, goroutines
-// and a clock, and the simulator supplies fake ones.
+// Node is a deterministic state machine. Events go in, each with the time: appends,
+// messages, disk completions and ticks. A Ready comes out: frames to send, disk
+// requests and results. It holds no file, socket or clock, and sees only the part
+// of its log that is in memory. Package node acts on a Ready, and so does the
+// simulator.
 //
 // # The invariant
 //
@@ -23,8 +25,8 @@
 // # The path of an append
 //
 //	Submit        deduplicate, check the condition, assign offsets  append.go, sequencer.go
-//	BeginFlush    seal the open batch, wake the awaited links       flush.go
-//	TakeOutput    ship it, while the local flush runs               output.go, shipping.go
+//	TakeReady     seal the open batch, and ask for its flush        ready.go, disk.go
+//	takeFrames    and for its shipping, in parallel                 frame.go, shipping.go
 //	handleShip    standby: append, flush, acknowledge               follower.go
 //	advanceSaved  take the minimum, resolve the waiting appends     commit.go
 //
@@ -41,5 +43,4 @@
 //	maintenance.go             joins, resyncs and switchovers
 //	retention.go, repair.go    release old log, and replace damaged log
 //	read.go, freshness.go      what may be read, and how stale it is
-//	readtail.go                the copy of the saved log's end that readers share
 package replication

@@ -29,6 +29,11 @@ type follower struct {
 	link   *Link
 	term   ids.Term
 	member ids.MemberID
+	// isDiscarding is true while a disk request removes the log from discardedFrom.
+	// pending is the latest Attach, which waits for that.
+	isDiscarding  bool
+	discardedFrom ids.Point
+	pending       pendingAttach
 	// echo is the primary's latest stamp in term.
 	echo wire.Stamp
 	// urgent is true if writes waited for this node at the last Ship.
@@ -98,7 +103,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 func (f *follower) requestFlushIfDue(state *wal.State) {
 	unflushedBytes := measureDistance(state.Durable.Position, state.End.Position)
 	if unflushedBytes >= lazyFlushBytes || (f.urgent && unflushedBytes > 0) {
-		f.node.effects.RequestFlush()
+		f.node.requestFlush()
 	}
 }
 
@@ -124,7 +129,6 @@ func (f *follower) learnSaved(ship *wire.Ship, end ids.Point) {
 	}
 	if !node.caughtUp && node.saved.Position >= f.catchUpTarget {
 		node.caughtUp = true
-		node.effects.NotifySaved()
 	}
 }
 
@@ -146,7 +150,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		Durable:   state.Durable,
 		FreeBytes: node.log.GetFreeBytes(),
 		Staleness: f.freshness.getStaleness(now),
-		Impaired:  node.isDamaged() || node.getFlushDuration(now) > slowFlushThreshold,
+		Impaired:  node.isDamaged() || node.getWriteDuration(now) > slowFlushThreshold,
 
 		RelayAssignment: f.assignment,
 		Copy:            node.logCopy,
@@ -157,7 +161,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 func (f *follower) isDormant() bool {
 	node := f.node
 	return f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
-		node.GetUnflushedBytes() == 0 && !node.getPolicy().SiteRelay
+		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay
 }
 
 func (f *follower) tick(now time.Time) {
@@ -166,7 +170,7 @@ func (f *follower) tick(now time.Time) {
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}
-	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.GetUnflushedBytes() > 0 {
-		f.node.effects.RequestFlush()
+	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.getUnflushedBytes() > 0 {
+		f.node.requestFlush()
 	}
 }

@@ -20,8 +20,8 @@ const (
 	identityFileName = "node.json"
 )
 
-// Identity says whose log a data directory holds. Member and Configuration may
-// be stored late: a restarted node trusts neither until the witnesses answer.
+// Identity says whose log a data directory holds. A restarted node trusts neither
+// Member nor Configuration until the witnesses answer.
 type Identity struct {
 	Cluster       ids.ClusterID           `json:"cluster"`
 	Name          string                  `json:"name"`
@@ -46,6 +46,8 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 	case isLost:
 		identity = Identity{Cluster: cluster, Name: name}
 		err = StoreIdentity(fileSystem, directory, identity)
+	case readError == nil:
+		err = fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
 	default:
 		err = readError
 	}

@@ -1,21 +1,12 @@
 package replication
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
-
-// Connection is the transport under a Link. No method may block or call back
-// into the Node.
-type Connection interface {
-	// Wake asks for TakeOutput to be called until it returns false.
-	Wake()
-	// Close ends the connection. Output that was not taken is dropped.
-	Close()
-}
 
 // Link is one end of an ordered connection between a primary and a standby, or
 // between a relay and its target.
@@ -23,17 +14,24 @@ type Link struct {
 	// Peer is the process at the other end. Only a dialed link has an address.
 	Peer wire.Endpoint
 
-	connection Connection
+	// Connection is the host's handle for the link.
+	Connection any
+
+	node *Node
 	// standby is set at the primary's end, and target at a relay's.
-	standby *standby
-	target  *relayTarget
-	closed  atomic.Bool
+	standby  *standby
+	target   *relayTarget
+	isClosed bool
+	// isWritable is true while the link is connected and the host has none of its frames.
+	isWritable bool
+	// isWoken is true while the link is in wokenLinks.
+	isWoken         bool
+	isServingRepair bool
 	// queue holds the messages other than Ship and Ack.
 	queue []wire.Message
 	// due is true if a Ship or an Ack must be sent even without new log.
 	due bool
-	// cursor is the next position to ship. After the link is attached only the
-	// sender touches it, in TakeOutput and Encode.
+	// cursor is the next position to ship.
 	cursor ids.Position
 	// compressFrom is the cursor's value from which compression is tried again.
 	compressFrom ids.Position
@@ -41,32 +39,51 @@ type Link struct {
 
 func (l *Link) send(message wire.Message) {
 	l.queue = append(l.queue, message)
-	l.connection.Wake()
+	l.wake()
 }
 
 func (l *Link) markDue() {
 	l.due = true
-	l.connection.Wake()
+	l.wake()
 }
 
-func (l *Link) close() {
-	if !l.closed.Swap(true) {
-		l.connection.Close()
+// wake makes TakeReady look for a frame to send.
+func (l *Link) wake() {
+	if l.isWritable && !l.isWoken {
+		l.isWoken = true
+		l.node.wokenLinks = append(l.node.wokenLinks, l)
 	}
 }
 
-// Accept returns the link of a connection that the node peerName dialed.
-func (n *Node) Accept(peerName string, connection Connection) *Link {
-	return &Link{Peer: wire.Endpoint{Name: peerName}, connection: connection}
+func (l *Link) close() {
+	if !l.isClosed {
+		l.isClosed = true
+		l.node.ready.Closes = append(l.node.ready.Closes, l)
+	}
+}
+
+func (n *Node) dialMember(member *topology.Member) *Link {
+	link := &Link{Peer: wire.Endpoint{Name: member.Name, Address: member.Address}, node: n}
+	n.ready.Dials = append(n.ready.Dials, link)
+	return link
+}
+
+// Accept returns the link of a connection that the node peerName dialed. It is no
+// event, and any goroutine may call it.
+func (n *Node) Accept(peerName string, connection any) *Link {
+	return &Link{Peer: wire.Endpoint{Name: peerName}, Connection: connection, node: n, isWritable: true}
+}
+
+// HandleConnected reports that a dialed link can take frames.
+func (n *Node) HandleConnected(link *Link) {
+	link.isWritable = true
+	link.wake()
 }
 
 // HandleMessage handles a message that arrived on link. It does not keep any
 // bytes that the message aliases.
-//
-// Only an Attach can remove log from the end. The caller must not let it
-// overlap with Encode or with a read of the log.
 func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
-	if link.closed.Load() {
+	if link.isClosed {
 		return
 	}
 	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
@@ -84,7 +101,7 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 		}
 	case *wire.RepairData:
 		if attached {
-			n.applyRepair(now, message)
+			n.applyRepair(message)
 		}
 	default:
 		switch {
@@ -101,7 +118,7 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 // HandleClosed reports that the connection of link failed or ended.
 func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
 	switch {
-	case link.closed.Load():
+	case link.isClosed:
 	case link.standby != nil:
 		link.standby.disconnect(now, cause)
 		n.primary.reviewCommitSet(now)

@@ -3,11 +3,13 @@ package replication
 import (
 	"bytes"
 	"cmp"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // walRecordPrefix starts every record that a receiver wrote before logs had kinds.
@@ -50,23 +52,45 @@ func (p *primary) reviewLogKind() {
 	switch committed := p.node.GetConfiguration().LogKind; {
 	case committed == p.pendingLogKind && committed != topology.LogKindUnknown, committed == topology.LogKindPostgres:
 		p.pendingLogKind = topology.LogKindUnknown
-	case committed == topology.LogKindUnknown && p.pendingLogKind == topology.LogKindUnknown:
-		p.pendingLogKind = p.classifyLog()
+	case committed == topology.LogKindUnknown && p.pendingLogKind == topology.LogKindUnknown && !p.isClassifying:
+		p.startClassification()
 	}
+}
+
+// startClassification holds appends back until the disk has answered.
+func (p *primary) startClassification() {
+	first, end := p.node.getUntrimmedOffset(), p.sequencer.end
+	if first >= end.Offset {
+		p.pendingLogKind = topology.LogKindRecords
+		return
+	}
+	p.isClassifying = true
+	var kind topology.LogKind
+	p.node.startDiskRequest(&DiskRequest{
+		Kind: DiskRead, IsUrgent: true,
+		run: func(disk *Disk) error {
+			kind = classifyLog(disk.Log, first, end.Position)
+			return nil
+		},
+		complete: func(now time.Time, _ error) {
+			if p.isClassifying = false; p == p.node.primary && p.node.GetConfiguration().LogKind == topology.LogKindUnknown {
+				p.pendingLogKind = cmp.Or(p.pendingLogKind, kind)
+			}
+			if p == p.node.primary {
+				p.updateRefusal(now)
+			}
+		},
+	})
 }
 
 // classifyLog goes by the first record, since a receiver never started after
 // another writer's. The kind stays unknown while that record is damaged.
-func (p *primary) classifyLog() topology.LogKind {
-	log, first := p.node.log, p.node.getUntrimmedOffset()
-	if first >= p.sequencer.end.Offset {
-		return topology.LogKindRecords
-	}
+func classifyLog(log *wal.Log, first ids.Offset, end ids.Position) topology.LogKind {
 	start, err := log.Seek(first)
 	if err != nil {
 		return topology.LogKindUnknown
 	}
-	encoded, err := log.Read(nil, start.Position, p.sequencer.end.Position, 0)
+	encoded, err := log.Read(nil, start.Position, end, 0)
 	if err != nil {
 		return topology.LogKindUnknown
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -19,10 +20,10 @@ const walRecord = "PGWL\x01 and the rest of a header"
 
 // kindFixture is a cluster of one node, whose witness commits only when told to.
 type kindFixture struct {
-	Effects
 	t             *testing.T
 	now           time.Time
 	log           *wal.Log
+	disk          Disk
 	node          *Node
 	configuration topology.Configuration
 	proposal      *topology.Change
@@ -35,22 +36,32 @@ func newKindFixture(t *testing.T) *kindFixture {
 	genesis, err := topology.NewGenesis("cluster", []topology.Member{{Name: "node", Site: "main", Address: "node:1", SyncEligible: true}},
 		[]topology.Witness{{Name: "witness", Site: "main", Address: "witness:1"}}, policy)
 	require.NoError(t, err)
-	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data", CacheBytes: 1 << 20})
+	memory := vfs.NewMemory(1)
+	log, err := wal.Open(wal.Options{FS: memory, Directory: "/data", CacheBytes: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, configuration: *genesis}
+	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{log, memory, "/data"}, configuration: *genesis}
 	f.startTerm()
 	return f
 }
 
-func (f *kindFixture) RequestFlush()                           {}
-func (f *kindFixture) NotifySaved()                            {}
-func (f *kindFixture) NotifyConfiguration()                    {}
-func (f *kindFixture) Resolve(result wire.AppendResult, _ int) { f.result = &result }
-
-func (f *kindFixture) SendControl(_ wire.Endpoint, message *wire.Control) {
-	if message.Propose != nil {
-		f.proposal = message.Propose
+// handleReady runs the node's disk requests until it has no more.
+func (f *kindFixture) handleReady() {
+	for hasWork := true; hasWork; {
+		var ready Ready
+		f.node.TakeReady(f.now, &ready)
+		require.NoError(f.t, ready.Halt)
+		for _, control := range ready.Controls {
+			f.proposal = cmp.Or(control.Message.Propose, f.proposal)
+		}
+		for _, result := range ready.Results {
+			f.result = &result.AppendResult
+		}
+		for _, request := range ready.DiskRequests {
+			request.Execute(&f.disk)
+			f.node.HandleDiskCompletion(f.now, request)
+		}
+		hasWork = len(ready.DiskRequests) > 0
 	}
 }
 
@@ -61,7 +72,7 @@ func (f *kindFixture) startTerm() {
 	f.configuration.Term, f.configuration.CommitSet = ids.Term(f.configuration.Epoch), []topology.Process{{Member: 1, Boot: boot}}
 	f.node = NewNode(Options{
 		Self: wire.Endpoint{Name: "node", Address: "node:1"}, Boot: boot, Identity: Identity{Cluster: "cluster", Name: "node"},
-		Log: f.log, Effects: f, Logger: slog.New(slog.DiscardHandler),
+		Log: f.log, Logger: slog.New(slog.DiscardHandler),
 	}, f.now)
 	f.announceConfiguration()
 }
@@ -69,15 +80,14 @@ func (f *kindFixture) startTerm() {
 func (f *kindFixture) announceConfiguration() {
 	f.proposal = nil
 	f.node.handleAnnounce(f.now, &wire.Announce{Configuration: new(f.configuration), Nonce: wire.Nonce{Boot: f.node.boot}})
+	f.handleReady()
 }
 
 func (f *kindFixture) runMaintenance() {
-	if f.node.BeginFlush(f.now) {
-		require.NoError(f.t, f.log.Flush())
-		f.node.EndFlush(f.now)
-	}
+	f.handleReady()
 	f.now = f.now.Add(maintenanceInterval)
 	f.node.Tick(f.now)
+	f.handleReady()
 }
 
 func (f *kindFixture) commitProposal(expected topology.LogKind) {

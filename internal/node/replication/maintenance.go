@@ -18,14 +18,11 @@ const (
 // runMaintenance does the work that can wait for maintenanceInterval.
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
-	if p.node.GetUnflushedBytes() > 0 {
-		p.node.effects.RequestFlush() // Repeats one that found no space.
-	}
 	p.reviewLogKind()
 	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
 		p.proposeChange(change)
 	}
-	p.loadProducers(now)
+	p.loadProducers()
 }
 
 // findMaintenanceChange returns the most urgent change, other than of the commit

@@ -30,7 +30,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 
 // assumeRole makes the node's role match its configuration.
 func (n *Node) assumeRole(now time.Time) {
-	defer n.effects.NotifyConfiguration()
+	n.ready.HasLocationChange = true
 	configuration := n.GetConfiguration()
 	n.adoptMembership()
 	leads := n.member != nil && configuration.Primary() == n.getProcess()
@@ -43,7 +43,7 @@ func (n *Node) assumeRole(now time.Time) {
 	switch {
 	case n.primary != nil:
 		n.primary.handleConfiguration(now)
-	case leads:
+	case leads && !n.follower.isDiscarding:
 		n.startTerm(now, wasAwaited)
 	}
 }
@@ -89,7 +89,6 @@ func (n *Node) mayDiscardLog(member *topology.Member) bool {
 func (n *Node) requireCatchUp() {
 	n.caughtUp = false
 	n.follower.catchUpTarget = 0
-	n.effects.NotifySaved()
 }
 
 // predatesOverride reports whether an operator forced a new term after this

@@ -1,13 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const (
@@ -25,24 +25,6 @@ const (
 	localPauseThreshold = 100 * time.Millisecond
 )
 
-// Effects is how a Node acts on the world. No method may block or call back
-// into the Node.
-type Effects interface {
-	// SendControl sends a message that may be lost.
-	SendControl(to wire.Endpoint, message *wire.Control)
-	// Dial starts connecting to link.Peer. Failure is reported by HandleClosed.
-	Dial(link *Link) Connection
-	// RequestFlush asks for BeginFlush, Log.Flush and EndFlush to be called,
-	// after any flush that is in progress.
-	RequestFlush()
-	// NotifySaved says that the result of GetReadView has changed.
-	NotifySaved()
-	// NotifyConfiguration says that the result of GetLocation has changed.
-	NotifyConfiguration()
-	// Halt reports a state that must not be acted on. The process has to end.
-	Halt(err error)
-}
-
 // Options configures a Node.
 type Options struct {
 	Self wire.Endpoint
@@ -51,19 +33,19 @@ type Options struct {
 	Identity Identity
 	// Witnesses are asked for the configuration until one is confirmed.
 	Witnesses []wire.Endpoint
-	Log       *wal.Log
-	Effects   Effects
-	Logger    *slog.Logger
+	Log       Log
+	// SavedPointInterval is the period at which the saved point is stored.
+	SavedPointInterval time.Duration
+	Logger             *slog.Logger
 }
 
 // Node is one process of a data node. It is not safe for concurrent use.
 type Node struct {
-	self    wire.Endpoint
-	boot    ids.BootID
-	seeds   []wire.Endpoint
-	log     *wal.Log
-	effects Effects
-	logger  *slog.Logger
+	self   wire.Endpoint
+	boot   ids.BootID
+	seeds  []wire.Endpoint
+	log    Log
+	logger *slog.Logger
 
 	identity Identity
 	// startEpoch is the newest epoch that the disk knew at start-up.
@@ -79,7 +61,11 @@ type Node struct {
 	// primary is set while this process leads the current term.
 	primary  *primary
 	follower follower
-	replay   producerReplay
+	replay   replayState
+	disk     diskState
+	// ready is the output of the events since TakeReady, which also visits wokenLinks.
+	ready      Ready
+	wokenLinks []*Link
 
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved ids.Point
@@ -92,13 +78,12 @@ type Node struct {
 	startedAt time.Time
 	tickedAt  time.Time
 	// resumedAt is when this process was last itself paused or stuck in a flush.
-	resumedAt time.Time
-	// flushStartedAt is zero while no flush is in progress.
-	flushStartedAt time.Time
-	maintenance    timer
-	poll           timer
-	receiverCount  int
-	pollCount      int
+	resumedAt          time.Time
+	savedPointInterval time.Duration
+	maintenance        timer
+	poll               timer
+	receiverCount      int
+	pollCount          int
 	// isolation is for how long the node has polled without contact with the cluster.
 	isolation time.Duration
 	repairs   repairState
@@ -107,16 +92,17 @@ type Node struct {
 // NewNode returns a node that serves nothing until the witnesses confirm it.
 func NewNode(options Options, now time.Time) *Node {
 	node := &Node{
-		self:      options.Self,
-		boot:      options.Boot,
-		seeds:     options.Witnesses,
-		log:       options.Log,
-		effects:   options.Effects,
-		logger:    options.Logger,
-		identity:  options.Identity,
-		saved:     options.Log.GetSaved(),
-		startedAt: now,
-		tickedAt:  now,
+		self:               options.Self,
+		boot:               options.Boot,
+		seeds:              options.Witnesses,
+		log:                options.Log,
+		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
+		savedPointInterval: options.SavedPointInterval,
+		logger:             options.Logger,
+		identity:           options.Identity,
+		saved:              options.Log.GetSaved(),
+		startedAt:          now,
+		tickedAt:           now,
 	}
 	node.follower.node = node
 	if configuration := node.GetConfiguration(); configuration != nil {
@@ -135,7 +121,8 @@ func (n *Node) Tick(now time.Time) {
 	} else {
 		n.follower.tick(now)
 	}
-	if n.member != nil && n.maintenance.fire(now, maintenanceInterval) {
+	n.recordSavedPoint(now)
+	if n.member != nil && !n.follower.isDiscarding && n.maintenance.fire(now, maintenanceInterval) {
 		n.releaseLog(now)
 		n.requestRepair(now)
 		if n.primary != nil {
@@ -150,7 +137,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
-	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0, f.isReplayUrgent():
+	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0:
 		return TickInterval
 	case f.isDormant():
 		return dormantTickInterval
@@ -160,7 +147,7 @@ func (n *Node) GetTickInterval() time.Duration {
 }
 
 func (n *Node) detectLocalPause(now time.Time) {
-	if now.Sub(n.tickedAt) > localPauseThreshold || n.getFlushDuration(now) > localPauseThreshold {
+	if now.Sub(n.tickedAt) > localPauseThreshold || n.getWriteDuration(now) > localPauseThreshold {
 		n.resumedAt = now
 	}
 	n.tickedAt = now
@@ -193,7 +180,6 @@ func (n *Node) getStampTime(stamp wire.Stamp) time.Time { return n.startedAt.Add
 func (n *Node) raiseSaved(point ids.Point) {
 	if point.Position > n.saved.Position {
 		n.saved = point
-		n.effects.NotifySaved()
 	}
 }
 
@@ -201,6 +187,6 @@ func (n *Node) raiseSaved(point ids.Point) {
 // while the process ends.
 func (n *Node) halt(now time.Time, err error) {
 	n.halted = true
-	n.effects.Halt(err)
+	n.ready.Halt = cmp.Or(n.ready.Halt, err)
 	n.assumeRole(now)
 }

@@ -125,16 +125,31 @@ type ReadPace struct {
 	updatedAt      time.Time
 }
 
-// PaceRead updates the pace of cursor. It includes the write rate, or the release
-// of log would overtake a reader that starts at the first offset.
-func (n *Node) PaceRead(now time.Time, cursor *Cursor, pace *ReadPace) {
-	p, lagBytes := n.primary, measureDistance(cursor.position, n.saved.Position)
-	if p == nil || p.writeRate.bytesPerSecond == 0 || lagBytes <= maxFollowingBytes {
-		*pace = ReadPace{}
-		return
+// getReadRate includes the write rate, or the release of log would overtake a
+// reader that starts at the first offset.
+func (p *primary) getReadRate() (bytesPerSecond int64) {
+	if p.writeRate.bytesPerSecond == 0 {
+		return 0
 	}
-	p.pacer.hasLaggingReader = true
-	pace.update(now, lagBytes, p.writeRate.bytesPerSecond+p.pacer.bytesPerSecond)
+	return p.writeRate.bytesPerSecond + p.pacer.bytesPerSecond
+}
+
+// HandleLaggingReader reports that a reader is being paced.
+func (n *Node) HandleLaggingReader() {
+	if n.primary != nil {
+		n.primary.pacer.hasLaggingReader = true
+	}
+}
+
+// Adjust updates the pace of cursor, and reports whether it is paced.
+func (p *ReadPace) Adjust(now time.Time, cursor *Cursor, view *ReadView) (isPaced bool) {
+	lagBytes := cursor.GetPendingBytes(view)
+	if view.readBytesPerSecond == 0 || lagBytes <= maxFollowingBytes {
+		*p = ReadPace{}
+		return false
+	}
+	p.update(now, lagBytes, view.readBytesPerSecond)
+	return true
 }
 
 // update lifts the limit while the reader's lag is growing: the measured write

@@ -24,7 +24,6 @@ type primary struct {
 
 	// relays holds the relay of each site that has one.
 	relays map[string]*standby
-	chunks chunkCache
 	// period numbers the current shipInterval, and savedAtPeriod is the saved
 	// position at its start.
 	period        int64
@@ -37,6 +36,7 @@ type primary struct {
 	pacer     catchUpPacer
 	// pendingLogKind, if known, is the kind that this primary enforces and proposes.
 	pendingLogKind topology.LogKind
+	isClassifying  bool
 	// switchoverSince is when the pending switchover request was first seen.
 	switchoverSince time.Time
 }
@@ -61,9 +61,9 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		p.preferLocalUntil = now.Add(failoverGrace)
 	}
 	n.primary = p
-	n.effects.RequestFlush()
+	n.requestFlush()
 	p.handleConfiguration(now)
-	p.loadProducers(now)
+	p.loadProducers()
 }
 
 // handleConfiguration adapts to a new epoch of the same term.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"encoding/binary"
-	"math"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 func makeProducerID(number int) ids.ProducerID {
@@ -149,13 +149,9 @@ func TestReplayInStepsRebuildsThePrimarysTable(t *testing.T) {
 		s.producers.keepMostRecent(producerCount / 2)
 		require.NoError(t, s.writeCheckpoint(time.Now()))
 		addProducers(t, s, producerCount/4)
-		for range 3 { // The next checkpoint arrives while this one is half restored.
-			require.NoError(t, replay.advance(s.log, 10*restoreCostBytes))
-		}
-		require.Equal(t, "checkpoint is unfinished", replay.checkpoint != nil, true)
+		require.NoError(t, replay.advance(s.log.(*wal.Log)))
+		require.Equal(t, "table", replay.table, s.producers)
 	}
-	require.NoError(t, replay.advance(s.log, math.MaxInt64))
-	require.Equal(t, "table", replay.table, s.producers)
 }
 
 func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
@@ -167,7 +163,7 @@ func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
 		s.add(time.Now(), &entry, entry.Payload.ComputeChecksum())
 		require.NoError(t, s.seal(time.Now(), 1<<10))
 	}
-	checkpointBytes := int64(len(s.log.ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.
+	checkpointBytes := int64(len(s.log.(*wal.Log).ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.
 	if checkpointBytes == 0 || checkpointBytes > int64(s.end.Position)/5 {
 		t.Errorf("checkpoints take %d of %d bytes, expected at most a fifth", checkpointBytes, s.end.Position)
 	}

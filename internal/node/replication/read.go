@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -17,9 +19,11 @@ type ReadView struct {
 	Lag         wire.Lag
 	IsPrimary   bool
 
-	takenAt    time.Time
-	name       string
-	generation uint64
+	// readBytesPerSecond is the rate of a lagging reader, or 0 for no limit.
+	readBytesPerSecond int64
+	takenAt            time.Time
+	name               string
+	generation         uint64
 	// refusal is why the node serves no ordinary read, or nil.
 	refusal *wire.Error
 }
@@ -35,6 +39,7 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 		generation:  n.generation,
 	}
 	if n.primary != nil {
+		view.readBytesPerSecond = n.primary.getReadRate()
 		view.Lag.Staleness = measureStaleness(n.primary.getFreshTime(), now)
 	} else {
 		view.Lag = measureLag(n.saved, n.follower.primarySaved, n.follower.freshness.getStaleness(now))
@@ -50,8 +55,10 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 	return view
 }
 
-// GetTime returns the moment that the view describes.
-func (v *ReadView) GetTime() time.Time { return v.takenAt }
+// ConcernsReaders reports whether a reader that waits at previous has reason to wake.
+func (v *ReadView) ConcernsReaders(previous *ReadView) bool {
+	return v.Saved != previous.Saved || v.generation != previous.generation || (v.refusal == nil) != (previous.refusal == nil)
+}
 
 // AgeTo returns the view for use at a later time: its staleness has grown.
 func (v *ReadView) AgeTo(now time.Time) ReadView {
@@ -146,15 +153,12 @@ func (c *Cursor) GetPendingBytes(view *ReadView) int64 {
 // stream.
 func (c *Cursor) MakeHeartbeat(view *ReadView) (wire.ReadData, *wire.Error) {
 	data := wire.ReadData{Log: c.request.Log, From: c.next, To: c.next, SavedOffset: view.Saved.Offset, Lag: view.Lag}
-	if view.generation != c.generation {
-		return data, newReplacedError(view)
-	}
-	return data, view.CheckRequest(&c.request)
+	return data, cmp.Or(c.CheckUnchanged(view), view.CheckRequest(&c.request))
 }
 
 // Read returns the next message, with about maxBytes of batches in the memory
-// of buffer. It requires HasRecords. The caller must keep Attach messages from
-// being handled between taking view and the end of Read. If the next batch is
+// of buffer. It requires HasRecords. The result counts only if CheckUnchanged accepts
+// a view that was taken after the call. If the next batch is
 // longer than both maxBytes and cap(buffer), it only returns that length.
 func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.ReadData, requiredBytes int, refusal *wire.Error) {
 	data, refusal = c.MakeHeartbeat(view)
@@ -201,20 +205,28 @@ func (c *Cursor) advance(data *wire.ReadData, view *ReadView, batches []byte) *w
 }
 
 // Reread fills batches with those of the last message, which had that length.
-// The caller must keep Attach messages from being handled, as for Read.
-func (c *Cursor) Reread(batches []byte, view *ReadView) (err error) {
-	if view.generation != c.generation {
-		return newReplacedError(view)
-	}
+// The caller must call CheckUnchanged, as for Read.
+func (c *Cursor) Reread(batches []byte) (err error) {
 	for filled := batches[:0]; err == nil && len(filled) < len(batches); {
 		missingBytes, filledBytes := len(batches)-len(filled), len(filled)
 		filled, err = c.log.Read(filled, c.position-ids.Position(missingBytes), c.position, missingBytes)
 		if err == nil && len(filled) == filledBytes {
-			return newReplacedError(view)
+			return io.ErrUnexpectedEOF
 		}
 	}
 	return err
 }
+
+// CheckUnchanged refuses a view of a log that has lost saved records since the read began.
+func (c *Cursor) CheckUnchanged(view *ReadView) *wire.Error {
+	if view.generation != c.generation {
+		return newReplacedError(view)
+	}
+	return nil
+}
+
+// IsCached reports whether the next Read is likely to need no disk.
+func (c *Cursor) IsCached() bool { return c.isPositioned && c.log.IsCached(c.position) }
 
 func newReplacedError(view *ReadView) *wire.Error {
 	return wire.NewError(wire.CodeUnavailable, "%s is replacing its log", view.name)

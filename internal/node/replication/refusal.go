@@ -45,7 +45,7 @@ func (p *primary) updateRefusal(now time.Time) {
 
 func (p *primary) refuseDeferred(refusal *wire.Error) {
 	for index := range p.deferred {
-		p.deferred[index].refuse(refusal)
+		p.node.refuseAppend(&p.deferred[index], refusal)
 	}
 	p.deferred = nil
 }
@@ -62,8 +62,11 @@ func (p *primary) checkReplication(now time.Time) *wire.Error {
 	if refusal := p.checkWaitSet(now); refusal != nil {
 		return refusal
 	}
+	if p.isClassifying {
+		return wire.NewError(wire.CodeUnavailable, "the primary is reading its first record, to learn the kind of its log")
+	}
 	if p.sequencer.producers == nil {
-		return wire.NewError(wire.CodeUnavailable, "the primary is repairing the end of its log from a standby")
+		return wire.NewError(wire.CodeUnavailable, "the primary is loading its deduplication table, or repairing the log that holds it")
 	}
 	return nil
 }

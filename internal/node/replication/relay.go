@@ -30,7 +30,7 @@ type relayTarget struct {
 	member   ids.MemberID
 	link     *Link
 	attached bool
-	// shipped is the link's cursor as of the last TakeOutput.
+	// shipped is the link's cursor as of the last frame.
 	shipped ids.Position
 	// withheldBytes is how far behind the saved position shipping pauses until
 	// the next tick. It paces a target that is catching up.
@@ -45,9 +45,8 @@ func (f *follower) handleRelayOrder(order *wire.RelayOrder) {
 	if member == nil || order.Assignment == 0 {
 		return
 	}
-	target := &relayTarget{member: member.ID}
-	target.link = &Link{Peer: wire.Endpoint{Name: member.Name, Address: member.Address}, target: target}
-	target.link.connection = f.node.effects.Dial(target.link)
+	target := &relayTarget{member: member.ID, link: f.node.dialMember(member)}
+	target.link.target = target
 	target.link.send(&wire.RelayAttach{Term: f.term, RelayOrder: *order})
 	f.targets = append(f.targets, target)
 }
@@ -57,7 +56,7 @@ func (f *follower) dropTargets(isDropped func(*relayTarget) bool) {
 		if isDropped(t) {
 			t.link.close()
 		}
-		return t.link.closed.Load()
+		return t.link.isClosed
 	})
 }
 
@@ -78,13 +77,15 @@ func (t *relayTarget) handleMessage(message wire.Message) {
 		return
 	}
 	t.attached, t.link.cursor = true, attached.Ack.Received.Position
-	t.link.connection.Wake()
+	t.link.wake()
 }
 
-func (t *relayTarget) takeShip(saved ids.Point) (Output, bool) {
+func (t *relayTarget) takeShip(saved ids.Point) *Frame {
 	t.shipped = t.link.cursor
-	output := Output{link: t.link, ship: wire.Ship{Saved: saved}, limit: saved.Position}
-	return output, t.attached && measureDistance(t.shipped, saved.Position) > t.withheldBytes
+	if !t.attached || measureDistance(t.shipped, saved.Position) <= t.withheldBytes {
+		return nil
+	}
+	return &Frame{ship: wire.Ship{Saved: saved}, limit: saved.Position}
 }
 
 // paceTargets runs at each tick, and applies the primary's limit on catching up.
@@ -102,7 +103,7 @@ func (f *follower) paceTargets(now time.Time) {
 func (f *follower) wakeTargets() {
 	for _, t := range f.targets {
 		if t.attached && t.shipped < f.node.saved.Position {
-			t.link.connection.Wake()
+			t.link.wake()
 		}
 	}
 }

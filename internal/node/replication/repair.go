@@ -21,6 +21,7 @@ type repairState struct {
 	retry timer
 	// attemptCount rotates the primary's requests over its standbys.
 	attemptCount int
+	isWriting    bool
 }
 
 // findSharedStart returns the position before which a peer has no log. Damage
@@ -84,7 +85,7 @@ func (p *primary) findCopyStart() ids.Point {
 func (n *Node) requestRepair(now time.Time) {
 	for from, to, found := n.log.GetDamage(); found; from, to, found = n.log.GetDamageAfter(to) {
 		if sources := n.listRepairSources(from); len(sources) > 0 {
-			if n.repairs.retry.fire(now, repairRetryInterval) {
+			if !n.repairs.isWriting && n.repairs.retry.fire(now, repairRetryInterval) {
 				sources[n.repairs.attemptCount%len(sources)].send(&wire.RepairRequest{From: from, To: to})
 				n.repairs.attemptCount++
 			}
@@ -107,26 +108,50 @@ func (n *Node) listRepairSources(from ids.Position) (sources []*Link) {
 }
 
 func (n *Node) serveRepair(link *Link, request *wire.RepairRequest) {
-	batches, err := n.log.Read(nil, request.From, request.To, maxShipBytes)
-	if err != nil {
-		n.logger.Warn("cannot supply log for a repair", "peer", link.Peer.Name, "position", request.From, "error", err)
-	} else if len(batches) > 0 {
-		link.send(&wire.RepairData{Batches: batches})
+	if link.isServingRepair {
+		return // The peer repeats its request.
 	}
+	link.isServingRepair = true
+	var batches []byte
+	n.startDiskRequest(&DiskRequest{
+		Kind: DiskRead,
+		run: func(disk *Disk) (err error) {
+			batches, err = disk.Log.Read(nil, request.From, request.To, maxShipBytes)
+			return err
+		},
+		complete: func(_ time.Time, err error) {
+			if link.isServingRepair = false; err != nil {
+				n.logger.Warn("cannot supply log for a repair", "peer", link.Peer.Name, "position", request.From, "error", err)
+			} else if len(batches) > 0 {
+				link.send(&wire.RepairData{Batches: batches})
+			}
+		},
+	})
 }
 
-func (n *Node) applyRepair(now time.Time, data *wire.RepairData) {
+func (n *Node) applyRepair(data *wire.RepairData) {
 	header, err := record.ParseHeader(data.Batches)
-	if from, _, found := n.log.GetDamageAfter(header.Start.Position); err != nil || !found || header.Start.Position != from {
+	if from, _, found := n.log.GetDamageAfter(header.Start.Position); err != nil || !found || header.Start.Position != from || n.repairs.isWriting {
 		return // An answer to an earlier request.
 	}
-	switch err := n.log.Repair(data.Batches); {
+	n.repairs.isWriting = true
+	batches := slices.Clone(data.Batches)
+	n.disk.queue = append(n.disk.queue, &DiskRequest{
+		Kind:     DiskRepair,
+		run:      func(disk *Disk) error { return disk.Log.Repair(batches) },
+		complete: func(now time.Time, err error) { n.finishRepair(now, header.Start, len(batches), err) },
+	})
+}
+
+func (n *Node) finishRepair(now time.Time, start ids.Point, byteCount int, err error) {
+	n.repairs.isWriting = false
+	switch {
 	case err == nil:
-		n.logger.Warn("repaired damaged log from a peer", "offset", header.Start.Offset, "bytes", len(data.Batches))
+		n.logger.Warn("repaired damaged log from a peer", "offset", start.Offset, "bytes", byteCount)
 		n.repairs = repairState{}
 		n.requestRepair(now)
 	case errors.Is(err, wal.ErrDiscontinuous), errors.Is(err, wal.ErrNoSpace):
-		n.logger.Error("repair failed", "position", header.Start.Position, "error", err)
+		n.logger.Error("repair failed", "position", start.Position, "error", err)
 	default:
 		n.halt(now, err) // Like a failed flush, a failed write is final.
 	}

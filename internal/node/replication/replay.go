@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -11,86 +10,44 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-const (
-	replayChunkBytes = 256 << 10
-	// maxReplayBytesPerTick bounds how long a replay delays a standby's flushes.
-	maxReplayBytesPerTick = 1 << 20
-	// restoreCostBytes is the amount of log that takes as long to replay as one
-	// producer of a checkpoint takes to restore.
-	restoreCostBytes = 256
-)
+const replayChunkBytes = 256 << 10
 
 // producerReplay rebuilds the producer table from the last checkpoint and the
-// batches after it. The likely successor keeps one current, so that its term does
-// not begin with the replay of a whole segment.
+// batches after it. It runs in a disk request, outside the replica.
 type producerReplay struct {
-	// table covers the log before position, once checkpoint is nil.
+	// table covers the log before position.
 	table    *producerTable
 	position ids.Position
 	chunk    []byte
-	// checkpoint, which aliases chunk, holds the producers that table still lacks.
-	checkpoint *record.CheckpointReader
 }
 
-// advance replays about maxBytes more. It fails while the log is damaged there.
-func (r *producerReplay) advance(log *wal.Log, maxBytes int64) (err error) {
+// advance replays the log up to its end. It fails while the log is damaged there.
+func (r *producerReplay) advance(log *wal.Log) (err error) {
 	state := log.GetState()
-	if r.position < state.LastCheckpoint.Position {
-		r.position, r.checkpoint = state.LastCheckpoint.Position, nil
-	}
-	for err == nil && maxBytes > 0 && (r.checkpoint != nil || r.position < state.End.Position) {
-		var costBytes int64
-		if r.checkpoint != nil {
-			costBytes, err = r.restoreProducers(maxBytes)
-		} else {
-			costBytes, err = r.replayChunk(log, state.End.Position)
+	r.position = max(r.position, state.LastCheckpoint.Position)
+	for r.position < state.End.Position {
+		if r.chunk, err = log.Read(r.chunk[:0], r.position, state.End.Position, replayChunkBytes); err != nil {
+			return err
 		}
-		maxBytes -= costBytes
-	}
-	return err
-}
-
-func (r *producerReplay) restoreProducers(maxBytes int64) (costBytes int64, err error) {
-	for producer := new(record.Producer); r.checkpoint.HasProducer(); costBytes += restoreCostBytes {
-		if costBytes >= maxBytes {
-			return costBytes, nil
+		if len(r.chunk) == 0 {
+			return fmt.Errorf("the log was truncated at position %d", r.position)
 		}
-		if err := r.checkpoint.ReadProducer(producer); err != nil {
-			return 0, err
-		}
-		r.table.restore(producer)
-	}
-	r.checkpoint = nil
-	return costBytes, nil
-}
-
-// replayChunk stops at a checkpoint, and leaves it to restoreProducers.
-func (r *producerReplay) replayChunk(log *wal.Log, end ids.Position) (costBytes int64, err error) {
-	if r.chunk, err = log.Read(r.chunk[:0], r.position, end, replayChunkBytes); err != nil {
-		return 0, err
-	}
-	for batch, err := range record.Batches(r.chunk) {
-		if err == nil {
-			err = r.replayBatch(batch)
-		}
-		if err != nil {
-			return 0, err
-		}
-		if r.position = batch.End().Position; r.checkpoint != nil {
-			break
+		for batch, err := range record.Batches(r.chunk) {
+			if err == nil {
+				err = r.replayBatch(batch)
+			}
+			if err != nil {
+				return err
+			}
+			r.position = batch.End().Position
 		}
 	}
-	return int64(len(r.chunk)), nil
+	return nil
 }
 
 func (r *producerReplay) replayBatch(batch record.Batch) error {
 	if batch.Kind == record.KindCheckpoint {
-		if r.table == nil {
-			r.table = newProducerTable()
-		}
-		r.checkpoint = record.NewCheckpointReader(batch.Body())
-		r.table.reset(r.checkpoint.ExpiredBefore)
-		return nil
+		return r.restoreCheckpoint(record.NewCheckpointReader(batch.Body()))
 	}
 	if r.table == nil {
 		return errors.New("the last segment does not start with a checkpoint")
@@ -106,6 +63,65 @@ func (r *producerReplay) replayBatch(batch record.Batch) error {
 	return nil
 }
 
+func (r *producerReplay) restoreCheckpoint(checkpoint *record.CheckpointReader) error {
+	if r.table == nil {
+		r.table = newProducerTable()
+	}
+	r.table.reset(checkpoint.ExpiredBefore)
+	for producer := new(record.Producer); checkpoint.HasProducer(); r.table.restore(producer) {
+		if err := checkpoint.ReadProducer(producer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayState holds the replay of a node that leads or would lead next. Keeping
+// it current spares a new term the replay of a whole segment.
+type replayState struct {
+	// current may be nil. While isRunning, it belongs to a disk request.
+	current   *producerReplay
+	isRunning bool
+}
+
+// advanceReplay starts replaying the log that is new since the last time.
+func (n *Node) advanceReplay() {
+	if n.replay.current == nil {
+		n.replay = replayState{current: new(producerReplay)}
+	}
+	replay := n.replay.current
+	if n.replay.isRunning || replay.position == n.log.GetState().End.Position {
+		return
+	}
+	n.replay.isRunning = true
+	n.startDiskRequest(&DiskRequest{
+		Kind: DiskRead, IsUrgent: n.primary != nil,
+		run: func(disk *Disk) error { return replay.advance(disk.Log) },
+		complete: func(now time.Time, err error) {
+			if replay == n.replay.current {
+				n.finishReplay(now, err)
+			}
+		},
+	})
+}
+
+func (n *Node) finishReplay(now time.Time, err error) {
+	replay, p := n.replay.current, n.primary
+	n.replay.isRunning = false
+	switch {
+	case err != nil && p != nil && !errors.Is(err, wal.ErrDamaged) && !errors.Is(err, wal.ErrReleased):
+		n.halt(now, fmt.Errorf("rebuild the deduplication table: %w", err))
+	case err != nil:
+		n.replay = replayState{} // A new primary meets the error again, and acts on it.
+	case p == nil:
+	case replay.position < p.sequencer.end.Position:
+		n.advanceReplay()
+	default:
+		p.sequencer.producers, n.replay = replay.table, replayState{}
+		p.updateRefusal(now)
+	}
+}
+
 // prepareSuccession keeps the replay current on the node that would lead next.
 func (f *follower) prepareSuccession() {
 	node := f.node
@@ -114,28 +130,15 @@ func (f *follower) prepareSuccession() {
 	}
 	configuration := node.GetConfiguration()
 	isNext := len(configuration.CommitSet) > 1 && configuration.CommitSet[1] == node.getProcess()
-	isNext = (isNext || configuration.SwitchoverTarget == f.member) && !node.isDamaged()
-	if !isNext || node.replay.advance(node.log, maxReplayBytesPerTick) != nil {
-		node.replay = producerReplay{} // A new primary meets any error again, and acts on it.
+	if (isNext || configuration.SwitchoverTarget == f.member) && !node.isDamaged() {
+		node.advanceReplay()
+	} else {
+		node.replay = replayState{}
 	}
 }
 
-// isReplayUrgent reports whether the replay is behind, and either is about to be
-// needed or would delay no write. At IdleTickInterval it falls behind a busy log.
-func (f *follower) isReplayUrgent() bool {
-	node, replay := f.node, &f.node.replay
-	return f.link != nil && replay.table != nil && (replay.checkpoint != nil || replay.position < node.saved.Position) &&
-		(f.savedRate.bytesPerSecond == 0 || node.GetConfiguration().SwitchoverTarget == f.member)
-}
-
-func (p *primary) loadProducers(now time.Time) {
-	if p.sequencer.producers != nil {
-		return
-	}
-	if err := p.node.replay.advance(p.node.log, math.MaxInt64); err == nil {
-		p.sequencer.producers, p.node.replay = p.node.replay.table, producerReplay{}
-		p.updateRefusal(now)
-	} else if !errors.Is(err, wal.ErrDamaged) {
-		p.node.halt(now, fmt.Errorf("rebuild the deduplication table: %w", err))
+func (p *primary) loadProducers() {
+	if p.sequencer.producers == nil {
+		p.node.advanceReplay()
 	}
 }

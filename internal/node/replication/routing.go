@@ -121,7 +121,7 @@ func (p *primary) routeStandby(now time.Time, s, relay *standby) {
 }
 
 func (s *standby) cancelRelayOrder() {
-	if !s.relayLink.closed.Load() {
+	if !s.relayLink.isClosed {
 		s.relayLink.send(&wire.RelayOrder{Target: s.member.ID})
 	}
 	s.relayLink, s.assignment = nil, 0

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const (
@@ -26,7 +25,7 @@ const (
 
 // sequencer assigns offsets and turns entries into the batches of one term.
 type sequencer struct {
-	log  *wal.Log
+	log  Log
 	term ids.Term
 	// producers is nil until the primary has replayed the last segment.
 	producers *producerTable
@@ -45,7 +44,7 @@ type sequencer struct {
 }
 
 // startSequencer appends the start marker of term.
-func startSequencer(now time.Time, log *wal.Log, term ids.Term) (*sequencer, error) {
+func startSequencer(now time.Time, log Log, term ids.Term) (*sequencer, error) {
 	state := log.GetState()
 	s := &sequencer{
 		log:          log,

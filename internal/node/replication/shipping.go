@@ -24,7 +24,7 @@ const (
 // shippingState paces one link. A standby in the wait set is sent each batch as
 // it is sealed. Any other is sent saved log only, in its slot.
 type shippingState struct {
-	// shipped is the link's cursor as of the last TakeOutput.
+	// shipped is the link's cursor as of the last frame.
 	shipped ids.Position
 	// lastSlot numbers the period of its latest slot, which was at slotStartedAt.
 	lastSlot      int64
@@ -40,7 +40,7 @@ type shippingState struct {
 func (p *primary) wakeWaitSet() {
 	for _, entry := range p.waitSet {
 		if entry.standby.attached {
-			entry.standby.link.connection.Wake()
+			entry.standby.link.wake()
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
 	} else if s.isFedInSlots() && s.shipped < saved || s.linkTest != nil {
-		s.link.connection.Wake()
+		s.link.wake()
 	}
 }
 
@@ -109,40 +109,43 @@ func (s *standby) isShippable() bool {
 	return !s.hasLogGap && s.member.State != topology.StateNeedsResync
 }
 
-func (p *primary) takeShip(now time.Time, s *standby) (Output, bool) {
+func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	if !s.attached {
-		return Output{}, false
+		return nil
 	}
 	link := s.link
-	output := Output{link: link}
+	var frame Frame
 	if s.linkTest != nil {
-		output.limit = p.continueLinkTest(now, s)
+		frame.limit = p.continueLinkTest(now, s)
 	} else {
 		link.cursor = max(link.cursor, s.ack.Received.Position) // A relay may have been ahead.
 	}
-	s.shipped, output.chunks = link.cursor, p.selectChunkCache(s)
+	s.shipped = link.cursor
+	if p.isCompressedFor(s) && link.cursor >= link.compressFrom {
+		frame.compressionTerm = p.term
+	}
 	switch {
 	case !s.isShippable(), s.isRelayed():
 	case s.isAwaited:
-		output.limit = p.sequencer.end.Position
+		frame.limit = p.sequencer.end.Position
 	case s.shipped < s.quotaEnd:
-		output.limit, output.maxBytes = s.limit, s.getFrameQuota()
+		frame.limit, frame.maxBytes = s.limit, s.getFrameQuota()
 	}
-	if !link.due && s.shipped >= output.limit {
-		return Output{}, false
+	if !link.due && s.shipped >= frame.limit {
+		return nil
 	}
 	link.due = false
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
-	output.ship = wire.Ship{
+	frame.ship = wire.Ship{
 		Stamp: p.node.getStamp(now), Urgent: s.isAwaited, IsLinkTest: s.linkTest != nil,
 		MinRetainedPosition: p.node.minRetainedPosition, First: p.copyStart.Position,
 	}
 	if p.isSavedKnown() {
-		output.ship.Saved = p.node.saved
+		frame.ship.Saved = p.node.saved
 		// The standby took its stamp before ackedAt, so this errs on the early side.
-		output.ship.FreshAt = s.ack.Stamp + wire.Stamp(p.confirmedAt.Sub(s.ackedAt))
+		frame.ship.FreshAt = s.ack.Stamp + wire.Stamp(p.confirmedAt.Sub(s.ackedAt))
 	}
-	return output, true
+	return new(frame)
 }
 
 // isCaughtUp reports whether s is so close to the saved position that waiting

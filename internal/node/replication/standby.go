@@ -86,8 +86,8 @@ func (s *standby) maintainLink(now time.Time) {
 		return
 	}
 	s.dialedAt = now
-	s.link = &Link{Peer: wire.Endpoint{Name: s.member.Name, Address: s.member.Address}, standby: s}
-	s.link.connection = s.node.effects.Dial(s.link)
+	s.link = s.node.dialMember(s.member)
+	s.link.standby = s
 	s.link.send(&wire.Attach{
 		Configuration: s.node.GetConfiguration(),
 		Standby:       s.member.ID,

@@ -24,6 +24,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 
 		HasDamagedHistory: n.hasDamagedHistory(),
 	}
+	status.Report.Epoch = n.getStoredEpoch() // So that no operator sees it fall after a restart.
 	if view.refusal != nil {
 		status.Reason = view.refusal.Message
 	}

@@ -1,4 +1,4 @@
-package node
+package reads
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
@@ -29,11 +30,10 @@ const (
 	maxPinnedLeases = 8
 )
 
-// readerLimits bounds what readers can cost the node.
-type readerLimits struct {
+// Limits bounds what readers can cost the node.
+type Limits struct {
 	ordinary, large *readBudget
-	reads           *semaphore.Weighted
-	streamCount     atomic.Int64
+	diskReads       *semaphore.Weighted
 }
 
 // readBudget bounds the log that readers have in memory.
@@ -44,11 +44,12 @@ type readBudget struct {
 	pins *semaphore.Weighted
 }
 
-func newReaderLimits() readerLimits {
-	return readerLimits{
-		ordinary: &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes), pins: semaphore.NewWeighted(maxPinnedLeases)},
-		large:    &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes), pins: semaphore.NewWeighted(0)},
-		reads:    semaphore.NewWeighted(maxConcurrentReads),
+// NewLimits returns the limits of one host.
+func NewLimits() *Limits {
+	return &Limits{
+		ordinary:  &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes), pins: semaphore.NewWeighted(maxPinnedLeases)},
+		large:     &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes), pins: semaphore.NewWeighted(0)},
+		diskReads: semaphore.NewWeighted(maxConcurrentReads),
 	}
 }
 
@@ -62,22 +63,22 @@ type readLease struct {
 	acquiredAt, expiresAt time.Time
 }
 
-func (l *readerLimits) acquireLease(ctx context.Context, byteCount int) (readLease, error) {
+func (l *Limits) acquireLease(ctx context.Context, byteCount int) (readLease, error) {
 	if byteCount <= maxUnbudgetedBytes {
-		return readLease{buffer: getBuffer(byteCount)}, nil
+		return readLease{buffer: buffers.Get(byteCount)}, nil
 	}
 	budget := l.ordinary
 	if byteCount > maxOrdinaryMessageBytes {
 		budget = l.large
 	}
-	if capacity := int64(getBufferCapacity(byteCount)); !budget.bytes.TryAcquire(capacity) {
+	if capacity := int64(buffers.GetCapacity(byteCount)); !budget.bytes.TryAcquire(capacity) {
 		budget.waiterCount.Add(1)
 		defer budget.waiterCount.Add(-1)
 		if err := budget.bytes.Acquire(ctx, capacity); err != nil {
 			return readLease{}, err
 		}
 	}
-	return readLease{buffer: getBuffer(byteCount), budget: budget, isPinned: budget.pins.TryAcquire(1), acquiredAt: time.Now()}, nil
+	return readLease{buffer: buffers.Get(byteCount), budget: budget, isPinned: budget.pins.TryAcquire(1), acquiredAt: time.Now()}, nil
 }
 
 // getRemainingTime starts the lease at its first call, when the message is prepared.
@@ -91,7 +92,7 @@ func (l *readLease) getRemainingTime() time.Duration {
 
 func (l *readLease) release() {
 	capacity := int64(cap(*l.buffer))
-	putBuffer(l.buffer)
+	buffers.Put(l.buffer)
 	if l.isPinned {
 		l.budget.pins.Release(1)
 	}

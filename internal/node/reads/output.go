@@ -1,10 +1,11 @@
-package node
+package reads
 
 import (
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -33,7 +34,7 @@ type readOutput struct {
 // caller must call awaitSend before any other method.
 func (o *readOutput) encode(message *wire.ReadData, lease readLease) error {
 	if o.piece == nil {
-		o.piece = getBuffer(sendPieceBytes)
+		o.piece = buffers.Get(sendPieceBytes)
 	}
 	*o.piece, o.skippedBytes = (*o.piece)[:0], o.sentBytes
 	o.lease = lease
@@ -95,7 +96,7 @@ func (o *readOutput) finish(err error) error {
 		// The cause is not wrapped, or a *wire.Error would pass for a refusal.
 		err = fmt.Errorf("%w: %s", wire.ErrIncompleteMessage, err.Error())
 	}
-	putBuffer(o.piece)
+	buffers.Put(o.piece)
 	o.piece, o.sentBytes = nil, 0
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -63,75 +64,25 @@ func (c *testClient) requireLocation() {
 	c.receive(wire.TypeLocation)
 }
 
-// hangClientLoop returns while the client loop flushes an append of writer to a hung disk.
-func (n *testNode) hangClientLoop(writer *testClient) (resume func()) {
+// hangFlush returns while an append of writer is being flushed to a hung disk.
+func (n *testNode) hangFlush(writer *testClient) (resume func()) {
 	n.t.Helper()
-	require.WaitUntil(n.t, testTimeout, "the client loop takes a flush", func() bool {
-		resume = holdMutex(n.t, &n.disk.suspension)
-		writer.send(writer.encodeAppend([]byte("hung")))
-		require.WaitUntil(n.t, testTimeout, "the append is sealed", func() bool {
-			state := n.log.GetState()
-			return state.End != state.Durable
-		})
-		// runFlushes takes the flush instead if it is still ending an earlier one.
-		isHung := n.clientLoop.state.Load() == loopFlushing
-		if !isHung {
-			resume()
-			writer.requireResult(wire.CodeOK)
-		}
-		return isHung
-	})
+	resume = holdMutex(n.t, &n.disk.suspension)
+	writer.send(writer.encodeAppend([]byte("hung")))
+	require.WaitUntil(n.t, testTimeout, "the append is sealed", func() bool { return n.getUnflushedBytes() > 0 })
 	return resume
 }
 
 func TestNodeWhoseFlushHangsAnswersLocate(t *testing.T) {
 	n := startNode(t)
 	writer := n.connect(wire.ServiceClient)
-	resume := n.hangClientLoop(writer)
+	resume := n.hangFlush(writer)
 	writer.requireLocation()
 	late := n.connect(wire.ServiceClient)
 	late.send(late.encodeAppend([]byte("late")))
 	late.requireLocation() // It fails on an earlier result.
 	resume()
 	require.Equal(t, "the offset of the later append", late.requireResult(wire.CodeOK).Offset, writer.requireResult(wire.CodeOK).Offset+1)
-}
-
-func TestVisitThatWaitsDuringAHungFlushStopsNoTick(t *testing.T) {
-	n := startNode(t)
-	writer := n.connect(wire.ServiceClient)
-	n.hangClientLoop(writer)
-	waiter := n.listSessions()[0]
-	holdMutex(t, &n.submissions.submitting)
-	writer.send((&wire.CloseProducer{Producer: ids.NewProducerID()}).AppendFrame(nil))
-	require.WaitUntil(t, testTimeout, "the visit waits", func() bool {
-		isIdle := waiter.reading.TryLock()
-		if isIdle {
-			waiter.reading.Unlock()
-		}
-		return !isIdle
-	})
-	n.connect(wire.ServiceClient).requireLocation()
-}
-
-// Under load, the goroutine that submits may not find the queue empty for a long time.
-func TestAdmittedSessionIsReadWhileItsGoroutineSubmits(t *testing.T) {
-	n := startNode(t)
-	writer := n.connect(wire.ServiceClient)
-	releaseBudget := n.occupyBudget()
-	writer.send(writer.encodeAppend([]byte("admitted late")))
-	n.waitForStage(stageQueued, 1)
-	admitted := n.listSessions()[0]
-	releaseCore := holdMutex(t, &n.mutex)
-	releaseBudget()
-	require.WaitUntil(t, testTimeout, "the session can be read while its append is submitted", func() bool {
-		if !admitted.reading.TryLock() {
-			return false
-		}
-		defer admitted.reading.Unlock()
-		return admitted.inbox.stage == stageHeader
-	})
-	releaseCore()
-	writer.requireResult(wire.CodeOK)
 }
 
 func TestAppendToAFullDiskIsSavedOnceThereIsSpace(t *testing.T) {
@@ -154,7 +105,7 @@ func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
 	for index := range clients {
 		clients[index] = n.connect(wire.ServiceClient)
 	}
-	// The first appends wait for admission, and so are queued by other goroutines than the rest.
+	// The first appends wait for admission, and so reach the replica by another path than the rest.
 	release := n.occupyBudget()
 	var running sync.WaitGroup
 	for _, client := range clients {
@@ -182,7 +133,7 @@ func TestPipelinesOfManySessionsStayInOrder(t *testing.T) {
 func (n *testNode) waitForLogOf(primary *testNode) {
 	n.t.Helper()
 	require.WaitUntil(n.t, testTimeout, "the standby has flushed the whole log", func() bool {
-		return n.log.GetState().Durable == primary.log.GetState().End
+		return n.GetLog().GetState().Durable == primary.GetLog().GetState().End
 	})
 }
 
@@ -199,12 +150,12 @@ func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {
 	for range maxUnflushedBytes/recordBytes + 1 {
 		writer.requireSaved(data)
 	}
-	require.WaitUntil(t, testTimeout, "the standby's disk is behind", standby.isDiskBehind)
-	pausedEnd := standby.log.GetState().End
+	require.WaitUntil(t, testTimeout, "the standby's disk is behind", func() bool { return standby.getUnflushedBytes() > maxUnflushedBytes })
+	pausedEnd := standby.GetLog().GetState().End
 	for range 8 {
 		writer.requireSaved(data)
 	}
-	require.Equal(t, "the end of the paused standby's log", standby.log.GetState().End, pausedEnd)
+	require.Equal(t, "the end of the paused standby's log", standby.GetLog().GetState().End, pausedEnd)
 	resume()
 	standby.waitForLogOf(primary)
 }
@@ -220,8 +171,18 @@ func TestBatchLargerThanTheOutputBoundOfALinkIsRepaired(t *testing.T) {
 	standby.waitForLogOf(primary)
 
 	expectedAttachCount := standby.attachCount.Load()
-	var damagedPath string
-	for _, path := range must(filepath.Glob(filepath.Join(standby.process.DataDirectory, "*", "*")))(t) {
+	damagedPath := standby.damageRecord(data)
+	require.WaitUntil(t, testTimeout, "the standby's file holds the record again", func() bool {
+		require.Equal(t, "the count of the standby's links", standby.attachCount.Load(), expectedAttachCount)
+		must(standby.GetLog().Scrub(2 * len(data)))(t)
+		return bytes.Contains(must(os.ReadFile(damagedPath))(t), data)
+	})
+}
+
+// damageRecord changes the stored copy of data, and returns its file.
+func (n *testNode) damageRecord(data []byte) (damagedPath string) {
+	t := n.t
+	for _, path := range must(filepath.Glob(filepath.Join(n.process.DataDirectory, "*", "*.log")))(t) {
 		content, _ := os.ReadFile(path) // Maintenance may rename a spare.
 		if index := bytes.Index(content, data); index >= 0 {
 			file := must(os.OpenFile(path, os.O_WRONLY, 0))(t)
@@ -230,9 +191,31 @@ func TestBatchLargerThanTheOutputBoundOfALinkIsRepaired(t *testing.T) {
 			damagedPath = path
 		}
 	}
-	require.WaitUntil(t, testTimeout, "the standby's file holds the record again", func() bool {
-		require.Equal(t, "the count of the standby's links", standby.attachCount.Load(), expectedAttachCount)
-		must(standby.log.Scrub(2 * len(data)))(t)
-		return bytes.Contains(must(os.ReadFile(damagedPath))(t), data)
+	return damagedPath
+}
+
+func TestRepairBesideAHungFlushStopsNoProbeOrStatus(t *testing.T) {
+	nodes := startNodes(t, "main-1", "main-2")
+	primary, standby := nodes[0], nodes[1]
+	writer, data := primary.connect(wire.ServiceClient), makeRecord(2<<20)
+	writer.requireSaved([]byte("first"))
+	standby.waitForLogOf(primary)
+	writer.requireSaved(data)
+	writer.requireSaved([]byte("last"))
+	standby.waitForLogOf(primary)
+
+	resume := primary.hangFlush(writer)
+	damagedPath := primary.damageRecord(data)
+	require.WaitUntil(t, testTimeout, "the primary finds the damage", func() bool {
+		must(primary.GetLog().Scrub(2 * len(data)))(t)
+		return primary.GetStatus().Report.Damaged
 	})
+	// The repair is requested and answered within this time, and then waits for the flush.
+	for startedAt := time.Now(); time.Since(startedAt) < time.Second; time.Sleep(10 * time.Millisecond) {
+		require.Equal(t, "the damage in the status", primary.GetStatus().Report.Damaged, true)
+		writer.requireLocation()
+	}
+	resume()
+	writer.requireResult(wire.CodeOK)
+	require.WaitUntil(t, testTimeout, "the file holds the record again", func() bool { return bytes.Contains(must(os.ReadFile(damagedPath))(t), data) })
 }

@@ -1,4 +1,4 @@
-package node
+package reads
 
 import (
 	"context"
@@ -14,9 +14,11 @@ import (
 // client resumes where it was.
 const deliveryTimeout = 10 * time.Second
 
-// serveRead answers a connection's requests in turn. It keeps reading during
+const maxRequestBytes = 16 << 10
+
+// ServeConn answers a connection's requests in turn. It keeps reading during
 // each, to notice when the client disconnects.
-func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
+func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	requests := make(chan *wire.ReadRequest)
@@ -45,7 +47,7 @@ func (s *Server) serveRead(ctx context.Context, conn *transport.Conn) {
 }
 
 // answerRead returns an error if the connection must end.
-func (s *Server) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
+func (s *Service) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
 	err := s.Read(ctx, *request, &frameSink{conn: conn})
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
@@ -80,7 +82,7 @@ func (f *frameSink) Send(piece []byte) error {
 }
 
 func receiveReadRequest(conn *transport.Conn) (*wire.ReadRequest, error) {
-	frameType, body, err := conn.Frames.ReadFrame(maxHeadBytes)
+	frameType, body, err := conn.Frames.ReadFrame(maxRequestBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -1,18 +1,83 @@
-package node
+package reads
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.uber.org/goleak"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
+
+const testTimeout = 30 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testNode is a Replica whose whole log is saved.
+type testNode struct {
+	*Service
+	t    *testing.T
+	view atomic.Pointer[replication.ReadView]
+}
+
+func startNode(t *testing.T) *testNode {
+	t.Helper()
+	t.Parallel()
+	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
+	require.NoError(t, err)
+	n := &testNode{t: t}
+	n.Service = NewService(n, log, NewLimits(), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
+	n.appendBatch(record.KindCheckpoint, 0, new(record.Checkpoint).AppendTo)
+	t.Cleanup(func() {
+		if !n.limits.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) || !n.limits.large.bytes.TryAcquire(largeReadBudgetBytes) {
+			t.Error("a read budget is still in use")
+		}
+		require.NoError(t, log.Close())
+	})
+	return n
+}
+
+func (n *testNode) GetReadView() *replication.ReadView { return n.view.Load() }
+
+func (n *testNode) GetBounds(context.Context) (wire.Bounds, error) { return wire.Bounds{}, nil }
+
+func (n *testNode) ReportLaggingReader() {}
+
+func (n *testNode) appendBatch(kind record.Kind, recordCount int, appendBody func([]byte) []byte) {
+	state := n.log.GetState()
+	header := record.Header{PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: 1, Start: state.End, Kind: kind}
+	require.NoError(n.t, errors.Join(n.log.Append(record.Seal(appendBody(make([]byte, record.HeaderSize)), header).Bytes), n.log.Flush()))
+	n.view.Store(&replication.ReadView{Saved: n.log.GetState().End})
+	n.WakeReaders()
+}
+
+// saveRecord gives each record a segment of its own.
+func (n *testNode) saveRecord(data []byte) ids.Offset {
+	n.appendBatch(record.KindRecords, 1, (&record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(data)}).AppendTo)
+	n.appendBatch(record.KindCheckpoint, 0, (&record.Checkpoint{Terms: n.log.GetState().Terms}).AppendTo)
+	return n.log.GetState().End.Offset - 1
+}
+
+func makeRecord(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(length), byte(length >> 8)}).Read(data)
+	return data
+}
 
 // callbackSink is a wire.ReadSink without output.
 type callbackSink func(*wire.ReadData)
@@ -81,7 +146,9 @@ func decodeRecords(t *testing.T, stream *bytes.Buffer) (records [][]byte) {
 	for frames := wire.NewReader(stream); stream.Len() > 0; {
 		_, body, err := frames.ReadFrame(wire.MaxFrameBytes)
 		require.NoError(t, err)
-		for batch, err := range record.Batches(must(wire.ParseReadData(body))(t).Batches) {
+		data, err := wire.ParseReadData(body)
+		require.NoError(t, err)
+		for batch, err := range record.Batches(data.Batches) {
 			require.NoError(t, err)
 			require.NoError(t, batch.Verify())
 			for _, stored := range batch.Records() {
@@ -99,14 +166,15 @@ func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(t)
-			writer := n.connect(wire.ServiceClient)
 			expected := [][]byte{makeRecord(test.recordBytes), makeRecord(test.recordBytes - 1)}
 			for _, data := range expected {
-				writer.requireSaved(data)
+				n.saveRecord(data)
 			}
 			readers := n.stallReaders(test.readerCount, wire.ReadRequest{})
-			writer.requireSaved([]byte("later"))
-			n.requireLog(append(slices.Clone(expected), []byte("later"))...)
+			n.saveRecord([]byte("later"))
+			var output bytes.Buffer
+			require.NoError(t, n.Read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: &output}))
+			require.Equal(t, "the records of another reader", decodeRecords(t, &output), append(slices.Clone(expected), []byte("later")))
 			readers.resume()
 			for _, err := range readers.errs {
 				require.NoError(t, err)
@@ -120,12 +188,13 @@ func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 
 func TestMessageOfReleasedLogIsNotResumed(t *testing.T) {
 	n := startNode(t)
-	writer := n.connect(wire.ServiceClient)
-	writer.requireSaved(makeRecord(20 << 20))
-	writer.requireSaved(makeRecord(20 << 20))
-	last := writer.requireSaved([]byte("last"))
+	n.saveRecord(makeRecord(20 << 20))
+	n.saveRecord(makeRecord(20 << 20))
+	last := n.saveRecord([]byte("last"))
 	readers := n.stallReaders(2, wire.ReadRequest{Count: 1}) // The second takes the lease of the first.
-	n.log.Release(must(n.log.Seek(last))(t).Position)
+	start, err := n.log.Seek(last)
+	require.NoError(t, err)
+	n.log.Release(start.Position)
 	readers.resume()
 	require.ErrorIs(t, readers.errs[0], wire.ErrIncompleteMessage)
 }
@@ -148,9 +217,8 @@ func (n *testNode) followLog(onMessage func(*wire.ReadData)) *atomic.Uint64 {
 	return &next
 }
 
-func TestFollowingReaderGetsEveryRecordWithoutReadingTheLog(t *testing.T) {
+func TestFollowingReaderGetsEveryRecordWhileOthersOccupyTheDisk(t *testing.T) {
 	n := startNode(t)
-	writer := n.connect(wire.ServiceClient)
 	var actual, expected [][]byte
 	next := n.followLog(func(data *wire.ReadData) {
 		for batch, err := range record.Batches(data.Batches) {
@@ -164,14 +232,14 @@ func TestFollowingReaderGetsEveryRecordWithoutReadingTheLog(t *testing.T) {
 	})
 	appendRecord := func(length int) {
 		expected = append(expected, makeRecord(length))
-		offset := writer.requireSaved(expected[len(expected)-1])
+		offset := n.saveRecord(expected[len(expected)-1])
 		require.WaitUntil(t, testTimeout, "the reader has the record", func() bool { return ids.Offset(next.Load()) > offset })
 	}
 	appendRecord(1)
-	appendRecord(3 << 20) // It bypasses the tail.
+	appendRecord(3 << 20)
 	appendRecord(2)
-	require.NoError(t, n.readers.reads.Acquire(t.Context(), maxConcurrentReads))
-	for index := range 40 { // They pass the tail's capacity several times.
+	require.NoError(t, n.limits.diskReads.Acquire(t.Context(), maxConcurrentReads))
+	for index := range 40 {
 		appendRecord([]int{0, 1000, 40 << 10, 600 << 10}[index%4] + index)
 	}
 	if !slices.EqualFunc(actual, expected, bytes.Equal) {

@@ -1,12 +1,13 @@
-package node
+// Package buffers recycles byte slices, so that a connection holds one only while it
+// has a request, and steady load makes no garbage.
+package buffers
 
 import (
 	"math/bits"
 	"sync"
 )
 
-// bufferPools recycles buffers by power-of-two capacity, so that a connection
-// holds one only while it has a request, and steady load makes no garbage.
+// bufferPools has one pool for each power-of-two capacity.
 var bufferPools [32]sync.Pool
 
 const (
@@ -18,15 +19,16 @@ const (
 
 func getBufferClass(length int) int { return bits.Len(uint(max(length, minBufferBytes) - 1)) }
 
-// getBufferCapacity returns the memory that getBuffer takes for length.
-func getBufferCapacity(length int) int {
+// GetCapacity returns the memory that Get takes for length.
+func GetCapacity(length int) int {
 	if length > maxPooledBufferBytes {
 		return length
 	}
 	return 1 << getBufferClass(length)
 }
 
-func getBuffer(length int) *[]byte {
+// Get returns a buffer of length, with arbitrary content.
+func Get(length int) *[]byte {
 	if length > maxPooledBufferBytes {
 		return new(make([]byte, length))
 	}
@@ -39,7 +41,8 @@ func getBuffer(length int) *[]byte {
 	return buffer
 }
 
-func putBuffer(buffer *[]byte) {
+// Put recycles a buffer that Get returned.
+func Put(buffer *[]byte) {
 	if cap(*buffer) <= maxPooledBufferBytes {
 		bufferPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer)
 	}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// budgetStallTimeout is how long a budget may make no progress before backpressure
+// turns into refusal.
+const budgetStallTimeout = 2 * time.Second
+
+// budget bounds the bytes of a set of appends, and shares them fairly between sizes.
+//
+// An append fits if it leaves as much free as it takes, so large ones never use up the
+// room for small ones. Those that wait are served in the order in which they would finish
+// if all were served at once, byte by byte: a small one overtakes the large ones, which
+// still cannot starve.
+type budget struct {
+	capacity    int64
+	usedBytes   atomic.Int64
+	waiterCount atomic.Int64
+	// hasProgress is set by any sign that the bytes in use will be returned.
+	hasProgress atomic.Bool
+
+	mutex sync.Mutex
+	// waiters is sorted by finishTag.
+	waiters []*budgetWaiter
+	// servedBytes is the clock of finishTag: what each waiter would have received so far.
+	servedBytes int64
+	stallTimer  *time.Timer
+}
+
+type budgetWaiter struct {
+	byteCount, finishTag int64
+	done                 func(isGranted bool)
+}
+
+func newBudget(capacity int64) *budget { return &budget{capacity: capacity} }
+
+// tryAcquire takes byteCount, which release gives back, if nobody waits and it fits.
+func (b *budget) tryAcquire(byteCount int64) bool { return !b.isAwaited() && b.take(byteCount) }
+
+func (b *budget) isAwaited() bool { return b.waiterCount.Load() > 0 }
+
+func (b *budget) take(byteCount int64) bool {
+	for {
+		usedBytes := b.usedBytes.Load()
+		if usedBytes+2*byteCount > b.capacity && (usedBytes > b.capacity/4 || usedBytes+byteCount > b.capacity) {
+			return false
+		}
+		if b.usedBytes.CompareAndSwap(usedBytes, usedBytes+byteCount) {
+			return true
+		}
+	}
+}
+
+// enqueue calls done once, maybe before it returns. done must not block or use the budget.
+func (b *budget) enqueue(byteCount int64, done func(isGranted bool)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	waiter := &budgetWaiter{byteCount, b.servedBytes + byteCount, done}
+	index := sort.Search(len(b.waiters), func(index int) bool { return b.waiters[index].finishTag > waiter.finishTag })
+	b.waiters = slices.Insert(b.waiters, index, waiter)
+	b.waiterCount.Add(1)
+	if b.grantWaiters(); b.stallTimer == nil && len(b.waiters) > 0 {
+		b.hasProgress.Store(false)
+		b.stallTimer = time.AfterFunc(budgetStallTimeout, b.refuseIfStalled)
+	}
+}
+
+func (b *budget) release(byteCount int64) {
+	b.usedBytes.Add(-byteCount)
+	if b.isAwaited() {
+		b.hasProgress.Store(true)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.grantWaiters()
+	}
+}
+
+func (b *budget) grantWaiters() {
+	for len(b.waiters) > 0 && b.take(b.waiters[0].byteCount) {
+		granted := b.waiters[0]
+		// At half speed, so that the waiters' tags stay ahead of those of small arrivals.
+		b.servedBytes += granted.byteCount/int64(2*len(b.waiters)) + 1
+		b.waiters[0], b.waiters = nil, b.waiters[1:]
+		b.waiterCount.Add(-1)
+		granted.done(true)
+	}
+	if len(b.waiters) == 0 && b.stallTimer != nil && b.stallTimer.Stop() {
+		b.stallTimer = nil
+	}
+}
+
+func (b *budget) refuseIfStalled() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.hasProgress.Swap(false) && len(b.waiters) > 0 {
+		b.stallTimer.Reset(budgetStallTimeout)
+		return
+	}
+	for _, refused := range b.waiters {
+		refused.done(false)
+	}
+	b.waiters, b.stallTimer = nil, nil
+	b.waiterCount.Store(0)
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/poller"
+	"github.com/epochlog/epochlog/internal/node/replication"
+)
+
+// clientLoop is one goroutine that reads the requests of its sessions and writes their
+// replies. A session belongs to one loop, so it needs no lock and has one writer.
+type clientLoop struct {
+	host     *Host
+	poller   *poller.Poller
+	sessions map[*session]struct{}
+	// events are the requests of this round, all for target.
+	events []event
+	target *replica
+	// writers are the sessions with replies to write at the end of this round.
+	writers      []*session
+	spareResults []replication.Result
+
+	// mutex guards results, which any goroutine adds to.
+	mutex      sync.Mutex
+	results    []replication.Result
+	hasResults atomic.Bool
+}
+
+func (h *Host) startClientLoops() (err error) {
+	for range countClientLoops() {
+		loop := &clientLoop{host: h, sessions: map[*session]struct{}{}}
+		if loop.poller, err = poller.New(); err != nil {
+			return err
+		}
+		h.clientLoops = append(h.clientLoops, loop)
+		h.workers.start(func() { loop.poller.Run(loop.finishRound, h.spinPolicy.getMaxSpin) })
+	}
+	return nil
+}
+
+// finishRound runs after the poller has read its ready sockets. Submitting comes first,
+// because the replies take longer and the next commit does not wait for them.
+func (l *clientLoop) finishRound() {
+	l.submitEvents()
+	l.answerResults()
+	for _, c := range l.writers {
+		c.writeReplies()
+	}
+	clear(l.writers)
+	l.writers = l.writers[:0]
+}
+
+// addEvent keeps the requests of a session in order.
+func (l *clientLoop) addEvent(target *replica, added event) {
+	if target != l.target {
+		l.submitEvents()
+	}
+	l.events, l.target = append(l.events, added), target
+}
+
+func (l *clientLoop) submitEvents() {
+	if len(l.events) > 0 {
+		l.target.startFlush(l.target.handleEvents(l.events...))
+		clear(l.events)
+		l.events = l.events[:0]
+	}
+}
+
+// queueResult must be followed by wakeForResults. Any goroutine may call both.
+func (l *clientLoop) queueResult(result *replication.Result) {
+	l.mutex.Lock()
+	l.results = append(l.results, *result)
+	l.hasResults.Store(true)
+	l.mutex.Unlock()
+}
+
+func (l *clientLoop) wakeForResults() {
+	if l.hasResults.Load() {
+		l.poller.Wake()
+	}
+}
+
+func (l *clientLoop) answerResults() {
+	if !l.hasResults.Load() {
+		return
+	}
+	l.mutex.Lock()
+	results := l.results
+	l.results = l.spareResults
+	l.hasResults.Store(false)
+	l.mutex.Unlock()
+	now := time.Now()
+	for index := range results {
+		result := &results[index]
+		result.Caller.(*session).answerAppend(now, &result.AppendResult, result.PayloadBytes)
+	}
+	clear(results)
+	l.spareResults = results[:0]
+}

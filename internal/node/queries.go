@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// boundsCaller is the replication.Caller of a query for the bounds. handleBounds must not block.
+type boundsCaller interface {
+	handleBounds(wire.Bounds, *wire.Error)
+}
+
+// boundsCall is the boundsCaller of one call of GetBounds.
+type boundsCall chan replication.BoundsResult
+
+func (c boundsCall) handleBounds(bounds wire.Bounds, refusal *wire.Error) {
+	c <- replication.BoundsResult{Bounds: bounds, Refusal: refusal}
+}
+
+// GetBounds returns the first offset and a linearizable saved offset. Only the
+// primary can; a refusal is a *wire.Error.
+func (r *replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
+	call := make(boundsCall, 1)
+	r.post(func(now time.Time) { r.core.ConfirmBounds(now, call) })
+	select {
+	case result := <-call:
+		if result.Refusal != nil {
+			return wire.Bounds{}, result.Refusal
+		}
+		return result.Bounds, nil
+	case <-ctx.Done():
+		return wire.Bounds{}, ctx.Err()
+	}
+}
+
+// GetStatus describes the node to an operator.
+func (r *replica) GetStatus() wire.NodeStatus {
+	result := make(chan wire.NodeStatus, 1)
+	r.post(func(now time.Time) { result <- r.core.GetStatus(now) })
+	return <-result
+}
+
+// GetLocation says where the primary is.
+func (r *replica) GetLocation() wire.Location {
+	published := r.published.Load()
+	location := *published.location
+	location.SavedOffset = published.view.Saved.Offset
+	return location
+}
+
+// GetConfiguration returns the newest configuration that the node knows, or nil.
+func (r *replica) GetConfiguration() *topology.Configuration { return r.published.Load().configuration }
+
+// GetReadView returns what the node may serve, as of its last event.
+func (r *replica) GetReadView() *replication.ReadView { return &r.published.Load().view }
+
+// ReportLaggingReader implements reads.Replica.
+func (r *replica) ReportLaggingReader() { r.post(func(time.Time) { r.core.HandleLaggingReader() }) }
+
+// Read streams saved records to sink. A refusal is a *wire.Error, and follows whole messages.
+func (r *replica) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
+	return r.reader.Read(ctx, request, sink)
+}
+
+// GetLog returns the log, for reading.
+func (r *replica) GetLog() *wal.Log { return r.disk.Log }

@@ -1,0 +1,123 @@
+// Package reads streams saved records to readers, and bounds what they can cost a node.
+// It works from the views that a replica publishes and from the log, so a reader never
+// holds up the state machine.
+package reads
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochlog/epochlog/internal/clock"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// minOffsetTimeout bounds the wait for a read's MinOffset.
+	minOffsetTimeout = 3 * time.Second
+	// Following readers are woken at most once in wakeupCost for each of them, up
+	// to maxWakeupInterval, so that many get fewer and larger messages. That is less
+	// than the 5 ms at which an asynchronous standby is fed, which it would add to.
+	wakeupCost        = 20 * time.Microsecond
+	maxWakeupInterval = 3 * time.Millisecond
+)
+
+// Replica is the source of a Service's views.
+type Replica interface {
+	// GetReadView returns the latest view, which must not be modified. A view that
+	// withdraws saved log is published before that log changes.
+	GetReadView() *replication.ReadView
+	GetBounds(context.Context) (wire.Bounds, error)
+	ReportLaggingReader()
+}
+
+// Metrics counts the reads of a host.
+type Metrics struct {
+	StreamCount prometheus.Gauge
+	Bytes       prometheus.Counter
+}
+
+// Service serves the reads of one replica.
+type Service struct {
+	replica Replica
+	log     *wal.Log
+	limits  *Limits
+	metrics Metrics
+
+	streamCount atomic.Int64
+	viewChanged wait.Broadcast
+	// announced is the view at the last broadcast.
+	announced      atomic.Pointer[replication.ReadView]
+	isBroadcasting atomic.Bool
+}
+
+// NewService returns a Service that shares limits with the others of its host.
+func NewService(replica Replica, log *wal.Log, limits *Limits, metrics Metrics) *Service {
+	s := &Service{replica: replica, log: log, limits: limits, metrics: metrics}
+	s.announced.Store(new(replication.ReadView))
+	return s
+}
+
+// WakeReaders must follow each new view. It does not block.
+func (s *Service) WakeReaders() {
+	if s.streamCount.Load() == 0 || !s.replica.GetReadView().ConcernsReaders(s.announced.Load()) || !s.isBroadcasting.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		s.announced.Store(s.replica.GetReadView())
+		s.viewChanged.WakeAll()
+		time.Sleep(min(time.Duration(s.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
+		s.isBroadcasting.Store(false)
+		s.WakeReaders()
+	}()
+}
+
+// getView returns the latest view, with its present staleness.
+func (s *Service) getView() replication.ReadView { return s.replica.GetReadView().AgeTo(clock.Now()) }
+
+// Read streams saved records to sink. A refusal is a *wire.Error, and follows
+// whole messages.
+func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
+	s.streamCount.Add(1)
+	defer s.streamCount.Add(-1)
+	s.metrics.StreamCount.Inc()
+	defer s.metrics.StreamCount.Dec()
+	view, err := s.awaitReadable(ctx, &request)
+	if err != nil {
+		return err
+	}
+	cursor, refusal := replication.NewCursor(s.log, &view, request)
+	if refusal != nil {
+		return refusal
+	}
+	stream := &readStream{service: s, cursor: cursor, output: readOutput{sink: sink}, chunkBytes: readChunkBytes}
+	return stream.run(ctx, view)
+}
+
+// awaitReadable returns the view at which a read starts.
+func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) (replication.ReadView, error) {
+	if !request.Follow && !request.AllowUnconfirmed && s.getView().IsPrimary {
+		if _, err := s.replica.GetBounds(ctx); err != nil {
+			return replication.ReadView{}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, minOffsetTimeout)
+	defer cancel()
+	for {
+		changed := s.viewChanged.Subscribe()
+		view := s.getView()
+		refusal := view.CheckRequest(request)
+		if refusal == nil {
+			return view, nil
+		}
+		isEarly := refusal.Code == wire.CodeLagging && request.MinOffset != nil && view.Saved.Offset <= *request.MinOffset
+		if !isEarly || !wait.Receive(ctx, changed) {
+			return view, refusal
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const readChunkBytes = 256 << 10
+
+// readStream delivers the messages of one read.
+type readStream struct {
+	service *Service
+	cursor  *replication.Cursor
+	output  readOutput
+	// message is the current message. It has batches only during a lease.
+	message wire.ReadData
+	// chunkBytes is the memory for the next message, if that much log is pending.
+	chunkBytes int
+	pace       replication.ReadPace
+	// dueAt is the earliest time for the next message.
+	dueAt time.Time
+}
+
+func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
+	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
+	defer heartbeat.Stop()
+	err := r.sendHeartbeat(&view)
+	for err == nil && !r.cursor.IsFinished() {
+		changed := r.service.viewChanged.Subscribe()
+		if view = r.service.getView(); r.cursor.HasRecords(&view) {
+			delay := time.Until(r.dueAt)
+			r.cursor.IsPaced = delay > 0
+			time.Sleep(delay)
+			err = r.sendRecords(ctx, &view)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-heartbeat.C:
+			view = r.service.getView()
+			err = r.sendHeartbeat(&view)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
+	var refusal *wire.Error
+	if r.message, refusal = r.cursor.MakeHeartbeat(view); refusal != nil {
+		return refusal
+	}
+	return r.output.finish(r.output.encode(&r.message, readLease{}))
+}
+
+// sendRecords sends one message. Whenever its lease is revoked, it waits for the
+// reader without one, and then reads the same batches again.
+func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView) error {
+	bufferBytes := max(int(min(r.cursor.GetPendingBytes(view), int64(r.chunkBytes))), maxUnbudgetedBytes)
+	var batchBytes int
+	err := r.encodeLeased(ctx, bufferBytes, func(buffer []byte) (err error) {
+		err = r.readMessage(ctx, buffer)
+		batchBytes = len(r.message.Batches)
+		return err
+	})
+	for errors.Is(err, errLeaseRevoked) {
+		if err = r.output.awaitSend(); err == nil {
+			err = r.encodeLeased(ctx, batchBytes, func(buffer []byte) error { return r.rereadMessage(ctx, buffer) })
+		}
+	}
+	if errors.Is(err, errBufferTooSmall) {
+		return nil
+	}
+	return r.output.finish(err)
+}
+
+// encodeLeased encodes the message that load puts in a buffer of bufferBytes.
+func (r *readStream) encodeLeased(ctx context.Context, bufferBytes int, load func(buffer []byte) error) error {
+	lease, err := r.service.limits.acquireLease(ctx, bufferBytes)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		r.message.Batches = nil
+		lease.release()
+	}()
+	if err := load(*lease.buffer); err != nil {
+		return err
+	}
+	return r.output.encode(&r.message, lease)
+}
+
+// errBufferTooSmall reports that chunkBytes was raised for a large batch.
+var errBufferTooSmall = errors.New("the next batch exceeds the buffer")
+
+func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
+	var requiredBytes int
+	err := r.accessLog(ctx, r.cursor.IsCached(), func(view *replication.ReadView) error {
+		var refusal *wire.Error
+		if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, r.pace.LimitMessage(min(readChunkBytes, cap(buffer)))); refusal != nil {
+			return refusal
+		}
+		now := time.Now()
+		if r.pace.Adjust(now, r.cursor, view) {
+			r.service.replica.ReportLaggingReader()
+		}
+		r.dueAt = r.pace.ScheduleNext(now, r.dueAt, len(r.message.Batches))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.chunkBytes = max(readChunkBytes, requiredBytes, min(len(r.message.Batches), maxOrdinaryMessageBytes))
+	if requiredBytes > 0 {
+		return errBufferTooSmall
+	}
+	r.service.metrics.Bytes.Add(float64(len(r.message.Batches)))
+	return nil
+}
+
+func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
+	r.message.Batches = buffer
+	return r.accessLog(ctx, false, func(*replication.ReadView) error { return r.cursor.Reread(buffer) })
+}
+
+// accessLog calls read, and fails if the log lost saved records before it returned.
+func (r *readStream) accessLog(ctx context.Context, isCached bool, read func(*replication.ReadView) error) error {
+	if diskReads := r.service.limits.diskReads; !isCached {
+		if err := diskReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer diskReads.Release(1)
+	}
+	err := read(new(r.service.getView()))
+	if refusal := r.cursor.CheckUnchanged(r.service.replica.GetReadView()); refusal != nil {
+		return refusal
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// Ready is everything that a replica asks of its host.
+//
+// The host must close the links in Closes, and publish the read view, before it
+// starts on the other fields or takes another Ready: a disk request may remove
+// log that an open link or an older view would still read. The other fields are
+// independent of each other and of later events, so they can run in parallel.
+type Ready struct {
+	Closes []*Link
+	// Dials are reported by HandleConnected or HandleClosed.
+	Dials []*Link
+	// Frames are reported by HandleSent or HandleClosed. A link has one at a time.
+	Frames []*Frame
+	// DiskRequests are reported by HandleDiskCompletion.
+	DiskRequests []*DiskRequest
+	// Controls may be lost.
+	Controls []Control
+	Results  []Result
+	Bounds   []BoundsResult
+	// HasLocationChange is set if GetLocation or GetConfiguration has a new result.
+	HasLocationChange bool
+	// Halt reports a state that must not be acted on. The process has to end.
+	Halt error
+}
+
+// Control is a message to a witness.
+type Control struct {
+	To      wire.Endpoint
+	Message *wire.Control
+}
+
+// Caller is the host's handle for whoever waits for an answer.
+type Caller any
+
+// Result answers one submitted Request.
+type Result struct {
+	Caller Caller
+	wire.AppendResult
+	PayloadBytes int
+}
+
+// BoundsResult answers ConfirmBounds with Bounds, unless Refusal is set.
+type BoundsResult struct {
+	Caller  Caller
+	Bounds  wire.Bounds
+	Refusal *wire.Error
+}
+
+// TakeReady adds to ready what the events since the last call have caused. The
+// host calls it whenever no further event is waiting, and so sets the size of a
+// batch: group commit needs no timer.
+func (n *Node) TakeReady(now time.Time, ready *Ready) {
+	n.startDiskWork(now)
+	if n.primary != nil && len(n.primary.sequencer.open) > earlyBatchBytes {
+		n.primary.sealBatch(now) // The standbys' flushes need not wait for the local one.
+	}
+	n.takeFrames(now)
+	ready.add(&n.ready)
+	n.ready.Reset()
+}
+
+func (r *Ready) add(other *Ready) {
+	r.Closes = append(r.Closes, other.Closes...)
+	r.Dials = append(r.Dials, other.Dials...)
+	r.Frames = append(r.Frames, other.Frames...)
+	r.DiskRequests = append(r.DiskRequests, other.DiskRequests...)
+	r.Controls = append(r.Controls, other.Controls...)
+	r.Results = append(r.Results, other.Results...)
+	r.Bounds = append(r.Bounds, other.Bounds...)
+	r.HasLocationChange = r.HasLocationChange || other.HasLocationChange
+	if r.Halt == nil {
+		r.Halt = other.Halt
+	}
+}
+
+// Reset empties r and keeps its memory.
+func (r *Ready) Reset() {
+	*r = Ready{
+		Closes: resetSlice(r.Closes), Dials: resetSlice(r.Dials), Frames: resetSlice(r.Frames), DiskRequests: resetSlice(r.DiskRequests),
+		Controls: resetSlice(r.Controls), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
+	}
+}
+
+func resetSlice[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+func (n *Node) sendControl(to wire.Endpoint, message *wire.Control) {
+	n.ready.Controls = append(n.ready.Controls, Control{to, message})
+}
+
+func (n *Node) resolveAppend(caller Caller, result wire.AppendResult, payloadBytes int) {
+	n.ready.Results = append(n.ready.Results, Result{caller, result, payloadBytes})
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// flusher runs a flush as a coroutine that is suspended in each sync, so that appends,
+// reads, maintenance and crashes happen in the middle of it. Any other disk request is
+// one step, but starts and completes after random delays.
+type flusher struct {
+	// flush is the request of the coroutine. isInsideFlush is true until it has returned.
+	flush         *replication.DiskRequest
+	isInsideFlush bool
+	// isWriting is true from the start of a request that changes log until its completion.
+	isWriting bool
+
+	resumeCoroutine func() (struct{}, bool)
+	stopCoroutine   func()
+}
+
+func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
+	if request.Kind <= replication.DiskRepair {
+		if n.isWriting {
+			n.sim.fail(checkDurable, "%s starts a disk request of kind %d during another write", n.boot, request.Kind)
+		}
+		n.isWriting = true
+	}
+	if request.Kind == replication.DiskFlush {
+		n.flush, n.isInsideFlush = request, true
+		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
+	} else {
+		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
+	}
+}
+
+func (n *nodeShell) drawSyncDuration() time.Duration {
+	return time.Duration(n.host.disk.syncFactor) * n.sim.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
+}
+
+// awaitDisk calls run once the disk does not hang.
+func (n *nodeShell) awaitDisk(run func()) {
+	if remaining := n.host.disk.hungUntil - n.sim.now; remaining > 0 {
+		n.schedule(min(remaining, 100*time.Millisecond), func() { n.awaitDisk(run) })
+	} else {
+		run()
+	}
+}
+
+func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
+	if request.Kind == replication.DiskDiscard && n.crash == nil && n.sim.drawChance(n.sim.truncationCrashRate) {
+		n.sim.armCrash(n.process, 12)
+		defer n.disarmTruncationCrash()
+	}
+	request.Execute(&n.disk)
+	if request.Kind == replication.DiskStoreIdentity || request.Kind == replication.DiskRecordSaved {
+		n.checkBackgroundError(request.Err)
+	}
+	n.schedule(n.drawSyncDuration(), func() { n.completeDiskRequest(request) })
+}
+
+func (n *nodeShell) disarmTruncationCrash() {
+	if n.crash = nil; n.hasEnded {
+		n.sim.count("crash during a truncation")
+	}
+}
+
+func (n *nodeShell) continueFlush() {
+	if n.advanceFlush(); n.isInsideFlush {
+		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(n.continueFlush) })
+		return
+	}
+	if errors.Is(n.flush.Err, wal.ErrNoSpace) {
+		n.sim.count("flush found the disk full")
+	}
+	n.scheduleSoon(func() { n.completeDiskRequest(n.flush) })
+}
+
+func (n *nodeShell) completeDiskRequest(request *replication.DiskRequest) {
+	n.isWriting = n.isWriting && request.Kind > replication.DiskRepair
+	n.core.HandleDiskCompletion(n.readClock(), request)
+	if request.Kind == replication.DiskStoreIdentity {
+		n.hasIdentityError = request.Err != nil
+		n.observeReportedEpoch()
+	}
+}
+
+// advanceFlush runs Log.Flush up to its next sync, or to its end.
+func (n *nodeShell) advanceFlush() {
+	if n.resumeCoroutine == nil {
+		n.resumeCoroutine, n.stopCoroutine = iter.Pull(n.runFlushes)
+	}
+	n.resumeCoroutine()
+}
+
+func (n *nodeShell) runFlushes(yield func(struct{}) bool) {
+	var suspend func()
+	suspend = func() {
+		n.awaitSync = nil
+		yield(struct{}{})
+		n.awaitSync = suspend
+	}
+	for isRunning := true; isRunning; isRunning = yield(struct{}{}) {
+		n.awaitSync = suspend
+		n.flush.Execute(&n.disk)
+		n.awaitSync, n.isInsideFlush = nil, false
+	}
+}
+
+func (n *nodeShell) stopFlusher() {
+	if n.stopCoroutine != nil {
+		n.stopCoroutine()
+	}
+}
