@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/operations/audit"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -18,7 +19,7 @@ import (
 )
 
 func newInspectCommand() *cobra.Command {
-	var printsRecords bool
+	var printsRecords, findsFrames bool
 	command := &cobra.Command{
 		Use:   "inspect DIRECTORY",
 		Short: "Verify a stopped node's data directory or a quarantine, without changing it",
@@ -28,6 +29,9 @@ directory, and describe the log. It changes nothing and needs no cluster.
 With --records it prints every intact record as "read --json" does, including
 any that were never saved.
 
+With --find-embedded-frames it lists the appends that the Go client of commit
+c337096ee795 may have corrupted, and exits with 1 if there is one.
+
 Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
 		Example: `  epochlog inspect /var/lib/epochlog/data
   epochlog inspect --records /var/lib/epochlog/data/quarantine/0001-diverged > diverged.jsonl`,
@@ -36,6 +40,8 @@ Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
 			inspect := printInspection
 			if printsRecords {
 				inspect = printStoredRecords
+			} else if findsFrames {
+				inspect = printSuspectAppends
 			}
 			report, err := inspect(command, arguments[0])
 			switch {
@@ -49,6 +55,8 @@ Exit status: 0 if the log is intact, 1 if it is damaged or cannot be read.`,
 		},
 	}
 	command.Flags().BoolVar(&printsRecords, "records", false, "print the records, one JSON object on each line, instead of the report")
+	command.Flags().BoolVar(&findsFrames, "find-embedded-frames", false, "list the appends that hold a protocol frame, instead of the report")
+	command.MarkFlagsMutuallyExclusive("records", "find-embedded-frames")
 	addJSONFlag(command)
 	return command
 }
@@ -59,6 +67,26 @@ func printInspection(command *cobra.Command, directory string) (*wal.Report, err
 		return nil, err
 	}
 	return report, printReport(command, report, func(output io.Writer) { writeInspection(output, report) })
+}
+
+func printSuspectAppends(command *cobra.Command, directory string) (*wal.Report, error) {
+	scanner := audit.FrameScanner{Suspects: []audit.SuspectAppend{}}
+	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
+		return errors.Join(scanner.ScanBatch(batch), context.Cause(command.Context()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = printReport(command, map[string]any{"suspect_appends": scanner.Suspects}, func(output io.Writer) {
+		for _, suspect := range scanner.Suspects {
+			fmt.Fprintf(output, "offset %d, count %d\n", suspect.Offset, suspect.RecordCount)
+		}
+		fmt.Fprintf(output, "Appends with an embedded frame: %d\n", len(scanner.Suspects))
+	})
+	if err == nil && len(scanner.Suspects) > 0 {
+		err = fmt.Errorf("the log in %s has appends that are probably corrupt; compare them with their source", directory)
+	}
+	return report, err
 }
 
 func printStoredRecords(command *cobra.Command, directory string) (*wal.Report, error) {
