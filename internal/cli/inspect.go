@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/operations/audit"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -70,20 +69,20 @@ func printInspection(command *cobra.Command, directory string) (*wal.Report, err
 }
 
 func printSuspectAppends(command *cobra.Command, directory string) (*wal.Report, error) {
-	scanner := audit.FrameScanner{Suspects: []audit.SuspectAppend{}}
+	scanner := frameScanner{suspects: []suspectAppend{}}
 	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
-		return errors.Join(scanner.ScanBatch(batch), context.Cause(command.Context()))
+		return errors.Join(scanner.scanBatch(batch), context.Cause(command.Context()))
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = printReport(command, map[string]any{"suspect_appends": scanner.Suspects}, func(output io.Writer) {
-		for _, suspect := range scanner.Suspects {
+	err = printReport(command, map[string]any{"suspect_appends": scanner.suspects}, func(output io.Writer) {
+		for _, suspect := range scanner.suspects {
 			fmt.Fprintf(output, "offset %d, count %d\n", suspect.Offset, suspect.RecordCount)
 		}
-		fmt.Fprintf(output, "Appends with an embedded frame: %d\n", len(scanner.Suspects))
+		fmt.Fprintf(output, "Appends with an embedded frame: %d\n", len(scanner.suspects))
 	})
-	if err == nil && len(scanner.Suspects) > 0 {
+	if err == nil && len(scanner.suspects) > 0 {
 		err = fmt.Errorf("the log in %s has appends that are probably corrupt; compare them with their source", directory)
 	}
 	return report, err

@@ -1,4 +1,4 @@
-package audit
+package cli
 
 import (
 	"bytes"
@@ -45,17 +45,17 @@ func TestEmbeddedFrameIsFoundOnlyWhereAPieceEnded(t *testing.T) {
 		"intact":                    {receiveWrite([]int{10, 15 << 20}, "", 1<<20), false},
 		"the same bytes, elsewhere": {receiveWrite([]int{10, 2 << 20}, getBoundsFrame, 1<<20-1), false},
 	} {
-		var scanner FrameScanner
+		var scanner frameScanner
 		for index, entry := range test.entries {
 			header := record.Header{Kind: record.KindRecords, RecordCount: 1, Start: ids.Point{Offset: ids.Offset(index)}}
-			require.NoError(t, scanner.ScanBatch(record.Seal(entry.AppendTo(make([]byte, record.HeaderSize)), header)))
+			require.NoError(t, scanner.scanBatch(record.Seal(entry.AppendTo(make([]byte, record.HeaderSize)), header)))
 		}
-		var expected []SuspectAppend
+		var expected []suspectAppend
 		if test.isSuspect {
-			expected = []SuspectAppend{{Offset: ids.Offset(len(test.entries) - 1), RecordCount: 1}}
+			expected = []suspectAppend{{Offset: ids.Offset(len(test.entries) - 1), RecordCount: 1}}
 		}
-		if !slices.Equal(scanner.Suspects, expected) {
-			t.Errorf("%s: suspects are %v, expected %v", name, scanner.Suspects, expected)
+		if !slices.Equal(scanner.suspects, expected) {
+			t.Errorf("%s: suspects are %v, expected %v", name, scanner.suspects, expected)
 		}
 	}
 }

@@ -1,11 +1,4 @@
-// Package audit finds the appends that the Go client of commit c337096ee795 corrupted.
-//
-// That client sent a large write in pieces of 1 MiB, and another goroutine could send a frame
-// between two pieces. The primary stored that frame as part of the payload, and lost as many
-// bytes from the payload's end. A frame is only five bytes, so the search is limited to the
-// indexes at which a piece can have ended. They follow from the sizes of the producer's
-// preceding appends, which may have shared the write.
-package audit
+package cli
 
 import (
 	"bytes"
@@ -30,21 +23,27 @@ var frameSignatures = []struct {
 	text  []byte
 }{{0, []byte("\x00\x00\x00\x00\x09")}, {1, []byte("\x00\x00\x00\x07{")}, {0, []byte("\x10\x00\x00\x00\x18")}}
 
-// SuspectAppend is an append that has a frame's signature where a piece can have ended.
-type SuspectAppend struct {
+// suspectAppend is an append that has a frame's signature where a piece can have ended.
+type suspectAppend struct {
 	Offset      ids.Offset `json:"offset"`
 	RecordCount int        `json:"count"`
 }
 
-// FrameScanner examines the batches of a log in order. Its zero value is ready.
-type FrameScanner struct {
-	Suspects []SuspectAppend
+// frameScanner finds the appends that the Go client of commit c337096ee795 corrupted.
+//
+// That client sent a large write in pieces of 1 MiB, and another goroutine could send a frame
+// between two pieces. The primary stored that frame as part of the payload, and lost as many
+// bytes from the payload's end. A frame is only five bytes, so the search is limited to the
+// indexes at which a piece can have ended. They follow from the sizes of the producer's
+// preceding appends, which may have shared the write.
+type frameScanner struct {
+	suspects []suspectAppend
 	// frameSizes holds the sizes of each producer's latest appends, oldest first.
 	frameSizes map[ids.ProducerID][]int
 }
 
-// ScanBatch adds the batch's suspect appends to Suspects.
-func (s *FrameScanner) ScanBatch(batch record.Batch) error {
+// scanBatch adds the batch's suspect appends to suspects.
+func (s *frameScanner) scanBatch(batch record.Batch) error {
 	if s.frameSizes == nil {
 		s.frameSizes = map[ids.ProducerID][]int{}
 	}
@@ -55,7 +54,7 @@ func (s *FrameScanner) ScanBatch(batch record.Batch) error {
 		}
 		sizes := s.frameSizes[entry.Producer]
 		if hasEmbeddedFrame(&entry, sizes) {
-			s.Suspects = append(s.Suspects, SuspectAppend{Offset: offset, RecordCount: entry.RecordCount})
+			s.suspects = append(s.suspects, suspectAppend{Offset: offset, RecordCount: entry.RecordCount})
 		}
 		sizes = slices.Delete(sizes, 0, max(0, len(sizes)-maxPrecedingCount))
 		s.frameSizes[entry.Producer] = append(sizes, appendPrefixBytes+len(entry.Payload))
