@@ -19,7 +19,7 @@ to lack. So each hold also carries the bytes that the standby is known to lack, 
 publication at all (an upgrade, an override) that gives zero, with no special case.
 
 For a restart of every node the holds are in `node.json`. Storing each publication would add a file write every second beside the commit path,
-so it is stored when a hold has moved by a segment. After such a restart one more segment may be kept.
+so it is stored when a hold has moved by a segment, at most once a second. After such a restart that much more log may be kept.
 
 ## The last copy
 
@@ -34,6 +34,9 @@ The change stores only the reports that decide the result, usually two. All 67 w
 
 An automatic rejoin is decided by the same function, and the result is committed with it. A flag in Attach was the first idea, but a primary that
 is one epoch behind could then count on a member that an operator had just removed, counting on the standby in turn.
+
+The simulator found two faults in the first version. A restarted node that knew no saved offset reported an empty range, so its history could be
+resynced away. And a lagging node measured the policy's window from its own end, and so seemed to keep what a shorter window would give up.
 
 ## A standby that cannot keep up
 

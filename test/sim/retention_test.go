@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -32,6 +33,14 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 				primary.startProcess()
 				c.waitForWrites()
 			}
+		},
+		"restart of everything": func(c *scenario) {
+			c.runFor(1200 * time.Millisecond) // Holds are stored once a second.
+			restarted := selectElements(c.listServers(), func(h *host) bool { return h != c.n4 && h != c.n5 })
+			applyToEach(restarted, (*host).cutPower)
+			applyToEach(restarted, (*host).startProcess)
+			c.waitForNewTerm()
+			c.waitForWrites()
 		},
 	}
 	for name, changePrimary := range changes {
@@ -130,6 +139,30 @@ func TestAgeWindowIgnoresWallClocks(t *testing.T) {
 					oldest := c.now - n.tip.findPrefix(n.first).sealedAt
 					c.require(oldest < age+time.Second+age/10, "%s keeps log that is %v old", h, oldest)
 				}
+			})
+		})
+	}
+}
+
+func TestAgeOfTheLogSurvivesARestartOfEverything(t *testing.T) {
+	const age = 12 * time.Second
+	for name, isUpgrade := range map[string]bool{"stored ages": false, "directory without ages": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { p.policy.History = topology.HistoryWindow{Age: age} }, func(c *scenario) {
+				c.runFor(age)
+				for _, h := range c.listHosts(kindNode) {
+					identity := h.getNode().core.GetIdentity()
+					if h.cutPower(); isUpgrade {
+						identity.Retention = nil
+						h.disk.memory.SetFault(nil)
+						c.require(replication.StoreIdentity(h.disk.memory, dataDirectory, identity) == nil, "cannot store the identity of %s", h)
+					}
+				}
+				applyToEach(c.listHosts(kindNode), (*host).startProcess)
+				c.runFor(age / 2)
+				n := c.n4.getNode()
+				oldest := c.now - n.tip.findPrefix(n.first).sealedAt
+				c.require(oldest < age+2*time.Second, "n4 keeps log that is %v old", oldest)
 			})
 		})
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // agePrecision bounds the error of an ageIndex: it underestimates an age by at
@@ -43,7 +42,7 @@ func (a ageIndex) encode(now time.Time) []wire.LogAge {
 }
 
 // estimateAges reads the batch times of a log that was stored without an ageIndex.
-func estimateAges(now time.Time, log *wal.Log) (index ageIndex) {
+func estimateAges(now time.Time, log Log) (index ageIndex) {
 	state := log.GetState()
 	for age := time.Second; ; age += age / agePrecision {
 		position := log.FindAgeLimit(now.Add(-age))

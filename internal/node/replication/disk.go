@@ -33,6 +33,7 @@ type Log interface {
 	Release(before ids.Position)
 	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position
+	FindAgeLimit(cutoff time.Time) ids.Position
 }
 
 // Disk is the storage of one replica. Only its host has it.

@@ -27,6 +27,7 @@ type Identity struct {
 	Name          string                  `json:"name"`
 	Member        ids.MemberID            `json:"member,omitempty"`
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
+	Retention     *StoredRetention        `json:"retention,omitempty"`
 }
 
 // LoadIdentity reads the identity of directory, and claims an unclaimed one.

@@ -21,7 +21,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.locations = listLocations(next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
-		n.minRetainedPosition, n.holds, n.primaryAges = 0, nil, nil
+		n.forgetHolds(now)
 		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)

@@ -105,6 +105,7 @@ func NewNode(options Options, now time.Time) *Node {
 		tickedAt:           now,
 	}
 	node.follower.node = node
+	node.loadRetention(now)
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.startEpoch = configuration.Epoch
 		node.locations = listLocations(configuration)

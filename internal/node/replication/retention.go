@@ -33,6 +33,7 @@ func (n *Node) releaseLog(now time.Time) {
 	}
 	n.log.Release(min(n.minRetainedPosition, n.saved.Position, n.findWindowStart(now, n.saved.Position).Position))
 	n.logCopy = n.describeCopy(now)
+	n.updateStoredRetention(now)
 }
 
 // findWindowStart returns where this node's history begins in a log that ends at
