@@ -82,8 +82,11 @@ func (p *primary) checkSpace() *wire.Error {
 		}
 		name = p.findStandby(p.selected[index].Member).member.Name
 	}
-	return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with "+
-		"`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`", name)
+	remedy := "`epochlog standby remove`, `epochlog trim` or `epochlog policy set history_bytes`"
+	if p.node.GetConfiguration().LogKind == topology.LogKindPostgres {
+		remedy = "`epochlog standby remove` or `epochlog postgres trim`"
+	}
+	return wire.NewError(wire.CodeDiskFull, "the disk of %s is full down to its reserve; free log with %s", name, remedy)
 }
 
 // checkWaitSet returns a refusal if a process that cannot be dropped from the
