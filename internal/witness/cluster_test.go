@@ -215,7 +215,8 @@ func (c *cluster) sendControl(from *host, endpoint wire.Endpoint, control *wire.
 		if to.running {
 			c.deliverControl(from, to, encoded)
 		} else if sender != nil {
-			c.schedule(latency, func() { c.deliverRefusal(from, sender, endpoint) })
+			dialedAt := c.now
+			c.schedule(latency, func() { c.deliverRefusal(from, sender, endpoint, dialedAt) })
 		}
 	}
 	if c.random.Float64() < c.faultProbability {
@@ -224,9 +225,9 @@ func (c *cluster) sendControl(from *host, endpoint wire.Endpoint, control *wire.
 	c.schedule(latency, deliver)
 }
 
-func (c *cluster) deliverRefusal(to *host, dialer *Core, endpoint wire.Endpoint) {
+func (c *cluster) deliverRefusal(to *host, dialer *Core, endpoint wire.Endpoint, dialedAt time.Time) {
 	if to.running && !to.frozen && to.core == dialer {
-		c.checkWitness(to, to.core.HandleRefused(c.now, endpoint))
+		c.checkWitness(to, to.core.HandleRefused(c.now, endpoint, dialedAt))
 	}
 }
 

@@ -133,14 +133,14 @@ func (c *Core) Tick(now time.Time) error {
 	})
 }
 
-// HandleRefused reports that a connection to endpoint failed with ECONNREFUSED.
-func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint) error {
+// HandleRefused reports that a dial of endpoint, begun no earlier than dialedAt, failed with ECONNREFUSED.
+func (c *Core) HandleRefused(now time.Time, endpoint wire.Endpoint, dialedAt time.Time) error {
 	return c.runEvent(now, func() {
 		if c.group == nil {
 			return
 		}
 		c.handleWitnessRefused(endpoint)
-		c.handlePrimaryRefused(endpoint)
+		c.handlePrimaryRefused(endpoint, dialedAt)
 		for _, active := range c.listRounds() {
 			active.refused[endpoint.Name] = true
 		}

@@ -112,8 +112,10 @@ func (c *Core) tickDetector() {
 	c.publishSuspicion(true)
 }
 
-func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint) {
-	if endpoint == getMemberEndpoint(c.getPrimaryMember()) {
+// handlePrimaryRefused ignores a dial from before this term, when the appointed process
+// may not have started yet.
+func (c *Core) handlePrimaryRefused(endpoint wire.Endpoint, dialedAt time.Time) {
+	if endpoint == getMemberEndpoint(c.getPrimaryMember()) && !dialedAt.Before(c.detector.since) {
 		c.detector.refusalCount++
 		c.publishSuspicion(false)
 	}

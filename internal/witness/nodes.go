@@ -26,8 +26,11 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 // handlePoll also answers nodes that are not members, so they learn that.
 func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 	c.checkNodeEpoch(from.Name, poll.Epoch)
-	if poll.Nonce == (wire.Nonce{}) {
+	// A removed witness completes no read, but can name its successors.
+	if poll.Nonce == (wire.Nonce{}) || c.findLeader() == nil || c.isKnownNonMember() {
 		c.announceIfNewer(from, poll.Epoch)
+	}
+	if poll.Nonce == (wire.Nonce{}) {
 		return
 	}
 	c.startRead(func(err error) {

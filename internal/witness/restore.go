@@ -18,7 +18,7 @@ func (c *Core) hasOnlyEmptyReports() bool {
 }
 
 func (c *Core) needsConfiguration() bool {
-	return c.hasOnlyEmptyReports() && c.hasElapsed(c.restart.since, reportTimeout)
+	return c.hasOnlyEmptyReports() && c.getNewestKnown() == nil && c.hasElapsed(c.restart.since, reportTimeout)
 }
 
 // RestoreConfiguration lets a witness with an empty disk continue from restored, a data

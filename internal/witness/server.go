@@ -141,8 +141,8 @@ func (s *Server) handleControl(from wire.Peer, control *wire.Control) {
 	_ = s.runEvent(func(now time.Time) error { return s.core.Step(now, from, control) })
 }
 
-func (s *Server) handleRefused(endpoint wire.Endpoint) {
-	_ = s.runEvent(func(now time.Time) error { return s.core.HandleRefused(now, endpoint) })
+func (s *Server) handleRefused(endpoint wire.Endpoint, dialedAt time.Time) {
+	_ = s.runEvent(func(now time.Time) error { return s.core.HandleRefused(now, endpoint, dialedAt) })
 }
 
 type outcome[T any] struct {

@@ -212,6 +212,26 @@ func (s *sender) checkRoutes(t *testing.T, to wire.Endpoint, isWitness bool) {
 	}
 }
 
+func (s *sender) checkRecipient(t *testing.T, to wire.Endpoint, forger *forger, isRevoked bool) {
+	role, witness := s.credentials.GetIdentity().Role, forger.current.FindWitnessByName(to.Name)
+	var admitted []wire.Service
+	if role.IsServer() && !isRevoked {
+		admitted = append(admitted, wire.ServiceControl)
+	}
+	if witness != nil {
+		forger.recipientID = witness.ID
+	} else if role == pki.RoleNode && !isRevoked {
+		admitted = append(admitted, wire.ServiceReplication)
+	}
+	s.sendEverything(t, to, forger, admitted)
+	if len(admitted) > 0 && (witness != nil || role == pki.RoleWitness) {
+		s.checkControlReplies(t, to.Name, forger.current)
+	}
+	if role.IsServer() {
+		s.checkRoutes(t, to, witness != nil)
+	}
+}
+
 func TestOnlyMembersChangeState(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
@@ -248,23 +268,7 @@ func TestOnlyMembersChangeState(t *testing.T) {
 				forger.witnessID = former.ID
 			}
 			for _, name := range []string{"main-1", current.ListCommitSetNames()[2], asyncName, "witness-1", "witness-2", "witness-3"} {
-				to, witness := wire.Endpoint{Name: name, Address: c.FindProcess(name).Address}, current.FindWitnessByName(name)
-				var admitted []wire.Service
-				if identity.Role.IsServer() && !testCase.isRevoked {
-					admitted = append(admitted, wire.ServiceControl)
-				}
-				if witness != nil {
-					forger.recipientID = witness.ID
-				} else if identity.Role == pki.RoleNode && !testCase.isRevoked {
-					admitted = append(admitted, wire.ServiceReplication)
-				}
-				s.sendEverything(t, to, forger, admitted)
-				if len(admitted) > 0 && (witness != nil || identity.Role == pki.RoleWitness) {
-					s.checkControlReplies(t, name, current)
-				}
-				if identity.Role.IsServer() {
-					s.checkRoutes(t, to, witness != nil)
-				}
+				s.checkRecipient(t, wire.Endpoint{Name: name, Address: c.FindProcess(name).Address}, forger, testCase.isRevoked)
 			}
 			if actual := c.GetStatus().Epoch; actual != current.Epoch {
 				t.Fatalf("the newest epoch is %d, expected %d", actual, current.Epoch)
@@ -296,6 +300,23 @@ func TestAddingAUsedNameRevokesItsEarlierCertificates(t *testing.T) {
 		}
 	}
 	c.AwaitHealthy()
+}
+
+// The command may end between the commit and the bundle, which then holds a revoked certificate.
+func TestRepeatedAdditionReplacesARevokedCertificate(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	c.MustRun("", "standby", "remove", "east-1", "--yes")
+	process := c.FindProcess("east-1")
+	addition := process.NewAddChange()
+	addition.Revocation = topology.Revocation{Name: "main-1", IssuedBefore: time.Now()}
+	if _, err := c.GetAdmin().Submit(c.NewContext(), addition); !errors.Is(err, admin.ErrRefused) {
+		t.Fatalf("an addition that revokes another name returned %v, expected a refusal", err)
+	}
+	addition.Revocation.Name = process.Name
+	_, err := c.GetAdmin().Submit(c.NewContext(), addition)
+	require.NoError(t, err)
+	c.MustRun("", "standby", "add", process.Name, "--site", process.Site, "--address", process.Address, "--wait")
 }
 
 func TestKeyThatEveryoneCanReadIsRefused(t *testing.T) {

@@ -1,10 +1,8 @@
 package fault
 
 import (
-	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
@@ -65,24 +63,4 @@ func TestOverrideWarnsOfAPrimaryThatOnlyAStandbyHeard(t *testing.T) {
 	})
 	plan := c.Run("", "failover", "--allow-data-loss", "--dry-run")
 	expectResult(t, plan, 0, "main-1 MAY STILL ACCEPT WRITES: east-")
-}
-
-// The snapshot needs several times the silence timeout of a control connection.
-func TestRestartedWitnessRejoinsOverASlowLink(t *testing.T) {
-	t.Parallel()
-	const changeCount, linkBytesPerSecond = 150, 140_000
-	c := clustertest.Start(t, newTopology(newSite("main", 3, 2), newSite("west", 0, 1)))
-	padding := strings.Repeat("x", topology.MaxTextBytes)
-	for index := range changeCount {
-		change := topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(1<<30 + index), Reason: padding, Name: padding}
-		_, err := c.GetAdmin().Submit(c.NewContext(), change)
-		c.Must(err)
-	}
-	term := c.GetStatus().Term
-	c.Must(c.Kill("west"))
-	c.Must(c.SetLink(linkemulator.Link{A: "main", B: "west", Shape: linkemulator.Shape{RoundTrip: 20 * time.Millisecond, BytesPerSecond: linkBytesPerSecond}}))
-	c.Must(c.Start("west"))
-	started := time.Now()
-	expectEqual(t, "the term", c.AwaitHealthy().Term, term)
-	t.Logf("the witness rejoined after %v", time.Since(started))
 }

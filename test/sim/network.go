@@ -110,7 +110,8 @@ func (p *process) deliverControl(target *host, message *wire.Control) {
 		s.traceControl(p.host, target, message)
 		receiver.runStep(func() { receiver.shell.handleControl(p.host, message) })
 	} else if witness, ok := p.shell.(*witnessShell); ok && !target.isPoweredOff && s.isReachable(target, p.host) {
-		p.schedule(s.drawLatency(target, p.host), func() { witness.handleRefused(target) })
+		dialedAt := p.readClock()
+		p.schedule(s.drawLatency(target, p.host), func() { witness.handleRefused(target, dialedAt) })
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -80,8 +81,8 @@ func (w *witnessShell) handleControl(from *host, message *wire.Control) {
 	w.exitOnError(w.core.Step(w.readClock(), from.getPeer(), message))
 }
 
-func (w *witnessShell) handleRefused(target *host) {
-	w.exitOnError(w.core.HandleRefused(w.readClock(), target.Endpoint))
+func (w *witnessShell) handleRefused(target *host, dialedAt time.Time) {
+	w.exitOnError(w.core.HandleRefused(w.readClock(), target.Endpoint, dialedAt))
 }
 
 func (w *witnessShell) trustDisks() {

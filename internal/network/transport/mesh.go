@@ -24,8 +24,8 @@ const (
 // that blocks delays only its own connection, and must return for Close to return.
 type MeshHandlers struct {
 	Receive func(wire.Peer, *wire.Control)
-	// Refused, if set, reports each dial that failed with ECONNREFUSED.
-	Refused func(wire.Endpoint)
+	// Refused, if set, reports each dial that failed with ECONNREFUSED, and a time before it began.
+	Refused func(endpoint wire.Endpoint, dialedAt time.Time)
 	// Logger is slog.Default() if nil.
 	Logger *slog.Logger
 }

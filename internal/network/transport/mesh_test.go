@@ -47,7 +47,7 @@ func startMeshPair(t *testing.T) *meshPair {
 	pair.dialer = pair.receiver.start(t).newDialer(pki.RoleWitness, "witness-1")
 	pair.dialer.Address = "127.0.0.1:7401"
 	pair.sender = NewMesh(pair.dialer, MeshHandlers{
-		Refused: func(wire.Endpoint) { pair.refusedCount.Add(1) }, Logger: slog.New(slog.NewTextHandler(&pair.senderLog, nil)),
+		Refused: func(wire.Endpoint, time.Time) { pair.refusedCount.Add(1) }, Logger: slog.New(slog.NewTextHandler(&pair.senderLog, nil)),
 	})
 	t.Cleanup(pair.sender.Close)
 	return pair

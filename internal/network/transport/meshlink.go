@@ -119,14 +119,14 @@ func (l *link) run(ctx context.Context) {
 // runConnection dials, and sends until the connection fails. It reports whether the peer
 // answered a keepalive.
 func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) {
-	staleCount := len(l.queue)
+	staleCount, dialedAt := len(l.queue), time.Now()
 	conn, handshakeDuration, err := l.dialEndpoint(ctx)
 	if err != nil {
 		for range staleCount {
 			dropFrame(l.queue)
 		}
 		if errors.Is(err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
-			l.mesh.handlers.Refused(l.endpoint)
+			l.mesh.handlers.Refused(l.endpoint, dialedAt)
 		}
 		return false, err
 	}

@@ -23,6 +23,8 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 	case message.Probe != nil && n.isMemberPeer(from.Name, true):
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
 		n.sendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
+	case message.Probe != nil && n.mayIntroduceMembers(from):
+		n.sendControl(from.Endpoint, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
 	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
 		// Witnesses whose disks were rolled back recover the configuration this way.
 		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
