@@ -41,6 +41,15 @@ func TestStandbyJoinsAPrimaryThatCannotSaveItsStartMarker(t *testing.T) {
 	})
 }
 
+// dropDoublewriteCopy leaves a node's segments with the only copy of its log, so
+// that a bit that flips there is damage.
+func (c *scenario) dropDoublewriteCopy(target *host) {
+	c.waitFor("no flush is in progress", func() bool { return !target.getNode().isInsideFlush })
+	_, err := target.getNode().log.Digest(0, 0) // It completes the segments first.
+	c.require(err == nil, "digest: %v", err)
+	target.flipBit(dataDirectory+"/log/doublewrite", 0)
+}
+
 func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
 	configure := func(p *parameters) {
 		forbidRemoteSync(p)
@@ -53,6 +62,7 @@ func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
 		unsaved := c.n1.getNode().tip.End().Position
 		c.writers[0].submitCall(false)
 		c.runFor(100 * time.Millisecond)
+		c.dropDoublewriteCopy(c.n1)
 		c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(unsaved))
 		c.runFor(4 * time.Second) // The links time out; the batch that is in flight is then lost.
 		for _, open := range slices.Concat(c.sync1.process.sockets, c.sync2.process.sockets) {
@@ -100,6 +110,7 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 			state := log.GetState()
 			return state.LastCheckpoint.Position > marker.Position && state.Durable.Offset > state.LastCheckpoint.Offset
 		})
+		c.dropDoublewriteCopy(c.n4)
 		segments := log.ListSegments()
 		c.n4.killProcess()
 		for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
@@ -109,7 +120,6 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 			}
 			c.n4.flipBit(path, 0)
 		}
-		c.n4.flipBit(dataDirectory+"/log/doublewrite", 0) // It may hold an intact copy of the checkpoint.
 		c.n4.startProcess()
 		c.require(c.n4.getNode().log.HasUncertainTerms(), "the damage does not hide the start of term %d", term)
 		c.waitForCatchUp(c.n4)
