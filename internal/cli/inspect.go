@@ -117,7 +117,7 @@ func writeInspection(output io.Writer, report *wal.Report) {
 		units.FormatBytes(int64(report.End.Position-report.First.Position)), report.First.Position, report.End.Position)
 	writeField("segments", "%d", len(report.Segments))
 	writeField("checksum", "%08x", report.LastChecksum)
-	if report.HasHint {
+	if report.HasManifest {
 		writeField("saved", "at least the records before offset %d", report.Saved.Offset)
 	} else if !report.IsQuarantine {
 		writeField("saved", "unknown: the manifest is missing or corrupt")

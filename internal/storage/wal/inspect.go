@@ -26,8 +26,8 @@ type Report struct {
 	Damage       []Range            `json:"damage"`
 	// HasTornTail is set if parts of an unfinished flush follow End.
 	HasTornTail bool `json:"has_torn_tail"`
-	// HasHint is unset if the manifest file is missing or corrupt.
-	HasHint bool `json:"has_hint"`
+	// HasManifest is unset if the manifest file is missing or corrupt.
+	HasManifest bool `json:"has_hint"`
 	// Quarantines lists the quarantine directories of a data directory.
 	Quarantines []string `json:"quarantines"`
 }
@@ -91,7 +91,7 @@ func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
 	if err != nil && !isManifestLost(err) {
 		return err
 	}
-	i.report.HasHint, i.report.Saved = err == nil, i.manifest.saved
+	i.report.HasManifest, i.report.Saved = err == nil, i.manifest.saved
 	if i.pending, err = readPatch(i.fs, i.directory); err != nil {
 		return err
 	}
