@@ -120,7 +120,9 @@ func (n *nodeShell) handleReady() {
 		result.Caller.(*nodeAppend).resolve(result.AppendResult)
 	}
 	for _, result := range ready.Bounds {
-		if result.Refusal == nil {
+		if session, isSession := result.Caller.(*nodeSession); isSession {
+			session.resolveBounds(result.Bounds, result.Refusal)
+		} else if result.Refusal == nil {
 			n.checkOffsetAnswer(result.Caller.(offsetQuery), "bounds", result.Bounds.SavedOffset)
 		}
 	}

@@ -53,7 +53,7 @@ func TestDelayedDuplicateOfAClosedProducerIsNotStored(t *testing.T) {
 		w := c.writers[0]
 		for range 5 { // Closing a connection may lose the duplicate.
 			c.waitForOutcome(w.submitCall(false))
-			w.session.socket.peer.stalledUntil = c.now + 3*time.Second
+			getWriterLink(w.session.GetActiveLink()).socket.peer.stalledUntil = c.now + 3*time.Second
 			retried := w.submitCall(false)
 			w.disconnect()
 			c.waitForOutcome(retried)

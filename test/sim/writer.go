@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -38,14 +38,15 @@ type call struct {
 	submittedAt, completedAt time.Duration
 }
 
-// writer drives a producer.Producer, and finds the primary for it.
+// writer runs the Go client's session and producer.
 type writer struct {
 	*process
+	session  *session.Session
 	producer *producer.Producer
-	// session is nil between connections.
-	session *writerSession
-	// timeout is the silence after which it tries another node.
-	timeout      time.Duration
+	// resetTimeout is for resetSilentLink, and 0 for a writer without that fault.
+	resetTimeout time.Duration
+	// releaseCount counts the producers that were closed at the primary.
+	releaseCount int
 	stream       *producer.Stream
 	lastCall     *call
 	pendingCount int
@@ -56,35 +57,54 @@ type writer struct {
 func (s *simulation) addWriter() *writer {
 	h := s.addHost(kindClient, fmt.Sprintf("c%d", len(s.writers)+1), s.random.IntN(s.siteCount))
 	h.startProcess()
-	w := &writer{
-		process:  h.process,
-		producer: s.newProducer(),
-		timeout:  s.drawScale(300*time.Millisecond, 3*time.Second),
-		stream:   &producer.Stream{},
-	}
+	w := &writer{process: h.process}
+	w.openSession()
 	s.writers = append(s.writers, w)
-	w.repeat(20*time.Millisecond, w.maintainSession)
+	if s.drawChance(0.5) {
+		w.resetTimeout = s.drawScale(300*time.Millisecond, 3*time.Second)
+		w.repeat(20*time.Millisecond, w.resetSilentLink)
+	}
 	return w
 }
 
-func (s *simulation) newProducer() *producer.Producer {
+// openSession starts a client whose context file lists every node, in any order.
+func (w *writer) openSession() {
+	s := w.sim
 	var id ids.ProducerID
 	s.count("producer was created")
 	binary.LittleEndian.PutUint64(id[:], uint64(s.counts["producer was created"]))
-	return producer.New(id, math.MaxInt)
+	var seeds []wire.Endpoint
+	for _, node := range s.listHosts(kindNode) {
+		seeds = slices.Insert(seeds, s.random.IntN(len(seeds)+1), node.Endpoint)
+	}
+	driver := &writerDriver{writer: w}
+	w.producer, w.stream, w.lastCall = producer.New(id, 256<<s.random.IntN(16)), &producer.Stream{}, nil
+	w.session = session.New(session.NewCluster(seeds), w.producer, driver, s.random.Float64())
+	driver.session = w.session
 }
 
 // replaceProducer closes the client, and starts another.
 func (w *writer) replaceProducer() (wasReleased bool) {
-	release, isReleasable := w.producer.Close(errCanceled)
-	if isReleasable {
-		w.session.socket.send(release, 0)
-	}
-	if w.advanceProducer(); w.session != nil {
-		w.disconnect()
-	}
-	w.producer, w.stream, w.lastCall = w.sim.newProducer(), &producer.Stream{}, nil
-	return isReleasable
+	releaseCount := w.releaseCount
+	w.session.Close(errCanceled)
+	w.advanceProducer()
+	w.openSession()
+	return w.releaseCount > releaseCount
+}
+
+// queryBounds requires that the answer covers what was saved before the call,
+// although concurrent queries share requests.
+func (w *writer) queryBounds() {
+	s := w.sim
+	lowest := s.getNewestTimeline().getSavedOffset()
+	w.session.StartQuery(&session.Query{Kind: session.QueryBounds, Done: func(bounds wire.Bounds, err error) {
+		if err != nil || len(s.timelines) > 1 {
+			return
+		}
+		if s.count("linearizable answer: client bounds"); bounds.SavedOffset < lowest {
+			s.fail(checkLinearizable, "%s got the saved offset %d, which was %d before it asked", w.host, bounds.SavedOffset, lowest)
+		}
+	}})
 }
 
 // generateLoad appends in bursts for as long as the simulation requires load.
@@ -100,6 +120,9 @@ func (w *writer) generateLoad() {
 	if s.drawChance(s.closeRate) {
 		w.replaceProducer()
 	}
+	if s.drawChance(0.1) {
+		w.queryBounds()
+	}
 	isConditional := s.drawChance(s.conditionalRate)
 	for count := drawElement(s.random, 1, 1, 1, 2, 5); count > 0 && w.pendingCount < maxPendingCalls; count-- {
 		w.submitCall(isConditional)
@@ -108,9 +131,9 @@ func (w *writer) generateLoad() {
 
 func (w *writer) cancelStream() {
 	if w.sim.drawChance(0.5) {
-		w.producer.Cancel(w.stream, errCanceled)
+		w.session.Cancel(w.stream, errCanceled)
 	} else {
-		w.producer.Stop(w.stream, errCanceled)
+		w.session.Stop(w.stream, errCanceled)
 	}
 	w.advanceProducer()
 }
@@ -141,8 +164,14 @@ func (w *writer) submitCall(isConditional bool) *call {
 		s.trace(w.host, "call %d ends: offset %d, error %v", added.index, offset, err)
 		s.checkCompletion(added, offset, err)
 	}
-	if err := w.producer.Submit(w.stream, added.expectedOffset, added.records, done); err != nil {
-		done(0, err)
+	wasIdle := w.producer.IsIdle()
+	w.producer.Enqueue(w.stream, added.expectedOffset, added.records, done, func(err error) {
+		if err != nil {
+			done(0, err)
+		}
+	})
+	if wasIdle {
+		w.session.BeginDemand()
 	}
 	w.advanceProducer()
 	return added
@@ -157,88 +186,11 @@ func (s *simulation) drawRecord(callIndex int) []byte {
 	return data
 }
 
-// advanceProducer sends what the producer has to send, and runs its completions.
-func (w *writer) advanceProducer() {
-	for message, found := w.producer.Next(); found; message, found = w.producer.Next() {
-		message.Payload = slices.Clone(message.Payload)
-		w.session.socket.send(message, len(message.Payload))
-	}
-	for _, completion := range w.producer.TakeCompletions(nil) {
-		completion.Done(completion.Offset, completion.Err)
-	}
-}
-
-func (w *writer) maintainSession() {
-	s := w.sim
-	switch session := w.session; {
-	case session == nil:
-		w.connect(drawElement(s.random, s.listHosts(kindNode)...).Endpoint)
-	case session.isLocated && w.producer.GetInFlightCount() == 0:
-		session.heardAt = s.now
-		if w.producer.IsAwaitingResume() {
-			w.producer.Resume()
-			w.advanceProducer()
-		}
-	case s.now-session.heardAt > w.timeout:
-		w.disconnect()
-	}
-}
-
-func (w *writer) connect(to wire.Endpoint) {
-	w.session = &writerSession{writer: w, heardAt: w.sim.now}
-	w.session.socket = w.dial(to, w.session, func(node *nodeShell, accepted *socket) socketHandler {
-		return &nodeSession{node, accepted}
-	})
-}
-
-func (w *writer) disconnect() {
-	w.session.socket.close()
-	w.session = nil
-	w.producer.Disconnect()
-	w.advanceProducer()
-}
-
-// writerSession is the writer's end of a connection.
-type writerSession struct {
-	*writer
-	socket  *socket
-	heardAt time.Duration
-	// hasAsked and isLocated say that Locate was sent, and answered by a primary.
-	hasAsked, isLocated bool
-}
-
-func (c *writerSession) handleWritable() {
-	if !c.hasAsked {
-		c.hasAsked = true
-		c.socket.send(wire.Locate{}, 0)
-	}
-}
-
-func (c *writerSession) handleClosed() { c.disconnect() }
-
-func (c *writerSession) handleMessage(message any) bool {
-	c.heardAt = c.sim.now
-	switch message := message.(type) {
-	case wire.Location:
-		if c.isLocated = message.IsPrimary; c.isLocated {
-			c.producer.Connect(message.SavedOffset, message.MaxRecordBytes)
-		} else if c.disconnect(); len(message.Members) > 0 && c.sim.drawChance(0.8) {
-			c.connect(message.Members[0].Endpoint)
-		}
-	case wire.AppendResult:
-		c.producer.HandleResult(message)
-		if message.Code == wire.CodeNotPrimary || message.Code == wire.CodeRemoved || message.Code == wire.CodeUnavailable && c.sim.drawChance(0.3) {
-			c.disconnect()
-		}
-	}
-	c.advanceProducer()
-	return true
-}
-
 // nodeSession is the node's end of a writer's connection.
 type nodeSession struct {
-	node   *nodeShell
-	socket *socket
+	node      *nodeShell
+	socket    *socket
+	announced locationState
 }
 
 func (c *nodeSession) handleWritable() {}
@@ -247,23 +199,29 @@ func (c *nodeSession) handleClosed() {}
 
 func (c *nodeSession) handleMessage(message any) bool {
 	n := c.node
-	if release, isRelease := message.(wire.CloseProducer); isRelease {
+	switch message := message.(type) {
+	case *wire.CloseProducer:
 		n.sim.count("producer was released")
-		n.core.ReleaseProducer(release.Producer)
-		return true
+		n.core.ReleaseProducer(message.Producer)
+	case *wire.Locate:
+		c.serveLocate(message.MinTerm, n.sim.now+wire.MaxLocateWait)
+	case *wire.GetBounds:
+		n.core.ConfirmBounds(n.readClock(), c)
+	case wire.Append:
+		c.announceLocation()
+		c.serveAppend(message)
 	}
-	appended, isAppend := message.(wire.Append)
-	if !isAppend {
-		c.socket.send(n.core.GetLocation(), 0)
-		return true
-	}
+	return true
+}
+
+func (c *nodeSession) serveAppend(appended wire.Append) {
+	n := c.node
 	pending := &nodeAppend{nodeSession: c, query: n.startOffsetQuery(), expectedOffset: appended.ExpectedOffset}
 	request, refusal := replication.NewRequest(appended, pending)
 	if refusal != nil {
 		n.sim.fail(checkAppends, "the producer sent a malformed append: %v", refusal)
 	}
 	n.core.Submit(n.readClock(), &request)
-	return true
 }
 
 // nodeAppend is one transmission of an append, until the node resolves it.
