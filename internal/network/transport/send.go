@@ -1,6 +1,9 @@
 package transport
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // sender admits one writer at a time to a connection. Every write of a Conn passes through it,
 // so the bytes of one call are contiguous in the stream, whichever goroutines call.
@@ -91,6 +94,8 @@ func (c *Conn) encrypt(data []byte) error {
 	collected := &c.getSocket().output
 	collected.mutex.Lock()
 	collected.startCollecting()
+	// Growing by one TLS record at a time would allocate five times the total.
+	*collected.pending = slices.Grow(*collected.pending, len(data)+len(data)/128)
 	collected.mutex.Unlock()
 	_, err := c.tlsConn.Write(data)
 	return err
