@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // longWindow covers every record of a run.
@@ -19,7 +21,7 @@ const longWindow = "30d"
 
 // testLastCopy gives a standby a longer window, and waits until it has the last
 // copy of a record. An operator then tries each routine change that would discard
-// that copy. Whether or not it is refused, a member must still serve the record.
+// that copy, and the standby passes the hold limit. A member must still serve the record.
 func (e *episode) testLastCopy(ctx context.Context) error {
 	names, err := e.listAsyncStandbys(ctx)
 	if err != nil || len(names) == 0 || e.initialPolicy.History.Bytes == 0 {
@@ -39,15 +41,35 @@ func (e *episode) testLastCopy(ctx context.Context) error {
 		if err := e.waitForProgress(ctx); err != nil {
 			return err
 		}
-		failure := e.readFromAnyMember(ctx, offset)
-		e.session.checker.RecordCheck(history.PromiseHistoryKept,
-			describeFailure(fmt.Sprintf("after %s %s, whose history %s covers offset %d", changes[index].Kind, holder, longWindow, offset), failure))
-		if failure != nil {
+		if !e.checkRecordIsServed(ctx, offset, fmt.Sprint(changes[index].Kind, " ", holder)) {
 			return nil
 		}
 	}
+	if err := e.exceedHoldLimit(ctx, holder); err != nil {
+		return err
+	}
+	e.checkRecordIsServed(ctx, offset, "the hold of "+holder+" was dropped")
 	endWindow.AllowHistoryLoss = true
-	return e.cluster.ApplyChange(ctx, endWindow)
+	return errors.Join(e.restoreRetention(ctx), e.cluster.ApplyChange(ctx, endWindow))
+}
+
+// exceedHoldLimit pauses a standby until its hold is dropped, and then gives it
+// time for the automatic resync that must not happen.
+func (e *episode) exceedHoldLimit(ctx context.Context, name string) error {
+	e.Log("  pause %s until its hold is dropped", name)
+	limit := max(e.initialPolicy.SegmentBytes, 1<<20)
+	return runSteps(
+		func() error { return e.Pause(name) },
+		func() error { return e.cluster.ApplyChange(ctx, newPolicyChange("max_hold_bytes", limit)) },
+		func() error { return e.appendFiller(ctx, limit+3*e.initialPolicy.SegmentBytes) },
+		func() error {
+			_, err := e.cluster.GetAdmin().WaitUntil(ctx, func(status *admin.Status) bool { return status.FindMember(name).Role == topology.RoleNeedsResync })
+			return err
+		},
+		func() error { return wait.Sleep(ctx, time.Second) }, // The others release the log that it lacks.
+		e.RestoreAll,
+		func() error { return wait.Sleep(ctx, slowDuration) },
+	)
 }
 
 // createLastCopy returns an offset that every member but holder has released.
@@ -75,16 +97,21 @@ func (e *episode) createLastCopy(ctx context.Context, holder string) (ids.Offset
 	return offset, err
 }
 
-func (e *episode) readFromAnyMember(ctx context.Context, offset ids.Offset) error {
-	status, err := e.cluster.WaitUntilHealthy(ctx)
-	if err != nil {
-		return err
+// checkRecordIsServed asks every member in turn, since any one may be busy or resyncing.
+func (e *episode) checkRecordIsServed(ctx context.Context, offset ids.Offset, event string) (isServed bool) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout/8)
+	defer cancel()
+	var failure error
+	for !isServed && wait.Sleep(ctx, retryDelay) == nil {
+		isServed = slices.ContainsFunc(e.session.admin.LearnConfiguration(nil).Members, func(member topology.Member) bool {
+			cursor := readCursor{next: offset}
+			_ = e.session.readRecords(ctx, &cursor, client.ReadOptions{Node: member.Name, Count: 1, Timeout: probeTimeout})
+			return cursor.recordCount == 1
+		})
 	}
-	for _, member := range status.Members {
-		cursor := readCursor{next: offset}
-		if err = e.session.readRecords(ctx, &cursor, client.ReadOptions{Node: member.Name, Count: 1}); errors.Is(err, io.EOF) && cursor.recordCount == 1 {
-			return nil
-		}
+	if !isServed {
+		failure = fmt.Errorf("after %s, no member serves offset %d, which a window of %s covers", event, offset, longWindow)
 	}
-	return fmt.Errorf("no member serves it: %w", err)
+	e.session.checker.RecordCheck(history.PromiseHistoryKept, failure)
+	return isServed
 }
