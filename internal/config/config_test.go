@@ -80,7 +80,7 @@ func TestEncodedFilesFollowTheirDirectory(t *testing.T) {
 	makeFiles := func(directory string) (*Process, *Context) {
 		files := pki.Files{Authority: "/etc/root.pem", Certificate: directory + "/it's \"é\".pem", Key: directory + "/tls/key.pem"}
 		return &Process{
-			Cluster: "C", Name: "n", Site: "s", Address: "a:1", ListenAddress: ":1", HealthAddress: ":2", LinkEmulator: "socks5://e:3",
+			Cluster: "C", Name: "n", Site: "s", Address: "a:1", ListenAddress: ":1", HealthAddress: ":2", Proxy: "socks5://e:3",
 			DataDirectory: directory + "/data", TLS: files, Witnesses: endpoints, CacheBytes: 1025, ReserveBytes: units.GiB, MaxConnections: 7,
 		}, &Context{Cluster: "C", AuthorityDirectory: directory + "/authority", TLS: files, Witnesses: endpoints}
 	}

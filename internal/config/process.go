@@ -32,8 +32,8 @@ type Process struct {
 	TLS           pki.Files
 	// Witnesses are contacted until the process knows a configuration.
 	Witnesses []wire.Endpoint
-	// LinkEmulator, if set, is the URL of the proxy through which the process dials.
-	LinkEmulator string
+	// Proxy, if set, is the URL of the proxy through which the process dials.
+	Proxy string
 	// CacheBytes, ReserveBytes and MaxConnections have a default if zero.
 	CacheBytes     int64
 	ReserveBytes   int64
@@ -57,7 +57,7 @@ type processFile struct {
 	Cluster ids.ClusterID `toml:"cluster"`
 	processKeys
 	DataDirectory string          `toml:"data_directory"`
-	LinkEmulator  string          `toml:"proxy,omitempty"`
+	Proxy         string          `toml:"proxy,omitempty"`
 	TLS           pki.Files       `toml:"tls"`
 	Witnesses     []wire.Endpoint `toml:"witnesses"`
 }
@@ -75,7 +75,7 @@ func LoadProcess(path string) (*Process, error) {
 	return &Process{
 		Cluster: file.Cluster, Name: file.Name, Site: file.Site, Address: file.Address,
 		ListenAddress: cmp.Or(file.ListenAddress, file.Address), HealthAddress: file.HealthAddress,
-		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, LinkEmulator: file.LinkEmulator,
+		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, Proxy: file.Proxy,
 		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections,
 	}, err
 }
@@ -88,7 +88,7 @@ func (p *Process) Encode(path string) ([]byte, error) {
 			Name: p.Name, Site: p.Site, Address: p.Address, HealthAddress: p.HealthAddress,
 			CacheBytes: size{p.CacheBytes}, ReserveBytes: size{p.ReserveBytes}, MaxConnections: p.MaxConnections,
 		},
-		DataDirectory: p.DataDirectory, LinkEmulator: p.LinkEmulator, TLS: p.TLS, Witnesses: p.Witnesses,
+		DataDirectory: p.DataDirectory, Proxy: p.Proxy, TLS: p.TLS, Witnesses: p.Witnesses,
 	}
 	if p.ListenAddress != p.Address {
 		file.ListenAddress = p.ListenAddress
@@ -104,7 +104,7 @@ func (f *processFile) validate() error {
 	if len(f.Witnesses) == 0 {
 		return errors.New("expected at least one [[witnesses]] entry")
 	}
-	return cmp.Or(requireKey("cluster", string(f.Cluster)), requireKey("address", f.Address), f.processKeys.validate(), validateProxy(f.LinkEmulator),
+	return cmp.Or(requireKey("cluster", string(f.Cluster)), requireKey("address", f.Address), f.processKeys.validate(), validateProxy(f.Proxy),
 		requireKey("data_directory", f.DataDirectory), requireTLS(f.TLS), validateEndpoints("witnesses", f.Witnesses))
 }
 

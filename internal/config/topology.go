@@ -24,9 +24,9 @@ type Topology struct {
 type Node struct {
 	Name, Site, Address string
 
-	ListenAddress, HealthAddress, LinkEmulator string
-	CacheBytes, ReserveBytes                   int64
-	MaxConnections                             int
+	ListenAddress, HealthAddress, Proxy string
+	CacheBytes, ReserveBytes            int64
+	MaxConnections                      int
 
 	// Hosts lists further names for its certificate, such as that of a load balancer.
 	Hosts []string

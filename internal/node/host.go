@@ -63,7 +63,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		process:     process,
 		logger:      logger,
 		credentials: credentials,
-		dialer:      &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, LinkEmulator: process.LinkEmulator},
+		dialer:      &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
 		metrics:     newMetrics(),
 		uploads:     newBudget(maxUploadBytes),
 		unsaved:     newBudget(maxUnsavedBytes),

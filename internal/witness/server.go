@@ -46,7 +46,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{process: process, logger: logger, credentials: credentials}
-	dialer := &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, LinkEmulator: process.LinkEmulator}
+	dialer := &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
 	s.mesh = transport.NewMesh(dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
 	s.core, err = NewCore(CoreOptions{
 		FS:        vfs.OS,

@@ -185,7 +185,7 @@ func (c *Cluster) assignPorts(node *config.Node, isWitness bool) (definition Def
 	if node.Address, err = c.ports.ReserveFree(); err == nil {
 		definition.EmulatorAddress, err = c.ports.ReserveFree()
 	}
-	node.LinkEmulator = linkemulator.FormatProxyURL(definition.EmulatorAddress)
+	node.Proxy = linkemulator.FormatProxyURL(definition.EmulatorAddress)
 	host := linkemulator.Host{Name: node.Name, Site: node.Site, Address: node.Address}
 	return Definition{Host: host, IsWitness: isWitness, EmulatorAddress: definition.EmulatorAddress}, err
 }

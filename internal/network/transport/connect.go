@@ -19,10 +19,10 @@ const nextAddressDelay = 250 * time.Millisecond
 func (d *Dialer) dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if d.LinkEmulator == "" {
+	if d.Proxy == "" {
 		return dialDirect(ctx, address)
 	}
-	proxyURL, err := url.Parse(d.LinkEmulator)
+	proxyURL, err := url.Parse(d.Proxy)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,8 @@ type Dialer struct {
 	Address string
 	// LogKind is what a client declares in its Hello, if anything.
 	LogKind topology.LogKind
-	// LinkEmulator, if set, is the URL of a proxy, such as socks5://HOST:PORT, through which to dial.
-	LinkEmulator string
+	// Proxy, if set, is the URL of a proxy, such as socks5://HOST:PORT, through which to dial.
+	Proxy string
 }
 
 // Dial connects to endpoint and sends the Hello. An endpoint without a name matches any server

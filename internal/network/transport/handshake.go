@@ -13,11 +13,12 @@ import (
 // backlog. journal/tls.md compares the alternatives.
 type handshakeLimiter struct {
 	starting, finishing chan struct{}
+	runQueue            *runQueueLimiter
 }
 
-func newHandshakeLimiter() *handshakeLimiter {
+func newHandshakeLimiter(runQueue *runQueueLimiter) *handshakeLimiter {
 	slotCount := max(1, runtime.GOMAXPROCS(0)/2)
-	return &handshakeLimiter{starting: make(chan struct{}, slotCount), finishing: make(chan struct{}, slotCount)}
+	return &handshakeLimiter{starting: make(chan struct{}, slotCount), finishing: make(chan struct{}, slotCount), runQueue: runQueue}
 }
 
 // startLimiting waits for a slot, and subjects the rest of the handshake to limiter.
@@ -36,6 +37,7 @@ func (s *socket) stopLimiting() {
 }
 
 func (s *socket) acquireSlot(slots chan struct{}) {
+	s.limiter.runQueue.yield()
 	slots <- struct{}{}
 	s.heldSlot = slots
 }

@@ -120,7 +120,7 @@ func TestMeshReplacesSilentConnectionsAndHungDials(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)
 	relay := startFakeProxy(t)
-	pair.dialer.LinkEmulator = relay.url
+	pair.dialer.Proxy = relay.url
 	pair.deliverPoll(t, 1)
 
 	// Connections opened before or during the partition stay silent forever.
@@ -142,7 +142,7 @@ func TestMeshReplacesAConnectionThatLostItsLastMessage(t *testing.T) {
 	t.Parallel()
 	pair := startMeshPair(t)
 	relay := startFakeProxy(t)
-	pair.dialer.LinkEmulator = relay.url
+	pair.dialer.Proxy = relay.url
 	pair.deliverPoll(t, 1)
 	time.Sleep(3*keepaliveInterval + minSilenceTimeout)
 	require.Equal(t, "dials of an idle link", relay.dialCount.Load(), 1)
@@ -174,7 +174,7 @@ func TestOnlyTheTargetsRefusalIsECONNREFUSED(t *testing.T) {
 	server := startTestServer(t)
 	dialer := server.newDialer(pki.RoleNode, "main-2")
 	dialThrough := func(proxy string) error {
-		dialer.LinkEmulator = proxy
+		dialer.Proxy = proxy
 		_, err := server.connect(t, dialer, wire.ServiceControl)
 		return err
 	}
@@ -196,7 +196,7 @@ func TestCancellationEndsAHungDial(t *testing.T) {
 	relay.isPartitioned.Store(true)
 	for _, proxy := range []string{"", relay.url} {
 		dialer := server.newDialer(pki.RoleWriter, "app")
-		dialer.LinkEmulator = proxy
+		dialer.Proxy = proxy
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		if _, err := dialer.Dial(ctx, wire.Endpoint{Address: relay.address}, wire.ServiceClient); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("error is %v, expected the context's", err)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
 )
@@ -39,4 +40,17 @@ func TestBurstOfHTTPResponsesLeavesTheProcessorToOtherGoroutines(t *testing.T) {
 		t.Errorf("%d of %d responses were written during %d passes through the run queue, expected at most a quarter", actual, requestCount, yieldCount)
 	}
 	finished.Wait()
+}
+
+func TestSlowPassesLeaveOneSlotAndFastOnesRestoreAll(t *testing.T) {
+	limiter := newRunQueueLimiter()
+	var removedCount int64
+	for range 2 * cap(limiter.slots) {
+		removedCount += 1 - limiter.recordPass(2*targetQueueDelay)
+	}
+	require.Equal(t, "removed slots", removedCount, int64(cap(limiter.slots)-1))
+	for range fastPassCount * cap(limiter.slots) {
+		removedCount += 1 - limiter.recordPass(0)
+	}
+	require.Equal(t, "removed slots after fast passes", removedCount, 0)
 }

@@ -54,7 +54,7 @@ type acceptor struct {
 	tlsConfig  *tls.Config
 	table      connectionTable
 	http       *httpServer
-	runQueue   runQueueLimiter
+	runQueue   *runQueueLimiter
 	goroutines sync.WaitGroup
 }
 
@@ -91,7 +91,7 @@ func (s *Server) newAcceptor() (*acceptor, error) {
 	if maxClients < cmp.Or(s.MaxConnections, DefaultMaxConnections) {
 		a.logger.Info("the open file limit (ulimit -n) lowers max_connections", "max_connections", maxClients)
 	}
-	limiter := newHandshakeLimiter()
+	limiter := newHandshakeLimiter(a.runQueue)
 	a.tlsConfig.NextProtos = []string{nativeProtocol, httpProtocol}
 	a.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
 		if !slices.Contains(hello.SupportedProtos, clusterHint) {

@@ -24,7 +24,7 @@ type socket struct {
 	// input, if set, buffers reads.
 	input *bufio.Reader
 	// runQueue is set once the socket is known to be an HTTP client's.
-	runQueue runQueueLimiter
+	runQueue *runQueueLimiter
 
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
 	limiter  *handshakeLimiter

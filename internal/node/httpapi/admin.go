@@ -34,7 +34,7 @@ type clusterAPI struct {
 }
 
 func newClusterAPI(self clusterMember, process *config.Process, describeSelf func(context.Context, *admin.ProcessStatus)) *clusterAPI {
-	dialer := &transport.Dialer{Credentials: self.GetCredentials(), Cluster: process.Cluster, LinkEmulator: process.LinkEmulator}
+	dialer := &transport.Dialer{Credentials: self.GetCredentials(), Cluster: process.Cluster, Proxy: process.Proxy}
 	client := admin.NewClientWithHTTP(dialer.NewHTTPClient(), process.Cluster, process.Witnesses)
 	return &clusterAPI{self: self, name: process.Name, isMemoryBacked: vfs.IsMemoryBacked(process.DataDirectory), client: client, describeSelf: describeSelf}
 }

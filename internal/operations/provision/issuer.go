@@ -164,7 +164,7 @@ func (i *Issuer) buildProcess(path string, node config.Node) (*config.Process, e
 	}
 	process.Cluster, process.Name, process.Site, process.Address = i.context.Cluster, node.Name, node.Site, node.Address
 	process.HealthAddress = cmp.Or(node.HealthAddress, process.HealthAddress)
-	process.LinkEmulator = cmp.Or(node.LinkEmulator, process.LinkEmulator)
+	process.Proxy = cmp.Or(node.Proxy, process.Proxy)
 	process.CacheBytes = cmp.Or(node.CacheBytes, process.CacheBytes)
 	process.ReserveBytes = cmp.Or(node.ReserveBytes, process.ReserveBytes)
 	process.MaxConnections = cmp.Or(node.MaxConnections, process.MaxConnections)
