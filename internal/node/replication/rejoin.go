@@ -80,6 +80,9 @@ func (p *primary) findRejoinChange(now time.Time, s *standby) (topology.Change, 
 	if s.ackedAt.Sub(s.waitingSince) < s.linkTestDelay || s.ack.Copy.Epoch != configuration.Epoch {
 		return topology.Change{}, false
 	}
+	if s.ack.Echo <= p.node.getStamp(s.dialedAt) {
+		return topology.Change{}, false // Until a Ship is answered, roundTrip includes any pause during the dial.
+	}
 	lastCopies, evidence := configuration.AssessCopies(s.member, p.listCopies(now))
 	if len(lastCopies) > 0 && s.ack.Received.Position < p.copyStart.Position {
 		s.deferLinkTest(now, minRejoinDelay)
