@@ -92,7 +92,7 @@ func printStoredRecords(command *cobra.Command, directory string) (*wal.Report, 
 	output := bufio.NewWriterSize(command.OutOrStdout(), readOutputBytes)
 	report, err := wal.Inspect(vfs.OS, directory, func(batch record.Batch) error {
 		for offset, data := range batch.Records() {
-			line, err := appendJSONRecord(output.AvailableBuffer(), client.Record{Offset: offset, Time: time.Unix(0, batch.UnixNano), Data: data})
+			line, err := appendJSONRecord(output.AvailableBuffer(), client.Record{Offset: offset, Term: batch.Term, Time: time.Unix(0, batch.UnixNano), Data: data})
 			if err == nil {
 				_, err = output.Write(line)
 			}

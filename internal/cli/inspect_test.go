@@ -24,7 +24,7 @@ func TestInspectCommand(t *testing.T) {
 	}
 	check(exitSuccess, "6, from offset 4 to before 10", directory)
 	check(exitSuccess, `"damage": []`, directory, "--json")
-	check(exitSuccess, `{"offset":10,"time":"1970-01-01T00:00:00.000000012Z","data":"cmVjb3Jk"}`,
+	check(exitSuccess, `{"offset":10,"time":"1970-01-01T00:00:00.000000012Z","data":"cmVjb3Jk","cursor":"10:4"}`,
 		filepath.Join(directory, "quarantine", "0001-diverged"), "--records")
 	check(exitError, "neither a data node's directory nor a quarantine", t.TempDir())
 	check(exitError, "no such file", filepath.Join(directory, "absent"))
