@@ -249,7 +249,7 @@ func (p *fakeProxy) relayConnection(ctx context.Context, source net.Conn) {
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { target.Close() })
+	context.AfterFunc(ctx, func() { _ = target.Close() })
 	generation := p.generation.Load()
 	forward := func(to io.Writer, from io.Reader) {
 		buffer := make([]byte, 4096)
