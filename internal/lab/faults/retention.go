@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// holdLimitBytes is large beside what the background load writes during an episode.
-	holdLimitBytes    = 32 << 20
+	// The limit of a hold-limit episode grows with the rate, so that the background
+	// load of a few seconds does not reach it.
+	minHoldLimitBytes, maxHoldLimitBytes = 32 << 20, 256 << 20
+	holdLimitBytesPerRate                = 64 << 10
+
 	fillerRecordBytes = 64 << 10
 	fillerConcurrency = 16
 )
@@ -79,6 +82,7 @@ func (e *episode) testHoldAcrossSwitchover(ctx context.Context) error {
 	}
 	e.random.Shuffle(len(names), func(left, right int) { names[left], names[right] = names[right], names[left] })
 	dead, paused := names[0], names[1]
+	holdLimitBytes := min(max(int64(e.session.options.Rate)*holdLimitBytesPerRate, minHoldLimitBytes), maxHoldLimitBytes)
 	e.Log("  with max_hold_bytes %d: kill %s, pause %s later, switch over, and remove %s", holdLimitBytes, dead, paused, dead)
 	var acknowledged ids.Position
 	err = runSteps(
@@ -92,12 +96,12 @@ func (e *episode) testHoldAcrossSwitchover(ctx context.Context) error {
 		func() error { return e.cluster.RemoveStandby(ctx, dead) },
 		func() error { return e.appendFiller(ctx, holdLimitBytes*3/8) },
 		func() error { return e.waitForProgress(ctx) },
-		func() error { return e.checkHoldIsKept(ctx, paused, acknowledged) },
+		func() error { return e.checkHoldIsKept(ctx, paused, acknowledged, holdLimitBytes) },
 	)
 	return errors.Join(err, e.RestoreAll())
 }
 
-func (e *episode) checkHoldIsKept(ctx context.Context, name string, acknowledged ids.Position) error {
+func (e *episode) checkHoldIsKept(ctx context.Context, name string, acknowledged ids.Position, holdLimitBytes int64) error {
 	status, err := e.cluster.GetAdmin().GetStatus(ctx)
 	if err != nil {
 		return err
