@@ -70,6 +70,28 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 	}
 }
 
+func TestJoiningStandbyIsNotChargedForAnotherHold(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.delayControl = func(_ route, message *wire.Control) time.Duration {
+			if message.Propose != nil && message.Propose.Kind == topology.KindDropHold {
+				c.require(message.Propose.Name == c.n4.Name, "the primary proposes to drop the hold of %s", message.Propose.Name)
+			}
+			return 0
+		}
+		c.n4.cutPower()
+		c.saveBytes(128 << 10)
+		c.stopLoad()
+		added := c.addHost(kindNode, "n7", 1)
+		c.addStandby(added)
+		c.runFor(time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: "64KiB"})
+		c.runFor(time.Second)
+		added.startProcess()
+		c.waitForCatchUp(added)
+		c.isLoadEnabled = true
+	})
+}
+
 // overloadLink makes the write rate exceed the link of n6 until its hold is dropped.
 func (c *scenario) overloadLink() {
 	c.maxRecordBytes, c.n6.bytesPerSecond = 16<<10, 50<<10

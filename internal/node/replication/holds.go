@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -100,7 +101,8 @@ func (s *standby) getMissingBytes() int64 {
 func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	node, maxHoldBytes := p.node, p.node.getPolicy().MaxHoldBytes
 	// Dropping a hold frees no log that the window or the commit set still needs.
-	releaseLimit := node.findWindowStart(now, node.saved.Position).Position
+	windowStart := node.findWindowStart(now, node.saved.Position).Position
+	releaseLimit := windowStart
 	for _, process := range node.GetConfiguration().CommitSet[1:] {
 		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
 	}
@@ -112,7 +114,9 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 		}
 		chargedBytes := s.getMissingBytes()
 		if s.member.State == topology.StateJoining {
-			chargedBytes = min(chargedBytes, measureDistance(s.getHold(), releaseLimit)) // It starts out lacking the whole window.
+			// It starts out lacking the whole log, so only what has left the window since then counts.
+			s.joinWindowStart = cmp.Or(s.joinWindowStart, &windowStart)
+			chargedBytes = min(chargedBytes, measureDistance(max(s.getHold(), *s.joinWindowStart), releaseLimit))
 		}
 		if maxHoldBytes > 0 && chargedBytes > maxHoldBytes {
 			return s, "its hold passed max_hold_bytes"

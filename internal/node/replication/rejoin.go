@@ -40,6 +40,8 @@ type rejoinState struct {
 	linkTest        *linkTest
 	// isRejoinProposed is true from a passed test until the member's state changes.
 	isRejoinProposed bool
+	// joinWindowStart is where the primary's window began when it first saw the member joining.
+	joinWindowStart *ids.Position
 	// rejoinObstacle says why the standby is not joining yet.
 	rejoinObstacle string
 }
