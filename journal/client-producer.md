@@ -36,6 +36,7 @@ and the client resends at once, so a request is often in flight when a deadline 
   stored, and a late transmission of P2 from an old connection then follows X. I had thought of this while designing and
   dismissed it as too unlikely. Now a pipeline's request is not sent while another caller's separates it from an unresolved one of
   its own. That costs a round trip when a pipeline shares a `Client`. 200,000 seeds pass; the suite runs 3,000.
+  That cost was far higher than guessed, and [client-session.md](client-session.md) replaces the rule.
 - **Callbacks inside `Append`.** The first version let whichever goroutine released the mutex run the due callbacks. A caller
   that holds its own lock around `Append` would deadlock with its callback. Found by reading; callbacks now never run on the
   caller's goroutine, and a test holds such a lock.

@@ -1,0 +1,107 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// fixture is a Session of one node, with a manual clock.
+type fixture struct {
+	*Session
+	now, deadline time.Time
+	opened        []*Link
+	boundsCount   int
+}
+
+func (f *fixture) ReadClock() time.Time        { return f.now }
+func (f *fixture) SetTimer(deadline time.Time) { f.deadline = deadline }
+func (f *fixture) OpenLink(link *Link)         { f.opened = append(f.opened, link) }
+
+func (f *fixture) SendMessage(_ *Link, message wire.Message) {
+	if _, isBounds := message.(*wire.GetBounds); isBounds {
+		f.boundsCount++
+	}
+}
+
+func (*fixture) CloseLink(*Link, wire.Message)    {}
+func (*fixture) ReportConnect(string)             {}
+func (*fixture) ReportLinkError(string, error)    {}
+func (*fixture) ReportRetry(error, time.Duration) {}
+func (*fixture) ReportUploadProgress()            {}
+
+var testEndpoint = wire.Endpoint{Name: "node", Address: "node:7000"}
+
+// newFixture returns a Session that is dialing on behalf of one append.
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{now: time.Unix(1e9, 0)}
+	f.Session = New(NewCluster([]wire.Endpoint{testEndpoint}), producer.New(ids.ProducerID{1}, 1<<20), f, 0.5)
+	require.Equal(t, "error", f.Producer.Submit(new(producer.Stream), wire.AnyOffset, [][]byte{nil}, nil), nil)
+	f.BeginDemand()
+	return f
+}
+
+func (f *fixture) advanceClock(duration time.Duration) {
+	end := f.now.Add(duration)
+	for !f.deadline.IsZero() && !f.deadline.After(end) {
+		f.now, f.deadline = f.deadline, time.Time{}
+		f.HandleTimer()
+	}
+	f.now = end
+}
+
+func (f *fixture) announce(link *Link, term ids.Term, isPrimary bool) {
+	f.HandleLocation(link, &wire.Location{
+		Epoch: ids.Epoch(term), Term: term, IsPrimary: isPrimary, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: testEndpoint}},
+	})
+}
+
+// sendAppend completes the first dial, and transmits the append.
+func (f *fixture) sendAppend(t *testing.T) *Link {
+	link := f.opened[0]
+	f.HandleConnected(link)
+	f.announce(link, 1, true)
+	_, isSent := f.NextRequest(link)
+	require.Equal(t, "the append is sent", isSent, true)
+	return link
+}
+
+func TestOnlySilenceCountsTowardATimeout(t *testing.T) {
+	f := newFixture(t)
+	f.advanceClock(3 * minSilenceTimeout) // The dial has timeouts of its own.
+	link := f.sendAppend(t)
+	for range 100 {
+		f.advanceClock(minSilenceTimeout - time.Millisecond)
+		f.HandleKeepalive(link)
+	}
+	require.Equal(t, "dials during the upload", len(f.opened), 1)
+	f.advanceClock(minSilenceTimeout + maxRedialDelay)
+	require.Equal(t, "dials after the silence", len(f.opened), 2)
+}
+
+// The result that the link owes could be taken for that of the resend.
+func TestLinkThatOwesAResultIsNotReusedInALaterTerm(t *testing.T) {
+	f := newFixture(t)
+	link := f.sendAppend(t)
+	f.announce(link, 2, false)
+	f.announce(link, 3, true)
+	require.Equal(t, "active link", f.GetActiveLink(), nil)
+	require.Equal(t, "dials", len(f.opened), 2)
+}
+
+func TestBoundsQueriesShareOnlyARequestThatFollowsThem(t *testing.T) {
+	f := newFixture(t)
+	link := f.sendAppend(t)
+	answerCounts := map[ids.Offset]int{}
+	for range 1000 {
+		f.StartQuery(&Query{Kind: QueryBounds, Done: func(bounds wire.Bounds, _ error) { answerCounts[bounds.SavedOffset]++ }})
+	}
+	for _, savedOffset := range []ids.Offset{1, 2} {
+		require.Equal(t, "error", f.HandleBounds(link, wire.Bounds{SavedOffset: savedOffset}, nil), nil)
+	}
+	require.Equal(t, "requests, and queries for each answer", [3]int{f.boundsCount, answerCounts[1], answerCounts[2]}, [3]int{2, 1, 999})
+}
