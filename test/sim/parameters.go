@@ -37,6 +37,8 @@ type parameters struct {
 	conditionalRate, cancelRate  float64
 	// closeRate is the chance that a writer becomes a new producer before a burst.
 	closeRate float64
+	// writerBufferBytes is the Options.BufferBytes of each writer, or 0 for no limit.
+	writerBufferBytes int
 
 	faults, operatorActions []action
 	faultGap, operatorGap   time.Duration
@@ -164,6 +166,7 @@ func (p *parameters) drawLoad(random *rand.Rand) {
 	p.conditionalRate = drawElement(random, 0, 0.1, 0.9)
 	p.cancelRate = drawElement(random, 0, 0.02, 0.2)
 	p.closeRate = drawElement(random, 0, 0, 0.02, 0.2)
+	p.writerBufferBytes = drawElement(random, 0, 0, 256, 4<<10, 64<<10)
 	if random.IntN(40) == 0 {
 		// Some thresholds, such as being caught up, are about a mebibyte.
 		p.maxRecordBytes, p.policy.SegmentBytes, p.windowBytes = 24<<10, 256<<10, 256<<10

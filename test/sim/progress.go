@@ -122,7 +122,7 @@ func (s *simulation) replaceMembers(target *host) {
 	newest := s.getNewest()
 	candidateCount, isReplacing := 0, len(newest.CommitSet) <= newest.Policy.SyncStandbys
 	for _, member := range newest.Members {
-		isDestroyed := s.getMemberHost(member.ID).isDestroyed
+		isDestroyed := s.hostsByAddress[member.Address].isDestroyed // An earlier iteration may have led to its removal.
 		if isReplacing = isReplacing || isDestroyed || member.Retiring; !isDestroyed && !member.Retiring && member.SyncEligible {
 			candidateCount++
 		}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -78,7 +80,7 @@ func (w *writer) openSession() {
 		seeds = slices.Insert(seeds, s.random.IntN(len(seeds)+1), node.Endpoint)
 	}
 	driver := &writerDriver{writer: w}
-	w.producer, w.stream, w.lastCall = producer.New(id, 256<<s.random.IntN(16)), &producer.Stream{}, nil
+	w.producer, w.stream, w.lastCall = producer.New(id, cmp.Or(s.writerBufferBytes, math.MaxInt)), &producer.Stream{}, nil
 	w.session = session.New(session.NewCluster(seeds), w.producer, driver, s.random.Float64())
 	driver.session = w.session
 }
