@@ -108,7 +108,8 @@ func (c *Core) tickDetector() {
 	if d.timedCount == 0 || c.hasElapsed(d.timedAt, d.timeout) {
 		d.timedCount, d.timedAt = nonce.Count, c.now
 	}
-	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), &wire.Control{Probe: &wire.Probe{Nonce: nonce}})
+	canCommit := d.silence < suspicionTimeout && c.findLeader() != nil && c.replica.Halt == nil
+	c.options.Send(getMemberEndpoint(c.getPrimaryMember()), &wire.Control{Probe: &wire.Probe{Nonce: nonce, CanCommit: canCommit}})
 	c.publishSuspicion(true)
 }
 

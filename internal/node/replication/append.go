@@ -122,5 +122,6 @@ func (p *primary) sealBatch(now time.Time) {
 		return
 	}
 	p.pacer.handleSealed(now, p.sequencer.end.Position)
+	p.sampleBatch(now)
 	p.wakeWaitSet()
 }

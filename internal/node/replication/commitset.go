@@ -14,7 +14,8 @@ const proposalRetryInterval = 50 * time.Millisecond
 // swapState is the progress of a change of the commit set. One mechanism serves
 // a dead, slow, restarted, remote or retiring synchronous standby:
 //
-//  1. selectStandbys (ranking.go) picks the best set.
+//  1. selectStandbys (ranking.go) picks the best set, and reviewTrial
+//     (trial.go) a faster one if that has a slow member.
 //  2. Its new processes, the candidates, join the wait set.
 //  3. Once they hold everything that may be saved, the set is proposed.
 //  4. The wait set stays as it is until a later epoch is seen, because until
@@ -31,7 +32,7 @@ type swapState struct {
 // reviewCommitSet advances the swap, and with it the state of the write path.
 func (p *primary) reviewCommitSet(now time.Time) {
 	if p.proposal == nil {
-		p.selected = p.selectStandbys(now)
+		p.selected = p.reviewTrial(now, p.selectStandbys(now))
 		p.setWaitSet(p.selected)
 		p.proposeIfReady(p.selected)
 		p.proposalRetry.firedAt = now

@@ -64,7 +64,7 @@ func (c *chunk) compress(buffer []byte, log *wal.Log, limit ids.Position) {
 
 // isCompressedFor is false for any log that a write waits for.
 func (p *primary) isCompressedFor(s *standby) bool {
-	return p.node.getPolicy().WANCompression && !s.isAwaited && s.member.Site != p.node.member.Site
+	return p.node.getPolicy().WANCompression && !s.isFedAtOnce() && s.member.Site != p.node.member.Site
 }
 
 // encodeCompressed returns false if the log must be sent as it is. Another

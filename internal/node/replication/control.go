@@ -21,6 +21,9 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 	switch {
 	case !from.IsWitness || n.halted:
 	case message.Probe != nil && n.isMemberPeer(from.Name, true):
+		if message.Probe.CanCommit {
+			n.witnessContacts[from.Name] = now
+		}
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
 		n.sendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
 	case message.Probe != nil && n.mayIntroduceMembers(from):

@@ -93,6 +93,8 @@ type diskState struct {
 	// queue holds the discards and repairs that wait for it.
 	queue []*DiskRequest
 
+	// flushTimes holds the durations of the last flushes, newest first.
+	flushTimes       [2]time.Duration
 	isFlushRequested bool
 	flushRetryAt     time.Time
 
@@ -151,6 +153,7 @@ func (n *Node) newFlushRequest(now time.Time) *DiskRequest {
 }
 
 func (n *Node) finishFlush(now time.Time, err error) {
+	n.disk.flushTimes = [2]time.Duration{now.Sub(n.disk.writeStartedAt), n.disk.flushTimes[0]}
 	if errors.Is(err, wal.ErrNoSpace) {
 		n.disk.isFlushRequested, n.disk.flushRetryAt = true, now.Add(flushRetryDelay)
 	} else if err != nil {

@@ -34,9 +34,12 @@ type follower struct {
 	isDiscarding  bool
 	discardedFrom ids.Point
 	pending       pendingAttach
-	// echo is the primary's latest stamp in term.
-	echo wire.Stamp
-	// urgent is true if writes waited for this node at the last Ship.
+	// echo is the primary's latest stamp in term, which arrived at echoedAt.
+	echo     wire.Stamp
+	echoedAt time.Time
+	// arrivingBytes is how much of an incomplete frame has arrived.
+	arrivingBytes int64
+	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
 	// diverged is set when checksums contradict the term history.
 	diverged bool
@@ -89,6 +92,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 		}
 	}
 	f.echo, f.urgent, f.primaryFirst, node.minRetainedPosition = ship.Stamp, ship.Urgent, ship.First, ship.MinRetainedPosition
+	f.echoedAt, f.arrivingBytes = now, 0
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {
 		f.learnSaved(ship, state.End)
@@ -152,6 +156,9 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		Staleness: f.freshness.getStaleness(now),
 		Impaired:  node.isDamaged() || node.getWriteDuration(now) > slowFlushThreshold,
 
+		EchoDelay:       now.Sub(findLatest(f.echoedAt, node.startedAt)),
+		FlushTime:       node.getFlushTime(now),
+		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		Copy:            node.logCopy,
 	}

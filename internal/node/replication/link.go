@@ -115,6 +115,16 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 	}
 }
 
+// HandleArrival reports that byteCount bytes of a frame have arrived on link, and more are
+// due. The host calls it about once a tick while a frame is slow to arrive, so that the
+// primary does not take a large record for a stall.
+func (n *Node) HandleArrival(link *Link, byteCount int64) {
+	if link == n.follower.link {
+		n.follower.arrivingBytes = byteCount
+		n.follower.acknowledge()
+	}
+}
+
 // HandleClosed reports that the connection of link failed or ended.
 func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
 	switch {

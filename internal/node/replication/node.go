@@ -86,7 +86,9 @@ type Node struct {
 	pollCount          int
 	// isolation is for how long the node has polled without contact with the cluster.
 	isolation time.Duration
-	repairs   repairState
+	// witnessContacts holds, by name, when each witness last said that it could commit a proposal.
+	witnessContacts map[string]time.Time
+	repairs         repairState
 }
 
 // NewNode returns a node that serves nothing until the witnesses confirm it.
@@ -103,6 +105,7 @@ func NewNode(options Options, now time.Time) *Node {
 		saved:              options.Log.GetSaved(),
 		startedAt:          now,
 		tickedAt:           now,
+		witnessContacts:    map[string]time.Time{},
 	}
 	node.follower.node = node
 	node.loadRetention(now)

@@ -21,6 +21,8 @@ type primary struct {
 	commitState
 	swapState
 	refusalState
+	samples    batchSamples
+	localMeter delayMeter
 
 	// relays holds the relay of each site that has one.
 	relays map[string]*standby
@@ -152,6 +154,9 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		if s.isAwaited {
 			p.advanceSaved(now)
 			p.scheduleShipping(now)
+		}
+		if s.isWarm && p.isBlockedByStandby(now) {
+			p.reviewCommitSet(now) // The next tick could be a sixth of the stall.
 		}
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && attached.Process.Member == s.member.ID {
 		s.handleAttached(now, attached)

@@ -31,6 +31,7 @@ const (
 	rankRemoteIncumbent
 	rankLocal
 	rankRemote
+	rankProbation
 	// A standby with a full disk stops writes, but its reserve holds the start
 	// marker of a term, without which no node serves reads.
 	rankFullIncumbent
@@ -82,6 +83,7 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		s.healthySince = now
 	}
 	if !isIncumbent {
+		s.reviewProbation(now)
 		if s.isAwaited && s.measureStall(now) > candidateStallTimeout+2*s.roundTrip {
 			s.healthySince, s.penalizedUntil = now, now.Add(stabilizationPeriod)
 		}
@@ -105,15 +107,29 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		return rankSwitchoverTarget
 	case isLocal && isIncumbent:
 		return rankLocalIncumbent
-	case isLocal && now.Sub(s.healthySince) >= stabilizationPeriod:
-		return rankLocalProven
 	case isIncumbent:
 		return rankRemoteIncumbent
+	case s.isOnProbation:
+		return rankProbation
+	case isLocal && now.Sub(s.healthySince) >= stabilizationPeriod && p.mayDisplaceRemote(now, s):
+		return rankLocalProven
 	case isLocal:
 		return rankLocal
 	default:
 		return rankRemote
 	}
+}
+
+// mayDisplaceRemote reports whether s would not make commits slower, and the swap not stall them.
+func (p *primary) mayDisplaceRemote(now time.Time, s *standby) bool {
+	var commitDelay time.Duration
+	for _, process := range p.node.GetConfiguration().CommitSet[1:] {
+		incumbent := p.findStandby(process.Member)
+		if incumbent.member.Site != p.node.member.Site {
+			commitDelay = max(commitDelay, incumbent.roundTrip+2*incumbent.ack.FlushTime, p.measureMedianDelay(now, &incumbent.meter, sampleCount))
+		}
+	}
+	return commitDelay == 0 || s.isAwaited || s.estimateDelay(now) <= max(commitDelay, 2*p.node.getFlushTime(now))+minGain/2 && p.hasWitnessContact(now)
 }
 
 func compareStandbys(left, right *standby) int {

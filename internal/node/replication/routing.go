@@ -42,7 +42,7 @@ type routeState struct {
 // isRelayed reports whether the primary may leave the log to the relay. It goes
 // on shipping until the standby says that the relay has connected.
 func (s *standby) isRelayed() bool {
-	return s.relayLink != nil && s.ack.RelayAssignment == s.assignment && !s.isAwaited
+	return s.relayLink != nil && s.ack.RelayAssignment == s.assignment && !s.isFedAtOnce()
 }
 
 // reviewRelays runs at each tick.

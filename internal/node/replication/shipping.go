@@ -21,7 +21,7 @@ const (
 	caughtUpInterval = 50 * time.Millisecond
 )
 
-// shippingState paces one link. A standby in the wait set is sent each batch as
+// shippingState paces one link. A standby in the wait set, or a warm one, is sent each batch as
 // it is sealed. Any other is sent saved log only, in its slot.
 type shippingState struct {
 	// shipped is the link's cursor as of the last frame.
@@ -37,10 +37,11 @@ type shippingState struct {
 	shippedAt      time.Time
 }
 
+// wakeWaitSet wakes the warm candidates too.
 func (p *primary) wakeWaitSet() {
-	for _, entry := range p.waitSet {
-		if entry.standby.attached {
-			entry.standby.link.wake()
+	for _, s := range p.standbys {
+		if s.attached && s.isFedAtOnce() {
+			s.link.wake()
 		}
 	}
 }
@@ -103,7 +104,7 @@ func (s *shippingState) getFrameQuota() int {
 	return 0
 }
 
-func (s *standby) isFedInSlots() bool { return !s.isAwaited && s.isShippable() && !s.isRelayed() }
+func (s *standby) isFedInSlots() bool { return !s.isFedAtOnce() && s.isShippable() && !s.isRelayed() }
 
 func (s *standby) isShippable() bool {
 	return !s.hasLogGap && s.member.State != topology.StateNeedsResync
@@ -126,7 +127,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	}
 	switch {
 	case !s.isShippable(), s.isRelayed():
-	case s.isAwaited:
+	case s.isFedAtOnce():
 		frame.limit = p.sequencer.end.Position
 	case s.shipped < s.quotaEnd:
 		frame.limit, frame.maxBytes = s.limit, s.getFrameQuota()
@@ -137,7 +138,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	link.due = false
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
 	frame.ship = wire.Ship{
-		Stamp: p.node.getStamp(now), Urgent: s.isAwaited, IsLinkTest: s.linkTest != nil,
+		Stamp: p.node.getStamp(now), Urgent: s.isFedAtOnce(), IsLinkTest: s.linkTest != nil,
 		MinRetainedPosition: p.node.minRetainedPosition, First: p.copyStart.Position,
 	}
 	if p.isSavedKnown() {

@@ -44,10 +44,12 @@ type standby struct {
 	isAwaited      bool
 	rank           rank
 	progressedAt   time.Time
-	healthySince   time.Time
 	penalizedUntil time.Time
-	roundTrip      time.Duration
-	receiveRate    rateMeter
+	// linkDelay is the latest round trip, without the standby's flush. roundTrip is its recent minimum.
+	linkDelay, roundTrip time.Duration
+	receiveRate          rateMeter
+	trialState
+	probationState
 	holdState
 	rejoinState
 	shippingState
@@ -58,6 +60,7 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
 	s.holdState = node.primary.inheritHold(member)
 	s.deferLinkTest(now, minRejoinDelay)
+	s.observeCommitSet(now)
 	s.maintainLink(now)
 	return s
 }
@@ -65,6 +68,7 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 	previous := s.member
 	s.member = member
+	s.observeCommitSet(now)
 	if member.State != previous.State {
 		s.resetRejoin(now, previous.State)
 		s.stateChangedAt = now
@@ -121,6 +125,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
 	// Connecting, the TLS handshake and Attach take a round trip each.
 	s.roundTrip = now.Sub(s.dialedAt) / 3
+	s.linkDelay, s.trialState = s.roundTrip, trialState{}
 	s.holdState = holdState{hold: s.ack.Durable.Position}
 	s.link.cursor = s.ack.Received.Position
 	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
@@ -138,21 +143,23 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 	isAnswer := ack.Echo > s.ack.Echo
 	if isAnswer {
-		// Flushes and queues only add to a sample, so low ones are trusted more.
-		sample := now.Sub(s.node.getStampTime(ack.Echo))
-		s.roundTrip = min(sample, s.roundTrip+s.roundTrip/64+time.Microsecond)
+		// Queues only add to a sample, so low ones are trusted more.
+		s.linkDelay = max(0, now.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
+		s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
 	}
-	if ack.Durable.Position > s.ack.Durable.Position ||
-		(isAnswer && (!s.isAwaited || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
+	isReceiving := ack.ArrivingBytes > s.ack.ArrivingBytes && ack.Durable == ack.Received
+	if ack.Durable.Position > s.ack.Durable.Position || isReceiving ||
+		(isAnswer && (!s.isFedAtOnce() || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
 		s.progressedAt = now
 	}
 	s.ack, s.ackedAt, s.hold = *ack, now, ack.Durable.Position
+	s.node.primary.observeDurable(now, &s.meter, ack.Durable.Position, s.roundTrip)
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 	wasAwaited := s.isAwaited
 	if s.isAwaited = isAwaited; isAwaited && !wasAwaited && s.attached {
-		s.progressedAt = now
+		s.progressedAt, s.behindSince = now, time.Time{}
 		s.sendHolds()
 		s.link.markDue()
 	}

@@ -45,6 +45,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		Writable:            p.refusal == nil && p.isSavedKnown(),
 		SavedKnown:          p.isSavedKnown(),
 		WriteBytesPerSecond: p.writeRate.bytesPerSecond,
+		Bottleneck:          p.findBottleneck(now),
 	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message
@@ -70,6 +71,9 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			HeldBytes:             s.getHeldBytes(),
 			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
 			RoundTrip:             s.roundTrip,
+			IsWarm:                s.isWarm,
+			FlushTime:             s.ack.FlushTime,
+			RemainingProbation:    s.getRemainingProbation(now),
 			Copy:                  s.ack.Copy,
 			RejoinObstacle:        s.rejoinObstacle,
 		})

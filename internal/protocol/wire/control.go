@@ -46,6 +46,8 @@ func (c *Control) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buf
 // Probe asks a data node for its Report.
 type Probe struct {
 	Nonce Nonce `json:"nonce"`
+	// CanCommit is true if the witness hears the primary's replies and knows a leader.
+	CanCommit bool `json:"can_commit,omitempty"`
 }
 
 // ProbeReply answers a Probe.

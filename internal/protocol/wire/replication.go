@@ -45,7 +45,7 @@ func (a *Attached) AppendFrame(buffer []byte) []byte { return appendJSONFrame(bu
 type Ship struct {
 	Log   ids.LogID
 	Stamp Stamp
-	// Urgent is true if writes wait for this standby's flush.
+	// Urgent is true if writes wait for this standby's flush, or may be about to.
 	Urgent bool
 	// MinRetainedPosition is the position from which some member still needs the log.
 	MinRetainedPosition ids.Position
@@ -66,7 +66,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes       = 1 + 9*8
-	ackFixedBytes        = 1 + 19*8
+	ackFixedBytes        = 1 + 22*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -127,6 +127,12 @@ type Ack struct {
 	Impaired bool `json:"impaired"`
 	// RelayAssignment identifies the RelayOrder whose relay is connected, or is 0.
 	RelayAssignment Stamp `json:"relay_assignment,omitempty"`
+	// EchoDelay is how long before this acknowledgement the message of Echo arrived.
+	EchoDelay time.Duration `json:"echo_delay_ns,omitempty"`
+	// FlushTime is the longest of the last two flushes and the one in progress.
+	FlushTime time.Duration `json:"flush_time_ns,omitempty"`
+	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
+	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
 	// Copy is the log that the standby keeps for its history windows. The binary
 	// form ends with IsComplete.
 	Copy topology.Copy `json:"copy,omitzero"`
@@ -140,6 +146,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes),
 		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), uint64(a.Copy.StoredEnd), encodeFlag(a.Copy.IsComplete))
 }
 
@@ -157,6 +164,9 @@ func parseAck(body []byte) (*Ack, error) {
 		Impaired:  fields.ReadUint64() != 0,
 
 		RelayAssignment: Stamp(fields.ReadUint64()),
+		EchoDelay:       time.Duration(fields.ReadUint64()),
+		FlushTime:       time.Duration(fields.ReadUint64()),
+		ArrivingBytes:   int64(fields.ReadUint64()),
 		Copy: topology.Copy{
 			Member:      ids.MemberID(fields.ReadUint64()),
 			Epoch:       ids.Epoch(fields.ReadUint64()),

@@ -45,6 +45,28 @@ type PrimaryStatus struct {
 	SavedKnown          bool            `json:"saved_known"`
 	WriteBytesPerSecond int64           `json:"write_bytes_per_second"`
 	Standbys            []StandbyStatus `json:"standbys"`
+	// Bottleneck is nil if nothing was written lately.
+	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
+}
+
+// Resource is the part of a node that delays commits.
+type Resource string
+
+// The values of Resource.
+const (
+	ResourceDisk Resource = "disk"
+	ResourceLink Resource = "link"
+)
+
+// Bottleneck names what sets the commit latency: the member of the wait set, or the
+// primary, on which recent batches took longest to become durable.
+type Bottleneck struct {
+	Name     string   `json:"name"`
+	Resource Resource `json:"resource"`
+	// Delay is the median time from a batch's sealing until it is known to be durable
+	// there. NextDelay is that of the next slowest member.
+	Delay     time.Duration `json:"delay_ns"`
+	NextDelay time.Duration `json:"next_delay_ns"`
 }
 
 // StandbyStatus is the primary's view of one standby.
@@ -66,6 +88,12 @@ type StandbyStatus struct {
 	// behind and below the write rate will never catch up.
 	ReceiveBytesPerSecond int64         `json:"receive_bytes_per_second"`
 	RoundTrip             time.Duration `json:"round_trip_ns"`
+	// IsWarm is true while the standby is on trial as the replacement of a slow one.
+	IsWarm bool `json:"is_warm,omitempty"`
+	// FlushTime is the duration of its latest flushes.
+	FlushTime time.Duration `json:"flush_time_ns"`
+	// RemainingProbation is how much longer it must stay healthy before it returns to the commit set.
+	RemainingProbation time.Duration `json:"remaining_probation_ns,omitempty"`
 	// Copy is the standby's last report in this term.
 	Copy topology.Copy `json:"copy,omitzero"`
 	// RejoinObstacle says why a standby that needs a resync is not joining.
