@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/reads"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -42,6 +43,8 @@ type Host struct {
 	uploads, unsaved *budget
 	readLimits       *reads.Limits
 	spinPolicy       spinPolicy
+	// bandwidth is asked by all traffic that no write waits for.
+	bandwidth traffic.Limiters
 
 	// lifetime ends, with the cause, when the host must stop.
 	lifetime context.Context
@@ -68,6 +71,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		uploads:     newBudget(maxUploadBytes),
 		unsaved:     newBudget(maxUnsavedBytes),
 		readLimits:  reads.NewLimits(),
+		bandwidth:   traffic.NewLimiters(),
 	}
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
 	if h.replica, err = h.openReplica(fileSystem, process.DataDirectory); err != nil {

@@ -1,0 +1,46 @@
+package traffic
+
+import "time"
+
+// Baseline is the delay of one operation without a queue: the minimum of its recent samples.
+// The zero value has none.
+type Baseline struct {
+	// current is the minimum since windowStartedAt, and previous that of the window before.
+	current, previous time.Duration
+	windowStartedAt   time.Time
+	// lowest is the minimum of all samples.
+	lowest time.Duration
+}
+
+// Signal is what one delay sample says about a queue.
+type Signal struct {
+	// QueueDelay is the delay above the baseline, or 0 if that is within the tolerance.
+	QueueDelay time.Duration
+	// BaselineRise is set once in each window while the baseline is above its lowest value.
+	// A standing queue looks the same as a slower peer until the lower classes pause.
+	BaselineRise time.Duration
+}
+
+// Observe adds a sample. serviceTime is further time that the operation took and that is no
+// part of delay, such as the peer's flush. A queue that is short beside it is tolerated.
+func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime time.Duration) (signal Signal) {
+	if b.windowStartedAt.IsZero() {
+		*b = Baseline{delay, delay, now, delay}
+	}
+	b.current, b.lowest = min(b.current, delay), min(b.lowest, delay)
+	baseline := min(b.current, b.previous)
+	if delay-baseline > profile.getTolerance(baseline)+serviceTime/2 {
+		signal.QueueDelay = delay - baseline
+	}
+	if now.Sub(b.windowStartedAt) >= profile.baselineWindow {
+		if baseline-b.lowest > profile.getTolerance(b.lowest) {
+			signal.BaselineRise = baseline - b.lowest
+		}
+		b.previous, b.current, b.windowStartedAt = b.current, delay, now
+	}
+	return signal
+}
+
+func (p *Profile) getTolerance(baseline time.Duration) time.Duration {
+	return p.minTolerance + time.Duration(p.toleratedShare*float64(baseline))
+}

@@ -1,0 +1,38 @@
+package traffic
+
+// Class is a kind of traffic that yields to commits.
+type Class uint8
+
+// The classes, by falling priority.
+const (
+	// ClassCandidate is log for the standby that would next enter the commit set.
+	ClassCandidate Class = iota
+	// ClassStandby is log for any other standby that no write waits for.
+	ClassStandby
+	ClassRead
+	// ClassMaintenance deletes and prepares segments. It must keep up with the writes.
+	ClassMaintenance
+	ClassBackfill
+	ClassArchive
+	// ClassScrub rereads log to check it.
+	ClassScrub
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+// classes holds each class's name, and its share of the bytes while several classes wait.
+// The weights approximate strict priority, but starve no class.
+var classes = [ClassCount]struct {
+	name   string
+	weight int64
+}{
+	ClassCandidate:   {"candidate", 1024},
+	ClassStandby:     {"standby", 128},
+	ClassRead:        {"read", 16},
+	ClassMaintenance: {"maintenance", 16},
+	ClassBackfill:    {"backfill", 4},
+	ClassArchive:     {"archive", 4},
+	ClassScrub:       {"scrub", 1},
+}
+
+func (c Class) String() string { return classes[c].name }

@@ -1,0 +1,141 @@
+package traffic
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+)
+
+// Limiter runs a Scheduler on the real clock. It is safe for concurrent use.
+type Limiter struct {
+	mutex     sync.Mutex
+	scheduler *Scheduler
+	// timer fires at timerAt, unless that is zero.
+	timer   *time.Timer
+	timerAt time.Time
+}
+
+// Limiters holds a host's two limiters.
+type Limiters struct {
+	Network, Disk *Limiter
+}
+
+// NewLimiters returns the limiters of one host.
+func NewLimiters() Limiters { return Limiters{newLimiter(Network), newLimiter(Disk)} }
+
+func newLimiter(profile *Profile) *Limiter {
+	l := &Limiter{scheduler: NewScheduler(profile)}
+	l.timer = time.AfterFunc(time.Hour, func() { l.update(func(time.Time) { l.timerAt = time.Time{} }) })
+	l.timer.Stop()
+	return l
+}
+
+// update calls change under the lock, and then OnGrant of each request that may proceed.
+func (l *Limiter) update(change func(now time.Time)) {
+	grants := make([]*Request, 0, 8)
+	l.mutex.Lock()
+	now := time.Now()
+	change(now)
+	granted, retryAt := l.scheduler.TakeGrant(now)
+	for ; granted != nil; granted, retryAt = l.scheduler.TakeGrant(now) {
+		grants = append(grants, granted)
+	}
+	if !retryAt.IsZero() && (l.timerAt.IsZero() || retryAt.Before(l.timerAt)) {
+		l.timerAt = retryAt
+		l.timer.Reset(retryAt.Sub(now))
+	}
+	l.mutex.Unlock()
+	for _, request := range grants {
+		request.OnGrant()
+	}
+}
+
+// Submit calls request.OnGrant, now or later, on any goroutine. OnGrant must not block.
+func (l *Limiter) Submit(request *Request) {
+	l.update(func(now time.Time) { l.scheduler.Submit(now, request) })
+}
+
+// AcquireUpTo blocks until class may use some of maxBytes, and returns how many. It fails
+// only if ctx ends.
+func (l *Limiter) AcquireUpTo(ctx context.Context, class Class, maxBytes int) (int, error) {
+	granted := make(chan struct{})
+	request := &Request{Class: class, ByteCount: maxBytes, OnGrant: func() { close(granted) }}
+	l.Submit(request)
+	select {
+	case <-granted:
+		return request.ByteCount, nil
+	case <-ctx.Done():
+		l.update(func(time.Time) { l.scheduler.Cancel(request) })
+		return 0, ctx.Err()
+	}
+}
+
+// Acquire blocks until class may use byteCount. A commit can wait behind all of those bytes,
+// so they should be at most 256 KiB on a disk. For a network, use NewWriter or NewReader.
+func (l *Limiter) Acquire(ctx context.Context, class Class, byteCount int) error {
+	for byteCount > 0 {
+		grantedBytes, err := l.AcquireUpTo(ctx, class, byteCount)
+		if err != nil {
+			return err
+		}
+		byteCount -= grantedBytes
+	}
+	return nil
+}
+
+// Charge is Scheduler.Charge.
+func (l *Limiter) Charge(byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scheduler.Charge(time.Now(), byteCount)
+}
+
+// ObserveCommit is Scheduler.ObserveCommit.
+func (l *Limiter) ObserveCommit(signal Signal) {
+	l.update(func(now time.Time) { l.scheduler.ObserveCommit(now, signal) })
+}
+
+// ObserveLowerClass is Scheduler.ObserveLowerClass.
+func (l *Limiter) ObserveLowerClass(signal Signal) {
+	l.update(func(now time.Time) { l.scheduler.ObserveLowerClass(now, signal) })
+}
+
+// GetUsage is Scheduler.GetUsage.
+func (l *Limiter) GetUsage(class Class) Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scheduler.GetUsage(class)
+}
+
+// NewWriter returns a writer that passes data to output in granted pieces.
+func (l *Limiter) NewWriter(ctx context.Context, class Class, output io.Writer) io.Writer {
+	return transferFunc(func(data []byte) (writtenBytes int, err error) {
+		for writtenBytes < len(data) && err == nil {
+			var byteCount int
+			if byteCount, err = l.AcquireUpTo(ctx, class, len(data)-writtenBytes); err == nil {
+				byteCount, err = output.Write(data[writtenBytes:][:byteCount])
+				writtenBytes += byteCount
+			}
+		}
+		return writtenBytes, err
+	})
+}
+
+// NewReader returns a reader that takes data from input in granted pieces.
+func (l *Limiter) NewReader(ctx context.Context, class Class, input io.Reader) io.Reader {
+	return transferFunc(func(buffer []byte) (int, error) {
+		grantedBytes, err := l.AcquireUpTo(ctx, class, len(buffer))
+		if err != nil {
+			return 0, err
+		}
+		byteCount, err := input.Read(buffer[:grantedBytes])
+		l.Charge(byteCount - grantedBytes)
+		return byteCount, err
+	})
+}
+
+type transferFunc func([]byte) (int, error)
+
+func (f transferFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+func (f transferFunc) Write(data []byte) (int, error)  { return f(data) }

@@ -1,0 +1,209 @@
+package traffic
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The rate limit is rateGain times the highest rate of the last rateIntervalCount intervals.
+	rateGain          = 1.25
+	rateInterval      = 20 * time.Millisecond
+	rateIntervalCount = 32
+	// unusedRateDecay is the part of the highest rate that is remembered through an interval without a pause.
+	unusedRateDecay       = 0.9
+	initialBytesPerSecond = 16 << 20
+	minBytesPerSecond     = 1 << 20
+	// The rate is not limited on a device that no commit has used for commitTimeout.
+	commitTimeout = 10 * time.Second
+
+	// quantumDuration is how long a commit may wait behind one grant.
+	quantumDuration = 500 * time.Microsecond
+	// maxBurstDuration is the unused time that carries over, since timers fire late.
+	maxBurstDuration = 2 * time.Millisecond
+	// A queue pauses the lower classes for pauseFactor times its delay, since commits go on
+	// filling it. A sample without a queue ends the pause.
+	pauseFactor = 4
+	maxPause    = 200 * time.Millisecond
+	// maxStarvation is the longest time without a grant for a class that waits.
+	maxStarvation = 100 * time.Millisecond
+)
+
+// Request asks for bandwidth.
+type Request struct {
+	Class Class
+	// ByteCount is what the caller would use. The grant may lower it to the quantum.
+	ByteCount int
+	// OnGrant is for the caller of TakeGrant.
+	OnGrant func()
+}
+
+// Scheduler grants one device's spare bandwidth. It is not safe for concurrent use.
+type Scheduler struct {
+	profile *Profile
+	queues  [ClassCount]classQueue
+	// virtualTime is the start tag of the last grant, as in start-time fair queueing.
+	virtualTime int64
+
+	// freeAt is when the bytes so far will have passed at bytesPerSecond.
+	freeAt         time.Time
+	bytesPerSecond float64
+	committedAt    time.Time
+	// pausedUntil is set by a queue, and drainedUntil by a rise of a baseline.
+	pausedUntil, drainedUntil time.Time
+
+	rates             [rateIntervalCount]float64
+	rateIndex         int
+	intervalStartedAt time.Time
+	intervalBytes     int
+	hasIntervalPause  bool
+}
+
+// classQueue holds the requests of one class, in order of arrival.
+type classQueue struct {
+	requests []*Request
+	// startTag orders the classes, and grows by the granted bytes over the weight.
+	startTag int64
+	// servedAt is the time of the last grant, or of the first request after it found the queue empty.
+	servedAt time.Time
+	usage    Usage
+}
+
+// Usage counts what one class has been granted, and for how long it has had a request waiting.
+type Usage struct {
+	GrantedBytes int64
+	WaitTime     time.Duration
+}
+
+// NewScheduler returns a Scheduler that knows nothing about the device's capacity.
+func NewScheduler(profile *Profile) *Scheduler {
+	s := &Scheduler{profile: profile, bytesPerSecond: rateGain * initialBytesPerSecond}
+	s.rates[0] = initialBytesPerSecond
+	return s
+}
+
+// Submit queues request until TakeGrant returns it.
+func (s *Scheduler) Submit(now time.Time, request *Request) {
+	queue := &s.queues[request.Class]
+	if len(queue.requests) == 0 {
+		queue.startTag, queue.servedAt = max(queue.startTag, s.virtualTime), now
+	}
+	queue.requests = append(queue.requests, request)
+}
+
+// Cancel withdraws request if it is still queued.
+func (s *Scheduler) Cancel(request *Request) {
+	queue := &s.queues[request.Class]
+	queue.requests = slices.DeleteFunc(queue.requests, func(queued *Request) bool { return queued == request })
+}
+
+// TakeGrant returns the next request that may proceed. If there is none, retryAt is when to
+// call again, or zero if no request waits. Any other method may bring that time forward.
+func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Time) {
+	var next, starved *classQueue
+	for index := range s.queues {
+		if queue := &s.queues[index]; len(queue.requests) > 0 {
+			if next == nil || queue.startTag < next.startTag {
+				next = queue
+			}
+			if starved == nil || queue.servedAt.Before(starved.servedAt) {
+				starved = queue
+			}
+		}
+	}
+	if next == nil {
+		return nil, time.Time{}
+	}
+	openAt := findLatest(s.freeAt, findLatest(s.pausedUntil, s.drainedUntil))
+	switch starvedAt := starved.servedAt.Add(maxStarvation); {
+	case !now.Before(starvedAt):
+		return s.grantFirst(now, starved), time.Time{}
+	case !now.Before(openAt):
+		s.virtualTime = next.startTag
+		return s.grantFirst(now, next), time.Time{}
+	case starvedAt.Before(openAt):
+		return nil, starvedAt
+	default:
+		return nil, openAt
+	}
+}
+
+func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
+	request := queue.requests[0]
+	queue.requests = slices.Delete(queue.requests, 0, 1)
+	request.ByteCount = min(request.ByteCount, s.getQuantum(now))
+	// The bound keeps grants during a long pause from counting against the class afterward.
+	queue.startTag = min(queue.startTag, s.virtualTime) + int64(request.ByteCount)*classes[0].weight/classes[request.Class].weight
+	queue.usage.GrantedBytes += int64(request.ByteCount)
+	queue.usage.WaitTime += now.Sub(queue.servedAt)
+	queue.servedAt = now
+	s.Charge(now, request.ByteCount)
+	return request
+}
+
+func (s *Scheduler) getQuantum(now time.Time) int {
+	if !s.hasCommits(now) {
+		return s.profile.maxQuantumBytes
+	}
+	return min(max(int(s.bytesPerSecond*quantumDuration.Seconds()), s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
+}
+
+func (s *Scheduler) hasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
+
+// Charge counts bytes that were used without a grant. A negative byteCount returns an unused part of one.
+func (s *Scheduler) Charge(now time.Time, byteCount int) {
+	if !s.hasCommits(now) {
+		return
+	}
+	s.updateRate(now)
+	s.intervalBytes += byteCount
+	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(time.Duration(float64(byteCount) / s.bytesPerSecond * float64(time.Second)))
+	if limit := now.Add(rateInterval); s.freeAt.After(limit) {
+		s.freeAt = limit // Commits can exceed the rate. If that builds a queue, its delay shows it.
+	}
+}
+
+func (s *Scheduler) updateRate(now time.Time) {
+	elapsed := now.Sub(s.intervalStartedAt)
+	if elapsed < rateInterval {
+		return
+	}
+	rate := float64(s.intervalBytes) / elapsed.Seconds()
+	if !s.hasIntervalPause {
+		rate = max(rate, unusedRateDecay*s.bytesPerSecond/rateGain, min(initialBytesPerSecond, s.bytesPerSecond))
+	}
+	s.rateIndex = (s.rateIndex + 1) % rateIntervalCount
+	s.rates[s.rateIndex] = rate
+	s.bytesPerSecond = rateGain * max(slices.Max(s.rates[:]), minBytesPerSecond)
+	s.intervalStartedAt, s.intervalBytes, s.hasIntervalPause = now, 0, now.Before(s.pausedUntil)
+}
+
+// ObserveCommit takes the delay of an operation that writes wait for.
+func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
+	s.committedAt = now
+	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
+		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
+	}
+	s.ObserveLowerClass(now, signal)
+}
+
+// ObserveLowerClass takes the delay of a granted operation. It is all that shows the commits
+// of another process on the same device.
+func (s *Scheduler) ObserveLowerClass(now time.Time, signal Signal) {
+	if signal.QueueDelay > 0 {
+		s.pausedUntil, s.hasIntervalPause = now.Add(min(pauseFactor*signal.QueueDelay, maxPause)), true
+	}
+	if signal.BaselineRise > 0 {
+		s.drainedUntil = now.Add(min(pauseFactor*signal.BaselineRise, maxPause))
+	}
+}
+
+// GetUsage returns the totals of class.
+func (s *Scheduler) GetUsage(class Class) Usage { return s.queues[class].usage }
+
+func findLatest(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}
