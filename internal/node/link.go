@@ -41,6 +41,8 @@ type linkConnection struct {
 	buffer []byte
 	// inlineDepth counts the nested calls of send.
 	inlineDepth atomic.Int32
+	// arrivalReportedAt belongs to the reader. It is zero between frames.
+	arrivalReportedAt time.Time
 }
 
 func (r *replica) newLinkConnection() *linkConnection {
@@ -146,6 +148,7 @@ func (c *linkConnection) receiveFrames() error {
 	context.AfterFunc(c.lifetime, func() { _ = c.conn.Close() })
 	var flush *replication.DiskRequest
 	defer func() { r.startFlush(flush) }()
+	c.conn.Frames.ReportArrival = c.reportArrival
 	spinner, handled := poller.Spinner{}, make(chan struct{}, 1)
 	for {
 		c.conn.SetReadBlocking(flush == nil && !spinner.Spin(r.host.spinPolicy.getMaxSpin()))
@@ -160,6 +163,7 @@ func (c *linkConnection) receiveFrames() error {
 			return err
 		}
 		spinner.EndWait()
+		c.arrivalReportedAt = time.Time{}
 		flush = cmp.Or(r.handleEvents(event{run: func(now time.Time) {
 			r.core.HandleMessage(now, c.link, message)
 			handled <- struct{}{}
@@ -170,6 +174,16 @@ func (c *linkConnection) receiveFrames() error {
 			flush = nil
 			c.awaitDisk(isShip)
 		}
+	}
+}
+
+// reportArrival tells the replica, once a tick, of a frame that takes longer than that to arrive.
+func (c *linkConnection) reportArrival(byteCount int) {
+	if now := time.Now(); c.arrivalReportedAt.IsZero() {
+		c.arrivalReportedAt = now
+	} else if now.Sub(c.arrivalReportedAt) >= replication.TickInterval {
+		c.arrivalReportedAt = now
+		c.replica.post(func(time.Time) { c.replica.core.HandleArrival(c.link, int64(byteCount)) })
 	}
 }
 

@@ -38,17 +38,17 @@ var events = []Event{
 	{Name: "async-paused", role: topology.RoleAsync, inject: []step{pauseProcess, waitBriefly, restoreProcess, waitForCatchUp}},
 	{Name: "async-killed", role: topology.RoleAsync, inject: []step{killProcess, waitBriefly, restoreProcess, waitForCatchUp}},
 	{Name: "switchover", role: topology.RolePrimary, inject: []step{switchOver}},
-	{Name: "sync-killed", role: topology.RoleSync, inject: []step{killProcess, waitForReplacement}},
+	{Name: "sync-killed", role: topology.RoleSync, inject: []step{killProcess, waitForReplacement}, restore: []step{endProbation}},
 	{Name: "primary-killed", role: topology.RolePrimary, inject: []step{killProcess, waitForReplacement}},
-	{Name: "sync-frozen", role: topology.RoleSync, inject: []step{pauseProcess, waitForReplacement}},
-	{Name: "sync-cut-off", role: topology.RoleSync, inject: []step{isolateProcess, waitForReplacement}, shapesSite: true},
+	{Name: "sync-frozen", role: topology.RoleSync, inject: []step{pauseProcess, waitForReplacement}, restore: []step{endProbation}},
+	{Name: "sync-cut-off", role: topology.RoleSync, inject: []step{isolateProcess, waitForReplacement}, restore: []step{endProbation}, shapesSite: true},
 	{Name: "primary-frozen", role: topology.RolePrimary, inject: []step{pauseProcess, waitForReplacement}},
 	{Name: "primary-cut-off", role: topology.RolePrimary, inject: []step{isolateProcess, waitForReplacement}, shapesSite: true},
 	{Name: "async-slow-disk", role: topology.RoleAsync, inject: []step{delayFlushes, waitWhileSlow, restoreProcess, waitForCatchUp}},
-	{Name: "sync-slow-disk", role: topology.RoleSync, inject: []step{delayFlushes, waitWhileSlow}},
-	{Name: "sync-slow-link", role: topology.RoleSync, inject: []step{delayLink, waitWhileSlow}, shapesSite: true},
-	{Name: "sync-lossy-link", role: topology.RoleSync, inject: []step{dropPackets, waitWhileSlow}, shapesSite: true},
-	{Name: "sync-flapping", role: topology.RoleSync, inject: []step{flapLink}, shapesSite: true},
+	{Name: "sync-slow-disk", role: topology.RoleSync, inject: []step{delayFlushes, waitWhileSlow}, restore: []step{endProbation}},
+	{Name: "sync-slow-link", role: topology.RoleSync, inject: []step{delayLink, waitWhileSlow}, restore: []step{endProbation}, shapesSite: true},
+	{Name: "sync-lossy-link", role: topology.RoleSync, inject: []step{dropPackets, waitWhileSlow}, restore: []step{endProbation}, shapesSite: true},
+	{Name: "sync-flapping", role: topology.RoleSync, inject: []step{flapLink}, restore: []step{endProbation}, shapesSite: true},
 	{Name: "interface-full", role: topology.RolePrimary, inject: []step{limitEgress, waitWhileSlow}, shapesSite: true},
 }
 
@@ -181,6 +181,15 @@ func removeMember(ctx context.Context, e *Experiment, name string) error {
 
 func switchOver(ctx context.Context, e *Experiment, _ string) error {
 	return e.Cluster.ApplyChange(ctx, topology.Change{Kind: topology.KindRequestSwitchover})
+}
+
+// endProbation starts a new term. The primary would otherwise take the trials for one
+// flapping standby, and keep it out of the commit set for longer after each.
+func endProbation(ctx context.Context, e *Experiment, name string) error {
+	if _, err := e.Cluster.WaitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	return switchOver(ctx, e, name)
 }
 
 func waitBriefly(ctx context.Context, _ *Experiment, _ string) error {

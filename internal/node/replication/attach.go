@@ -56,6 +56,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	node.dropForeignAges()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
+	f.primary, f.echoedAt = primary.ID, now
 	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
 	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now)})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,

@@ -29,6 +29,8 @@ type follower struct {
 	link   *Link
 	term   ids.Term
 	member ids.MemberID
+	// primary led that term.
+	primary ids.MemberID
 	// isDiscarding is true while a disk request removes the log from discardedFrom.
 	// pending is the latest Attach, which waits for that.
 	isDiscarding  bool
@@ -53,6 +55,7 @@ type follower struct {
 	keepalive     timer
 	lazyFlush     timer
 	relayState
+	successionState
 }
 
 func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message) {
@@ -156,7 +159,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		Staleness: f.freshness.getStaleness(now),
 		Impaired:  node.isDamaged() || node.getWriteDuration(now) > slowFlushThreshold,
 
-		EchoDelay:       now.Sub(findLatest(f.echoedAt, node.startedAt)),
+		EchoDelay:       now.Sub(f.echoedAt),
 		FlushTime:       node.getFlushTime(now),
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
@@ -173,7 +176,7 @@ func (f *follower) isDormant() bool {
 
 func (f *follower) tick(now time.Time) {
 	f.paceTargets(now)
-	f.prepareSuccession()
+	f.prepareSuccession(now)
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}

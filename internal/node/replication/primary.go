@@ -23,6 +23,8 @@ type primary struct {
 	refusalState
 	samples    batchSamples
 	localMeter delayMeter
+	// failedMember led the previous term, so a replacement for it does not wait until it attaches.
+	failedMember ids.MemberID
 
 	// relays holds the relay of each site that has one.
 	relays map[string]*standby
@@ -60,11 +62,12 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
-		p.preferLocalUntil = now.Add(failoverGrace)
+		p.preferLocalUntil, p.failedMember = now.Add(failoverGrace), n.follower.primary
 	}
 	n.primary = p
 	n.requestFlush()
 	p.handleConfiguration(now)
+	closeLinks(&n.follower.idleLinks)
 	p.loadProducers()
 }
 

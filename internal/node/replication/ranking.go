@@ -88,7 +88,7 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 			s.healthySince, s.penalizedUntil = now, now.Add(stabilizationPeriod)
 		}
 		switch {
-		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && now.Before(p.preferLocalUntil):
+		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && p.isAwaitingOwnSite(now):
 			return rankUnfit
 		case s.isFull() && p.refusal == nil:
 			return rankUnfit
@@ -118,6 +118,13 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	default:
 		return rankRemote
 	}
+}
+
+// isAwaitingOwnSite reports whether a local standby may be about to attach to this new primary.
+func (p *primary) isAwaitingOwnSite(now time.Time) bool {
+	return now.Before(p.preferLocalUntil) && slices.ContainsFunc(p.standbys, func(s *standby) bool {
+		return !s.attached && s.member.Site == p.node.member.Site && s.member.SyncEligible && s.member.ID != p.failedMember
+	})
 }
 
 // mayDisplaceRemote reports whether s would not make commits slower, and the swap not stall them.

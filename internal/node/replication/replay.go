@@ -122,21 +122,6 @@ func (n *Node) finishReplay(now time.Time, err error) {
 	}
 }
 
-// prepareSuccession keeps the replay current on the node that would lead next.
-func (f *follower) prepareSuccession() {
-	node := f.node
-	if f.link == nil {
-		return // A failover may be under way.
-	}
-	configuration := node.GetConfiguration()
-	isNext := len(configuration.CommitSet) > 1 && configuration.CommitSet[1] == node.getProcess()
-	if (isNext || configuration.SwitchoverTarget == f.member) && !node.isDamaged() {
-		node.advanceReplay()
-	} else {
-		node.replay = replayState{}
-	}
-}
-
 func (p *primary) loadProducers() {
 	if p.sequencer.producers == nil {
 		p.node.advanceReplay()

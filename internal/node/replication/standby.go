@@ -29,6 +29,8 @@ type standby struct {
 	dialedAt    time.Time
 	redialAt    time.Time
 	redialDelay time.Duration
+	// setupRoundTrips is the number of round trips from dialedAt until the link is attached.
+	setupRoundTrips int
 
 	// process last attached in this term, and ack is the last that it sent. What
 	// one process acknowledged says nothing about the next: the disk may have
@@ -90,7 +92,9 @@ func (s *standby) maintainLink(now time.Time) {
 		return
 	}
 	s.dialedAt = now
-	s.link = s.node.dialMember(s.member)
+	if s.link, s.setupRoundTrips = s.node.follower.takeIdleLink(s.member), 1; s.link == nil {
+		s.link, s.setupRoundTrips = s.node.dialMember(s.member), 3 // Connecting, the TLS handshake and Attach.
+	}
 	s.link.standby = s
 	s.link.send(&wire.Attach{
 		Configuration: s.node.GetConfiguration(),
@@ -123,8 +127,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
 	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
-	// Connecting, the TLS handshake and Attach take a round trip each.
-	s.roundTrip = now.Sub(s.dialedAt) / 3
+	s.roundTrip = now.Sub(s.dialedAt) / time.Duration(s.setupRoundTrips)
 	s.linkDelay, s.trialState = s.roundTrip, trialState{}
 	s.holdState = holdState{hold: s.ack.Durable.Position}
 	s.link.cursor = s.ack.Received.Position
@@ -147,7 +150,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 		s.linkDelay = max(0, now.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
 		s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
 	}
-	isReceiving := ack.ArrivingBytes > s.ack.ArrivingBytes && ack.Durable == ack.Received
+	isReceiving := ack.ArrivingBytes > 0 && ack.ArrivingBytes != s.ack.ArrivingBytes && ack.Durable == ack.Received
 	if ack.Durable.Position > s.ack.Durable.Position || isReceiving ||
 		(isAnswer && (!s.isFedAtOnce() || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
 		s.progressedAt = now

@@ -108,9 +108,16 @@ func ParseJSON[T any](body []byte) (*T, error) {
 	return message, nil
 }
 
+// arrivalPieceBytes takes 50 ms on a link of 10 Mbit/s.
+const arrivalPieceBytes = 64 << 10
+
 // Reader reads frames. It adds no buffering, because a TLS connection already
 // buffers a whole record.
 type Reader struct {
+	// ReportArrival, if set, is called after each piece of a body but the last, with the
+	// bytes that have arrived of it.
+	ReportArrival func(byteCount int)
+
 	source io.Reader
 	header [FrameHeaderSize]byte
 	body   []byte
@@ -154,8 +161,13 @@ func (r *Reader) ReadFrame(maxBytes int) (Type, []byte, error) {
 	}
 	body := slices.Grow(r.body[:0], bodyLength)[:bodyLength]
 	r.body = body
-	if err := r.fill(body, &r.bodyCount); err != nil {
-		return frameType, nil, err
+	for r.bodyCount < bodyLength {
+		if err := r.fill(body[:min(r.bodyCount+arrivalPieceBytes, bodyLength)], &r.bodyCount); err != nil {
+			return frameType, nil, err
+		}
+		if r.ReportArrival != nil && r.bodyCount < bodyLength {
+			r.ReportArrival(r.bodyCount)
+		}
 	}
 	r.headerCount, r.bodyCount = 0, 0
 	if frameType != TypeError {
