@@ -56,7 +56,7 @@ def parse_candidate(text: str) -> Candidate:
 def write_three_node_topology(path: Path) -> None:
     nodes = "".join(f'[[nodes]]\nname = "main-{n}"\nsite = "main"\naddress = "127.0.0.1:{7000 + n}"\n' for n in (1, 2, 3))
     witnesses = "".join(f'[[witnesses]]\nname = "witness-{n}"\nsite = "main"\naddress = "127.0.0.1:{7010 + n}"\n' for n in (1, 2, 3))
-    path.write_text(f'[policy]\nhistory_bytes = "256MiB"\n{nodes}{witnesses}')
+    path.write_text(f'[policy]\nhistory_bytes = "128MiB"\n{nodes}{witnesses}')
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -79,13 +79,13 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
         return output
 
     write_three_node_topology(directory / "three")
-    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 256MiB --topology {scenario.topology}"))
+    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB --topology {scenario.topology}"))
     try:
         pids = {process["name"]: process["pid"] for process in json.loads(started)["processes"]}
-        bench = start_command(f"bench --json --warmup 3s --duration {seconds}s {scenario.bench_flags}")
+        bench = start_command(f"bench --json --warmup 5s --duration {seconds}s {scenario.bench_flags}")
         assert bench.stderr is not None
         bench.stderr.readline()
-        time.sleep(4.5)
+        time.sleep(6)
         measured = [pids["main-1"], pids["main-2"], bench.pid]
         before, started_at = [read_cpu_seconds(pid) for pid in measured], time.monotonic()
         time.sleep(1)

@@ -19,6 +19,7 @@ type cluster struct {
 	*session.Cluster
 	options Options
 	dialer  *transport.Dialer
+	readers readerGroup
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -18,13 +18,15 @@ const (
 	replyBufferBytes = 2048
 )
 
-// connection is the socket of a session.Link. One goroutine, in run, reads it;
+// connection is the socket of a session.Link. The cluster's readers read it, and
 // send.go writes it.
 type connection struct {
 	client *Client
 	link   *session.Link
 	// close ends the dial, or closes the socket.
-	close context.CancelFunc
+	close  context.CancelFunc
+	input  *bufio.Reader
+	frames *wire.Reader
 	sender
 }
 
@@ -37,29 +39,46 @@ func getConnection(link *session.Link) *connection {
 func (n *connection) run(ctx context.Context) {
 	c := n.client
 	conn, err := c.cluster.dialer.Dial(ctx, n.link.Endpoint, wire.ServiceClient)
-	if err == nil {
-		context.AfterFunc(ctx, func() { conn.Close() })
-		c.mutex.Lock()
-		n.idleSocket = conn
-		c.session.HandleConnected(n.link)
-		c.mutex.Unlock()
-		err = n.readFrames(conn)
+	if err != nil {
+		n.reportFailure(err)
+		return
 	}
+	n.input = bufio.NewReaderSize(conn, replyBufferBytes)
+	n.frames = wire.NewReader(n.input)
+	startReading := c.cluster.readers.add(conn, func() (isOpen bool) {
+		err := n.readFrames()
+		if isOpen = errors.Is(err, transport.ErrWouldBlock); !isOpen {
+			n.reportFailure(err)
+		}
+		return isOpen
+	})
+	context.AfterFunc(ctx, func() { conn.Close() })
+	c.mutex.Lock()
+	n.idleSocket = conn
+	c.session.HandleConnected(n.link)
+	c.mutex.Unlock()
+	startReading()
+}
+
+func (n *connection) reportFailure(err error) {
+	c := n.client
 	c.mutex.Lock()
 	defer c.unlock()
 	c.session.HandleLinkError(n.link, describeEOF(err), isRejection(err))
 }
 
 // readFrames runs the callbacks of each result itself, which saves a thread wake-up.
-func (n *connection) readFrames(source io.Reader) (err error) {
-	c, buffered := n.client, bufio.NewReaderSize(source, replyBufferBytes)
-	for frames := wire.NewReader(buffered); err == nil; {
-		frameType, body, readErr := frames.ReadFrame(maxReplyBytes)
+func (n *connection) readFrames() (err error) {
+	for c := n.client; err == nil; {
+		frameType, body, readErr := n.frames.ReadFrame(maxReplyBytes)
+		if errors.Is(readErr, transport.ErrWouldBlock) {
+			return readErr
+		}
 		c.mutex.Lock()
 		err = n.handleFrame(frameType, body, readErr)
 		// Sending only after the last buffered result makes larger requests.
-		for err == nil && hasWholeFrame(buffered) {
-			err = n.handleFrame(frames.ReadFrame(maxReplyBytes))
+		for err == nil && hasWholeFrame(n.input) {
+			err = n.handleFrame(n.frames.ReadFrame(maxReplyBytes))
 		}
 		if c.claimDelivery() {
 			c.deliverCallbacks()

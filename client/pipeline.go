@@ -30,8 +30,8 @@ func (c *Client) NewPipeline(ctx context.Context) *Pipeline {
 //
 // If it returns nil, done is called exactly once with the outcome, as
 // [Client.Append] would return it. Calls of done are serial and in order of
-// submission. They delay all of the Client's results, so done must not block
-// or wait for the Client; it may append while the buffer has room.
+// submission. They delay the results of the Client and its clones, so done must
+// not block or wait for any of those; it may append while the buffer has room.
 //
 // If it returns an error, which matches [ErrRefused], done is not called and
 // the Pipeline accepts no further append.

@@ -145,6 +145,6 @@ func (n *connection) writeOutput(socket *transport.Conn, mayBlock bool) (isCompl
 // reason, after the results that did arrive.
 func handleWriteError(socket *transport.Conn, err error) {
 	if err != nil {
-		_ = socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		time.AfterFunc(lingerTimeout, func() { socket.Close() })
 	}
 }

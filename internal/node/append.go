@@ -35,7 +35,7 @@ func (h *Host) deliverResults(results []replication.Result) {
 		cost += getAppendCost(result.PayloadBytes)
 		switch caller := result.Caller.(type) {
 		case *session:
-			caller.loop.queueResult(result)
+			caller.getLoop().queueResult(result)
 		case appendCall:
 			caller <- result.AppendResult
 		}

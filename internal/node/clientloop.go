@@ -5,16 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/poller"
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/node/replication"
 )
 
-// clientLoop is one goroutine that reads the requests of its sessions and writes their
-// replies. A session belongs to one loop, so it needs no lock and has one writer.
+// clientLoop is the state of one poller, which reads the requests of its sessions and writes
+// their replies. A session belongs to one at a time, so it needs no lock and has one writer.
 type clientLoop struct {
-	host     *Host
-	poller   *poller.Poller
-	sessions map[*session]struct{}
+	host  *Host
+	index int
 	// events are the requests of this round, all for target.
 	events []event
 	target *replica
@@ -28,16 +27,16 @@ type clientLoop struct {
 	hasResults atomic.Bool
 }
 
-func (h *Host) startClientLoops() (err error) {
-	for range countClientLoops() {
-		loop := &clientLoop{host: h, sessions: map[*session]struct{}{}}
-		if loop.poller, err = poller.New(); err != nil {
-			return err
-		}
-		h.clientLoops = append(h.clientLoops, loop)
-		h.workers.start(func() { loop.poller.Run(loop.finishRound, h.spinPolicy.getMaxSpin) })
+func (h *Host) openClientLoops() (err error) {
+	for index := range countClientLoops() {
+		h.clientLoops = append(h.clientLoops, &clientLoop{host: h, index: index})
 	}
-	return nil
+	h.pollers, err = poller.NewGroup(poller.Options{
+		PollerCount: len(h.clientLoops),
+		FinishRound: func(index int) { h.clientLoops[index].finishRound() },
+		GetMaxSpin:  h.spinPolicy.getMaxSpin,
+	})
+	return err
 }
 
 // finishRound runs after the poller has read its ready sockets. Submitting comes first,
@@ -78,7 +77,7 @@ func (l *clientLoop) queueResult(result *replication.Result) {
 
 func (l *clientLoop) wakeForResults() {
 	if l.hasResults.Load() {
-		l.poller.Wake()
+		l.host.pollers.Wake(l.index)
 	}
 }
 
@@ -94,7 +93,13 @@ func (l *clientLoop) answerResults() {
 	now := time.Now()
 	for index := range results {
 		result := &results[index]
-		result.Caller.(*session).answerAppend(now, &result.AppendResult, result.PayloadBytes)
+		c := result.Caller.(*session)
+		if current := c.getLoop(); current == l {
+			c.answerAppend(now, &result.AppendResult, result.PayloadBytes)
+		} else {
+			current.queueResult(result)
+			current.wakeForResults()
+		}
 	}
 	clear(results)
 	l.spareResults = results[:0]

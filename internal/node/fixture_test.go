@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -130,14 +128,14 @@ func (n *testNode) occupyBudget() (release func()) { return n.occupy(n.unsaved, 
 
 // countSessions calls matches on the loop of each session.
 func (n *testNode) countSessions(matches func(*session) bool) (sessionCount int) {
-	for _, loop := range n.clientLoops {
-		counts := make(chan int, 1)
-		loop.poller.Post(func() {
-			counts <- len(slices.DeleteFunc(slices.Collect(maps.Keys(loop.sessions)), func(c *session) bool { return !matches(c) }))
-		})
+	for key := range n.sessions.Range {
+		c, results := key.(*session), make(chan bool, 1)
+		c.socket.Post(func() { results <- matches(c) })
 		select {
-		case count := <-counts:
-			sessionCount += count
+		case isMatch := <-results:
+			if isMatch {
+				sessionCount++
+			}
 		case <-n.lifetime.Done():
 		}
 	}

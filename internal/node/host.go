@@ -7,13 +7,13 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/traffic"
@@ -37,8 +37,10 @@ type Host struct {
 	// replica is that of the log `default`.
 	*replica
 
-	clientLoops  []*clientLoop
-	sessionCount atomic.Uint64
+	clientLoops []*clientLoop
+	pollers     *poller.Group
+	// sessions holds each open *session as a key.
+	sessions sync.Map
 	// uploads covers the appends that are arriving, and unsaved those that a replica has.
 	uploads, unsaved *budget
 	readLimits       *reads.Limits
@@ -90,6 +92,9 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if err != nil {
 		return errors.Join(err, h.closeReplicas())
 	}
+	if err := h.openClientLoops(); err != nil {
+		return errors.Join(err, socket.Close(), h.closeReplicas())
+	}
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
 	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{Receive: h.handleControl, Logger: h.logger})
 	h.listener = &transport.Server{
@@ -108,17 +113,13 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if configuration := h.GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
 	}
-	if err := h.startClientLoops(); err != nil {
-		h.stop(err)
-	}
+	h.workers.start(h.pollers.Run)
 	for _, r := range h.replicas {
 		r.start()
 	}
 	h.stop(h.listener.Serve(h.lifetime, socket))
 	h.mesh.Close()
-	for _, loop := range h.clientLoops {
-		loop.poller.Stop()
-	}
+	h.pollers.Stop()
 	if cause := context.Cause(h.lifetime); !errors.Is(cause, errStopped) {
 		return cause // The disk may hang, so the workers are not waited for.
 	}

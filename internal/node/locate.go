@@ -64,12 +64,11 @@ func (h *Host) announceLocation(previous, location *wire.Location) {
 		return
 	}
 	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), previous.IsPrimary || location.IsPrimary
-	for _, loop := range h.clientLoops {
-		loop.poller.Post(func() {
-			for c := range loop.sessions {
-				if isUnsolicited || c.locateTimer != nil {
-					c.answerLocate(frame)
-				}
+	for key := range h.sessions.Range {
+		c := key.(*session)
+		c.socket.Post(func() {
+			if isUnsolicited || c.locateTimer != nil {
+				c.answerLocate(frame)
 			}
 		})
 	}

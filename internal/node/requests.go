@@ -172,7 +172,7 @@ func (c *session) finishAppend() {
 }
 
 func (c *session) submitAppend(r *replica, request *replication.Request) {
-	c.loop.addEvent(r, event{request: *request, body: c.inbox.body})
+	c.getLoop().addEvent(r, event{request: *request, body: c.inbox.body})
 	c.inbox.body = nil
 	c.endRequest(0)
 }
@@ -182,7 +182,7 @@ func (c *session) awaitBudget(source *budget, byteCount int64, proceed func()) {
 	c.inbox.stage = stageQueued
 	c.watchProgress()
 	source.enqueue(byteCount, func(isGranted bool) {
-		c.loop.poller.Post(func() {
+		c.socket.Post(func() {
 			switch {
 			case c.isClosed && isGranted:
 				source.release(byteCount)

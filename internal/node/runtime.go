@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -24,12 +23,7 @@ const (
 
 var coreCount = runtime.GOMAXPROCS(0)
 
-func countClientLoops() int {
-	if value, err := strconv.Atoi(os.Getenv("XLOOPS")); err == nil {
-		return value
-	}
-	return max(1, coreCount/4)
-}
+func countClientLoops() int { return max(1, coreCount/2) }
 
 // TuneRuntime adapts the Go runtime to a process that is a data node.
 func TuneRuntime() {

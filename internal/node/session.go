@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
-	"github.com/epochlog/epochlog/internal/node/poller"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -29,7 +29,6 @@ const (
 // goroutine of its loop uses it.
 type session struct {
 	host   *Host
-	loop   *clientLoop
 	conn   *transport.Conn
 	socket *poller.Socket
 	inbox  inbox
@@ -49,11 +48,10 @@ type session struct {
 }
 
 func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
-	loop := h.clientLoops[h.sessionCount.Add(1)%uint64(len(h.clientLoops))]
-	c := &session{host: h, loop: loop, conn: conn}
+	c := &session{host: h, conn: conn}
 	c.inbox.awaitHeader()
 	var err error
-	if c.socket, err = loop.poller.Adopt(conn, c.handleReady); err != nil {
+	if c.socket, err = h.pollers.Adopt(conn, c.handleReady); err != nil {
 		h.logger.Debug("cannot poll a client connection", "error", err)
 		return
 	}
@@ -62,29 +60,27 @@ func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
 		defer h.post(func(time.Time) { h.core.CountReceivers(-1) })
 	}
 	h.metrics.sessionCount.Inc()
-	loop.poller.Post(func() {
-		loop.sessions[c] = struct{}{}
-		if c.socket.Start() != nil {
-			c.close()
-		}
-	})
+	h.sessions.Store(c, nil)
+	c.socket.Start()
 	<-ctx.Done()
 	h.metrics.sessionCount.Dec()
-	loop.poller.Post(c.close)
+	c.socket.Post(c.close)
 }
+
+func (c *session) getLoop() *clientLoop { return c.host.clientLoops[c.socket.GetPollerIndex()] }
 
 func (c *session) close() {
 	if !c.isClosed {
 		c.isClosed = true
 		c.abandonRequest()
-		delete(c.loop.sessions, c)
+		c.host.sessions.Delete(c)
 		_ = c.conn.Close()
 	}
 }
 
 // startTimer runs expired on the session's loop.
 func (c *session) startTimer(delay time.Duration, expired func()) *time.Timer {
-	return time.AfterFunc(delay, func() { c.loop.poller.Post(expired) })
+	return time.AfterFunc(delay, func() { c.socket.Post(expired) })
 }
 
 // handleReady reads and starts requests until it would have to wait.
@@ -142,7 +138,8 @@ func (c *session) answerAppend(now time.Time, result *wire.AppendResult, payload
 // addReply sends message at the end of the round, together with the session's other replies.
 func (c *session) addReply(message wire.Message) {
 	if len(c.replies) == 0 {
-		c.loop.writers = append(c.loop.writers, c)
+		loop := c.getLoop()
+		loop.writers = append(loop.writers, c)
 	}
 	c.replies = message.AppendFrame(c.replies)
 }
@@ -172,7 +169,7 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 		c.addReply(refusal)
 	case frameType == wire.TypeGetBounds:
 		c.requestCount++
-		c.loop.addEvent(r, event{run: func(now time.Time) { r.core.ConfirmBounds(now, c) }})
+		c.getLoop().addEvent(r, event{run: func(now time.Time) { r.core.ConfirmBounds(now, c) }})
 	default:
 		c.serveLocate(r, query.MinTerm)
 	}
@@ -180,7 +177,7 @@ func (c *session) serveQuery(frameType wire.Type, body []byte) error {
 }
 
 func (c *session) handleBounds(bounds wire.Bounds, refusal *wire.Error) {
-	c.loop.poller.Post(func() {
+	c.socket.Post(func() {
 		if c.requestCount--; refusal != nil {
 			c.addReply(refusal)
 		} else {
@@ -195,7 +192,7 @@ func (c *session) closeProducer(body []byte) error {
 	}
 	message, err := wire.ParseCloseProducer(body)
 	if r, refusal := c.host.findReplica(message.Log); err == nil && refusal == nil {
-		c.loop.addEvent(r, event{run: func(time.Time) { r.core.ReleaseProducer(message.Producer) }})
+		c.getLoop().addEvent(r, event{run: func(time.Time) { r.core.ReleaseProducer(message.Producer) }})
 	}
 	return err
 }

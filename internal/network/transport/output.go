@@ -23,12 +23,12 @@ type output struct {
 // Write implements net.Conn.
 func (s *socket) Write(ciphertext []byte) (int, error) {
 	s.runQueue.yield()
-	if polled := s.polled.Load(); polled != nil {
-		return (*polled).Write(ciphertext)
-	}
 	s.output.mutex.Lock()
 	if s.output.pending == nil {
 		s.output.mutex.Unlock()
+		if polled := s.polled.Load(); polled != nil {
+			return (*polled).Write(ciphertext)
+		}
 		return s.writeAll(ciphertext)
 	}
 	defer s.output.mutex.Unlock()
@@ -36,10 +36,23 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	return len(ciphertext), nil
 }
 
+// writeSome sends a prefix of data. Unless mayWait, it returns ErrWouldBlock instead of waiting.
+func (s *socket) writeSome(data []byte, mayWait bool) (int, error) {
+	polled := s.polled.Load()
+	if polled == nil {
+		return s.runtime.WriteSome(data, mayWait)
+	}
+	byteCount, err := (*polled).Write(data)
+	if err == nil && mayWait {
+		err = (*polled).AwaitSent()
+	}
+	return byteCount, err
+}
+
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 	for sentBytes < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.runtime.WriteSome(data[sentBytes:], true)
+		byteCount, err = s.writeSome(data[sentBytes:], true)
 		sentBytes += byteCount
 	}
 	return sentBytes, err
@@ -48,7 +61,7 @@ func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 // tryFlush sends as much pending output as fits. The caller holds output.mutex.
 func (s *socket) tryFlush() (isComplete bool, err error) {
 	pending := s.output.pending
-	byteCount, err := s.runtime.WriteSome(*pending, false)
+	byteCount, err := s.writeSome(*pending, false)
 	if errors.Is(err, ErrWouldBlock) {
 		err = nil
 	}

@@ -19,7 +19,7 @@ type socket struct {
 	closed  atomic.Bool
 	runtime *runtimeStream
 	// polled, if set, has replaced runtime and Conn.
-	polled atomic.Pointer[io.ReadWriteCloser]
+	polled atomic.Pointer[PolledStream]
 	output output
 	// input, if set, buffers reads.
 	input *bufio.Reader

@@ -10,17 +10,24 @@ import (
 // can resume a read only after an error that is a temporary net.Error, as this one is.
 var ErrWouldBlock error = syscall.EAGAIN
 
+// PolledStream is the I/O of a socket that a poller has taken over from the Go runtime.
+// Write takes all of its data without blocking.
+type PolledStream interface {
+	io.ReadWriteCloser
+	// AwaitSent blocks until the kernel has taken what Write kept.
+	AwaitSent() error
+}
+
 // Detach takes the socket out of the Go runtime's poller, so that its deadlines no longer work.
 // It closes the descriptor that it passes to adopt, which must return a stream of a duplicate.
-// The stream's Write must take all of its data without blocking. From then on, only Read and Write
-// may be used, by the goroutine that owns the stream.
-func (c *Conn) Detach(adopt func(descriptor uintptr) (io.ReadWriteCloser, error)) error {
+// From then on, Write never blocks, and must not overlap with another way of sending.
+func (c *Conn) Detach(adopt func(descriptor uintptr) (PolledStream, error)) error {
 	s := c.getSocket()
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	var stream io.ReadWriteCloser
+	var stream PolledStream
 	var adoptErr error
 	err = raw.Control(func(descriptor uintptr) { stream, adoptErr = adopt(descriptor) })
 	if err = errors.Join(err, adoptErr); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,9 +29,9 @@ const testTimeout = 20 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// polledServer collects the input of its connections on a Poller.
+// polledServer collects the input of its connections on a Group.
 type polledServer struct {
-	poller    *Poller
+	group     *Group
 	authority *pkitest.Authority
 	address   string
 	accepted  chan *polledConn
@@ -63,7 +64,6 @@ func (c *testClient) Send(data []byte) error {
 // polledConn is the server's end of a connection.
 type polledConn struct {
 	*transport.Conn
-	poller *Poller
 	socket *Socket
 	reads  chan struct{}
 	// readHook, if set, replaces the reads of readInput.
@@ -76,25 +76,25 @@ type polledConn struct {
 
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
-	poller, err := New()
+	group, err := NewGroup(Options{PollerCount: 4, GetMaxSpin: func() time.Duration { return time.Millisecond }})
 	require.NoError(t, err)
 	var running sync.WaitGroup
-	running.Go(func() { poller.Run(func() {}, func() time.Duration { return time.Millisecond }) })
+	running.Go(group.Run)
 	t.Cleanup(func() {
-		poller.Stop()
+		group.Stop()
 		running.Wait()
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s := &polledServer{poller: poller, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}
+	s := &polledServer{group: group, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}
 	server := transport.Server{Credentials: s.authority.IssueCredentials(pki.RoleNode, "main-1"), Cluster: s.authority.Cluster}
 	server.Services = map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: func(ctx context.Context, conn *transport.Conn) {
-		polled := &polledConn{Conn: conn, poller: poller, reads: make(chan struct{}, 1)}
+		polled := &polledConn{Conn: conn, reads: make(chan struct{}, 1)}
 		var err error
-		if polled.socket, err = poller.Adopt(conn, polled.readInput); err != nil {
+		if polled.socket, err = group.Adopt(conn, polled.readInput); err != nil {
 			t.Error(err)
 		}
-		polled.run(func() { require.NoError(t, polled.socket.Start()) })
+		polled.socket.Start()
 		s.accepted <- polled
 		<-ctx.Done()
 	}}
@@ -123,7 +123,7 @@ func (s *polledServer) connectPair(t *testing.T) (client *testClient, polled *po
 // run returns once the poller's goroutine has called task.
 func (c *polledConn) run(task func()) {
 	done := make(chan struct{})
-	c.poller.Post(func() {
+	c.socket.Post(func() {
 		defer close(done)
 		task()
 	})
@@ -199,7 +199,7 @@ func TestPolledReadFindsTheEndBehindInput(t *testing.T) {
 		_, holder := server.connectPair(t)
 		client, polled := server.connectPair(t)
 		holder.mutex.Lock()
-		holder.poller.Post(holder.socket.Schedule)
+		holder.socket.Post(holder.socket.Schedule)
 		expected := makeData(length)
 		require.NoError(t, client.Send(expected[:min(length, 1)]))
 		finish := func() {
@@ -308,7 +308,7 @@ func TestBusyConnectionStarvesNoOther(t *testing.T) {
 	_, err := destination.Write(make([]byte, 32*readBytes))
 	require.NoError(t, err)
 	isFilled.Store(true)
-	busy.poller.Post(busy.socket.Schedule)
+	busy.socket.Post(busy.socket.Schedule)
 	require.WaitUntil(t, testTimeout, "the connection is busy", func() bool { return readCount.Load() > 100 })
 	require.NoError(t, client.Send([]byte("data")))
 	polled.awaitInput(t, []byte("data"), transport.ErrWouldBlock)
@@ -332,4 +332,84 @@ func TestNoPostedTaskIsLost(t *testing.T) {
 	}
 	posting.Wait()
 	require.Equal(t, "the count of tasks", runCount, posterCount*taskCount)
+}
+
+func TestSendWaitsForThePeerAndEndsWithClose(t *testing.T) {
+	client, polled := startPolledServer(t).connectPair(t)
+	expected, sent := makeData(16<<20), make(chan error)
+	go func() { sent <- polled.Send(expected) }()
+	actual := make([]byte, len(expected))
+	_, err := io.ReadFull(client, actual)
+	if require.NoError(t, errors.Join(err, <-sent)); !bytes.Equal(actual, expected) {
+		t.Fatal("the bytes received differ from those sent")
+	}
+	go func() { sent <- polled.Send(expected) }()
+	require.WaitUntil(t, testTimeout, "the send waits", polled.socket.HasUnsentOutput)
+	polled.Close()
+	require.ErrorIs(t, <-sent, net.ErrClosed)
+}
+
+// The race detector finds any overlap between a socket's pollers.
+func TestSocketsThatMoveKeepTheirInputAndTasks(t *testing.T) {
+	server := startPolledServer(t)
+	const connectionCount, pieceCount, pieceBytes = 12, 200, 101
+	data := makeData(pieceCount * pieceBytes)
+	var running sync.WaitGroup
+	for range connectionCount {
+		client, polled := server.connectPair(t)
+		running.Go(func() {
+			taskCount := 0
+			for index := range pieceCount {
+				server.group.activeCount.Store(int64(1 + index%len(server.group.pollers)))
+				require.NoError(t, client.Send(data[index*pieceBytes:][:pieceBytes]))
+				polled.run(func() { taskCount++ })
+			}
+			polled.awaitInput(t, data, transport.ErrWouldBlock)
+			require.Equal(t, "the count of tasks", taskCount, pieceCount)
+		})
+	}
+	running.Wait()
+}
+
+func TestAnotherPollerTakesAnEvenShareAndMovesNoOtherSocket(t *testing.T) {
+	const socketCount, pollerCount = 3000, 16
+	group := &Group{}
+	for index := range pollerCount {
+		group.pollers = append(group.pollers, &poller{index: index})
+	}
+	var previous [socketCount]int
+	for activeCount := 1; activeCount <= pollerCount; activeCount++ {
+		group.activeCount.Store(int64(activeCount))
+		shares := make([]int, activeCount)
+		for index := range previous {
+			selected := group.selectPoller(uint64(index)).index
+			if selected != previous[index] && selected != activeCount-1 {
+				t.Fatalf("with %d pollers, socket %d moved from %d to %d", activeCount, index, previous[index], selected)
+			}
+			previous[index] = selected
+			shares[selected]++
+		}
+		if slices.Max(shares)-slices.Min(shares) > pollerCount {
+			t.Errorf("the shares are %v, expected nearly equal ones", shares)
+		}
+	}
+}
+
+func TestGroupGrowsWhenSaturatedAndShrinksToItsLoad(t *testing.T) {
+	now := time.Unix(1, 0)
+	group := &Group{pollers: make([]*poller, 8), measuredSince: now}
+	group.activeCount.Store(1)
+	offerLoad := func(coreCount float64) int64 {
+		for range 200 {
+			now = now.Add(loadInterval + 1)
+			activeCount := group.activeCount.Load()
+			for range activeCount {
+				group.recordLoad(now, time.Duration(min(1, coreCount/float64(activeCount))*float64(loadInterval)), loadInterval)
+			}
+		}
+		return group.activeCount.Load()
+	}
+	require.Equal(t, "the pollers for 20 cores", offerLoad(20), 8)
+	require.Equal(t, "the pollers for 1.5 cores", offerLoad(1.5), 3)
+	require.Equal(t, "the pollers for 0.1 cores", offerLoad(0.1), 1)
 }

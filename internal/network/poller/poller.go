@@ -1,6 +1,3 @@
-// Package poller runs many connections on one goroutine, with epoll. With a goroutine for
-// each connection, the Go scheduler wakes an idle thread for nearly every small message,
-// which costs several times the message.
 package poller
 
 import (
@@ -21,7 +18,7 @@ import (
 // moving, and their bytes in the processor's cache.
 const maxRoundEvents = 64
 
-// The states of a Poller.
+// The states of a poller.
 const (
 	stateRunning int32 = iota
 	// stateWoken is stateRunning with work that the current round may miss.
@@ -29,9 +26,10 @@ const (
 	stateBlocked
 )
 
-// Poller calls the handlers of its sockets, and the tasks posted to it, in rounds.
-// Post, Wake, Stop and Adopt may be called from any goroutine.
-type Poller struct {
+// poller calls the handlers of its sockets, and the tasks posted to it, in rounds.
+type poller struct {
+	group *Group
+	index int
 	epoll int
 	// wakeDescriptor is an eventfd that ends a blocked wait.
 	wakeDescriptor int
@@ -47,15 +45,19 @@ type Poller struct {
 	sockets map[int32]*Socket
 	// scheduled holds the sockets whose handlers the next round calls.
 	scheduled []*Socket
+	// leaving holds the sockets that move to another poller after this round.
+	leaving []*Socket
+	// The poller was busy for busyTime since measuredSince.
+	busyTime      time.Duration
+	measuredSince time.Time
 }
 
-// New returns a Poller without sockets. Its descriptors are released when Run returns.
-func New() (*Poller, error) {
+func newPoller(group *Group, index int) (*poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	p := &Poller{epoll: epoll, sockets: map[int32]*Socket{}}
+	p := &poller{group: group, index: index, epoll: epoll, sockets: map[int32]*Socket{}}
 	if p.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(epoll))
 	}
@@ -66,20 +68,18 @@ func New() (*Poller, error) {
 	return p, nil
 }
 
-func (p *Poller) watch(descriptor int, events uint32) error {
+func (p *poller) watch(descriptor int, events uint32) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}))
 }
 
-// Post runs task, which must not block, on the poller's goroutine. Tasks keep their order.
-func (p *Poller) Post(task func()) {
+func (p *poller) post(task func()) {
 	p.mutex.Lock()
 	p.tasks = append(p.tasks, task)
 	p.mutex.Unlock()
-	p.Wake()
+	p.wake()
 }
 
-// Wake causes a round that starts after the call. It costs a system call only if the poller is blocked.
-func (p *Poller) Wake() {
+func (p *poller) wake() {
 	if p.state.Load() == stateWoken || p.state.Swap(stateWoken) != stateBlocked {
 		return
 	}
@@ -95,24 +95,22 @@ func (p *Poller) Wake() {
 
 var increment = [8]byte{1}
 
-// Stop makes Run return after the tasks that were posted before.
-func (p *Poller) Stop() { p.Post(func() { p.isStopped = true }) }
-
-// Run handles rounds until Stop. It calls finishRound at the end of each, and busy-polls for
-// up to getMaxSpin before it blocks.
-func (p *Poller) Run(finishRound func(), getMaxSpin func() time.Duration) {
+func (p *poller) run() {
 	var events [maxRoundEvents]unix.EpollEvent
 	var spinner Spinner
 	var round []*Socket
-	for !p.isStopped {
-		mayBlock := len(p.scheduled) == 0 && !spinner.Spin(getMaxSpin()) && p.state.CompareAndSwap(stateRunning, stateBlocked)
-		eventCount := p.takeEvents(events[:], mayBlock)
-		if p.state.Swap(stateRunning) == stateWoken {
-			p.runTasks()
-		} else if eventCount == 0 && len(p.scheduled) == 0 {
+	for options := &p.group.options; !p.isStopped; {
+		mayBlock := len(p.scheduled) == 0 && (options.GetMaxSpin == nil || !spinner.Spin(options.GetMaxSpin()))
+		eventCount := p.takeEvents(events[:], mayBlock && p.state.CompareAndSwap(stateRunning, stateBlocked))
+		isWoken := p.state.Swap(stateRunning) == stateWoken
+		if !isWoken && eventCount == 0 && len(p.scheduled) == 0 {
 			continue
 		}
 		spinner.EndWait()
+		startedAt := time.Now()
+		if isWoken {
+			p.runTasks()
+		}
 		for _, event := range events[:eventCount] {
 			if socket := p.sockets[event.Fd]; socket != nil {
 				socket.handleEvents(event.Events)
@@ -122,13 +120,32 @@ func (p *Poller) Run(finishRound func(), getMaxSpin func() time.Duration) {
 		for _, socket := range round {
 			socket.callHandler()
 		}
-		clear(round)
-		finishRound()
+		if clear(round); options.FinishRound != nil {
+			options.FinishRound(p.index)
+		}
+		p.moveSockets()
+		p.measureRound(startedAt)
 	}
-	p.close()
 }
 
-func (p *Poller) runTasks() {
+// moveSockets follows FinishRound, which may still use them.
+func (p *poller) moveSockets() {
+	for _, socket := range p.leaving {
+		socket.move()
+	}
+	clear(p.leaving)
+	p.leaving = p.leaving[:0]
+}
+
+func (p *poller) measureRound(startedAt time.Time) {
+	now := time.Now()
+	if p.busyTime += now.Sub(startedAt); now.Sub(p.measuredSince) >= loadInterval {
+		p.group.recordLoad(now, p.busyTime, now.Sub(p.measuredSince))
+		p.busyTime, p.measuredSince = 0, now
+	}
+}
+
+func (p *poller) runTasks() {
 	p.mutex.Lock()
 	tasks := p.tasks
 	p.tasks = nil
@@ -139,7 +156,7 @@ func (p *Poller) runTasks() {
 }
 
 // takeEvents tells the Go scheduler of the call only if it may block.
-func (p *Poller) takeEvents(events []unix.EpollEvent, mayBlock bool) int {
+func (p *poller) takeEvents(events []unix.EpollEvent, mayBlock bool) int {
 	var eventCount uintptr
 	var errno syscall.Errno
 	if mayBlock {
@@ -156,8 +173,7 @@ func (p *Poller) takeEvents(events []unix.EpollEvent, mayBlock bool) int {
 	return int(eventCount)
 }
 
-func (p *Poller) close() {
-	p.runTasks()
+func (p *poller) close() {
 	for _, socket := range p.sockets {
 		socket.closeDescriptor()
 	}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package client
+
+import "github.com/epochlog/epochlog/internal/network/transport"
+
+// readerGroup gives each connection a goroutine; see readers_linux.go.
+type readerGroup struct{}
+
+func (*readerGroup) add(_ *transport.Conn, read func() (isOpen bool)) (start func()) {
+	return func() { read() }
+}

@@ -1,0 +1,120 @@
+// Package poller runs many connections on a few goroutines, with epoll. With a goroutine for
+// each connection, the Go scheduler wakes an idle thread for nearly every small message,
+// which costs several times the message. See journal/pollers.md.
+package poller
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Group uses as few of its pollers as the load allows, because a busier one finds more
+// work at each wake-up. It adds half as many again when one is busy for saturatedShare of a
+// loadInterval, and after each shrinkInterval keeps as many as leave each busy for targetShare.
+const (
+	loadInterval   = 8 * time.Millisecond
+	shrinkInterval = 500 * time.Millisecond
+	saturatedShare = 0.9
+	targetShare    = 0.55
+)
+
+// Options configures a Group.
+type Options struct {
+	PollerCount int
+	// FinishRound, if set, runs on the poller with that index after each round.
+	FinishRound func(pollerIndex int)
+	// GetMaxSpin, if set, returns how long a poller may busy-poll before it blocks.
+	GetMaxSpin func() time.Duration
+}
+
+// Group is a set of pollers. Each socket belongs to one at a time, so what only its handler
+// and its tasks use needs no lock. A Group is safe for concurrent use.
+type Group struct {
+	options     Options
+	pollers     []*poller
+	activeCount atomic.Int64
+	socketCount atomic.Uint64
+
+	// mutex guards the measurement of the load.
+	mutex                  sync.Mutex
+	busyTime               time.Duration
+	measuredSince, grownAt time.Time
+}
+
+// NewGroup returns a Group without sockets. Its descriptors are released when Run returns.
+func NewGroup(options Options) (*Group, error) {
+	g := &Group{options: options, measuredSince: time.Now()}
+	g.activeCount.Store(1)
+	for index := range options.PollerCount {
+		p, err := newPoller(g, index)
+		if err != nil {
+			for _, opened := range g.pollers {
+				opened.close()
+			}
+			return nil, err
+		}
+		g.pollers = append(g.pollers, p)
+	}
+	return g, nil
+}
+
+// Run handles rounds until Stop.
+func (g *Group) Run() {
+	var running sync.WaitGroup
+	for _, p := range g.pollers {
+		running.Go(p.run)
+	}
+	running.Wait()
+	// Only now can no socket be on its way to another poller.
+	for _, p := range g.pollers {
+		p.runTasks()
+	}
+	for _, p := range g.pollers {
+		p.close()
+	}
+}
+
+// Stop makes Run return after the tasks that were posted before.
+func (g *Group) Stop() {
+	for _, p := range g.pollers {
+		p.post(func() { p.isStopped = true })
+	}
+}
+
+// Wake causes a round of a poller that starts after the call. It costs a system call only
+// if that poller is blocked.
+func (g *Group) Wake(pollerIndex int) { g.pollers[pollerIndex].wake() }
+
+// recordLoad reports that one poller was busy for busyTime of elapsed.
+func (g *Group) recordLoad(now time.Time, busyTime, elapsed time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.busyTime += busyTime
+	activeCount := g.activeCount.Load()
+	switch period := now.Sub(g.measuredSince); {
+	case busyTime.Seconds() > saturatedShare*elapsed.Seconds() && now.Sub(g.grownAt) > loadInterval:
+		g.activeCount.Store(min(activeCount+(activeCount+1)/2, int64(len(g.pollers))))
+		g.grownAt = now
+	case period > shrinkInterval:
+		g.activeCount.Store(min(activeCount, 1+int64(g.busyTime.Seconds()/period.Seconds()/targetShare)))
+	default:
+		return
+	}
+	g.busyTime, g.measuredSince = 0, now
+}
+
+// selectPoller deals the sockets out evenly, and so that one more active poller takes its
+// share from the others and moves no other socket.
+func (g *Group) selectPoller(socketIndex uint64) *poller {
+	selected := uint64(0)
+	// rank is the socket's index among those of its poller. Poller n takes every (n+1)th of each.
+	for next, rank := uint64(1), socketIndex; next < uint64(g.activeCount.Load()); next++ {
+		if rank%(next+1) == next {
+			selected, rank = next, rank/(next+1)*next+selected
+		} else {
+			rank -= rank / (next + 1)
+		}
+	}
+	return g.pollers[selected]
+}
