@@ -30,7 +30,7 @@ type Source struct {
 // archive is the WAL in the log at one moment.
 type archive struct {
 	database
-	client *client.Client
+	log    logReader
 	source Source
 	// first is the chunk at firstOffset, and last is the last one before endOffset.
 	first, last            chunk
@@ -47,7 +47,12 @@ type archive struct {
 // archive whose endOffset is set, and with errNoWholeSection one that lacks only
 // its history.
 func openArchive(ctx context.Context, logClient *client.Client, source Source) (*archive, error) {
-	a := &archive{client: logClient, source: source, probes: &probeCache{}}
+	return openArchiveOf(ctx, remoteLog{logClient}, source)
+}
+
+// openArchiveOf is openArchive for any way to reach the log.
+func openArchiveOf(ctx context.Context, log logReader, source Source) (*archive, error) {
+	a := &archive{log: log, source: source, probes: &probeCache{}}
 	err := a.findBounds(ctx)
 	if err != nil {
 		return a, err
@@ -107,7 +112,7 @@ func (a *archive) findBounds(ctx context.Context) error {
 
 // findFirstChunk starts the archive at the first chunk of a section from record on.
 func (a *archive) findFirstChunk(ctx context.Context, record client.Record) error {
-	var reader *client.Reader
+	var reader recordReader
 	for {
 		first, err := parseChunk(record)
 		switch {
@@ -135,10 +140,10 @@ func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
 		ctx, cancel = context.WithTimeout(ctx, a.source.Timeout)
 		defer cancel()
 	}
-	return a.client.GetBounds(ctx)
+	return a.log.GetBounds(ctx)
 }
 
-func (a *archive) newReader(from *client.Offset, count uint64) *client.Reader {
+func (a *archive) newReader(from *client.Offset, count uint64) recordReader {
 	options := client.ReadOptions{
 		From: from, Count: count, Node: a.source.Node, Site: a.source.Site,
 		AllowUnconfirmed: a.source.AllowStale, Timeout: a.source.Timeout,
@@ -147,7 +152,7 @@ func (a *archive) newReader(from *client.Offset, count uint64) *client.Reader {
 		// The records are known to exist, and following spares confirming that again.
 		options.Follow, options.MinOffset = true, new(a.endOffset-1)
 	}
-	return a.client.NewReader(options)
+	return a.log.NewReader(options)
 }
 
 // readChunk returns the last chunk of a section that is at or before offset.

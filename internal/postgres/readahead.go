@@ -61,7 +61,11 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 	for index := range outputs {
 		outputs[index] = make(chan *os.File)
 		goroutines.Go(func() {
-			a.fetchSegments(ctx, a.skipSegments(start, index), len(outputs), filepath.Dir(path), outputs[index])
+			workerClient := logClient.Clone() // A client reuses only one connection.
+			defer workerClient.Close()
+			worker := *a
+			worker.log = remoteLog{workerClient}
+			worker.fetchSegments(ctx, a.skipSegments(start, index), len(outputs), filepath.Dir(path), outputs[index])
 		})
 	}
 	for index := 0; err == nil && a.hasCompleteSegment(a.skipSegments(start, index)); index++ {
@@ -78,11 +82,8 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 // closes at the end or at a failure. Restore then meets the failure itself.
 func (a *archive) fetchSegments(ctx context.Context, start Position, stride int, directory string, output chan<- *os.File) {
 	defer close(output)
-	worker := *a
-	worker.client = a.client.Clone() // A client reuses only one connection.
-	defer worker.client.Close()
 	for ; a.hasCompleteSegment(start); start = a.skipSegments(start, stride) {
-		file, err := worker.fetchSegment(ctx, start, directory)
+		file, err := a.fetchSegment(ctx, start, directory)
 		if err != nil {
 			return
 		}
