@@ -38,6 +38,8 @@ type disk struct {
 	// A sync takes syncFactor times its usual time, and none ends before hungUntil.
 	syncFactor int
 	hungUntil  time.Duration
+	// truncationCrashIndex is the call at which the last truncation crashed, or 0 if it completed.
+	truncationCrashIndex int
 	// isInspected exempts the simulator's own calls from faults.
 	isInspected bool
 }

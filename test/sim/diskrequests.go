@@ -53,7 +53,7 @@ func (n *nodeShell) awaitDisk(run func()) {
 
 func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
 	if request.Kind == replication.DiskDiscard && n.crash == nil && n.sim.drawChance(n.sim.truncationCrashRate) {
-		n.sim.armCrash(n.process, 12)
+		n.armTruncationCrash()
 		defer n.disarmTruncationCrash()
 	}
 	request.Execute(&n.disk)
@@ -63,9 +63,19 @@ func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
 	n.schedule(n.drawSyncDuration(), func() { n.completeDiskRequest(request) })
 }
 
+// armTruncationCrash crashes later in each attempt, so that every call is reached,
+// however many a truncation makes, and so that one attempt completes.
+func (n *nodeShell) armTruncationCrash() {
+	n.sim.armCrash(n.process, 12)
+	n.crashCountdown += n.host.disk.truncationCrashIndex
+	n.host.disk.truncationCrashIndex = n.crashCountdown
+}
+
 func (n *nodeShell) disarmTruncationCrash() {
 	if n.crash = nil; n.hasEnded {
 		n.sim.count("crash during a truncation")
+	} else {
+		n.host.disk.truncationCrashIndex = 0
 	}
 }
 
