@@ -58,6 +58,8 @@ type Progress struct {
 	Message string `json:"message"`
 	// Copying is the member whose copy the change waits for, if any.
 	Copying *MemberStatus `json:"-"`
+
+	lacksHistory bool
 }
 
 // WaitForChange waits until a change that Submit returned outcome for has taken
@@ -79,7 +81,16 @@ func (c *Client) WaitForChange(ctx context.Context, change topology.Change, outc
 	if err != nil {
 		return progress, err
 	}
-	return assessProgress(status, change, outcome.Configuration), nil
+	progress = assessProgress(status, change, outcome.Configuration)
+	if progress.lacksHistory {
+		// status may be partial, and omit the member that keeps that history.
+		if status, err = c.GetStatus(ctx); err == nil {
+			if complete := assessProgress(status, change, outcome.Configuration); complete.Done {
+				return complete, nil
+			}
+		}
+	}
+	return progress, nil
 }
 
 func newDone(format string, values ...any) Progress {
@@ -145,7 +156,10 @@ func assessJoin(status *Status, name string) Progress {
 	case member == nil:
 		return newAbandoned("%s was removed before it joined", name)
 	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable:
-		return newDone("%s has joined as %s and serves reads%s", name, member.Role, describeMissingHistory(status, member))
+		missingHistory := describeMissingHistory(status, member)
+		progress := newDone("%s has joined as %s and serves reads%s", name, member.Role, missingHistory)
+		progress.lacksHistory = missingHistory != ""
+		return progress
 	case !member.Reachable:
 		return newPending("%s to start at %s (%s)", name, member.Address, member.Detail)
 	case status.primary == nil:
