@@ -15,6 +15,7 @@ has the current figures.
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
+| [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How do seeding and cold reads stay out of the way of writes? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
@@ -23,19 +24,30 @@ has the current figures.
 | **Storage** | |
 | [flush-path](flush-path.md) | Which system calls, write sizes and file preparation give the fastest flush? |
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
+| [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
+| [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
 | [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
+| [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |
 | [certificates](certificates.md) | Where does an identity live, and how is it renewed and revoked? |
+| [authority](authority.md) | Who may speak for the cluster? |
+| [protocol-version-2](protocol-version-2.md) | How are bytes checked from the client on, and how can the protocol grow? |
+| [dialing](dialing.md) | How does a dial survive a slow nameserver, and reach the link emulator? |
 | [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
 | **Clients** | |
 | [client-producer](client-producer.md) | How does the Go client pipeline, retry, and tell refused from unknown? |
 | [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
+| [client-session](client-session.md) | How does a shared client keep one writer, and its rate with a full buffer? |
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
+| [http-overload](http-overload.md) | How does HTTP degrade under overload? |
 | [postgres-bridge](postgres-bridge.md) | How is PostgreSQL's WAL stored and restored, and at what cost? |
+| [postgres-kind-and-fence](postgres-kind-and-fence.md) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
+| [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
+| [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | **Operations** | |
 | [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
@@ -43,9 +55,12 @@ has the current figures.
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
+| [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |
 | [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |
 | [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
+| [dev-limit](dev-limit.md) | How are slow disks and full interfaces emulated? |
+| [baseline](baseline.md) | What did the released commit measure? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |

@@ -179,12 +179,16 @@ func TestClientThatReadsNoReplyStopsOnlyItself(t *testing.T) {
 	defer sending.Wait()
 	sending.Go(func() { blocked.send(bytes.Repeat((&wire.Locate{}).AppendFrame(nil), requestCount)) })
 	require.WaitUntil(n.t, testTimeout, "the session is paused", func() bool {
-		return 1 == n.countSessions(func(c *session) bool {
+		pausedCount := n.countSessions(func(c *session) bool {
+			if c.requestCount > maxSessionRequests {
+				t.Errorf("requestCount is %d, expected at most %d", c.requestCount, maxSessionRequests)
+			}
 			if len(c.replies) > 2*maxReplyBytes {
 				t.Errorf("the session holds %d bytes of replies, expected at most %d", len(c.replies), 2*maxReplyBytes)
 			}
 			return c.isPaused && c.socket.HasUnsentOutput()
 		})
+		return pausedCount == 1
 	})
 	for index := range 6 {
 		if offset := n.connect(wire.ServiceClient).requireSaved(nil); offset != ids.Offset(index) {

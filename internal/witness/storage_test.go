@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -79,10 +80,19 @@ func checkFixture(t *testing.T, fixture []byte) {
 
 func TestDamageReadsAsAnOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
-	fixture := readFixtureOfVersion(t, 1) // It has no padding, so every byte counts.
+	for version := 1; version <= FormatVersion; version++ {
+		checkBitFlips(t, readFixtureOfVersion(t, version))
+	}
+}
+
+func checkBitFlips(t *testing.T, fixture []byte) {
+	t.Helper()
 	intact, _, err := openFile(t, fixture, testCluster)
 	require.NoError(t, err)
-	for index := 0; index < len(fixture); index += 7 {
+	payloads, _, err := splitRecords(fixture)
+	require.NoError(t, err)
+	last := payloads[len(payloads)-1] // Only padding follows it.
+	for index := 0; index < bytes.LastIndex(fixture, last)+len(last); index += 7 {
 		fixture[index] ^= 0x10
 		core, disk, err := openFile(t, fixture, testCluster)
 		fixture[index] ^= 0x10

@@ -14,6 +14,8 @@ import (
 func TestCompressionShrinksOnlyTheCopyForAnotherSite(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.NewStableTopology()) // Two synchronous standbys, and east-1.
+	// A candidate for the commit set gets uncompressed log, and one slow flush can make it one.
+	cluster.MustRun("", "standby", "set", "east-1", "sync_eligible", "false")
 	input := strings.Repeat(strings.Repeat("a record that compresses well;", 100)+"\n", 2000)
 	countSentBytes := func() (count float64) {
 		for line := range strings.Lines(callProcess(t, cluster, "main-1", http.MethodGet, "/metrics", "").body) {

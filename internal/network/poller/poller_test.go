@@ -113,7 +113,7 @@ func (s *polledServer) connectPair(t *testing.T) (client *testClient, polled *po
 	config.NextProtos = []string{"epochlog"}
 	client = &testClient{Conn: tls.Client(socket, config), socket: socket}
 	require.NoError(t, wire.WriteMessage(client, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: s.authority.Cluster, Service: wire.ServiceClient}))
-	t.Cleanup(func() { client.socket.Close() })
+	t.Cleanup(func() { _ = client.socket.Close() })
 	require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	polled = <-s.accepted
 	polled.awaitRead(t)
@@ -280,7 +280,7 @@ func TestClosedConnectionDoesNotUseItsReusedDescriptor(t *testing.T) {
 		}
 		require.NoError(t, client.Send([]byte("data")))
 		polled.awaitInput(t, []byte("data"), transport.ErrWouldBlock)
-		client.socket.Close()
+		require.NoError(t, client.socket.Close())
 		closed = polled
 	}
 }

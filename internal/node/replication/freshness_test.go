@@ -30,3 +30,13 @@ func TestFreshnessIsAnUpperBoundInBoundedMemory(t *testing.T) {
 		t.Errorf("with every claim met, staleness is %s, expected 0", staleness)
 	}
 }
+
+func TestStalenessGrowsWithTheAgeOfAView(t *testing.T) {
+	takenAt := time.Unix(1, 0)
+	for staleness, expected := range map[time.Duration]time.Duration{time.Second: 3 * time.Second, wire.UnknownStaleness: wire.UnknownStaleness} {
+		view := ReadView{Lag: wire.Lag{Staleness: staleness}, takenAt: takenAt}
+		if actual := view.AgeTo(takenAt.Add(2 * time.Second)).Lag.Staleness; actual != expected {
+			t.Errorf("a staleness of %v is %v after 2s, expected %v", staleness, actual, expected)
+		}
+	}
+}
