@@ -8,71 +8,112 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-const (
-	chunkSize = 64 << 10
-	// maxPinnedChunks is how many chunks a reader takes with one acquisition of
-	// the log's mutex.
-	maxPinnedChunks = 32
-)
+const chunkSize = 64 << 10
 
-// chunk holds the log bytes from a multiple of chunkSize. They never change
-// once appended, so a reader with a reference copies them without a lock.
+// chunk holds the log bytes from a multiple of chunkSize. They never change once
+// appended, so a reader with a reference copies them without a lock. Only data is
+// recycled: a chunk whose last reference is gone never gets another.
 type chunk struct {
 	data           *[chunkSize]byte
 	referenceCount atomic.Int32
 }
 
-var chunkPool = sync.Pool{New: func() any { return &chunk{data: new([chunkSize]byte)} }}
+var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 func acquireChunk() *chunk {
-	acquired, _ := chunkPool.Get().(*chunk)
+	acquired := new(chunk)
+	acquired.data, _ = chunkPool.Get().(*[chunkSize]byte)
 	acquired.referenceCount.Store(1)
 	return acquired
 }
 
+// retain adds a reference, unless the chunk has been recycled.
+func (c *chunk) retain() bool {
+	for count := c.referenceCount.Load(); count > 0; count = c.referenceCount.Load() {
+		if c.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *chunk) release() {
 	if c.referenceCount.Add(-1) == 0 {
-		chunkPool.Put(c)
+		chunkPool.Put(c.data)
+		c.data = nil
 	}
 }
 
-// cache is the in-memory tail of the log, [start, end). The log's mutex guards it.
-type cache struct {
-	capacity   ids.Position
+// cacheView is the content of the cache at one moment, [start, end). No element
+// of chunks is ever replaced, so a copy of the struct is a snapshot.
+type cacheView struct {
 	start, end ids.Position
 	chunks     []*chunk
 }
 
-func (c *cache) getChunkIndex(position ids.Position) int {
-	return int(position/chunkSize - c.start/chunkSize)
+func (v *cacheView) getChunkIndex(position ids.Position) int {
+	return int(position/chunkSize - v.start/chunkSize)
 }
 
-func (c *cache) append(data []byte) {
-	for len(data) > 0 {
-		index := c.getChunkIndex(c.end)
-		if index == len(c.chunks) {
-			c.chunks = append(c.chunks, acquireChunk())
-		}
-		count := copy(c.chunks[index].data[c.end%chunkSize:], data)
-		data = data[count:]
-		c.end += ids.Position(count)
+// copyTo fills destination with the log bytes at position. It returns errStale
+// if they are not cached, or no longer.
+func (v *cacheView) copyTo(destination []byte, position ids.Position) error {
+	if position < v.start || position+ids.Position(len(destination)) > v.end {
+		return errStale
 	}
+	for len(destination) > 0 {
+		source := v.chunks[v.getChunkIndex(position)]
+		if !source.retain() {
+			return errStale
+		}
+		count := copy(destination, source.data[position%chunkSize:])
+		source.release()
+		destination, position = destination[count:], position+ids.Position(count)
+	}
+	return nil
+}
+
+// cache is the in-memory tail of the log. Changing it requires the log's mutex.
+// Reading it takes no lock, so no number of readers delays an append.
+type cache struct {
+	cacheView
+	capacity  ids.Position
+	published atomic.Pointer[cacheView]
+}
+
+func (c *cache) publish() { c.published.Store(new(c.cacheView)) }
+
+func (c *cache) append(parts ...[]byte) {
+	for _, data := range parts {
+		for len(data) > 0 {
+			index := c.getChunkIndex(c.end)
+			if index == len(c.chunks) {
+				c.chunks = append(c.chunks, acquireChunk())
+			}
+			count := copy(c.chunks[index].data[c.end%chunkSize:], data)
+			data = data[count:]
+			c.end += ids.Position(count)
+		}
+	}
+	c.publish()
 }
 
 // evict drops what exceeds the capacity, but nothing at or after durable.
 func (c *cache) evict(durable ids.Position) {
-	if c.end-c.start <= c.capacity {
-		return
+	if c.end-c.start > c.capacity {
+		c.dropBefore(min(durable, c.end-c.capacity))
 	}
-	start := min(durable, c.end-c.capacity)
-	count := c.getChunkIndex(start)
-	releaseChunks(c.chunks[:count])
-	c.start, c.chunks = start, c.chunks[count:]
+}
+
+func (c *cache) dropBefore(start ids.Position) {
+	if start > c.start {
+		count := c.getChunkIndex(start)
+		c.replace(cacheView{start, c.end, c.chunks[count:]}, c.chunks[:count])
+	}
 }
 
 func (c *cache) reset(position ids.Position) {
-	releaseChunks(c.chunks)
-	c.start, c.end, c.chunks = position, position, nil
+	c.replace(cacheView{start: position, end: position}, c.chunks)
 }
 
 func (c *cache) truncate(end ids.Position) {
@@ -85,47 +126,25 @@ func (c *cache) truncate(end ids.Position) {
 	index := c.getChunkIndex(end)
 	replacement := acquireChunk()
 	copy(replacement.data[:end%chunkSize], c.chunks[index].data[:])
-	releaseChunks(c.chunks[index:])
-	c.end, c.chunks = end, append(slices.Clip(c.chunks[:index]), replacement)
+	c.replace(cacheView{c.start, end, append(slices.Clip(c.chunks[:index]), replacement)}, c.chunks[index:])
 }
 
-func releaseChunks(chunks []*chunk) {
-	for _, released := range chunks {
+// replace publishes next, and then releases the chunks that it lacks.
+func (c *cache) replace(next cacheView, dropped []*chunk) {
+	c.cacheView = next
+	c.publish()
+	for _, released := range dropped {
 		released.release()
 	}
-	clear(chunks)
 }
 
-// pin stores in pinned a reference to the first chunks of [from, to), and
-// returns their count: zero unless the whole range is cached.
-func (c *cache) pin(pinned []*chunk, from, to ids.Position) int {
-	if from < c.start || to > c.end {
-		return 0
-	}
-	count := copy(pinned, c.chunks[c.getChunkIndex(from):c.getChunkIndex(to-1)+1])
-	for _, referenced := range pinned[:count] {
-		referenced.referenceCount.Add(1)
-	}
-	return count
-}
+// IsCached reports whether a read at position would now need no disk.
+func (l *Log) IsCached(position ids.Position) bool { return position >= l.cache.published.Load().start }
 
-// copyFromCache fills destination with the log bytes at position. It returns
-// errStale if they are no longer cached.
+// copyFromCache is cacheView.copyTo for the latest view.
 func (l *Log) copyFromCache(destination []byte, position ids.Position) error {
-	var pinned [maxPinnedChunks]*chunk
-	for len(destination) > 0 {
-		l.mutex.Lock()
-		pinnedCount := l.cache.pin(pinned[:], position, position+ids.Position(len(destination)))
-		l.mutex.Unlock()
-		if pinnedCount == 0 {
-			return errStale
-		}
-		for _, source := range pinned[:pinnedCount] {
-			count := copy(destination, source.data[position%chunkSize:])
-			destination = destination[count:]
-			position += ids.Position(count)
-			source.release()
-		}
+	if len(destination) == 0 {
+		return nil
 	}
-	return nil
+	return l.cache.published.Load().copyTo(destination, position)
 }

@@ -150,6 +150,7 @@ func Open(options Options) (*Log, error) {
 		reserveBytes:  cmp.Or(options.ReserveBytes, DefaultReserveBytes),
 		cache:         cache{capacity: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes))},
 	}
+	log.cache.publish()
 	if err := log.open(); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
 	}

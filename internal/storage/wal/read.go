@@ -48,6 +48,13 @@ func (l *Log) ReadPaced(buffer []byte, from, to ids.Position, maxBytes, maxBatch
 }
 
 func (l *Log) readRange(buffer []byte, span Range, limit readLimit) (result []byte, err error) {
+	// One view of the cache is consistent by itself, so this needs no lock.
+	if cached := l.cache.published.Load(); span.From >= cached.start && span.From < min(span.To, cached.end) {
+		result, err = fetchBatches(buffer, Range{span.From, min(span.To, cached.end)}, limit, false, cached.copyTo)
+		if err == nil {
+			return result, nil
+		}
+	}
 	err = l.retryIfStale(func(view *snapshot) (err error) {
 		result, err = l.readBatches(view, buffer, span, limit, view.cacheStart)
 		return err

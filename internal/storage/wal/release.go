@@ -18,6 +18,7 @@ func (l *Log) Release(before ids.Position) {
 	if count := countSegmentsBefore(l.segments, min(before, l.state.Durable.Position-1)+1) - 1; count > 0 {
 		l.releaseSegments(count, true)
 		l.state.First = l.segments[0].start
+		l.cache.dropBefore(l.state.First.Position)
 		l.damage = subtractRange(l.damage, Range{0, l.state.First.Position})
 	}
 }
