@@ -30,6 +30,7 @@ type Log interface {
 	GetDamageAfter(position ids.Position) (from, to ids.Position, found bool)
 	HasUncertainTerms() bool
 	Append(batches []byte) error
+	AppendSplit(head, tail []byte) error
 	Release(before ids.Position)
 	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position

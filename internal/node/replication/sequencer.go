@@ -14,6 +14,9 @@ const (
 	targetBatchBytes = 256 << 10
 	// earlyBatchBytes replaces it while no further append is waiting.
 	earlyBatchBytes = 10 << 10
+	// minTailBytes is the payload size from which an append ends its batch, and is
+	// copied only once. See journal/bulk-throughput.md.
+	minTailBytes = 32 << 10
 	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
 	maxRetainedBatchBytes = 8 << 20
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
@@ -34,6 +37,9 @@ type sequencer struct {
 	openRecordCount int
 	// openChecksums holds the writer's checksum of each entry's payload.
 	openChecksums []record.Checksum
+	// tail is the payload of the last entry, if open lacks it. It aliases a request.
+	tail         record.Payload
+	tailChecksum record.Checksum
 	// end and lastChecksum describe the last sealed batch.
 	end          ids.Point
 	lastChecksum record.Checksum
@@ -66,17 +72,21 @@ func startSequencer(now time.Time, log Log, term ids.Term) (*sequencer, error) {
 // getNextOffset returns the offset that the next record will get.
 func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offset(s.openRecordCount) }
 
-// add copies entry into the open batch.
+// add puts entry into the open batch. If that is then full, it may alias the
+// payload, and must be sealed at once.
 func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Checksum) {
-	s.openChecksums = append(s.openChecksums, checksum)
 	s.producers.add(entry, s.getNextOffset(), now.Unix())
-	s.open = entry.AppendTo(s.open)
 	s.openRecordCount += entry.RecordCount
+	if len(entry.Payload) >= minTailBytes {
+		s.open, s.tail, s.tailChecksum = entry.AppendPrefix(s.open), entry.Payload, checksum
+	} else {
+		s.open, s.openChecksums = entry.AppendTo(s.open), append(s.openChecksums, checksum)
+	}
 }
 
 func (s *sequencer) isBatchEmpty() bool { return s.openRecordCount == 0 }
 
-func (s *sequencer) isBatchFull() bool { return len(s.open) >= targetBatchBytes }
+func (s *sequencer) isBatchFull() bool { return s.tail != nil || len(s.open) >= targetBatchBytes }
 
 // seal appends the open batch to the log, and starts a new segment if the
 // current one has reached segmentBytes.
@@ -107,27 +117,33 @@ func (s *sequencer) writeCheckpoint(now time.Time) error {
 }
 
 func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
-	batch := record.Seal(s.open, record.Header{
+	header := record.SealSplit(s.open, record.Header{
 		PreviousChecksum: s.lastChecksum,
 		RecordCount:      s.openRecordCount,
 		Term:             s.term,
 		Start:            s.end,
 		UnixNano:         now.UnixNano(),
 		Kind:             kind,
-	})
-	if err := verifyPayloads(batch, s.openChecksums); err != nil {
+	}, len(s.tail), s.tailChecksum)
+	head, tail := s.open, s.tail
+	s.tail, s.tailChecksum = nil, 0
+	if err := verifyPayloads(record.Batch{Header: header, Bytes: head}, s.openChecksums); err != nil {
 		return err
 	}
-	s.end, s.lastChecksum, s.openChecksums = batch.End(), batch.Checksum, s.openChecksums[:0]
+	s.end, s.lastChecksum, s.openChecksums = header.End(), header.Checksum, s.openChecksums[:0]
 	s.open, s.openRecordCount = s.open[:record.HeaderSize], 0
 	if cap(s.open) > maxRetainedBatchBytes {
 		s.open = make([]byte, record.HeaderSize)
 	}
-	return s.log.Append(batch.Bytes)
+	if tail != nil {
+		return s.log.AppendSplit(head, tail)
+	}
+	return s.log.Append(head)
 }
 
 // verifyPayloads compares a sealed batch with its writers' checksums. It runs after the batch's
 // own checksum is computed, so that one of the two covers each payload at every moment.
+// A tail needs no comparison: the batch's checksum is derived from its writer's.
 func verifyPayloads(batch record.Batch, checksums []record.Checksum) error {
 	entryCount := 0
 	for entry, err := range batch.Entries() {

@@ -62,16 +62,6 @@ var (
 	ErrTruncated = errors.New("truncated batch")
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum is the CRC32C of a batch or a payload.
-type Checksum uint32
-
-// Extend returns the checksum of the bytes that c covers, followed by data.
-func (c Checksum) Extend(data []byte) Checksum {
-	return Checksum(crc32.Update(uint32(c), castagnoli, data))
-}
-
 // Header is the decoded header of a batch.
 type Header struct {
 	Checksum         Checksum
@@ -132,7 +122,13 @@ func (d *Digest) GetChecksum() Checksum { return Checksum(d.checksum) }
 // Seal encodes header into the first HeaderSize bytes of encoded, whose
 // remainder is the body. It computes the header's Length and Checksum.
 func Seal(encoded []byte, header Header) Batch {
-	header.Length = len(encoded)
+	return Batch{Header: SealSplit(encoded, header, 0, 0), Bytes: encoded}
+}
+
+// SealSplit is Seal for a batch that consists of encoded and a tail of tailBytes.
+// It derives the batch's checksum from the tail's, and so does not read the tail.
+func SealSplit(encoded []byte, header Header, tailBytes int, tailChecksum Checksum) Header {
+	header.Length = len(encoded) + tailBytes
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(header.Length))
 	binary.LittleEndian.PutUint32(encoded[8:], uint32(header.PreviousChecksum))
 	binary.LittleEndian.PutUint32(encoded[12:], uint32(header.RecordCount))
@@ -141,9 +137,9 @@ func Seal(encoded []byte, header Header) Batch {
 	binary.LittleEndian.PutUint64(encoded[32:], uint64(header.Start.Offset))
 	binary.LittleEndian.PutUint64(encoded[40:], uint64(header.UnixNano))
 	copy(encoded[48:], []byte{FormatVersion, byte(header.Kind), 0, 0})
-	header.Checksum = computeChecksum(encoded)
+	header.Checksum = computeChecksum(encoded).Combine(tailChecksum, tailBytes)
 	binary.LittleEndian.PutUint32(encoded, uint32(header.Checksum))
-	return Batch{Header: header, Bytes: encoded}
+	return header
 }
 
 // ParseHeader decodes the header at the start of data. It does not need the

@@ -66,13 +66,15 @@ type Entry struct {
 }
 
 // AppendTo appends the encoded entry to body.
-func (e *Entry) AppendTo(body []byte) []byte {
+func (e *Entry) AppendTo(body []byte) []byte { return append(e.AppendPrefix(body), e.Payload...) }
+
+// AppendPrefix appends the encoded entry up to, but not including, its payload.
+func (e *Entry) AppendPrefix(body []byte) []byte {
 	body = append(body, e.Producer[:]...)
 	body = binary.AppendUvarint(body, uint64(e.Sequence))
 	body = binary.AppendUvarint(body, uint64(e.UnresolvedCount))
 	body = binary.AppendUvarint(body, uint64(e.RecordCount))
-	body = binary.AppendUvarint(body, uint64(len(e.Payload)))
-	return append(body, e.Payload...)
+	return binary.AppendUvarint(body, uint64(len(e.Payload)))
 }
 
 // Entries iterates over the entries of the batch, and stops after the first

@@ -37,11 +37,36 @@ func (l *Log) Append(batches []byte) error {
 		}
 		l.indexes[len(l.indexes)-1].add(batch.Header)
 	}
-	l.cache.append(batches)
-	l.cache.evict(state.Durable.Position)
-	l.space.appendableBytes -= int64(len(batches))
-	l.state = state
+	l.storeAppended(state, batches)
 	return nil
+}
+
+// AppendSplit is Append for one batch of records that is in two parts, the first
+// of which holds the header. It spares the caller a copy of a large payload.
+func (l *Log) AppendSplit(head, tail []byte) error {
+	header, err := record.ParseHeader(head)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	state := l.state
+	if err = cmp.Or(l.failure, err, state.checkSuccessor(header)); err != nil {
+		return err
+	}
+	if header.Kind != record.KindRecords || header.Length != len(head)+len(tail) || len(l.segments) == 0 {
+		return fmt.Errorf("%w: the %d bytes at position %d are not one batch of records after a checkpoint",
+			ErrDiscontinuous, len(head)+len(tail), header.Start.Position)
+	}
+	state.advance(header)
+	l.indexes[len(l.indexes)-1].add(header)
+	l.storeAppended(state, head, tail)
+	return nil
+}
+
+// storeAppended copies parts, which lead to state, into the cache.
+func (l *Log) storeAppended(state State, parts ...[]byte) {
+	l.space.appendableBytes -= int64(state.End.Position - l.cache.end)
+	l.cache.append(parts...)
+	l.cache.evict(state.Durable.Position)
+	l.state = state
 }
 
 // iterateChecked iterates over batches that are known to parse.
