@@ -76,6 +76,9 @@ func (m *Mesh) ServeConn(_ context.Context, conn *Conn) {
 		Endpoint:  wire.Endpoint{Name: conn.Peer.Name, Address: conn.Hello.Address},
 		IsWitness: conn.Peer.Role == pki.RoleWitness, Certificate: conn.Peer.Serial, IssuedAt: conn.Peer.IssuedAt,
 	}
+	if peer.IsWitness {
+		defer closeFirstOnExit(conn.tlsConn.NetConn().(*socket).Conn)()
+	}
 	m.wakeLink(peer.Endpoint)
 	var parts []byte
 	for {

@@ -69,7 +69,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	a.http = startHTTPServer(s.HTTP, listener.Addr(), a.logger)
+	releaseListener := closeFirstOnExit(listener)
 	err = a.acceptConnections(ctx, listener)
+	releaseListener()
 	cancel()
 	_ = listener.Close()
 	a.table.closeSockets()

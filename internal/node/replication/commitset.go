@@ -46,6 +46,13 @@ func (p *primary) reviewCommitSet(now time.Time) {
 	p.updateRefusal(now)
 }
 
+// isSwapAwaiting reports whether an acknowledgement of s may let a swap go on that writes
+// wait for, and that should therefore not wait for the next tick.
+func (p *primary) isSwapAwaiting(now time.Time, s *standby) bool {
+	isCandidate := s.isAwaited && s.enteredAt.IsZero()
+	return p.proposal == nil && (isCandidate || s.isWarm && p.isBlockedByStandby(now))
+}
+
 // setWaitSet makes writes wait for the commit set and for selected.
 func (p *primary) setWaitSet(selected []topology.Process) {
 	p.waitSet = p.waitSet[:0]

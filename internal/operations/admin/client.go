@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync"
@@ -37,8 +38,8 @@ const (
 )
 
 const (
-	// DefaultReplyTimeout covers a new TLS connection and one request on a link
-	// with a round trip of 250 ms.
+	// DefaultReplyTimeout covers the TCP and TLS handshakes on a link with a round
+	// trip of 450 ms, and then the request.
 	DefaultReplyTimeout = time.Second
 	// maxResponseBytes exceeds the segment list of a 10 TB log of 4 MiB segments.
 	maxResponseBytes = 256 << 20
@@ -118,10 +119,14 @@ func hasErrorCode(err error, code wire.Code) bool {
 }
 
 // callEndpoint sends a GET, or a POST if body is not nil, and decodes the JSON
-// response into result.
+// response into result. Connecting and the request each get timeout, so a distant
+// process that answers is waited for longer than a silent one.
 func (c *Client) callEndpoint(ctx context.Context, timeout time.Duration, address, path string, body, result any) error {
-	requestCtx, cancel := context.WithTimeout(ctx, timeout)
+	requestCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
+	requestCtx = httptrace.WithClientTrace(requestCtx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(timeout) }})
 	request, err := newRequest(requestCtx, "https://"+address+path, body)
 	if err != nil {
 		return err

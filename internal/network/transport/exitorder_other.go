@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func closeFirstOnExit(any) (release func()) { return func() {} }
