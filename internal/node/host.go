@@ -72,9 +72,9 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		metrics:     newMetrics(),
 		uploads:     newBudget(maxUploadBytes),
 		unsaved:     newBudget(maxUnsavedBytes),
-		readLimits:  reads.NewLimits(),
 		bandwidth:   traffic.NewLimiters(),
 	}
+	h.readLimits = reads.NewLimits(h.bandwidth)
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
 	if h.replica, err = h.openReplica(fileSystem, process.DataDirectory); err != nil {
 		return nil, err

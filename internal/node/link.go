@@ -90,6 +90,10 @@ func (c *linkConnection) fail(cause error) {
 // send never blocks.
 func (c *linkConnection) send(frame *replication.Frame) {
 	r := c.replica
+	if frame.GrantedBytes > 0 {
+		r.host.workers.start(func() { c.finishFrame(frame, c.sendGranted(frame)) })
+		return
+	}
 	if c.inlineDepth.Load() >= maxInlineDepth || !r.encoder.IsCheap(frame, maxInlineSendBytes) {
 		r.host.workers.start(func() { c.finishFrame(frame, c.sendFrame(frame)) })
 		return
@@ -118,6 +122,7 @@ func (c *linkConnection) sendFrame(frame *replication.Frame) error {
 	}
 	return c.replica.encoder.SendRemainder(frame, c.buffer, func(piece []byte) error {
 		c.replica.host.metrics.linkBytes.Add(float64(len(piece)))
+		c.replica.host.bandwidth.Network.Charge(len(piece))
 		return cmp.Or(c.lifetime.Err(), c.conn.Send(piece))
 	})
 }
@@ -126,6 +131,9 @@ func (c *linkConnection) sendFrame(frame *replication.Frame) error {
 func (c *linkConnection) encodeFrame(frame *replication.Frame) ([]byte, error) {
 	encoded, err := c.replica.encoder.Encode(frame, c.buffer)
 	c.replica.host.metrics.linkBytes.Add(float64(len(encoded)))
+	if frame.GrantedBytes == 0 {
+		c.replica.host.bandwidth.Network.Charge(len(encoded))
+	}
 	if cap(encoded) <= maxRetainedBufferBytes {
 		c.buffer = encoded
 	}

@@ -59,9 +59,6 @@ func (r *replica) GetConfiguration() *topology.Configuration { return r.publishe
 // GetReadView returns what the node may serve, as of its last event.
 func (r *replica) GetReadView() *replication.ReadView { return &r.published.Load().view }
 
-// ReportLaggingReader implements reads.Replica.
-func (r *replica) ReportLaggingReader() { r.post(func(time.Time) { r.core.HandleLaggingReader() }) }
-
 // Read streams saved records to sink. A refusal is a *wire.Error, and follows whole messages.
 func (r *replica) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
 	return r.reader.Read(ctx, request, sink)

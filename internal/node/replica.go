@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,8 @@ type replica struct {
 	tickInterval time.Duration
 	startedAt    time.Time
 	maintained   wal.State
+	// stopYielding ends the throttling of the latest flush.
+	stopYielding context.CancelFunc
 
 	// published is what other goroutines know of the state machine.
 	published atomic.Pointer[snapshot]
@@ -82,11 +85,12 @@ func (h *Host) openReplica(fileSystem vfs.FS, directory string) (*replica, error
 		return nil, errors.Join(err, log.Close())
 	}
 	r := &replica{
-		host:       h,
-		disk:       replication.Disk{Log: log, FS: fileSystem, Directory: directory},
-		encoder:    replication.Encoder{Log: log},
-		startedAt:  clock.Now(),
-		logChanges: make(chan struct{}, 1),
+		host:         h,
+		disk:         replication.Disk{Log: log, FS: fileSystem, Directory: directory},
+		encoder:      replication.Encoder{Log: log},
+		startedAt:    clock.Now(),
+		logChanges:   make(chan struct{}, 1),
+		stopYielding: func() {},
 	}
 	r.core = replication.NewNode(replication.Options{
 		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
@@ -170,7 +174,9 @@ func (r *replica) runEvents(events []event, ready *replication.Ready) {
 			buffers.Put(e.body)
 		}
 	}
+	requestCount := len(ready.DiskRequests)
 	r.core.TakeReady(now, ready)
+	r.scheduleFlush(ready.DiskRequests[requestCount:])
 	for _, link := range ready.Dials {
 		if link.Connection == nil {
 			r.dialLink(link)
@@ -213,6 +219,12 @@ func (r *replica) dispatch(ready *replication.Ready) (flush *replication.DiskReq
 	for _, control := range ready.Controls {
 		h.mesh.Send(control.To, control.Message)
 	}
+	for _, signal := range ready.NetworkSignals {
+		h.bandwidth.Network.ObserveCommit(signal)
+	}
+	for _, request := range ready.BandwidthRequests {
+		getLinkConnection(request.Link).requestBandwidth(request)
+	}
 	if ready.HasLocationChange {
 		r.locationChanged.WakeAll()
 	}
@@ -248,6 +260,9 @@ func (r *replica) runDiskRequest(request *replication.DiskRequest) (flush *repli
 	if request.Kind == replication.DiskFlush {
 		r.host.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 		r.host.spinPolicy.recordFlush(request.ByteCount)
+		if request.IsUrgent {
+			r.host.bandwidth.ObserveFlush(int(request.ByteCount), time.Since(startedAt))
+		}
 	}
 	r.flushed.WakeAll()
 	return r.handleEvents(event{run: func(now time.Time) { r.core.HandleDiskCompletion(now, request) }})

@@ -47,6 +47,7 @@ type host struct {
 	isDestroyed bool
 	// bytesPerSecond, if positive, limits each stream toward the host.
 	bytesPerSecond int
+	egress         egressQueue
 	// shippedBytes counts the log, as encoded, that primaries have sent to it.
 	shippedBytes int
 	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the

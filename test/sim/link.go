@@ -80,6 +80,7 @@ func (e *linkEnd) sendFrame(frame *replication.Frame) {
 	}
 	n.sim.frameBuffer = encoded
 	e.checkFrame(encoded)
+	n.scheduler.Charge(n.readClock(), len(encoded)-frame.GrantedBytes)
 	e.socket.send(slices.Clone(encoded), len(encoded))
 	e.unsent = frame
 	e.handleWritable()

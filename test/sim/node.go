@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -15,6 +16,7 @@ type nodeShell struct {
 	core *replication.Node
 	log  *wal.Log
 	flusher
+	networkScheduler
 	disk             replication.Disk
 	encoder          replication.Encoder
 	ready            replication.Ready
@@ -43,6 +45,7 @@ func startNode(p *process) error {
 		SavedPointInterval: s.stateStorageInterval,
 		Logger:             s.newLogger(p.host),
 	}, p.readClock())
+	n.scheduler = traffic.NewScheduler(traffic.Network)
 	p.shell, s.nodesByBoot[p.boot] = n, n
 	n.checkRecovery()
 
@@ -107,6 +110,7 @@ func (n *nodeShell) handleReady() {
 	for _, request := range ready.DiskRequests {
 		n.startDiskRequest(request)
 	}
+	n.scheduleBandwidth(ready)
 	for _, control := range ready.Controls {
 		if change := control.Message.Propose; change != nil && change.Kind == topology.KindSetCommitSet {
 			n.sim.recordProposal(change)

@@ -28,8 +28,10 @@ type parameters struct {
 	syncLatency, maxWakeupDelay time.Duration
 	windowBytes                 int
 	encodesControl              bool
-	maxClockOffset              time.Duration
-	maxDriftPPM                 int64
+	// ignoresNetworkDelay disables the network scheduler, to show that a check needs it.
+	ignoresNetworkDelay bool
+	maxClockOffset      time.Duration
+	maxDriftPPM         int64
 
 	writerCount, readerCount     int
 	appendInterval, readInterval time.Duration

@@ -133,6 +133,7 @@ func (c *socket) dropPackets() {
 func (c *socket) enqueue(message any, byteCount int) {
 	s, receiver := c.process.sim, c.process.host
 	arrivesAt := s.now + s.drawLatency(c.peer.process.host, receiver)
+	arrivesAt += c.peer.process.host.egress.enqueue(s.now, byteCount)
 	if len(c.inbox) > 0 {
 		arrivesAt = max(arrivesAt, c.inbox[len(c.inbox)-1].arrivesAt)
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochlog/epochlog/internal/node/buffers"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
@@ -34,6 +35,7 @@ const (
 type Limits struct {
 	ordinary, large *readBudget
 	diskReads       *semaphore.Weighted
+	bandwidth       traffic.Limiters
 }
 
 // readBudget bounds the log that readers have in memory.
@@ -45,8 +47,9 @@ type readBudget struct {
 }
 
 // NewLimits returns the limits of one host.
-func NewLimits() *Limits {
+func NewLimits(bandwidth traffic.Limiters) *Limits {
 	return &Limits{
+		bandwidth: bandwidth,
 		ordinary:  &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes), pins: semaphore.NewWeighted(maxPinnedLeases)},
 		large:     &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes), pins: semaphore.NewWeighted(0)},
 		diskReads: semaphore.NewWeighted(maxConcurrentReads),

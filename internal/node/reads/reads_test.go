@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -41,7 +42,7 @@ func startNode(t *testing.T) *testNode {
 	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
 	require.NoError(t, err)
 	n := &testNode{t: t}
-	n.Service = NewService(n, log, NewLimits(), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
+	n.Service = NewService(n, log, NewLimits(traffic.NewLimiters()), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
 	n.appendBatch(record.KindCheckpoint, 0, new(record.Checkpoint).AppendTo)
 	t.Cleanup(func() {
 		if !n.limits.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) || !n.limits.large.bytes.TryAcquire(largeReadBudgetBytes) {
@@ -55,8 +56,6 @@ func startNode(t *testing.T) *testNode {
 func (n *testNode) GetReadView() *replication.ReadView { return n.view.Load() }
 
 func (n *testNode) GetBounds(context.Context) (wire.Bounds, error) { return wire.Bounds{}, nil }
-
-func (n *testNode) ReportLaggingReader() {}
 
 func (n *testNode) appendBatch(kind record.Kind, recordCount int, appendBody func([]byte) []byte) {
 	state := n.log.GetState()

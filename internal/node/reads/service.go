@@ -33,7 +33,6 @@ type Replica interface {
 	// withdraws saved log is published before that log changes.
 	GetReadView() *replication.ReadView
 	GetBounds(context.Context) (wire.Bounds, error)
-	ReportLaggingReader()
 }
 
 // Metrics counts the reads of a host.
@@ -95,6 +94,7 @@ func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.
 	if refusal != nil {
 		return refusal
 	}
+	sink = newScheduledSink(ctx, sink, s.limits.bandwidth.Network)
 	stream := &readStream{service: s, cursor: cursor, output: readOutput{sink: sink}, chunkBytes: readChunkBytes}
 	return stream.run(ctx, view)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -20,9 +21,6 @@ type readStream struct {
 	message wire.ReadData
 	// chunkBytes is the memory for the next message, if that much log is pending.
 	chunkBytes int
-	pace       replication.ReadPace
-	// dueAt is the earliest time for the next message.
-	dueAt time.Time
 }
 
 func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
@@ -32,9 +30,6 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.service.viewChanged.Subscribe()
 		if view = r.service.getView(); r.cursor.HasRecords(&view) {
-			delay := time.Until(r.dueAt)
-			r.cursor.IsPaced = delay > 0
-			time.Sleep(delay)
 			err = r.sendRecords(ctx, &view)
 			continue
 		}
@@ -102,14 +97,9 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 	var requiredBytes int
 	err := r.accessLog(ctx, r.cursor.IsCached(), func(view *replication.ReadView) error {
 		var refusal *wire.Error
-		if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, r.pace.LimitMessage(min(readChunkBytes, cap(buffer)))); refusal != nil {
+		if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, min(readChunkBytes, cap(buffer))); refusal != nil {
 			return refusal
 		}
-		now := time.Now()
-		if r.pace.Adjust(now, r.cursor, view) {
-			r.service.replica.ReportLaggingReader()
-		}
-		r.dueAt = r.pace.ScheduleNext(now, r.dueAt, len(r.message.Batches))
 		return nil
 	})
 	if err != nil {
@@ -131,6 +121,11 @@ func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 // accessLog calls read, and fails if the log lost saved records before it returned.
 func (r *readStream) accessLog(ctx context.Context, isCached bool, read func(*replication.ReadView) error) error {
 	if diskReads := r.service.limits.diskReads; !isCached {
+		disk := r.service.limits.bandwidth.Disk
+		if err := disk.Acquire(ctx, traffic.ClassRead, r.chunkBytes); err != nil {
+			return err
+		}
+		r.cursor.IsPaced = disk.HasCommits()
 		if err := diskReads.Acquire(ctx, 1); err != nil {
 			return err
 		}

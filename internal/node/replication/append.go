@@ -121,7 +121,7 @@ func (p *primary) sealBatch(now time.Time) {
 		p.node.halt(now, fmt.Errorf("append a batch: %w", err))
 		return
 	}
-	p.pacer.handleSealed(now, p.sequencer.end.Position)
+	p.sealedAt = now
 	p.sampleBatch(now)
 	p.wakeWaitSet()
 }

@@ -65,7 +65,6 @@ func (p *primary) advanceSaved(now time.Time) {
 		node.caughtUp = true
 		node.raiseSaved(durable)
 		p.resolveWaiters()
-		p.pacer.handleSaved(now, durable.Position)
 	}
 	p.confirmTerm(node.getStampTime(echo))
 }

@@ -51,8 +51,8 @@ func (c *chunkCache) getChunk(term ids.Term, start ids.Position) *chunk {
 	return added
 }
 
-func (c *chunk) compress(buffer []byte, log *wal.Log, limit ids.Position) {
-	batches, err := log.ReadBounded(buffer[:0], c.start, limit, maxShipBytes, wire.MaxCompressibleBytes)
+func (c *chunk) compress(buffer []byte, log *wal.Log, frame *Frame) {
+	batches, err := frame.readLog(log, buffer[:0], wire.MaxCompressibleBytes)
 	if err != nil {
 		return // The uncompressed read that follows reports err.
 	}
@@ -71,7 +71,7 @@ func (p *primary) isCompressedFor(s *standby) bool {
 // sender's chunk may end beyond frame.limit, but holds only saved log as well.
 func (e *Encoder) encodeCompressed(frame *Frame, buffer []byte) ([]byte, bool) {
 	shared := e.chunks.getChunk(frame.compressionTerm, frame.cursor)
-	shared.once.Do(func() { shared.compress(buffer, e.Log, frame.limit) })
+	shared.once.Do(func() { shared.compress(buffer, e.Log, frame) })
 	if shared.compressed == nil {
 		frame.compressFrom = shared.start + skipFactor*shared.length
 		return nil, false

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// bulkFlushBytes is the backlog from which a standby that no write waits for
-	// still takes its disk's full bandwidth, as it does while it is seeded.
-	bulkFlushBytes = 12 << 20
 	// flushRetryDelay follows a flush that found the disk full.
 	flushRetryDelay = 100 * time.Millisecond
 	// identityRetryDelay follows a failure to store the identity.
@@ -67,6 +64,10 @@ type DiskRequest struct {
 	// ByteCount is the size of a flush when it was requested.
 	ByteCount int64
 
+	// Throttle may be set by the host for a flush that is not urgent, which then waits for YieldTime in all.
+	Throttle  wal.Throttle
+	YieldTime time.Duration
+
 	// Err is the result of Execute.
 	Err error
 
@@ -98,6 +99,9 @@ type diskState struct {
 	flushTimes       [2]time.Duration
 	isFlushRequested bool
 	flushRetryAt     time.Time
+
+	// yieldingUntil is in the future if a recent flush mostly waited for its throttle.
+	yieldingUntil time.Time
 
 	storedIdentity Identity
 	// identityStartedAt is zero unless the identity is being stored, and identityRetryAt unless that failed.
@@ -146,11 +150,15 @@ func (n *Node) newFlushRequest(now time.Time) *DiskRequest {
 	if unflushedBytes == 0 {
 		return nil
 	}
-	isUrgent := n.primary != nil || n.follower.urgent
-	return &DiskRequest{Kind: DiskFlush, IsUrgent: isUrgent, ByteCount: unflushedBytes, complete: n.finishFlush, run: func(disk *Disk) error {
-		disk.Log.SetUrgent(isUrgent || unflushedBytes >= bulkFlushBytes)
-		return disk.Log.Flush()
-	}}
+	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.primary != nil || n.follower.urgent, ByteCount: unflushedBytes}
+	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
+	request.complete = func(now time.Time, err error) {
+		if duration := now.Sub(n.disk.writeStartedAt); request.YieldTime > duration/2 {
+			n.disk.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
+		}
+		n.finishFlush(now, err)
+	}
+	return request
 }
 
 func (n *Node) finishFlush(now time.Time, err error) {

@@ -39,7 +39,8 @@
 //	barrier.go                 confirm the term for a linearizable answer
 //	producers.go, replay.go    the deduplication table
 //	routing.go, relay.go       feed a site through one of its standbys
-//	compression.go, pacing.go  limit what shipping and catching up cost
+//	compression.go             limit what shipping to another site costs
+//	bandwidth.go               ask for bandwidth, and report the commit links' delay
 //	maintenance.go             joins, resyncs and switchovers
 //	retention.go, repair.go    release old log, and replace damaged log
 //	read.go, freshness.go      what may be read, and how stale it is

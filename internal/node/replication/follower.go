@@ -163,6 +163,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		FlushTime:       node.getFlushTime(now),
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
+		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
 		Copy:            node.logCopy,
 	}
 }
@@ -175,7 +176,7 @@ func (f *follower) isDormant() bool {
 }
 
 func (f *follower) tick(now time.Time) {
-	f.paceTargets(now)
+	f.savedRate.observe(now, f.node.saved.Position)
 	f.prepareSuccession(now)
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -13,8 +14,6 @@ import (
 const (
 	// maxShipBytes bounds the log in one frame, unless a single batch is larger.
 	maxShipBytes = 512 << 10
-	// minShipBytes is the log that a frame may have, however small its quota.
-	minShipBytes = 32 << 10
 	// maxBufferedBatchBytes is the largest batch that a sender reads whole, and so
 	// the memory that a stuck one holds.
 	maxBufferedBatchBytes = 3 * maxShipBytes
@@ -24,14 +23,17 @@ const (
 // does not wait while a sender reads, compresses and encrypts that.
 type Frame struct {
 	Link *Link
+	// GrantedBytes is 0 unless the frame carries log under a grant. Only a single batch exceeds it.
+	GrantedBytes int
+	// IsDiskShared may be set by the host. Encode then reads nothing ahead, which would queue
+	// megabytes before a commit's flush.
+	IsDiskShared bool
 
 	// message is nil for a Ship.
 	message wire.Message
 	ship    wire.Ship
 	// The Ship may carry log from cursor up to limit. Encode advances cursor.
 	cursor, limit ids.Position
-	// maxBytes is the quota for this frame, or 0 if it has none.
-	maxBytes int
 	// compressionTerm is the primary's term if that log is to be compressed, or 0.
 	compressionTerm ids.Term
 	// compressFrom is set by Encode if the log was incompressible.
@@ -63,7 +65,7 @@ func (n *Node) takeFrame(now time.Time, link *Link) *Frame {
 	case link.standby != nil:
 		return n.primary.takeShip(now, link.standby)
 	case link.target != nil:
-		return link.target.takeShip(n.saved)
+		return link.target.takeShip(now, n.saved)
 	case link.due:
 		link.due = false
 		return &Frame{message: n.follower.makeAck(now)}
@@ -108,13 +110,8 @@ func (e *Encoder) Encode(frame *Frame, buffer []byte) ([]byte, error) {
 			return encoded, nil
 		}
 	}
-	read, maxBytes := e.Log.ReadBounded, maxShipBytes
-	if frame.maxBytes > 0 {
-		// If the disk is too slow for this, unused quota soon allows full frames.
-		read, maxBytes = e.Log.ReadPaced, frame.maxBytes
-	}
 	prefix := frame.ship.AppendPrefix(buffer[:0], 0)
-	encoded, err := read(prefix, frame.cursor, frame.limit, maxBytes, maxBufferedBatchBytes)
+	encoded, err := frame.readLog(e.Log, prefix, maxBufferedBatchBytes)
 	batchBytes := len(encoded) - len(prefix)
 	if frame.large, _ = errors.AsType[*wal.LargeBatchError](err); frame.large != nil {
 		batchBytes = frame.large.Header.Length
@@ -124,6 +121,15 @@ func (e *Encoder) Encode(frame *Frame, buffer []byte) ([]byte, error) {
 	frame.ship.AppendPrefix(encoded[:0], batchBytes) // Now with the final length.
 	frame.cursor += ids.Position(batchBytes)
 	return encoded, nil
+}
+
+// readLog appends the frame's batches to buffer.
+func (f *Frame) readLog(log *wal.Log, buffer []byte, maxBatchBytes int) ([]byte, error) {
+	read := log.ReadBounded
+	if f.IsDiskShared {
+		read = log.ReadPaced
+	}
+	return read(buffer, f.cursor, f.limit, cmp.Or(f.GrantedBytes, maxShipBytes), maxBatchBytes)
 }
 
 // SendRemainder passes the rest of the frame, if there is any, to send in pieces.

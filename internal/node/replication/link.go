@@ -35,6 +35,7 @@ type Link struct {
 	cursor ids.Position
 	// compressFrom is the cursor's value from which compression is tried again.
 	compressFrom ids.Position
+	grantState
 }
 
 func (l *Link) send(message wire.Message) {

@@ -13,7 +13,7 @@ import (
 const (
 	// TickInterval is the shortest result of GetTickInterval, and divides the others.
 	TickInterval = 10 * time.Millisecond
-	// IdleTickInterval is for a node with nothing to pace. It is between
+	// IdleTickInterval is for a node with nothing to ship. It is between
 	// heartbeatInterval and localPauseThreshold.
 	IdleTickInterval = 6 * TickInterval
 	// dormantTickInterval is for a standby whose log does not grow.
@@ -141,7 +141,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
-	case n.primary != nil, !n.confirmed, len(f.targets) > 0 && f.savedRate.bytesPerSecond > 0:
+	case n.primary != nil, !n.confirmed:
 		return TickInterval
 	case f.isDormant():
 		return dormantTickInterval

@@ -37,7 +37,8 @@ type primary struct {
 	copyStart ids.Point
 
 	writeRate rateMeter
-	pacer     catchUpPacer
+	// sealedAt is the time of the latest batch.
+	sealedAt time.Time
 	// pendingLogKind, if known, is the kind that this primary enforces and proposes.
 	pendingLogKind topology.LogKind
 	isClassifying  bool
@@ -58,7 +59,6 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
 	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}}
 	p.copyStart = n.log.GetState().First
-	p.pacer.bytesPerSecond = initialCatchUpBytesPerSecond
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
@@ -135,6 +135,7 @@ func (p *primary) tick(now time.Time) {
 	for _, s := range p.standbys {
 		s.maintainLink(now)
 		s.receiveRate.observe(now, s.ack.Received.Position)
+		p.reviewThrottle(now, s)
 	}
 	p.scheduleShipping(now)
 	p.reviewCommitSet(now)

@@ -19,11 +19,9 @@ type ReadView struct {
 	Lag         wire.Lag
 	IsPrimary   bool
 
-	// readBytesPerSecond is the rate of a lagging reader, or 0 for no limit.
-	readBytesPerSecond int64
-	takenAt            time.Time
-	name               string
-	generation         uint64
+	takenAt    time.Time
+	name       string
+	generation uint64
 	// refusal is why the node serves no ordinary read, or nil.
 	refusal *wire.Error
 }
@@ -39,7 +37,6 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 		generation:  n.generation,
 	}
 	if n.primary != nil {
-		view.readBytesPerSecond = n.primary.getReadRate()
 		view.Lag.Staleness = measureStaleness(n.primary.getFreshTime(), now)
 	} else {
 		view.Lag = measureLag(n.saved, n.follower.primarySaved, n.follower.freshness.getStaleness(now))
@@ -97,7 +94,7 @@ type Cursor struct {
 	// position is the start of the batch that holds next, once isPositioned.
 	position     ids.Position
 	isPositioned bool
-	// IsPaced is set by a caller that is ahead of its pace, and so can wait for the disk.
+	// IsPaced is set by a caller that shares the disk with commits. Read then reads nothing ahead.
 	IsPaced bool
 }
 

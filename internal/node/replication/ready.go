@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -20,6 +21,10 @@ type Ready struct {
 	Frames []*Frame
 	// DiskRequests are reported by HandleDiskCompletion.
 	DiskRequests []*DiskRequest
+	// BandwidthRequests are reported by HandleGrant, unless their link is closed.
+	BandwidthRequests []*BandwidthRequest
+	// NetworkSignals are the commit links' delays, for the host's network scheduler.
+	NetworkSignals []traffic.Signal
 	// Controls may be lost.
 	Controls []Control
 	Results  []Result
@@ -71,6 +76,8 @@ func (r *Ready) add(other *Ready) {
 	r.Dials = append(r.Dials, other.Dials...)
 	r.Frames = append(r.Frames, other.Frames...)
 	r.DiskRequests = append(r.DiskRequests, other.DiskRequests...)
+	r.BandwidthRequests = append(r.BandwidthRequests, other.BandwidthRequests...)
+	r.NetworkSignals = append(r.NetworkSignals, other.NetworkSignals...)
 	r.Controls = append(r.Controls, other.Controls...)
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
@@ -84,6 +91,7 @@ func (r *Ready) add(other *Ready) {
 func (r *Ready) Reset() {
 	*r = Ready{
 		Closes: resetSlice(r.Closes), Dials: resetSlice(r.Dials), Frames: resetSlice(r.Frames), DiskRequests: resetSlice(r.DiskRequests),
+		BandwidthRequests: resetSlice(r.BandwidthRequests), NetworkSignals: resetSlice(r.NetworkSignals),
 		Controls: resetSlice(r.Controls), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
 	}
 }

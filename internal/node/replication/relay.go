@@ -30,11 +30,6 @@ type relayTarget struct {
 	member   ids.MemberID
 	link     *Link
 	attached bool
-	// shipped is the link's cursor as of the last frame.
-	shipped ids.Position
-	// withheldBytes is how far behind the saved position shipping pauses until
-	// the next tick. It paces a target that is catching up.
-	withheldBytes int64
 }
 
 // handleRelayOrder dials the address in the configuration, so that, as with the
@@ -80,29 +75,19 @@ func (t *relayTarget) handleMessage(message wire.Message) {
 	t.link.wake()
 }
 
-func (t *relayTarget) takeShip(saved ids.Point) *Frame {
-	t.shipped = t.link.cursor
-	if !t.attached || measureDistance(t.shipped, saved.Position) <= t.withheldBytes {
+func (t *relayTarget) takeShip(now time.Time, saved ids.Point) *Frame {
+	if !t.attached {
 		return nil
 	}
-	return &Frame{ship: wire.Ship{Saved: saved}, limit: saved.Position}
-}
-
-// paceTargets runs at each tick, and applies the primary's limit on catching up.
-func (f *follower) paceTargets(now time.Time) {
-	saved := f.node.saved.Position
-	f.savedRate.observe(now, saved)
-	for _, t := range f.targets {
-		if t.withheldBytes = 0; f.savedRate.bytesPerSecond > 0 {
-			t.withheldBytes = measureDistance(t.shipped+catchUpBytesPerTick, saved)
-		}
+	if grantedBytes := t.link.takeGrant(now, saved.Position); grantedBytes > 0 {
+		return &Frame{GrantedBytes: grantedBytes, ship: wire.Ship{Saved: saved}, limit: saved.Position}
 	}
-	f.wakeTargets()
+	return nil
 }
 
 func (f *follower) wakeTargets() {
 	for _, t := range f.targets {
-		if t.attached && t.shipped < f.node.saved.Position {
+		if t.attached && t.link.cursor < f.node.saved.Position {
 			t.link.wake()
 		}
 	}

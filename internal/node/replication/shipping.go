@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -21,17 +20,15 @@ const (
 	caughtUpInterval = 50 * time.Millisecond
 )
 
-// shippingState paces one link. A standby in the wait set, or a warm one, is sent each batch as
-// it is sealed. Any other is sent saved log only, in its slot.
+// shippingState times one link. A standby in the wait set, or a warm one, is sent each batch as
+// it is sealed. Any other is sent saved log only, in its slot,
+// and as far as the host grants bandwidth.
 type shippingState struct {
 	// shipped is the link's cursor as of the last frame.
 	shipped ids.Position
-	// lastSlot numbers the period of its latest slot, which was at slotStartedAt.
-	lastSlot      int64
-	slotStartedAt time.Time
-	// limit and quotaEnd are set at each slot: shipping never passes limit, and
-	// stops after the frame that passes quotaEnd.
-	limit, quotaEnd ids.Position
+	// lastSlot numbers the period of its latest slot, which set limit. Shipping never passes that.
+	lastSlot int64
+	limit    ids.Position
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
 	announcedSaved ids.Position
 	shippedAt      time.Time
@@ -67,41 +64,13 @@ func (p *primary) startSlot(now time.Time, s *standby) {
 	if p.isCompressedFor(s) {
 		saved = p.savedAtPeriod // Senders share a chunk only if they stop at the same positions.
 	}
-	if newlySavedBytes := measureDistance(s.limit, saved); p.writeRate.bytesPerSecond > 0 || newlySavedBytes > 0 {
-		catchUpBytes := float64(p.paceStandby(s)) * min(now.Sub(s.slotStartedAt), TickInterval).Seconds()
-		s.grantQuota(newlySavedBytes + int64(catchUpBytes))
-	} else {
-		s.quotaEnd = math.MaxUint64
-	}
-	s.limit, s.slotStartedAt = saved, now
+	s.limit = saved
 	silence := now.Sub(s.shippedAt)
 	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
 	} else if s.isFedInSlots() && s.shipped < saved || s.linkTest != nil {
 		s.link.wake()
 	}
-}
-
-// grantQuota counts the last frame's excess against the new quota. Otherwise the
-// lowest rate would be one frame in every slot. Unused quota carries over, up to
-// maxFollowingBytes: log is saved in bursts and a sender misses slots, so without
-// that a standby could get less than the write rate, and never catch up.
-func (s *shippingState) grantQuota(byteCount int64) {
-	if s.quotaEnd == math.MaxUint64 {
-		s.quotaEnd = s.shipped // The end of a quiet period leaves nothing to carry over.
-	}
-	excess := min(s.shipped-min(s.quotaEnd, s.shipped), maxShipBytes)
-	unused := min(s.quotaEnd-min(s.quotaEnd, s.shipped), maxFollowingBytes)
-	s.quotaEnd = s.shipped - excess + unused + ids.Position(byteCount)
-}
-
-// getFrameQuota returns 0 unless less than a full frame of quota is left. A full
-// frame would then hold up a synchronous batch for longer than the rate requires.
-func (s *shippingState) getFrameQuota() int {
-	if quota := s.quotaEnd - s.shipped; quota < maxShipBytes {
-		return max(int(quota), minShipBytes)
-	}
-	return 0
 }
 
 func (s *standby) isFedInSlots() bool { return !s.isFedAtOnce() && s.isShippable() && !s.isRelayed() }
@@ -129,8 +98,13 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	case !s.isShippable(), s.isRelayed():
 	case s.isFedAtOnce():
 		frame.limit = p.sequencer.end.Position
-	case s.shipped < s.quotaEnd:
-		frame.limit, frame.maxBytes = s.limit, s.getFrameQuota()
+	default:
+		frame.limit = s.limit
+	}
+	if !s.isFedAtOnce() {
+		if frame.GrantedBytes = link.takeGrant(now, frame.limit); frame.GrantedBytes == 0 {
+			frame.limit = 0
+		}
 	}
 	if !link.due && s.shipped >= frame.limit {
 		return nil

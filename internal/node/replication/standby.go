@@ -56,6 +56,8 @@ type standby struct {
 	rejoinState
 	shippingState
 	routeState
+	queueState
+	throttleState
 }
 
 func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
@@ -149,6 +151,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 		// Queues only add to a sample, so low ones are trusted more.
 		s.linkDelay = max(0, now.Sub(s.node.getStampTime(ack.Echo))-ack.EchoDelay)
 		s.roundTrip = min(s.linkDelay, s.roundTrip+s.roundTrip/64+time.Microsecond)
+		s.node.primary.observeLinkDelay(now, s, ack.EchoDelay)
 	}
 	isReceiving := ack.ArrivingBytes > 0 && ack.ArrivingBytes != s.ack.ArrivingBytes && ack.Durable == ack.Received
 	if ack.Durable.Position > s.ack.Durable.Position || isReceiving ||

@@ -64,6 +64,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			Member:                s.member.ID,
 			Connected:             s.attached,
 			Relay:                 s.getRelayName(),
+			Throttle:              s.throttle,
 			InWaitSet:             s.isAwaited,
 			First:                 s.ack.First,
 			Durable:               s.ack.Durable,

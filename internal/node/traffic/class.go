@@ -5,10 +5,8 @@ type Class uint8
 
 // The classes, by falling priority.
 const (
-	// ClassCandidate is log for the standby that would next enter the commit set.
-	ClassCandidate Class = iota
-	// ClassStandby is log for any other standby that no write waits for.
-	ClassStandby
+	// ClassStandby is log for a standby that is neither in the wait set nor warm.
+	ClassStandby Class = iota
 	ClassRead
 	// ClassMaintenance deletes and prepares segments. It must keep up with the writes.
 	ClassMaintenance
@@ -26,7 +24,6 @@ var classes = [ClassCount]struct {
 	name   string
 	weight int64
 }{
-	ClassCandidate:   {"candidate", 1024},
 	ClassStandby:     {"standby", 128},
 	ClassRead:        {"read", 16},
 	ClassMaintenance: {"maintenance", 16},

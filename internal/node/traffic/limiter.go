@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// MaxUngrantedBytes is the size up to which a message, such as a heartbeat, needs no grant.
+const MaxUngrantedBytes = 256
+
 // Limiter runs a Scheduler on the real clock. It is safe for concurrent use.
 type Limiter struct {
 	mutex     sync.Mutex
@@ -19,10 +22,14 @@ type Limiter struct {
 // Limiters holds a host's two limiters.
 type Limiters struct {
 	Network, Disk *Limiter
+	// The lock of Disk guards the baselines.
+	flushes, writes *diskBaselines
 }
 
 // NewLimiters returns the limiters of one host.
-func NewLimiters() Limiters { return Limiters{newLimiter(Network), newLimiter(Disk)} }
+func NewLimiters() Limiters {
+	return Limiters{newLimiter(Network), newLimiter(Disk), new(diskBaselines), new(diskBaselines)}
+}
 
 func newLimiter(profile *Profile) *Limiter {
 	l := &Limiter{scheduler: NewScheduler(profile)}
@@ -51,17 +58,12 @@ func (l *Limiter) update(change func(now time.Time)) {
 	}
 }
 
-// Submit calls request.OnGrant, now or later, on any goroutine. OnGrant must not block.
-func (l *Limiter) Submit(request *Request) {
-	l.update(func(now time.Time) { l.scheduler.Submit(now, request) })
-}
-
 // AcquireUpTo blocks until class may use some of maxBytes, and returns how many. It fails
 // only if ctx ends.
 func (l *Limiter) AcquireUpTo(ctx context.Context, class Class, maxBytes int) (int, error) {
 	granted := make(chan struct{})
 	request := &Request{Class: class, ByteCount: maxBytes, OnGrant: func() { close(granted) }}
-	l.Submit(request)
+	l.update(func(now time.Time) { l.scheduler.Submit(now, request) })
 	select {
 	case <-granted:
 		return request.ByteCount, nil
@@ -96,9 +98,11 @@ func (l *Limiter) ObserveCommit(signal Signal) {
 	l.update(func(now time.Time) { l.scheduler.ObserveCommit(now, signal) })
 }
 
-// ObserveLowerClass is Scheduler.ObserveLowerClass.
-func (l *Limiter) ObserveLowerClass(signal Signal) {
-	l.update(func(now time.Time) { l.scheduler.ObserveLowerClass(now, signal) })
+// HasCommits is Scheduler.HasCommits.
+func (l *Limiter) HasCommits() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scheduler.HasCommits(time.Now())
 }
 
 // GetUsage is Scheduler.GetUsage.

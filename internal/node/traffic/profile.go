@@ -11,16 +11,18 @@ type Profile struct {
 	toleratedShare float64
 	// A lasting rise of the delay becomes the baseline after one to two baselineWindows.
 	baselineWindow time.Duration
+	// isBuffered is true if the device accepts bytes long before it has passed them.
+	isBuffered bool
 }
 
 // The profiles of a host's two schedulers.
 var (
 	Network = &Profile{
 		minQuantumBytes: 16 << 10, maxQuantumBytes: 512 << 10,
-		minTolerance: 500 * time.Microsecond, toleratedShare: 0.125, baselineWindow: time.Second,
+		minTolerance: 500 * time.Microsecond, toleratedShare: 0.125, baselineWindow: time.Second, isBuffered: true,
 	}
 	Disk = &Profile{
-		minQuantumBytes: 256 << 10, maxQuantumBytes: 1 << 20,
+		minQuantumBytes: 256 << 10, maxQuantumBytes: 4 << 20,
 		minTolerance: 500 * time.Microsecond, toleratedShare: 1, baselineWindow: 4 * time.Second,
 	}
 )

@@ -15,7 +15,7 @@ const (
 	initialBytesPerSecond = 16 << 20
 	minBytesPerSecond     = 1 << 20
 	// The rate is not limited on a device that no commit has used for commitTimeout.
-	commitTimeout = 10 * time.Second
+	commitTimeout = 2 * time.Second
 
 	// quantumDuration is how long a commit may wait behind one grant.
 	quantumDuration = 500 * time.Microsecond
@@ -56,7 +56,8 @@ type Scheduler struct {
 	rateIndex         int
 	intervalStartedAt time.Time
 	intervalBytes     int
-	hasIntervalPause  bool
+	// hasIntervalPause is set by a queue, and hasIntervalSample by a commit without one.
+	hasIntervalPause, hasIntervalSample bool
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -142,17 +143,22 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 }
 
 func (s *Scheduler) getQuantum(now time.Time) int {
-	if !s.hasCommits(now) {
+	switch {
+	case s.HasCommits(now):
+	case now.Sub(s.pausedUntil) < commitTimeout: // Another process is using the device.
+		return s.profile.minQuantumBytes
+	default:
 		return s.profile.maxQuantumBytes
 	}
 	return min(max(int(s.bytesPerSecond*quantumDuration.Seconds()), s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
 
-func (s *Scheduler) hasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
+// HasCommits reports whether a commit of this host has used the device lately.
+func (s *Scheduler) HasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
 
 // Charge counts bytes that were used without a grant. A negative byteCount returns an unused part of one.
 func (s *Scheduler) Charge(now time.Time, byteCount int) {
-	if !s.hasCommits(now) {
+	if !s.HasCommits(now) {
 		return
 	}
 	s.updateRate(now)
@@ -169,18 +175,22 @@ func (s *Scheduler) updateRate(now time.Time) {
 		return
 	}
 	rate := float64(s.intervalBytes) / elapsed.Seconds()
+	if !s.hasIntervalSample && s.profile.isBuffered {
+		rate = min(rate, s.bytesPerSecond/rateGain) // Nothing shows that the device passed more.
+	}
 	if !s.hasIntervalPause {
 		rate = max(rate, unusedRateDecay*s.bytesPerSecond/rateGain, min(initialBytesPerSecond, s.bytesPerSecond))
 	}
 	s.rateIndex = (s.rateIndex + 1) % rateIntervalCount
 	s.rates[s.rateIndex] = rate
 	s.bytesPerSecond = rateGain * max(slices.Max(s.rates[:]), minBytesPerSecond)
-	s.intervalStartedAt, s.intervalBytes, s.hasIntervalPause = now, 0, now.Before(s.pausedUntil)
+	s.intervalStartedAt, s.intervalBytes = now, 0
+	s.hasIntervalPause, s.hasIntervalSample = now.Before(s.pausedUntil), false
 }
 
 // ObserveCommit takes the delay of an operation that writes wait for.
 func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
-	s.committedAt = now
+	s.committedAt, s.hasIntervalSample = now, s.hasIntervalSample || signal.QueueDelay == 0
 	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
 		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
 	}

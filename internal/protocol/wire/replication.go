@@ -66,7 +66,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes       = 1 + 9*8
-	ackFixedBytes        = 1 + 22*8
+	ackFixedBytes        = 1 + 23*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -131,6 +131,8 @@ type Ack struct {
 	EchoDelay time.Duration `json:"echo_delay_ns,omitempty"`
 	// FlushTime is the longest of the last two flushes and the one in progress.
 	FlushTime time.Duration `json:"flush_time_ns,omitempty"`
+	// IsYieldingDisk is true while the standby delays its flushes for other users of its disk.
+	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
 	// Copy is the log that the standby keeps for its history windows. The binary
@@ -146,7 +148,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes),
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk),
 		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), uint64(a.Copy.StoredEnd), encodeFlag(a.Copy.IsComplete))
 }
 
@@ -167,6 +169,7 @@ func parseAck(body []byte) (*Ack, error) {
 		EchoDelay:       time.Duration(fields.ReadUint64()),
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
+		IsYieldingDisk:  fields.ReadUint64() != 0,
 		Copy: topology.Copy{
 			Member:      ids.MemberID(fields.ReadUint64()),
 			Epoch:       ids.Epoch(fields.ReadUint64()),

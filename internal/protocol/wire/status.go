@@ -88,6 +88,8 @@ type StandbyStatus struct {
 	// behind and below the write rate will never catch up.
 	ReceiveBytesPerSecond int64         `json:"receive_bytes_per_second"`
 	RoundTrip             time.Duration `json:"round_trip_ns"`
+	// Throttle is why the standby is being held back, or empty.
+	Throttle Throttle `json:"throttle,omitempty"`
 	// IsWarm is true while the standby is on trial as the replacement of a slow one.
 	IsWarm bool `json:"is_warm,omitempty"`
 	// FlushTime is the duration of its latest flushes.

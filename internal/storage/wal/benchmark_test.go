@@ -130,7 +130,6 @@ func newCommitSet(b *testing.B, retainedBytes ids.Position) []*benchmarkLog {
 	logs := make([]*benchmarkLog, 3)
 	for index := range logs {
 		logs[index] = newBenchmarkLog(b, retainedBytes)
-		logs[index].SetUrgent(true)
 	}
 	return logs
 }

@@ -44,7 +44,6 @@ func (l *testLog) requireBatches(t require.Test, log *Log, fromIndex, toIndex in
 func TestFlushIsOneWriteAndOneSync(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 1, 100)
-	log.SetUrgent(true)
 	for _, recordBytes := range []int{0, 72, 72, 8200, 1000, 40_000, maxPatchBytes - 200, maxPatchBytes - 200, 72} {
 		calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, log.addRecords(recordBytes)) })
 		require.Equal(t, "calls of a flush", calls, map[vfs.Operation]int{vfs.OperationWrite: 1, vfs.OperationSync: 1})

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -10,16 +11,24 @@ import (
 // Flush makes everything durable that was appended before the call. After
 // ErrNoSpace it can be repeated. Any other error is final: every later write
 // returns it, and the process should exit.
-func (l *Log) Flush() error {
-	l.flushMutex.Lock()
-	defer l.flushMutex.Unlock()
-	return l.flushLocked()
+func (l *Log) Flush() error { return l.FlushThrottled(nil) }
+
+// Throttle schedules the writes of a flush that should yield to other users of the device.
+type Throttle interface {
+	// AcquireWrite blocks until the next write may start. It returns maxBytes, or a smaller
+	// size of several blocks.
+	AcquireWrite(maxBytes int) int
+	ObserveWrite(byteCount int, duration time.Duration)
 }
 
-// SetUrgent says whether commits or a seeding wait for this log's flushes. If so,
-// a flush takes the device's full bandwidth. Otherwise it uses small writes,
-// which delay other users of the device less.
-func (l *Log) SetUrgent(isUrgent bool) { l.isUrgent.Store(isUrgent) }
+// FlushThrottled is Flush. It takes the device's full bandwidth only if throttle is nil.
+func (l *Log) FlushThrottled(throttle Throttle) error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	l.throttle = throttle
+	defer func() { l.throttle = nil }()
+	return l.flushLocked()
+}
 
 func (l *Log) flushLocked() error {
 	view := l.getSnapshot()

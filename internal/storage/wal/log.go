@@ -24,7 +24,6 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -95,7 +94,8 @@ type Log struct {
 	blockSize     int64
 	lock          io.Closer
 	manifestFile  vfs.File
-	isUrgent      atomic.Bool
+	// throttle is that of the flush in progress, or nil. flushMutex guards it.
+	throttle Throttle
 
 	// scrubMutex guards the progress of Scrub.
 	scrubMutex      sync.Mutex

@@ -172,12 +172,19 @@ func TestGetStateDoesNotAllocate(t *testing.T) {
 	require.Equal(t, "allocation count", testing.AllocsPerRun(100, func() { log.GetState() }), 0)
 }
 
-func TestOnlyAnUrgentFlushUsesLargeWrites(t *testing.T) {
+// fixedThrottle grants that many bytes for each write.
+type fixedThrottle int
+
+func (f fixedThrottle) AcquireWrite(maxBytes int) int { return min(maxBytes, int(f)) }
+func (fixedThrottle) ObserveWrite(int, time.Duration) {}
+
+func TestThrottleLimitsTheWritesOfAFlush(t *testing.T) {
 	t.Parallel()
-	for isUrgent, expectedWriteCount := range map[bool]int{false: 22, true: 3} { // One is to the doublewrite file.
+	// One write is to the doublewrite file.
+	for throttle, expectedWriteCount := range map[Throttle]int{fixedThrottle(256 << 10): 22, fixedThrottle(256<<10 + 100): 22, nil: 3} {
 		log := newTestLog(t, 1, 1, 10)
-		log.SetUrgent(isUrgent)
-		calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, log.addRecords(5<<20)) })
+		require.NoError(t, log.Append(log.addRecords(5<<20)))
+		calls := countCalls(log.memory, func() { require.NoError(t, log.FlushThrottled(throttle)) })
 		require.Equal(t, "write count", calls[vfs.OperationWrite], expectedWriteCount)
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)

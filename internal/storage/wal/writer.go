@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +14,10 @@ import (
 )
 
 const (
-	// maxWriteBytes bounds one write, because a small flush on the same device
-	// waits behind it. See journal/flush-path.md.
-	maxWriteBytes = 256 << 10
-	// maxUrgentWriteBytes replaces it for a flush that a commit waits for.
-	maxUrgentWriteBytes = 4 << 20
+	// maxWriteBytes bounds one write. See journal/flush-path.md.
+	maxWriteBytes = 4 << 20
+	// maxUnthrottledBytes is the flush that is too small to consult a Throttle.
+	maxUnthrottledBytes = 256 << 10
 
 	maxSmallStagingBytes = 64 << 10
 	hugePageSize         = 2 << 20
@@ -209,7 +209,7 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 	if len(tail.data) == 0 {
 		return l.writeToSegment(w, nil, end, trailer)
 	}
-	if trailer == nil && int(end-w.end) <= min(l.getMaxWriteBytes(), maxPatchBytes) {
+	if trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) {
 		// Without space for the doublewrite file to grow, the segment may have some.
 		if err := l.writeToDoublewrite(w, end); !errors.Is(err, ErrNoSpace) {
 			return err
@@ -219,13 +219,6 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 		return err
 	}
 	return l.writeToSegment(w, tail.data, end, trailer)
-}
-
-func (l *Log) getMaxWriteBytes() int {
-	if l.isUrgent.Load() {
-		return maxUrgentWriteBytes
-	}
-	return maxWriteBytes
 }
 
 func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {
@@ -244,9 +237,8 @@ func (l *Log) getPartialBlock(data []byte) []byte { return data[len(data)-len(da
 
 // writeToSegment starts with prefix, the pending bytes from a block boundary to the writer's end.
 func (l *Log) writeToSegment(w *segmentWriter, prefix []byte, end ids.Position, trailer []byte) error {
-	maxBytes := l.getMaxWriteBytes()
 	for position, isLast := w.end, false; !isLast; {
-		count := min(int(end-position), maxBytes-len(l.getPartialBlock(prefix)))
+		count := l.acquireWrite(int(end-position), len(l.getPartialBlock(prefix)))
 		isLast = position+ids.Position(count) == end
 		length := len(prefix) + count
 		staging := resizeStaging(&l.staging, roundUp(int64(length+len(trailer)), l.blockSize))
@@ -258,8 +250,12 @@ func (l *Log) writeToSegment(w *segmentWriter, prefix []byte, end ids.Position, 
 		} else {
 			staging = staging[:length]
 		}
+		startedAt := time.Now()
 		if err := w.file.write(staging, w.getFileOffset(position)-int64(len(prefix))); err != nil {
 			return err
+		}
+		if l.throttle != nil {
+			l.throttle.ObserveWrite(len(staging), time.Since(startedAt))
 		}
 		position, prefix = position+ids.Position(count), l.getPartialBlock(staging[:length])
 	}
@@ -269,6 +265,18 @@ func (l *Log) writeToSegment(w *segmentWriter, prefix []byte, end ids.Position, 
 	w.end, w.partialBlock = end, append(w.partialBlock[:0], prefix...)
 	l.setPending(patch{})
 	return nil
+}
+
+// acquireWrite returns how many of remainingBytes the next write takes, after partialBytes of
+// its first block. Only the last write may end inside a block.
+func (l *Log) acquireWrite(remainingBytes, partialBytes int) int {
+	byteCount := min(partialBytes+remainingBytes, maxWriteBytes)
+	if l.throttle != nil {
+		if grantedBytes := l.throttle.AcquireWrite(byteCount); grantedBytes < byteCount {
+			byteCount = grantedBytes - grantedBytes%int(l.blockSize)
+		}
+	}
+	return byteCount - partialBytes
 }
 
 // resizeStaging returns the first size bytes of buffer, which it replaces if that is too short.

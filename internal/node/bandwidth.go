@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
+)
+
+// requestBandwidth answers request with a grant, unless the link is closed first.
+func (c *linkConnection) requestBandwidth(request *replication.BandwidthRequest) {
+	r, bandwidth := c.replica, c.replica.host.bandwidth
+	r.host.workers.start(func() {
+		var err error
+		request.ByteCount, err = bandwidth.Network.AcquireUpTo(c.lifetime, traffic.ClassStandby, request.ByteCount)
+		if err == nil && !r.disk.Log.IsCached(request.Position) {
+			startedAt := time.Now()
+			err = bandwidth.Disk.Acquire(c.lifetime, traffic.ClassStandby, request.ByteCount)
+			request.DiskWait = time.Since(startedAt)
+		}
+		if err == nil {
+			r.post(func(now time.Time) { r.core.HandleGrant(now, request) })
+		}
+	})
+}
+
+// sendGranted sends a frame of a lower class. A batch can exceed the grant, so the excess
+// goes in pieces that are granted in turn.
+func (c *linkConnection) sendGranted(frame *replication.Frame) error {
+	r, bandwidth := c.replica, c.replica.host.bandwidth
+	frame.IsDiskShared = bandwidth.Disk.HasCommits()
+	encoded, err := c.encodeFrame(frame)
+	if err != nil {
+		return err
+	}
+	// A small excess is not worth another system call.
+	first := encoded
+	if len(first) > 2*frame.GrantedBytes+traffic.MaxUngrantedBytes {
+		first = first[:frame.GrantedBytes]
+	}
+	bandwidth.Network.Charge(len(first) - frame.GrantedBytes)
+	if err := c.conn.Send(first); err != nil {
+		return err
+	}
+	output := bandwidth.Network.NewWriter(c.lifetime, traffic.ClassStandby, c.conn)
+	if _, err := output.Write(encoded[len(first):]); err != nil {
+		return err
+	}
+	return r.encoder.SendRemainder(frame, c.buffer, func(piece []byte) error {
+		r.host.metrics.linkBytes.Add(float64(len(piece)))
+		_, err := output.Write(piece)
+		return cmp.Or(c.lifetime.Err(), err)
+	})
+}
+
+// scheduleFlush makes a flush that no write waits for ask for the disk before each of its
+// writes, until something does wait for it. Only the owner calls it.
+func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
+	for _, request := range requests {
+		if request.Kind == replication.DiskFlush && !request.IsUrgent {
+			r.stopYielding()
+			var ctx context.Context
+			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
+			request.Throttle = r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby, &request.YieldTime)
+		}
+	}
+	if r.core.IsFlushAwaited() {
+		r.stopYielding()
+	}
+}

@@ -1,0 +1,57 @@
+package traffic
+
+import (
+	"context"
+	"math/bits"
+	"time"
+)
+
+// diskBaselines holds a Baseline for each half octave of an operation's size.
+type diskBaselines [48]Baseline
+
+func (b *diskBaselines) observe(now time.Time, byteCount int, duration time.Duration) Signal {
+	blockCount := uint64(min(max(byteCount>>12, 4), 1<<20))
+	signal := b[bits.Len64(blockCount*blockCount)].Observe(Disk, now, duration, 0)
+	return Signal{QueueDelay: signal.QueueDelay} // Each caller waits for its I/O, so no queue stands.
+}
+
+// ObserveFlush reports a flush of byteCount that writes waited for.
+func (l Limiters) ObserveFlush(byteCount int, duration time.Duration) {
+	l.Disk.update(func(now time.Time) {
+		l.Disk.scheduler.ObserveCommit(now, l.flushes.observe(now, byteCount, duration))
+		l.Disk.scheduler.Charge(now, byteCount)
+	})
+}
+
+// WriteThrottle schedules the writes of one flush that no commit waits for. Their durations
+// are the only sign of another process's commits on the same disk.
+type WriteThrottle struct {
+	limiters Limiters
+	ctx      context.Context
+	class    Class
+	// yieldTime adds up the waits for grants.
+	yieldTime *time.Duration
+}
+
+// NewWriteThrottle returns a throttle that stops waiting when ctx ends.
+func (l Limiters) NewWriteThrottle(ctx context.Context, class Class, yieldTime *time.Duration) *WriteThrottle {
+	return &WriteThrottle{l, ctx, class, yieldTime}
+}
+
+// AcquireWrite blocks until the next write may start, and returns its size, at most maxBytes.
+func (t *WriteThrottle) AcquireWrite(maxBytes int) int {
+	startedAt := time.Now()
+	byteCount, err := t.limiters.Disk.AcquireUpTo(t.ctx, t.class, maxBytes)
+	if *t.yieldTime += time.Since(startedAt); err != nil {
+		return maxBytes
+	}
+	return byteCount
+}
+
+// ObserveWrite reports a finished write.
+func (t *WriteThrottle) ObserveWrite(byteCount int, duration time.Duration) {
+	disk := t.limiters.Disk
+	disk.update(func(now time.Time) {
+		disk.scheduler.ObserveLowerClass(now, t.limiters.writes.observe(now, byteCount, duration))
+	})
+}
