@@ -72,6 +72,9 @@ func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
 			c.sendAdmission(from, pending)
 		}
 	case query.Empty && !witness.Learner:
+		if voter := c.group.peers[witness.ID]; voter != nil && !c.hasElapsed(voter.heardAt, activePeerTimeout) {
+			return // The query may be a late one from an earlier start. Demoting a running voter can end the majority.
+		}
 		change := c.newOwnChange(topology.KindReadmitWitness)
 		change.Witness.ID, change.Request = witness.ID, ids.RequestID("readmit-"+query.Nonce.Boot)
 		if _, isRepeat := c.replica.requests[change.Request]; !isRepeat {
