@@ -54,7 +54,8 @@ func newPolicySetCommand() *cobra.Command {
   max_record_bytes    largest record
   segment_bytes       size of a log file, the unit of release
   wan_compression     compress the log that goes to other sites (true or false)
-  site_relay          feed each site's asynchronous standbys through one of them (true or false)`,
+  site_relay          always feed each site's asynchronous standbys through one of them (true or false)
+  automatic_relay     do so while the network cannot carry every copy (true or false)`,
 		Example:   "  epochlog policy set history_age 7d",
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: topology.PolicyKeys,

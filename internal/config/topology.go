@@ -63,6 +63,7 @@ type policyTable struct {
 	SegmentBytes     size      `toml:"segment_bytes"`
 	WANCompression   bool      `toml:"wan_compression"`
 	SiteRelay        bool      `toml:"site_relay"`
+	AutomaticRelay   bool      `toml:"automatic_relay"`
 }
 
 type witnessEntry struct {
@@ -87,7 +88,7 @@ func LoadTopology(path string) (*Topology, error) {
 	file := topologyFile{Policy: policyTable{
 		SyncStandbys: defaults.SyncStandbys, SyncTimeout: duration{defaults.SyncTimeout}, FailureTimeout: duration{defaults.FailureTimeout},
 		MaxHoldBytes: largeSize{defaults.MaxHoldBytes}, MaxRecordBytes: size{defaults.MaxRecordBytes}, SegmentBytes: size{defaults.SegmentBytes},
-		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay,
+		WANCompression: defaults.WANCompression, SiteRelay: defaults.SiteRelay, AutomaticRelay: !defaults.ForbidsAutomaticRelay,
 	}}
 	if err := decodeFile(path, &file); err != nil {
 		return nil, err
@@ -133,7 +134,7 @@ func (p *policyTable) buildPolicy() topology.Policy {
 	policy := topology.NewPolicy(topology.HistoryWindow{Bytes: p.HistoryBytes.value, Age: p.HistoryAge.value, UntilTrim: p.HistoryUntilTrim})
 	policy.SyncStandbys, policy.SyncTimeout, policy.FailureTimeout = p.SyncStandbys, p.SyncTimeout.value, p.FailureTimeout.value
 	policy.MaxHoldBytes, policy.MaxRecordBytes, policy.SegmentBytes = p.MaxHoldBytes.value, p.MaxRecordBytes.value, p.SegmentBytes.value
-	policy.WANCompression, policy.SiteRelay = p.WANCompression, p.SiteRelay
+	policy.WANCompression, policy.SiteRelay, policy.ForbidsAutomaticRelay = p.WANCompression, p.SiteRelay, !p.AutomaticRelay
 	return policy
 }
 

@@ -64,7 +64,7 @@ func (n *Node) HandleGrant(now time.Time, request *BandwidthRequest) {
 type queueState struct {
 	baseline traffic.Baseline
 	// excessDelay is that of the sample at queueSampledAt.
-	excessDelay     time.Duration
+	excessDelay    time.Duration
 	queueSampledAt time.Time
 }
 

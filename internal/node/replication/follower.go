@@ -168,11 +168,11 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 	}
 }
 
-// isDormant is false under site_relay, which times a standby's silence closely.
+// isDormant is false wherever there is a relay, since the primary then times a standby's silence closely.
 func (f *follower) isDormant() bool {
 	node := f.node
 	return f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
-		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay
+		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay && f.source == nil && len(f.targets) == 0
 }
 
 func (f *follower) tick(now time.Time) {

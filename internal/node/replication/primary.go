@@ -27,7 +27,8 @@ type primary struct {
 	failedMember ids.MemberID
 
 	// relays holds the relay of each site that has one.
-	relays map[string]*standby
+	relays    map[string]*standby
+	shortages map[string]*siteShortage
 	// period numbers the current shipInterval, and savedAtPeriod is the saved
 	// position at its start.
 	period        int64
@@ -57,7 +58,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		return
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
-	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}}
+	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}, shortages: map[string]*siteShortage{}}
 	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)

@@ -16,7 +16,8 @@ import (
 const relayTimeout = 300 * time.Millisecond
 
 // routeState is the primary's record of where a standby gets its log. Under the
-// site_relay policy one standby of each site, the relay, feeds the others.
+// site_relay policy, or while the network is short (autorelay.go), one standby of
+// a site, the relay, feeds the others.
 //
 // Safety does not depend on any of it. Every standby keeps its own link for
 // fencing, truncation, acknowledgements and holds, and skips batches that it
@@ -47,6 +48,7 @@ func (s *standby) isRelayed() bool {
 
 // reviewRelays runs at each tick.
 func (p *primary) reviewRelays(now time.Time) {
+	p.reviewShortages(now)
 	maps.DeleteFunc(p.relays, func(_ string, relay *standby) bool { return !p.isRelayKeepingUp(now, relay) })
 	for _, s := range p.standbys {
 		if p.relays[s.member.Site] == nil && p.mayRelay(now, s) {
@@ -61,7 +63,7 @@ func (p *primary) reviewRelays(now time.Time) {
 // mayBeRouted reports whether s can be a relay or a target. An empty log is
 // started by the primary, which alone knows where the copy begins.
 func (p *primary) mayBeRouted(s *standby) bool {
-	return p.node.getPolicy().SiteRelay && p.isSavedKnown() &&
+	return p.isSiteRelayed(s.member.Site) && p.isSavedKnown() &&
 		s.attached && !s.isAwaited && s.isShippable() && s.ack.Received.Position > 0
 }
 

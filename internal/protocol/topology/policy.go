@@ -25,9 +25,12 @@ type Policy struct {
 	// SiteRelay makes one asynchronous standby of each site feed the others, so
 	// that the primary sends one copy to a site, however many standbys it has.
 	// It is off because a relay that hangs makes its whole site about 0.4 s
-	// staler. Turn it on when the write rate times the number of standbys nears
-	// the bandwidth of the primary or of a link. See journal/relay.md.
+	// staler, and a site gets one anyway while the network cannot carry every
+	// copy. Turn it on to save traffic. See journal/relay.md.
 	SiteRelay bool `json:"site_relay,omitempty"`
+	// ForbidsAutomaticRelay is the negation of the key automatic_relay. It is for
+	// networks in which the standbys of a site cannot reach each other.
+	ForbidsAutomaticRelay bool `json:"forbids_automatic_relay,omitempty"`
 }
 
 // HistoryWindow says how much saved log to keep. Exactly one field is set.

@@ -12,7 +12,7 @@ import (
 // PolicyKeys lists the keys that KindSetPolicy accepts.
 var PolicyKeys = []string{
 	"sync_standbys", "sync_timeout", "failure_timeout", "history_bytes", "history_age",
-	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
+	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay", "automatic_relay",
 }
 
 // Validate checks that every setting is within its range.
@@ -117,6 +117,10 @@ func (p *Policy) setValue(key, value string) (err error) {
 		p.WANCompression, err = parseSwitch(value)
 	case "site_relay":
 		p.SiteRelay, err = parseSwitch(value)
+	case "automatic_relay":
+		var isOn bool
+		isOn, err = parseSwitch(value)
+		p.ForbidsAutomaticRelay = !isOn
 	default:
 		return Refuse("unknown key; expected one of %s", strings.Join(PolicyKeys, ", "))
 	}
@@ -143,6 +147,7 @@ func (p Policy) FormatValue(key string) string {
 		"segment_bytes":    units.Bytes(p.SegmentBytes).String(),
 		"wan_compression":  strconv.FormatBool(p.WANCompression),
 		"site_relay":       strconv.FormatBool(p.SiteRelay),
+		"automatic_relay":  strconv.FormatBool(!p.ForbidsAutomaticRelay),
 	}
 	switch {
 	case p.History.UntilTrim:
