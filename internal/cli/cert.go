@@ -52,6 +52,7 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 
 func newCertIssueCommand() *cobra.Command {
 	var roleName, directory string
+	var hosts []string
 	command := &cobra.Command{
 		Use:   "issue --role ROLE NAME",
 		Short: "Write a client's certificate and context",
@@ -67,6 +68,7 @@ directory that works wherever it is copied. Each role includes those below it:
 	}
 	command.Flags().StringVar(&roleName, "role", "", "`role`: admin, writer, reader or monitor")
 	command.Flags().StringVarP(&directory, "output", "o", "", "`directory` to write (default: NAME in the cluster directory)")
+	command.Flags().StringSliceVar(&hosts, "host", nil, "DNS `name` or IP address at which replicas reach a 'postgres serve' that uses this bundle")
 	requireFlags(command, "role")
 	return defineIssuance(command, func(issuer *provision.Issuer, arguments []string) error {
 		role, err := pki.ParseRole(roleName)
@@ -76,7 +78,7 @@ directory that works wherever it is copied. Each role includes those below it:
 		if err := topology.ValidateName("NAME", arguments[0]); err != nil {
 			return withExitStatus(exitUsage, err)
 		}
-		bundle, err := issuer.AddClient(role, arguments[0], cmp.Or(directory, issuer.GetBundleDirectory(arguments[0])))
+		bundle, err := issuer.AddClient(role, arguments[0], cmp.Or(directory, issuer.GetBundleDirectory(arguments[0])), hosts...)
 		if err != nil {
 			return err
 		}
@@ -121,7 +123,7 @@ ones. The old certificate stays valid until it expires or is revoked.`,
 		Example: "  epochlog cert renew main-1 main-2 admin",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	command.Flags().StringSliceVar(&hosts, "host", nil, "add a DNS `name` or IP address to the certificate of a node or witness")
+	command.Flags().StringSliceVar(&hosts, "host", nil, "add a DNS `name` or IP address to the certificate of a node, a witness or 'postgres serve'")
 	return defineIssuance(command, func(issuer *provision.Issuer, arguments []string) error {
 		renewed := []provision.Bundle{}
 		var failures error

@@ -187,17 +187,24 @@ func (a *archive) checkDataDirectory(directory string) error {
 }
 
 func (a *archive) restoreHistory(timeline Timeline, path string) error {
+	file, err := a.getHistoryFile(timeline)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, file, 0o600)
+}
+
+func (a *archive) getHistoryFile(timeline Timeline) ([]byte, error) {
 	if timeline > a.last.Timeline {
-		return ErrNotFound
+		return nil, ErrNotFound
+	}
+	if index := a.history.find(timeline); index >= 0 {
+		return a.history[index].file, nil
 	}
 	// PostgreSQL finds the latest timeline by asking for consecutive numbers.
 	// One that the database skipped must exist too, or recovery would stay on
 	// an old timeline and miss every later commit.
-	file := []byte("# The database in this log did not pass through this timeline.\n")
-	if index := a.history.find(timeline); index >= 0 {
-		file = a.history[index].file
-	}
-	return os.WriteFile(path, file, 0o600)
+	return []byte("# The database in this log did not pass through this timeline.\n"), nil
 }
 
 // getTimelineEnd returns how far the log must have the WAL of the timeline at index.

@@ -49,7 +49,8 @@ type Authority struct {
 type Request struct {
 	Role Role
 	Name string
-	// Hosts lists the DNS names and IP addresses by which HTTP clients verify a server.
+	// Hosts lists the DNS names and IP addresses by which HTTP and PostgreSQL clients
+	// verify a server. A client role has them only for `postgres serve`.
 	Hosts []string
 	// Validity is DefaultValidity if zero.
 	Validity time.Duration
@@ -93,8 +94,8 @@ func (a *Authority) Encode() (certificatePEM, keyPEM []byte, err error) {
 	return a.certificatePEM, keyPEM, err
 }
 
-// Issue creates a key and its certificate. Only a server role gets the serverAuth usage, so
-// no TLS library accepts a client's certificate from a server.
+// Issue creates a key and its certificate. Only a server role or a request with hosts gets
+// the serverAuth usage, so no TLS library accepts any other certificate from a server.
 func (a *Authority) Issue(request Request) (Bundle, error) {
 	template, key, err := request.buildTemplate(a.cluster)
 	if err != nil {
@@ -141,9 +142,13 @@ func (r *Request) buildTemplate(cluster ids.ClusterID) (*x509.Certificate, *ecds
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}, BasicConstraintsValid: true,
 	}
+	hosts := slices.Clone(r.Hosts)
 	if r.Role.IsServer() {
+		hosts = append(hosts, r.Name)
+	}
+	if len(hosts) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		addHosts(template, append([]string{r.Name}, r.Hosts...))
+		addHosts(template, hosts)
 	}
 	key, err := generateKey()
 	return template, key, err

@@ -69,6 +69,13 @@ func NewCredentials(bundle Bundle) (*Credentials, error) {
 // GetIdentity returns the identity in the current certificate.
 func (c *Credentials) GetIdentity() Identity { return c.getSnapshot().identity }
 
+// HasHosts reports whether the current certificate names a host, by which a client of
+// another protocol can verify it as a server.
+func (c *Credentials) HasHosts() bool {
+	leaf := c.getSnapshot().certificate.Leaf
+	return len(leaf.DNSNames)+len(leaf.IPAddresses) > 0
+}
+
 // getSnapshot returns the newest valid version of the files. Only one caller waits for the
 // disk; the others use the previous version meanwhile.
 func (c *Credentials) getSnapshot() *snapshot {

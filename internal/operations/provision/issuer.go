@@ -173,7 +173,7 @@ func (i *Issuer) buildProcess(path string, node config.Node) (*config.Process, e
 
 // AddClient writes a client's bundle to directory, which must be absent or empty. Its context
 // has the addresses of the issuer's, and does not name the authority.
-func (i *Issuer) AddClient(role pki.Role, name, directory string) (Bundle, error) {
+func (i *Issuer) AddClient(role pki.Role, name, directory string, hosts ...string) (Bundle, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return Bundle{}, err
@@ -181,7 +181,7 @@ func (i *Issuer) AddClient(role pki.Role, name, directory string) (Bundle, error
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // Other errors recur in the first write.
 		return Bundle{}, topology.Refuse("%s is not empty; renew its certificate with `epochlog cert renew`, or choose another output directory", directory)
 	}
-	bundle, err := i.writeCredentials(directory, pki.Request{Role: role, Name: name})
+	bundle, err := i.writeCredentials(directory, pki.Request{Role: role, Name: name, Hosts: hosts})
 	if err != nil {
 		return Bundle{}, err
 	}
@@ -189,6 +189,15 @@ func (i *Issuer) AddClient(role pki.Role, name, directory string) (Bundle, error
 	context.AuthorityDirectory, context.TLS = "", getTLSFiles(directory)
 	bundle.Path = filepath.Join(directory, ContextFileName)
 	return bundle, WriteContext(bundle.Path, &context)
+}
+
+// IssueCredentials returns credentials that exist only in memory. It requires CanSign.
+func (i *Issuer) IssueCredentials(request pki.Request) (*pki.Credentials, error) {
+	issued, err := i.authority.Issue(request)
+	if err != nil {
+		return nil, err
+	}
+	return pki.NewCredentials(issued)
 }
 
 // Renew replaces the key and certificate of the bundle in directory, expired or not. The new

@@ -1,0 +1,146 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+// Snapshot describes the saved WAL that one node holds at one moment. It needs
+// no primary, so its end may be behind the log's.
+type Snapshot struct{ archive *archive }
+
+// OpenSnapshot reads both ends of a node's log. timeout bounds each wait for the node.
+func OpenSnapshot(ctx context.Context, logClient *client.Client, node string, timeout time.Duration) (*Snapshot, error) {
+	a, err := openArchive(ctx, logClient, Source{Node: node, AllowStale: true, Timeout: timeout})
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{archive: a}, nil
+}
+
+// GetSystemID returns the ID of the database that wrote the WAL.
+func (s *Snapshot) GetSystemID() SystemID { return s.archive.systemID }
+
+// GetSegmentBytes returns that database's wal_segment_size.
+func (s *Snapshot) GetSegmentBytes() LSN { return s.archive.segmentBytes }
+
+// GetEnd returns the position after the last byte of WAL.
+func (s *Snapshot) GetEnd() Position { return s.archive.last.getEnd() }
+
+// GetHistoryFile returns the history file of a timeline from 2 up to the newest.
+func (s *Snapshot) GetHistoryFile(timeline Timeline) ([]byte, error) {
+	file, err := s.archive.getHistoryFile(timeline)
+	if err != nil || timeline <= 1 {
+		return nil, fmt.Errorf("timeline %d has no history file; the newest timeline is %d", timeline, s.GetEnd().Timeline)
+	}
+	return file, nil
+}
+
+// Seek returns a Decoder of the WAL from start to the end of its timeline, and
+// the offset of the first record to pass to it.
+func (s *Snapshot) Seek(ctx context.Context, start Position) (*Decoder, client.Offset, error) {
+	a := s.archive
+	decoder, err := newDecoder(a.database, a.history, start)
+	if err != nil || decoder.IsFinished() {
+		return decoder, 0, err
+	}
+	if end := s.GetEnd(); start.LSN > end.LSN {
+		return nil, 0, fmt.Errorf("requested starting point %s is ahead of the saved WAL, which ends at %s", start.LSN, end)
+	}
+	offset, isFound, err := a.findSection(ctx, Position{Timeline: decoder.getSpan().timeline, LSN: start.LSN})
+	if err == nil && !isFound && offset < a.endOffset {
+		err = fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, start)
+	}
+	return decoder, offset, err
+}
+
+// Decoder extracts from consecutive records the WAL that one timeline sees: that
+// of each ancestor up to where it was left, and then its own.
+type Decoder struct {
+	database
+	// history includes the timeline at index. It grows when the log leaves that timeline.
+	history history
+	index   int
+	next    LSN
+}
+
+func newDecoder(source database, known history, start Position) (*Decoder, error) {
+	index := known.find(start.Timeline)
+	if index < 0 {
+		return nil, fmt.Errorf("requested timeline %d is not in the history of the log's timeline %d", start.Timeline, known[len(known)-1].timeline)
+	}
+	if end := known[index].end; start.LSN > end {
+		return nil, fmt.Errorf("requested starting point %s is not in the log's history, which left that timeline at %s", start, end)
+	}
+	return &Decoder{database: source, history: known, index: index, next: start.LSN}, nil
+}
+
+// GetNextLSN returns the LSN of the next byte that Decode returns.
+func (d *Decoder) GetNextLSN() LSN { return d.next }
+
+// IsFinished reports whether all WAL of the timeline was returned.
+func (d *Decoder) IsFinished() bool { return d.next >= d.history[d.index].end }
+
+// GetNextTimeline returns where the timeline's successor begins, if it has one yet.
+func (d *Decoder) GetNextTimeline() (Position, bool) {
+	if d.index == len(d.history)-1 {
+		return Position{}, false
+	}
+	return Position{Timeline: d.history[d.index+1].timeline, LSN: d.history[d.index].end}, true
+}
+
+// getSpan returns the span that holds the next byte. It requires !IsFinished.
+func (d *Decoder) getSpan() span {
+	index := d.index
+	for index > 0 && d.history[index].begin > d.next {
+		index--
+	}
+	return d.history[index]
+}
+
+// Decode returns the part of record that continues the WAL, which may be empty.
+// It requires !IsFinished. The result ends where a walsender's message, a segment or
+// a timeline did, so never within a page of a WAL record, as a walreceiver requires.
+func (d *Decoder) Decode(record client.Record) ([]byte, error) {
+	current, err := parseChunk(record)
+	switch {
+	case errors.Is(err, errStrayRecord) || err == nil && !current.kind.isWAL():
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case current.database != d.database:
+		return nil, fmt.Errorf("%w: the record at offset %d holds the WAL of another database, with system ID %d instead of %d", ErrMismatch, record.Offset, current.systemID, d.systemID)
+	case current.kind == kindSection && current.Timeline > d.history[len(d.history)-1].timeline:
+		if err := d.extendHistory(&current); err != nil || d.IsFinished() {
+			return nil, err
+		}
+	}
+	part := d.getSpan()
+	if current.Timeline > part.timeline || current.Timeline == part.timeline && current.LSN > d.next {
+		return nil, fmt.Errorf("%w: the record at offset %d holds WAL at %s, expected %s", ErrMismatch, record.Offset, current.Position, Position{Timeline: part.timeline, LSN: d.next})
+	}
+	begin, end := d.next, min(current.getEnd().LSN, part.end)
+	if current.Timeline < part.timeline || end <= begin {
+		return nil, nil // It is before the start, or after the point where its timeline was left.
+	}
+	d.next = end
+	return current.data[begin-current.LSN : end-current.LSN], nil
+}
+
+// extendHistory adopts the history in the first section of a new timeline.
+func (d *Decoder) extendHistory(section *chunk) error {
+	extended, err := parseHistory(section.Timeline, bytes.Clone(section.data))
+	if err != nil {
+		return err
+	}
+	if !extended.descendsFrom(d.history) {
+		return fmt.Errorf("%w: its timeline %d does not descend from timeline %d", ErrMismatch, section.Timeline, d.history[len(d.history)-1].timeline)
+	}
+	d.history = extended
+	return nil
+}

@@ -1,0 +1,114 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestPostgresServeKeepsAReplicaStreamingThroughFailuresOfTheLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	primary, _ := f.startPrimary()
+	f.run("pgbench", "--initialize", "--quiet", primary.dsn)
+	primary.takeBackup("backup")
+	feedContext := f.issueBundle("reader", "feed", "--host", "127.0.0.1")
+	east := f.startFeed(feedContext, "127.0.0.1:0", "--site", "east")
+	replica := east.startReplica("backup", "replica")
+	transactions := startLoad(primary, 2)
+	expectProgress := func() {
+		t.Helper()
+		transactions.awaitProgress()
+		replica.awaitCommits(transactions)
+	}
+	expectProgress()
+	receiverID := replica.getWALReceiverID()
+	east.awaitOutput("node=east-1")
+	primary.awaitCondition("count(*) = 1 FROM pg_stat_replication")
+
+	// The site's only standby is retired before its successor is added.
+	f.cluster.Must(f.cluster.RemoveStandby(f.cluster.NewContext(), "east-1"))
+	expectProgress()
+	f.cluster.Must(f.cluster.AddStandby(f.cluster.NewContext(), "east-2", "east"))
+	east.awaitOutput("to=east-2")
+	expectProgress()
+
+	f.cluster.Must(f.cluster.Kill(f.cluster.GetStatus().Primary))
+	expectProgress()
+
+	// The main site is lost, with the database.
+	primary.stop(syscall.SIGQUIT)
+	transactions.workers.Wait()
+	replica.awaitCommits(transactions)
+	for _, process := range f.cluster.ListProcesses() {
+		if process.Site == "main" && process.PID != 0 {
+			f.cluster.Must(f.cluster.Pause(process.Name))
+		}
+	}
+	// A new server and a new replica need nothing from that site either.
+	late := f.startFeed(feedContext, "127.0.0.1:0", "--site", "east").startReplica("backup", "late")
+	late.awaitCommits(transactions)
+	late.awaitCondition(balancesAgree)
+	require.Equal(t, "the process ID of the walreceiver", replica.getWALReceiverID(), receiverID)
+}
+
+func TestPostgresServeFeedsAPromotionAndTheReplicasThatFollowIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, oldReceiver := f.startPrimary("wal_keep_size=256MB")
+	f.run("pgbench", "--initialize", "--quiet", primary.dsn)
+	primary.takeBackup("backup")
+	served := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0")
+	candidate := served.startReplica("backup", "candidate", synchronousSetting, "wal_keep_size=256MB")
+	follower := served.startReplica("backup", "follower")
+	require.NoError(t, os.Mkdir(f.getPath("received"), 0o700))
+	f.grantAccess(f.getPath("received"))
+	copier := startProcess(t, f.newCommand("pg_receivewal", "--dbname", served.formatConninfo("reader"), "--directory", "received", "--no-loop", "--no-sync"), syscall.SIGINT)
+	transactions := startLoad(primary, 4)
+	transactions.awaitProgress()
+	candidate.awaitCommits(transactions)
+	receiverID := follower.getWALReceiverID()
+
+	// The old primary stays under load, and the candidate has no restore_command.
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", candidate.dsn)
+	primary.awaitCondition(hasWaitingCommit)
+	f.run("pg_ctl", "promote", "--pgdata", "candidate")
+	f.startReceiver(candidate)
+	oldReceiver.expectFailure("does not descend")
+	primary.stop(syscall.SIGQUIT)
+	transactions.workers.Wait()
+	expectCommits(candidate, transactions.committed...)
+	transactions.startWorkers(candidate, 2)
+	transactions.awaitProgress()
+	follower.awaitCommits(transactions)
+	require.Equal(t, "the process ID of the walreceiver", follower.getWALReceiverID(), receiverID)
+
+	// A replica that starts from the old backup crosses the switch too.
+	late := served.startReplica("backup", "late")
+	late.awaitCommits(transactions)
+	late.awaitCondition(balancesAgree)
+
+	// The segment of the switch is composed of both timelines.
+	candidate.execute("SELECT pg_switch_wal()::text")
+	var paths []string
+	clustertest.WaitUntil(t, func() error {
+		if paths, _ = filepath.Glob(f.getPath("received", "00000002"+strings.Repeat("[0-9A-F]", 16))); len(paths) == 0 {
+			return fmt.Errorf("pg_receivewal has no whole segment of timeline 2: %s", copier.readLog())
+		}
+		return nil
+	})
+	for _, path := range append(paths, f.getPath("received", "00000002.history")) {
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		expected, err := os.ReadFile(f.getPath("candidate", "pg_wal", filepath.Base(path)))
+		require.NoError(t, err)
+		require.Equal(t, "equality of "+filepath.Base(path), bytes.Equal(actual, expected), true)
+	}
+}
