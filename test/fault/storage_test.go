@@ -2,6 +2,7 @@ package fault
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,4 +39,63 @@ func TestNodeStopsWhenItsLogIsDeletedAndRefusesAForeignOne(t *testing.T) {
 	if actual := c.MustRun("", "read", "--node", primary, "--min-offset", "1"); actual != "before\nafter\n" {
 		t.Fatalf("%s served %q, expected both records", primary, actual)
 	}
+}
+
+// The released commit c337096ee795 stored no owner in log/, so only its content shows whose it is.
+func TestLogOfAnotherClusterWithoutAnOwnerIsNeverServed(t *testing.T) {
+	t.Parallel()
+	const expected = "own 1\nown 2\n"
+	c := clustertest.Start(t, newTopology(newSite("main", 6, 3)))
+	c.MustRun(expected, "append")
+	other := clustertest.Start(t, newTopology(newSite("main", 3, 3)))
+	names := []string{"main-4", "main-5", "main-6"}
+	c.Must(c.Kill(names...))
+	for index, records := range []string{"a\n", "b\n", strings.Repeat("longer\n", 100)} {
+		other.MustRun(records, "append")
+		copyLogWithoutOwner(other, c, names[index])
+	}
+	c.Must(c.Start(names...))
+	for _, name := range names {
+		clustertest.WaitUntil(t, func() error {
+			result := c.Run("", "read", "--node", name)
+			if !strings.HasPrefix(expected, result.Stdout) {
+				t.Fatalf("%s served %q, expected %q", name, result.Stdout, expected)
+			} else if result.Stdout != expected {
+				return fmt.Errorf("%s gave %v", name, result)
+			}
+			return nil
+		})
+		if quarantines, _ := os.ReadDir(filepath.Join(c.GetDataDirectory(name), "quarantine")); len(quarantines) != 1 {
+			t.Errorf("%s has %d quarantines, expected 1", name, len(quarantines))
+		}
+	}
+}
+
+func TestPrimaryWithTheLogOfAnotherClusterReplacesNoOtherLog(t *testing.T) {
+	t.Parallel()
+	c, other := clustertest.Start(t, newTopology(newSite("main", 4, 3))), clustertest.Start(t, newTopology(newSite("main", 3, 3)))
+	c.MustRun("own\n", "append")
+	c.MustRun("", "read", "--node", "main-4", "--min-offset", "0")
+	other.MustRun(strings.Repeat("longer\n", 100), "append")
+	names := []string{"main-1", "main-2", "main-3", "main-4"}
+	c.Must(errors.Join(c.Pause(names...), c.Kill(names...)))
+	copyLogWithoutOwner(other, c, "main-2")
+	c.Must(c.Start(names...))
+	c.AwaitStatus("the longest log leads, and is refused", func(status *admin.Status) bool {
+		return status.Primary == "main-2" && strings.Contains(status.Reason, "has a log that differs")
+	})
+	c.Must(errors.Join(c.Kill("main-2"), os.RemoveAll(filepath.Join(c.GetDataDirectory("main-2"), "log")), c.Start("main-2")))
+	c.AwaitHealthy()
+	if actual := c.MustRun("", "read"); actual != "own\n" {
+		t.Fatalf("the log is %q, expected the cluster's own record", actual)
+	}
+}
+
+// copyLogWithoutOwner replaces the log of the stopped node name with that of the primary of source.
+func copyLogWithoutOwner(source, target *clustertest.Cluster, name string) {
+	primary, directory := source.GetStatus().Primary, filepath.Join(target.GetDataDirectory(name), "log")
+	source.Must(source.Pause(primary))
+	target.Must(errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(filepath.Join(source.GetDataDirectory(primary), "log"))),
+		os.Remove(filepath.Join(directory, "owner.json"))))
+	source.Must(source.Resume(primary))
 }

@@ -58,7 +58,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
 	f.primary, f.echoedAt = primary.ID, now
 	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now)})
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), LastChecksum: node.log.GetState().LastChecksum})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
 }
@@ -74,7 +74,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	isCopied := common.Position < attach.First.Position && node.mayDiscardLog(node.member)
 	switch {
 	case state.End.Position == 0:
-	case f.diverged:
+	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.diverged = false
 		f.discardLog(ids.Point{}, "checksum-mismatch")
 	case common != state.End && node.log.HasUncertainTerms() && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):

@@ -33,6 +33,7 @@
 // # The other files
 //
 //	control.go, membership.go  learn configurations, and assume a role
+//	logcheck.go                compare a standby's log with the primary's
 //	primary.go, standby.go     a term, and its view of each standby
 //	refusal.go                 when and why appends are not sequenced
 //	commitset.go, ranking.go   replace a synchronous standby

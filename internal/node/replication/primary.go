@@ -163,9 +163,10 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		if s.isWarm && p.isBlockedByStandby(now) {
 			p.reviewCommitSet(now) // The next tick could be a sixth of the stall.
 		}
-	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && attached.Process.Member == s.member.ID {
-		s.handleAttached(now, attached)
-		p.reviewCommitSet(now)
+	} else if ok && s.link == s.uncheckedLink {
+		s.unchecked.Ack = *ack
+	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && s.link != s.uncheckedLink && attached.Process.Member == s.member.ID {
+		p.checkStandbyLog(now, s, attached)
 	} else {
 		p.node.HandleClosed(now, s.link, fmt.Errorf("unexpected %T", message))
 	}

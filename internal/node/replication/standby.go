@@ -52,6 +52,7 @@ type standby struct {
 	receiveRate          rateMeter
 	trialState
 	probationState
+	logCheckState
 	holdState
 	rejoinState
 	shippingState
@@ -105,6 +106,7 @@ func (s *standby) maintainLink(now time.Time) {
 		Terms:         s.node.log.GetState().Terms,
 		First:         s.node.primary.copyStart,
 		Ages:          s.node.ages.encode(now),
+		Mismatch:      s.getProvenMismatch(),
 	})
 }
 
@@ -188,6 +190,8 @@ func (s *standby) isFull() bool { return s.attached && s.ack.FreeBytes <= 0 }
 // describeFault says why isServing is false.
 func (s *standby) describeFault(process topology.Process) string {
 	switch {
+	case s.mismatch != nil:
+		return "has a log that differs from the primary's (move log/ away on the node that got it from another cluster)"
 	case !s.attached:
 		return "is not connected"
 	case s.process != process:

@@ -26,6 +26,14 @@ type Attach struct {
 	First ids.Point          `json:"first"`
 	// Ages lets the standby expire the log that it copies as the primary would.
 	Ages []LogAge `json:"ages,omitempty"`
+	// Mismatch, if it is still the end of the standby's log, makes it quarantine that log.
+	Mismatch *LogEnd `json:"mismatch,omitempty"`
+}
+
+// LogEnd identifies a whole log, because each batch's checksum covers the previous one.
+type LogEnd struct {
+	ids.Point
+	Checksum record.Checksum `json:"checksum"`
 }
 
 // AppendFrame implements Message.
@@ -36,6 +44,8 @@ func (a *Attach) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buff
 type Attached struct {
 	Process topology.Process `json:"process"`
 	Ack     Ack              `json:"ack"`
+	// LastChecksum is that of the batch that ends at Ack.Received.
+	LastChecksum record.Checksum `json:"last_checksum"`
 }
 
 // AppendFrame implements Message.
