@@ -69,24 +69,6 @@ func (t *LogTarget) GetEnd(ctx context.Context) (uint64, error) {
 	return uint64(bounds.SavedOffset), err
 }
 
-// Follow implements Source.
-func (t *LogTarget) Follow(ctx context.Context, from uint64, visit func(uint64, []byte)) error {
-	options := t.ReadOptions
-	options.From, options.Follow = new(client.Offset(from)), true
-	if from > 0 {
-		options.MinOffset = new(client.Offset(from - 1))
-	}
-	reader := t.root.NewReader(options)
-	defer reader.Close()
-	for {
-		record, err := reader.Next(ctx)
-		if err != nil {
-			return err
-		}
-		visit(uint64(record.Offset), record.Data)
-	}
-}
-
 type logWriter struct {
 	pipeline *client.Pipeline
 	release  func()
