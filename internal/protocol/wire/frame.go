@@ -60,6 +60,10 @@ const (
 	TypeCloseProducer
 	TypeHolds
 	TypeControlPart
+
+	TypeStriped // No body. The connection's next frame is on its stripes.
+	TypeStripeJoin
+	TypeStripePiece // The body is the next bytes of the striped frames.
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

@@ -14,6 +14,9 @@ const (
 	// ServiceReplication is dialed by the primary, and starts with Attach, or by
 	// a relay, and starts with RelayAttach.
 	ServiceReplication Service = "replication"
+	// ServiceStripe adds bandwidth to a replication connection. It starts with
+	// StripeJoin, which a keepalive answers, and then carries pieces of frames.
+	ServiceStripe Service = "stripe"
 	// ServiceClient carries Append, Locate and GetBounds requests.
 	ServiceClient Service = "client"
 	// ServiceRead carries a ReadRequest and its stream of ReadData, and after

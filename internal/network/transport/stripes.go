@@ -1,0 +1,216 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// One TLS connection is as fast as one core can encrypt and write. Stripes are further
+// connections that carry one ordered stream of bytes, in pieces that take them in turn, so
+// that each end works on several pieces at once. See journal/bulk-throughput.md.
+
+// stripeTimeout is how long a stripe may withhold a piece that is due.
+const stripeTimeout = 3 * time.Second
+
+func (c *Conn) exportID() ([]byte, error) {
+	return new(c.ConnectionState()).ExportKeyingMaterial("EXPERIMENTAL epochlog stripes", nil, 16)
+}
+
+// StripeWriter is the sending end of a connection's stripes. It has one caller at a time.
+type StripeWriter struct {
+	// lifetime ends with the first failure.
+	lifetime context.Context //nolint:containedctx // Write implements io.Writer.
+	stripes  [wire.StripeCount]stripeBuffer
+	index    int
+}
+
+// stripeBuffer passes one buffer back and forth between a stripe's goroutine and the stream's.
+type stripeBuffer struct{ full, empty chan []byte }
+
+func newStripeBuffers() (buffers [wire.StripeCount]stripeBuffer) {
+	for index := range buffers {
+		buffers[index] = stripeBuffer{full: make(chan []byte, 1), empty: make(chan []byte, 1)}
+	}
+	return buffers
+}
+
+// DialStripes opens the stripes of main, which was dialed to endpoint and is registered there.
+// They last until ctx ends. If one fails after this call, it calls fail.
+func (d *Dialer) DialStripes(ctx context.Context, endpoint wire.Endpoint, main *Conn, fail func(error)) (*StripeWriter, error) {
+	id, err := main.exportID()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	w := &StripeWriter{lifetime: ctx, stripes: newStripeBuffers()}
+	for index, stripe := range w.stripes {
+		conn, err := d.joinStripe(ctx, endpoint, &wire.StripeJoin{Connection: id, Index: index})
+		if err != nil {
+			cancel(err)
+			return nil, fmt.Errorf("open stripe %d to %s: %w", index, endpoint.Name, err)
+		}
+		stripe.empty <- nil
+		go func() {
+			if err := stripe.sendPieces(ctx, conn); ctx.Err() == nil {
+				cancel(err)
+				fail(fmt.Errorf("send on stripe %d: %w", index, err))
+			}
+		}()
+	}
+	context.AfterFunc(ctx, func() { cancel(nil) })
+	return w, nil
+}
+
+func (d *Dialer) joinStripe(ctx context.Context, endpoint wire.Endpoint, join *wire.StripeJoin) (*Conn, error) {
+	conn, err := d.Dial(ctx, endpoint, wire.ServiceStripe)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err = conn.SetReadDeadline(time.Now().Add(handshakeTimeout)); err == nil {
+		err = wire.WriteMessage(conn, join)
+	}
+	if err == nil {
+		_, _, err = conn.Frames.ReadFrame(maxHelloBytes)
+	}
+	return conn, err
+}
+
+func (b stripeBuffer) sendPieces(ctx context.Context, conn *Conn) error {
+	for {
+		select {
+		case frame := <-b.full:
+			if err := conn.Send(frame); err != nil {
+				return err
+			}
+			b.empty <- frame
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Write copies data, and blocks only while the next stripe is busy with its last piece.
+func (w *StripeWriter) Write(data []byte) (byteCount int, err error) {
+	for piece := range slices.Chunk(data, wire.MaxStripePieceBytes) {
+		stripe := w.stripes[w.index]
+		select {
+		case buffer := <-stripe.empty:
+			stripe.full <- wire.StripePiece(piece).AppendFrame(buffer[:0])
+		case <-w.lifetime.Done():
+			return byteCount, context.Cause(w.lifetime)
+		}
+		w.index, byteCount = (w.index+1)%wire.StripeCount, byteCount+len(piece)
+	}
+	return byteCount, nil
+}
+
+// StripeRegistry joins accepted stripes to their connections. The zero value is ready for use.
+type StripeRegistry struct{ readers sync.Map }
+
+// StripeReader is the receiving end of a connection's stripes. It has one caller at a time.
+type StripeReader struct {
+	// lifetime ends with the first failure.
+	lifetime context.Context //nolint:containedctx // Read implements io.Reader.
+	fail     context.CancelCauseFunc
+	stripes  [wire.StripeCount]stripeBuffer
+	isJoined [wire.StripeCount]atomic.Bool
+	index    int
+	// unread is the rest of the piece of the stripe at index.
+	unread []byte
+}
+
+// Register accepts stripes for main until ctx ends.
+func (s *StripeRegistry) Register(ctx context.Context, main *Conn) (*StripeReader, error) {
+	id, err := main.exportID()
+	if err != nil {
+		return nil, err
+	}
+	r := &StripeReader{stripes: newStripeBuffers()}
+	r.lifetime, r.fail = context.WithCancelCause(ctx)
+	s.readers.Store(string(id), r)
+	context.AfterFunc(r.lifetime, func() { s.readers.Delete(string(id)) })
+	return r, nil
+}
+
+// ServeConn is the handler of wire.ServiceStripe.
+func (s *StripeRegistry) ServeConn(ctx context.Context, conn *Conn) {
+	r, index, err := s.acceptJoin(conn)
+	if err != nil {
+		conn.Refuse(wire.NewError(wire.CodeMalformed, "cannot join a stripe: %v", err))
+		return
+	}
+	defer context.AfterFunc(r.lifetime, func() { _ = conn.Close() })()
+	conn.BufferInput()
+	if err = wire.WriteMessage(conn, wire.Signal(wire.TypeKeepalive)); err == nil {
+		err = r.stripes[index].receivePieces(ctx, conn)
+	}
+	r.fail(fmt.Errorf("receive on stripe %d: %w", index, err))
+}
+
+func (s *StripeRegistry) acceptJoin(conn *Conn) (*StripeReader, int, error) {
+	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
+	body, err := readFrameOfType(conn, wire.TypeStripeJoin, maxHelloBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	join, err := wire.ParseJSON[wire.StripeJoin](body)
+	if err != nil {
+		return nil, 0, err
+	}
+	registered, _ := s.readers.Load(string(join.Connection))
+	r, isOpen := registered.(*StripeReader)
+	if !isOpen || join.Index < 0 || join.Index >= wire.StripeCount || r.isJoined[join.Index].Swap(true) {
+		return nil, 0, fmt.Errorf("no open connection of that ID lacks stripe %d", join.Index)
+	}
+	return r, join.Index, nil
+}
+
+func readFrameOfType(conn *Conn, expected wire.Type, maxBytes int) ([]byte, error) {
+	frameType, body, err := conn.Frames.ReadFrame(maxBytes)
+	if err == nil && (frameType != expected || len(body) == 0) {
+		err = fmt.Errorf("frame has type %d and %d bytes, expected type %d and a body", frameType, len(body), expected)
+	}
+	return body, err
+}
+
+func (b stripeBuffer) receivePieces(ctx context.Context, conn *Conn) error {
+	for {
+		piece, err := readFrameOfType(conn, wire.TypeStripePiece, wire.MaxStripePieceBytes)
+		if err != nil {
+			return err
+		}
+		b.full <- piece
+		select {
+		case <-b.empty:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Read must only be called for bytes that the sender has announced.
+func (r *StripeReader) Read(buffer []byte) (int, error) {
+	stripe := r.stripes[r.index]
+	if len(r.unread) == 0 {
+		select {
+		case r.unread = <-stripe.full:
+		case <-r.lifetime.Done():
+			return 0, context.Cause(r.lifetime)
+		case <-time.After(stripeTimeout):
+			return 0, fmt.Errorf("stripe %d has delivered no piece for %s", r.index, stripeTimeout)
+		}
+	}
+	byteCount := copy(buffer, r.unread)
+	if r.unread = r.unread[byteCount:]; len(r.unread) == 0 {
+		stripe.empty <- nil
+		r.index = (r.index + 1) % wire.StripeCount
+	}
+	return byteCount, nil
+}
