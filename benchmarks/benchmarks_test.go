@@ -121,10 +121,9 @@ func TestLostMessageFailsTheTrial(t *testing.T) {
 
 func TestInvalidArguments(t *testing.T) {
 	for argument, expected := range map[string]string{
-		"--systems=kafka":     `"kafka"`,
-		"--scenarios=all":     `"all"`,
-		"--rounds=0":          "must be positive",
-		"--compare=nats=/bin": "reserved name",
+		"--systems=kafka": `"kafka"`,
+		"--scenarios=all": `"all"`,
+		"--rounds=0":      "must be positive",
 	} {
 		if _, err := parseSettings([]string{argument}, io.Discard); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s gives %v, expected an error with %s", argument, err, expected)

@@ -18,15 +18,10 @@ func (s *suite) buildEpochlog(ctx context.Context) (*system, error) {
 	if _, err := runProgram(exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", executable, "./cmd/epochlog")); err != nil {
 		return nil, err
 	}
-	return s.prepareEpochlog(ctx, epochlogName, executable)
-}
-
-// prepareEpochlog describes a server binary. The client is always this checkout's.
-func (s *suite) prepareEpochlog(ctx context.Context, name, executable string) (*system, error) {
 	version, err := readVersion(ctx, executable, "version")
 	return &system{
-		name: name, executable: executable, sweepConnections: 16,
-		description: version + ", default settings; 3 of 3 replicas flush; this checkout's client",
+		name: epochlogName, executable: executable, sweepConnections: 16,
+		description: version + ", default settings; 3 of 3 replicas flush",
 		shapes: map[string][]shape{
 			scenarioConcurrent:   {{Connections: s.connectionCount}},
 			scenarioBatched:      {{Connections: 16, Depth: 512}, {Connections: 16, Depth: 8, BatchSize: 128}},

@@ -23,7 +23,6 @@ import (
 // settings holds the command line.
 type settings struct {
 	systems, scenarios                []string
-	comparedBinaries                  map[string]string
 	directory, outputDirectory        string
 	postgresDirectory, renderPath     string
 	roundCount, rate, connectionCount int
@@ -75,7 +74,6 @@ func parseSettings(arguments []string, output io.Writer) (*settings, error) {
 	flags.StringSliceVar(&s.scenarios, "scenarios", scenarioNames, "scenarios to run; the floor is always measured")
 	flags.IntVar(&s.roundCount, "rounds", 1, "number of rounds; each measures every system, and the order alternates")
 	flags.DurationVar(&s.duration, "duration", 2*time.Second, "length of one trial, after a warmup of a quarter of it, at most 1s")
-	flags.StringToStringVar(&s.comparedBinaries, "compare", nil, "another epochlog server binary to measure, as NAME=PATH")
 	flags.StringVar(&s.directory, "directory", devcluster.GetDiskTemporaryDirectory(), "directory on the disk to measure")
 	flags.StringVar(&s.outputDirectory, "output", "results", "directory for the table, the JSON and the plots")
 	flags.StringVar(&s.postgresDirectory, "postgres", "", "PostgreSQL's bin directory (default: the newest in /usr/lib/postgresql)")
@@ -92,11 +90,6 @@ func parseSettings(arguments []string, output io.Writer) (*settings, error) {
 	}
 	if slices.Min(append([]int{s.roundCount, s.rate, s.connectionCount, int(s.duration)}, s.sweepRates...)) <= 0 {
 		return nil, errors.New("--rounds, --rate, --connections, --duration and --sweep-rates must be positive")
-	}
-	for name := range s.comparedBinaries {
-		if name == "" || name == floorName || slices.Contains(systemNames, name) {
-			return nil, fmt.Errorf("--compare has the reserved name %q", name)
-		}
 	}
 	slices.Sort(s.sweepRates)
 	return s, errors.Join(checkNames("--systems", s.systems, systemNames), checkNames("--scenarios", s.scenarios, scenarioNames))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -81,9 +80,6 @@ func (s *suite) prepareSystems(ctx context.Context) ([]*system, error) {
 	fmt.Fprintln(s.progress, "Building the servers.")
 	if slices.Contains(s.systems, epochlogName) {
 		add(s.buildEpochlog(ctx))
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.comparedBinaries)) {
-		add(s.prepareEpochlog(ctx, name, s.comparedBinaries[name]))
 	}
 	if slices.Contains(s.systems, postgresName) {
 		add(s.preparePostgres(ctx))
