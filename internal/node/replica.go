@@ -76,7 +76,9 @@ type snapshot struct {
 
 func (h *Host) openReplica(fileSystem vfs.FS, directory string) (*replica, error) {
 	process := h.process
-	log, err := wal.Open(wal.Options{FS: fileSystem, Directory: directory, CacheBytes: process.CacheBytes, ReserveBytes: process.ReserveBytes})
+	log, err := wal.Open(wal.Options{
+		FS: fileSystem, Directory: directory, CacheBytes: process.CacheBytes, ReserveBytes: process.ReserveBytes, RunTasks: wal.RunConcurrently,
+	})
 	if err != nil {
 		return nil, err
 	}

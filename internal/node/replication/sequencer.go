@@ -16,7 +16,7 @@ const (
 	earlyBatchBytes = 10 << 10
 	// minTailBytes is the payload size from which an append ends its batch, and is
 	// copied only once. See journal/bulk-throughput.md.
-	minTailBytes = 32 << 10
+	minTailBytes = 16 << 10
 	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
 	maxRetainedBatchBytes = 8 << 20
 	// maxCheckpointBytes bounds the deduplication state in a checkpoint.

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
@@ -24,5 +26,37 @@ func TestPayloadThatChangesAfterItsCheckNeverReachesTheLog(t *testing.T) {
 			t.Errorf("with isCopyDamaged %t, the error is %v, expected ErrCorrupt", isCopyDamaged, err)
 		}
 		require.Equal(t, "end of the log", s.log.GetState().End, end)
+	}
+}
+
+// appendLog keeps the last batch that was appended in two parts.
+type appendLog struct {
+	Log
+	batch []byte
+}
+
+func (l *appendLog) AppendSplit(head, tail []byte) error {
+	l.batch = slices.Concat(head, tail)
+	return l.Log.AppendSplit(head, tail)
+}
+
+func TestWritersChecksumCoversALargePayloadInItsBatch(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		s := startTestSequencer(t)
+		log := &appendLog{Log: s.log}
+		s.log = log
+		for _, recordBytes := range []int{100, minTailBytes} {
+			payload := record.Payload(nil).AppendRecord(make([]byte, recordBytes))
+			s.add(time.Now(), &record.Entry{Sequence: ids.Sequence(recordBytes), RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
+			require.Equal(t, "isBatchFull", s.isBatchFull(), recordBytes == minTailBytes)
+		}
+		if isDamaged {
+			s.tail[100] ^= 1
+		}
+		require.NoError(t, s.seal(time.Now(), 1<<30))
+		batch, err := record.Parse(log.batch)
+		require.NoError(t, err)
+		require.Equal(t, "end of the log", log.GetState().End, batch.End())
+		require.Equal(t, "failure of Verify", batch.Verify() != nil, isDamaged)
 	}
 }

@@ -71,6 +71,9 @@ type Options struct {
 	CacheBytes int64
 	// ReserveBytes is the space on the volume that GetFreeBytes excludes.
 	ReserveBytes int64
+	// RunTasks runs the writes of a large flush, and returns when all have returned. It
+	// may run them in any order, and should run them at once. The default runs them in turn.
+	RunTasks func(tasks []func())
 }
 
 // State describes a log at one moment. An empty log has the zero State.
@@ -94,6 +97,7 @@ type Log struct {
 	blockSize     int64
 	lock          io.Closer
 	manifestFile  vfs.File
+	runTasks      func(tasks []func())
 	// throttle is that of the flush in progress, or nil. flushMutex guards it.
 	throttle Throttle
 
@@ -105,7 +109,7 @@ type Log struct {
 
 	// flushMutex serializes the writers of log bytes.
 	flushMutex  sync.Mutex
-	staging     []byte
+	staging     [maxConcurrentWrites][]byte
 	doublewrite doublewrite
 
 	// maintenanceMutex serializes changes to the manifest and to unused files.
@@ -149,6 +153,9 @@ func Open(options Options) (*Log, error) {
 		directory:     filepath.Join(options.Directory, logDirectoryName),
 		reserveBytes:  cmp.Or(options.ReserveBytes, DefaultReserveBytes),
 		cache:         cache{capacity: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes))},
+	}
+	if log.runTasks = options.RunTasks; log.runTasks == nil {
+		log.runTasks = runInTurn
 	}
 	log.cache.publish()
 	if err := log.open(); err != nil {

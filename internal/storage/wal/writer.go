@@ -4,7 +4,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -164,7 +163,7 @@ func (l *Log) eraseStale(w *segmentWriter) error {
 	if err := l.stageBytes(tail); err != nil {
 		return err
 	}
-	block := resizeStaging(&l.staging, roundUp(int64(len(tail.data)), l.blockSize))
+	block := resizeStaging(&l.staging[0], roundUp(int64(len(tail.data)), l.blockSize))
 	clear(block[copy(block, tail.data):])
 	if err := w.file.write(block, tail.offset); err != nil {
 		return err
@@ -201,13 +200,13 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 	w.attemptedEnd = max(w.attemptedEnd, end)
 	tail := w.getTail()
 	if l.pending.segment == w.segment && l.pending.getEnd() == tail.getEnd() && l.pending.offset%l.blockSize == 0 && l.pending.data != nil {
-		return l.writeToSegment(w, l.pending.data, end, trailer)
+		return l.writeToSegment(segmentWrite{writer: w, prefix: l.pending.data, end: end, trailer: trailer})
 	}
 	if err := l.applyPending(); err != nil {
 		return err
 	}
 	if len(tail.data) == 0 {
-		return l.writeToSegment(w, nil, end, trailer)
+		return l.writeToSegment(segmentWrite{writer: w, end: end, trailer: trailer})
 	}
 	if trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) {
 		// Without space for the doublewrite file to grow, the segment may have some.
@@ -215,10 +214,7 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 			return err
 		}
 	}
-	if err := l.stageBytes(tail); err != nil {
-		return err
-	}
-	return l.writeToSegment(w, tail.data, end, trailer)
+	return l.writeToSegment(segmentWrite{writer: w, prefix: tail.data, end: end, trailer: trailer, mustStagePrefix: true})
 }
 
 func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {
@@ -234,50 +230,6 @@ func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {
 
 // getPartialBlock returns what follows the last whole block of data.
 func (l *Log) getPartialBlock(data []byte) []byte { return data[len(data)-len(data)%int(l.blockSize):] }
-
-// writeToSegment starts with prefix, the pending bytes from a block boundary to the writer's end.
-func (l *Log) writeToSegment(w *segmentWriter, prefix []byte, end ids.Position, trailer []byte) error {
-	for position, isLast := w.end, false; !isLast; {
-		count := l.acquireWrite(int(end-position), len(l.getPartialBlock(prefix)))
-		isLast = position+ids.Position(count) == end
-		length := len(prefix) + count
-		staging := resizeStaging(&l.staging, roundUp(int64(length+len(trailer)), l.blockSize))
-		if err := l.copyFromCache(staging[copy(staging, prefix):length], position); err != nil {
-			return err
-		}
-		if isLast {
-			clear(staging[length+copy(staging[length:], trailer):])
-		} else {
-			staging = staging[:length]
-		}
-		startedAt := time.Now()
-		if err := w.file.write(staging, w.getFileOffset(position)-int64(len(prefix))); err != nil {
-			return err
-		}
-		if l.throttle != nil {
-			l.throttle.ObserveWrite(len(staging), time.Since(startedAt))
-		}
-		position, prefix = position+ids.Position(count), l.getPartialBlock(staging[:length])
-	}
-	if err := w.file.Sync(); err != nil {
-		return err
-	}
-	w.end, w.partialBlock = end, append(w.partialBlock[:0], prefix...)
-	l.setPending(patch{})
-	return nil
-}
-
-// acquireWrite returns how many of remainingBytes the next write takes, after partialBytes of
-// its first block. Only the last write may end inside a block.
-func (l *Log) acquireWrite(remainingBytes, partialBytes int) int {
-	byteCount := min(partialBytes+remainingBytes, maxWriteBytes)
-	if l.throttle != nil {
-		if grantedBytes := l.throttle.AcquireWrite(byteCount); grantedBytes < byteCount {
-			byteCount = grantedBytes - grantedBytes%int(l.blockSize)
-		}
-	}
-	return byteCount - partialBytes
-}
 
 // resizeStaging returns the first size bytes of buffer, which it replaces if that is too short.
 func resizeStaging(buffer *[]byte, size int64) []byte {
