@@ -31,7 +31,7 @@ func (c *linkConnection) requestBandwidth(request *replication.BandwidthRequest)
 func (c *linkConnection) sendGranted(frame *replication.Frame) error {
 	r, bandwidth := c.replica, c.replica.host.bandwidth
 	frame.IsDiskShared = bandwidth.Disk.HasCommits()
-	encoded, err := c.encodeFrame(frame)
+	encoded, output, err := c.startFrame(frame)
 	if err != nil {
 		return err
 	}
@@ -41,10 +41,10 @@ func (c *linkConnection) sendGranted(frame *replication.Frame) error {
 		first = first[:frame.GrantedBytes]
 	}
 	bandwidth.Network.Charge(len(first) - frame.GrantedBytes)
-	if err := c.conn.Send(first); err != nil {
+	if _, err := output.Write(first); err != nil {
 		return err
 	}
-	output := bandwidth.Network.NewWriter(c.lifetime, traffic.ClassStandby, c.conn)
+	output = bandwidth.Network.NewWriter(c.lifetime, traffic.ClassStandby, output)
 	if _, err := output.Write(encoded[len(first):]); err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ type Host struct {
 	uploads, unsaved *budget
 	readLimits       *reads.Limits
 	spinPolicy       spinPolicy
+	stripes          transport.StripeRegistry
 	// bandwidth is asked by all traffic that no write waits for.
 	bandwidth traffic.Limiters
 
@@ -106,6 +107,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
 			wire.ServiceControl:     h.mesh.ServeConn,
 			wire.ServiceReplication: h.serveLink,
+			wire.ServiceStripe:      h.stripes.ServeConn,
 			wire.ServiceClient:      h.serveSession,
 			wire.ServiceRead:        h.reader.ServeConn,
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,7 @@ type linkConnection struct {
 	buffer []byte
 	// inlineDepth counts the nested calls of send.
 	inlineDepth atomic.Int32
+	stripeState
 	// arrivalReportedAt belongs to the reader. It is zero between frames.
 	arrivalReportedAt time.Time
 }
@@ -76,7 +78,11 @@ func (h *Host) serveLink(_ context.Context, conn *transport.Conn) {
 	// On a worker, because a flush to a hung disk must not keep the listener from stopping.
 	h.workers.start(func() {
 		defer close(stopped)
-		c.fail(c.receiveFrames())
+		err := c.acceptStripes()
+		if err == nil {
+			err = c.receiveFrames()
+		}
+		c.fail(err)
 	})
 	wait.Receive(h.lifetime, stopped)
 }
@@ -113,9 +119,9 @@ func (c *linkConnection) send(frame *replication.Frame) {
 }
 
 func (c *linkConnection) sendFrame(frame *replication.Frame) error {
-	encoded, err := c.encodeFrame(frame)
+	encoded, output, err := c.startFrame(frame)
 	if err == nil {
-		err = c.conn.Send(encoded)
+		_, err = output.Write(encoded)
 	}
 	if err != nil {
 		return err
@@ -123,8 +129,17 @@ func (c *linkConnection) sendFrame(frame *replication.Frame) error {
 	return c.replica.encoder.SendRemainder(frame, c.buffer, func(piece []byte) error {
 		c.replica.host.metrics.linkBytes.Add(float64(len(piece)))
 		c.replica.host.bandwidth.Network.Charge(len(piece))
-		return cmp.Or(c.lifetime.Err(), c.conn.Send(piece))
+		_, err := output.Write(piece)
+		return cmp.Or(c.lifetime.Err(), err)
 	})
+}
+
+// startFrame is encodeFrame for a caller that may block. All of the frame must go to output.
+func (c *linkConnection) startFrame(frame *replication.Frame) (encoded []byte, output io.Writer, err error) {
+	if encoded, err = c.encodeFrame(frame); err == nil {
+		output, err = c.selectOutput(encoded)
+	}
+	return encoded, output, err
 }
 
 // encodeFrame checks the link afterward: it is closed before its log is truncated.
@@ -160,7 +175,12 @@ func (c *linkConnection) receiveFrames() error {
 	spinner, handled := poller.Spinner{}, make(chan struct{}, 1)
 	for {
 		c.conn.SetReadBlocking(flush == nil && !spinner.Spin(r.host.spinPolicy.getMaxSpin()))
-		message, err := readLinkMessage(c.conn)
+		message, err := readLinkMessage(c.conn.Frames)
+		if message == wire.Signal(wire.TypeStriped) && c.stripedFrames != nil {
+			r.startFlush(flush)
+			flush = nil
+			message, err = readLinkMessage(c.stripedFrames)
+		}
 		if errors.Is(err, transport.ErrWouldBlock) {
 			if flush != nil {
 				r.startFlush(r.runDiskRequest(flush))
@@ -195,10 +215,13 @@ func (c *linkConnection) reportArrival(byteCount int) {
 	}
 }
 
-func readLinkMessage(conn *transport.Conn) (wire.Message, error) {
-	frameType, body, err := conn.Frames.ReadFrame(wire.MaxFrameBytes)
+func readLinkMessage(frames *wire.Reader) (wire.Message, error) {
+	frameType, body, err := frames.ReadFrame(wire.MaxFrameBytes)
 	if err != nil {
 		return nil, err
+	}
+	if frameType == wire.TypeStriped {
+		return wire.Signal(frameType), nil
 	}
 	return wire.ParseLinkMessage(frameType, body)
 }
