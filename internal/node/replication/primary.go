@@ -160,8 +160,8 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 			p.advanceSaved(now)
 			p.scheduleShipping(now)
 		}
-		if s.isWarm && p.isBlockedByStandby(now) {
-			p.reviewCommitSet(now) // The next tick could be a sixth of the stall.
+		if p.isSwapAwaiting(now, s) {
+			p.reviewCommitSet(now)
 		}
 	} else if ok && s.link == s.uncheckedLink {
 		s.unchecked.Ack = *ack
