@@ -24,7 +24,8 @@ The system ID and the timeline history are not enough. A rehearsed restore and t
 file copy stays on its timeline. So the checkpoint in the backup's `pg_control` is compared with the log's record at that LSN, which includes its time and
 the next transaction ID. The offsets of those fields are the same in versions 15 and 18.
 
-It misses one case: a backup from a *standby* of a diverged copy, whose last restartpoint precedes the divergence.
+That missed a backup from a *standby* of a diverged copy, whose last restartpoint precedes the divergence. So such a backup must include its WAL, which is compared
+with the log's. Checking that its end and its pages' LSNs are record boundaries would need no WAL, but two copies under the same load have the same boundaries.
 
 The log must also hold all WAL up to the manifest's end. `pg_basebackup` does not wait for the receiver, and a script may trim right after it, so the command waits.
 

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -23,8 +25,9 @@ import (
 )
 
 const (
-	labelPath   = "backup_label"
-	controlPath = "global/pg_control"
+	walDirectory = "pg_wal"
+	labelPath    = "backup_label"
+	controlPath  = "global/pg_control"
 	// pg_control starts with the system ID, and has the latest checkpoint's LSN
 	// and a copy of its record's data at these offsets.
 	controlCheckpointLSNOffset, controlCheckpointOffset = 32, 40
@@ -35,14 +38,24 @@ const (
 // ErrInvalidBackup marks a base backup that cannot be shown to be complete.
 var ErrInvalidBackup = errors.New("not a complete base backup")
 
-// tarNamePattern matches the archive of the data directory or of a tablespace.
-var tarNamePattern = regexp.MustCompile(`^(?:base|([0-9]+))\.tar(\.gz|\.lz4|\.zst)?$`)
+// tarNamePattern matches the archive of the data directory, of its WAL or of a tablespace.
+var tarNamePattern = regexp.MustCompile(`^(?:base|pg_wal|([0-9]+))\.tar(\.gz|\.lz4|\.zst)?$`)
 
 // backup is a base backup whose files match its manifest.
 type backup struct {
 	// ranges is the WAL that makes it consistent, oldest first.
 	ranges  []span
 	control []byte
+	// isFromStandby is true if a server in recovery was copied.
+	isFromStandby bool
+	// includedWAL covers as much of the last range as the backup's own pg_wal holds.
+	includedWAL []walDigest
+}
+
+// walDigest is the SHA-256 of the WAL from begin to end.
+type walDigest struct {
+	begin, end LSN
+	sum        []byte
 }
 
 func (b *backup) getSystemID() SystemID { return SystemID(binary.NativeEndian.Uint64(b.control)) }
@@ -85,7 +98,7 @@ func verifyFiles(ctx context.Context, directory string, entries []fs.DirEntry) (
 	if err != nil {
 		return nil, fmt.Errorf("backup_manifest: %w", err)
 	}
-	v := verifier{remaining: listed.files}
+	v := verifier{remaining: listed.files, lastRange: listed.ranges[len(listed.ranges)-1]}
 	// Preparing a recovery changes these, and pg_basebackup itself may.
 	for _, name := range []string{"postgresql.auto.conf", "recovery.signal", "standby.signal"} {
 		delete(v.remaining, name)
@@ -105,13 +118,56 @@ func verifyFiles(ctx context.Context, directory string, entries []fs.DirEntry) (
 	case bytes.Contains(v.label.Bytes(), []byte("\nINCREMENTAL FROM LSN: ")):
 		return nil, errors.New("it is incremental; name the full backup that it depends on, or the output of pg_combinebackup")
 	}
-	return &backup{ranges: listed.ranges, control: v.control.Bytes()}, nil
+	isFromStandby := bytes.Contains(v.label.Bytes(), []byte("\nBACKUP FROM: standby\n"))
+	return &backup{ranges: listed.ranges, control: v.control.Bytes(), isFromStandby: isFromStandby, includedWAL: v.includedWAL}, nil
 }
 
 // verifier compares files with a manifest, and keeps the two that describe the backup.
 type verifier struct {
 	remaining      map[string]manifestFile
 	label, control bytes.Buffer
+	lastRange      span
+	includedWAL    []walDigest
+}
+
+// digestSegment ignores a file of pg_wal that holds nothing of lastRange. A manifest lists no WAL.
+func (v *verifier) digestSegment(baseName string, size int64, content io.Reader) error {
+	name, nameError := parseFileName(baseName)
+	start := name.high<<32 + name.low*LSN(size)
+	begin, end := max(start, v.lastRange.begin), min(start+LSN(size), v.lastRange.end)
+	if isSegment := nameError == nil && name.isSegment; !isSegment || name.timeline != v.lastRange.timeline || begin >= end {
+		return nil
+	}
+	digest := sha256.New()
+	_, err := io.CopyN(io.Discard, content, int64(begin-start))
+	if err == nil {
+		_, err = io.CopyN(digest, content, int64(end-begin))
+	}
+	v.includedWAL = append(v.includedWAL, walDigest{begin, end, digest.Sum(nil)})
+	return err
+}
+
+func (v *verifier) digestPlainSegments(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		file, err := os.Open(filepath.Join(directory, entry.Name()))
+		if err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if err == nil {
+			err = v.digestSegment(entry.Name(), info.Size(), file)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyFile ignores a file that the manifest does not list.
@@ -142,7 +198,7 @@ func (v *verifier) verifyPlainFiles(ctx context.Context, directory string) error
 			return err
 		}
 	}
-	return nil
+	return v.digestPlainSegments(filepath.Join(directory, walDirectory))
 }
 
 func (v *verifier) verifyTarFiles(ctx context.Context, directory string, entries []fs.DirEntry) error {
@@ -152,6 +208,8 @@ func (v *verifier) verifyTarFiles(ctx context.Context, directory string, entries
 			continue
 		} else if tablespace := match[1]; tablespace != "" {
 			prefix = path.Join("pg_tblspc", tablespace)
+		} else if strings.HasPrefix(entry.Name(), walDirectory) {
+			prefix = walDirectory
 		}
 		if err := v.verifyTarFile(ctx, filepath.Join(directory, entry.Name()), match[2], prefix); err != nil {
 			return fmt.Errorf("%s: %w", entry.Name(), err)
@@ -180,7 +238,12 @@ func (v *verifier) verifyTarFile(ctx context.Context, tarPath, compressionSuffix
 		} else if err != nil {
 			return err
 		}
-		if err := v.verifyFile(ctx, path.Join(prefix, header.Name), members); err != nil {
+		if name := path.Join(prefix, header.Name); path.Dir(name) == walDirectory {
+			err = v.digestSegment(path.Base(name), header.Size, members)
+		} else {
+			err = v.verifyFile(ctx, name, members)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -3,9 +3,11 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -47,6 +49,9 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	needed := Position{Timeline: a.history.listSpans(len(a.history)-1, from, from+1)[0].timeline, LSN: from}
 	if err = a.copyWAL(ctx, from, b.getEnd().LSN, io.Discard); err == nil {
 		err = a.checkCheckpoint(ctx, b)
+	}
+	if err == nil && b.isFromStandby {
+		err = a.checkIncludedWAL(ctx, b)
 	}
 	if err != nil {
 		return TrimPlan{}, fmt.Errorf("the backup cannot be restored from this log: %w", err)
@@ -101,4 +106,23 @@ func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
 		}
 	}
 	return fmt.Errorf("%w: it lacks the backup's checkpoint at %s, so the backup is of a copy that diverged", ErrMismatch, lsn)
+}
+
+// checkIncludedWAL compares the WAL in a standby's backup with the log's. Its checkpoint
+// is a restartpoint, which may precede the divergence of a copy that the standby followed.
+func (a *archive) checkIncludedWAL(ctx context.Context, b *backup) error {
+	for _, included := range b.includedWAL {
+		digest := sha256.New()
+		if err := a.copyWAL(ctx, included.begin, included.end, digest); err != nil {
+			return err
+		}
+		if !bytes.Equal(digest.Sum(nil), included.sum) {
+			return fmt.Errorf("%w: its WAL from %s to %s differs from the backup's, so the backup is of a copy that diverged", ErrMismatch, included.begin, included.end)
+		}
+	}
+	if !slices.ContainsFunc(b.includedWAL, func(included walDigest) bool { return included.end == b.getEnd().LSN }) {
+		return fmt.Errorf("%w that can be checked: it is of a standby and lacks its WAL, which alone shows whom that standby followed; "+
+			"take it with --wal-method=stream, or from the primary", ErrInvalidBackup)
+	}
+	return nil
 }

@@ -180,7 +180,11 @@ func TestPostgresTrimAcceptsOnlyBackupsThatTheLogContinues(t *testing.T) {
 	standby := f.startServer("standby")
 	standby.awaitCondition("count(*) = 2 FROM commits")
 	standby.takeBackup("standby-backup")
-	f.cluster.MustRun("", "postgres", "trim", "--dry-run", f.getPath("standby-backup"))
+	f.expectTrimRefusal("standby-backup", "--wal-method=stream")
+	for _, format := range []string{"plain", "tar"} {
+		standby.takeBackup(format, "--wal-method=stream", "--format="+format)
+		f.cluster.MustRun("", "postgres", "trim", "--dry-run", f.getPath(format))
+	}
 	standby.stop(syscall.SIGQUIT)
 
 	// The log has the start of this backup, but never gets its end.
@@ -198,4 +202,27 @@ func TestPostgresTrimAcceptsOnlyBackupsThatTheLogContinues(t *testing.T) {
 	f.expectTrimRefusal("unsaved", "does not lead to the log's end")
 	f.expectTrimRefusal("test-backup", "does not lead to the log's end")
 	expectCommits(f.startRecovery("good", "restored", "").awaitWritable(), 1, 2, 3)
+}
+
+func TestPostgresTrimRefusesTheStandbyOfACopyThatDivergedAfterItsRestartpoint(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.stop(syscall.SIGINT) // Its last checkpoint is in the log, and a copy starts without another.
+	receiver.stop(syscall.SIGKILL)
+	f.copyDirectory("primary", "copy")
+	f.copyDirectory("primary", "follower", "standby.signal")
+	diverged := f.startServer("copy").awaitWritable()
+	follower := f.startServer("follower", "primary_conninfo="+diverged.dsn)
+	diverged.execute("INSERT INTO commits VALUES (-1)")
+	follower.awaitCondition("count(*) = 1 FROM commits")
+	follower.stop(syscall.SIGINT) // It flushes the diverged page.
+	follower = f.startServer("follower", "primary_conninfo="+diverged.dsn)
+	follower.awaitCondition("count(*) = 1 FROM commits")
+	follower.takeBackup("backup", "--wal-method=stream")
+
+	primary = f.startServer("primary", synchronousSetting).awaitWritable()
+	f.startReceiver(primary)
+	primary.execute("INSERT INTO commits SELECT generate_series(1, 1000)")
+	f.expectTrimRefusal("backup", "differs from the backup's")
 }
