@@ -14,10 +14,10 @@ func (c *linkConnection) requestBandwidth(request *replication.BandwidthRequest)
 	r, bandwidth := c.replica, c.replica.host.bandwidth
 	r.host.workers.start(func() {
 		var err error
-		request.ByteCount, err = bandwidth.Network.AcquireUpTo(c.lifetime, traffic.ClassStandby, request.ByteCount)
+		request.ByteCount, err = bandwidth.Network.AcquireUpTo(c.lifetime, request.Class, request.ByteCount)
 		if err == nil && !r.disk.Log.IsCached(request.Position) {
 			startedAt := time.Now()
-			err = bandwidth.Disk.Acquire(c.lifetime, traffic.ClassStandby, request.ByteCount)
+			err = bandwidth.Disk.Acquire(c.lifetime, request.Class, request.ByteCount)
 			request.DiskWait = time.Since(startedAt)
 		}
 		if err == nil {

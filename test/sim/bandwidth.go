@@ -40,7 +40,7 @@ func (n *nodeShell) scheduleBandwidth(ready *replication.Ready) {
 		}
 	}
 	for _, request := range ready.BandwidthRequests {
-		queued := &traffic.Request{Class: traffic.ClassStandby, ByteCount: request.ByteCount}
+		queued := &traffic.Request{Class: request.Class, ByteCount: request.ByteCount}
 		queued.OnGrant = func() {
 			request.ByteCount = queued.ByteCount
 			n.core.HandleGrant(n.readClock(), request)

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -17,7 +19,8 @@ const (
 
 // BandwidthRequest asks the host's schedulers for log that no write waits for.
 type BandwidthRequest struct {
-	Link *Link
+	Link  *Link
+	Class traffic.Class
 	// Position is the start of the log, which needs the disk too unless it is cached.
 	Position ids.Position
 	// ByteCount is the log that is waiting. The host lowers it to what it grants.
@@ -44,10 +47,38 @@ func (l *Link) takeGrant(now time.Time, limit ids.Position) (byteCount int) {
 	}
 	if byteCount, l.grantedBytes = l.grantedBytes, 0; byteCount == 0 {
 		l.requestedAt = now
-		request := &BandwidthRequest{Link: l, Position: l.cursor, ByteCount: int(min(pendingBytes, maxShipBytes))}
+		request := &BandwidthRequest{Link: l, Class: l.getClass(), Position: l.cursor, ByteCount: int(min(pendingBytes, maxShipBytes))}
 		l.node.ready.BandwidthRequests = append(l.node.ready.BandwidthRequests, request)
 	}
 	return byteCount
+}
+
+func (l *Link) getClass() traffic.Class {
+	if l.standby != nil && l.standby.isNextCandidate {
+		return traffic.ClassCandidate
+	}
+	return traffic.ClassStandby
+}
+
+// chooseNextCandidate picks the standby that is served first while bandwidth is short. If all
+// lagged alike, the loss of a synchronous standby would stop writes until one had caught up.
+func (p *primary) chooseNextCandidate(now time.Time) {
+	isLocal := func(s *standby) bool { return s.member.Site == p.node.member.Site }
+	var best *standby
+	for _, s := range p.standbys {
+		s.isNextCandidate = false
+		if !s.attached || s.isAwaited || !s.isShippable() || !s.member.SyncEligible || s.member.Retiring ||
+			s.member.State != topology.StateActive || s.isOverdue(now, s.ackedAt) {
+			continue
+		}
+		if best == nil || isLocal(s) && !isLocal(best) ||
+			isLocal(s) == isLocal(best) && s.link.cursor > best.link.cursor {
+			best = s
+		}
+	}
+	if best != nil {
+		best.isNextCandidate = true
+	}
 }
 
 // HandleGrant reports that the host has granted request.
@@ -100,10 +131,19 @@ func (p *primary) getQueueDelay(now time.Time, site string) (delay time.Duration
 	return delay
 }
 
+// hasOwnQueue reports whether several links of the wait set are all delayed. A warm
+// candidate's log would then only add to that queue.
+func (p *primary) hasOwnQueue(now time.Time) bool {
+	return len(p.waitSet) > 1 && !slices.ContainsFunc(p.waitSet, func(entry waitEntry) bool {
+		return entry.standby.excessDelay == 0 || now.Sub(entry.standby.queueSampledAt) > maxSignalAge
+	})
+}
+
 // throttleState says why a standby is held back.
 type throttleState struct {
-	throttle       wire.Throttle
-	throttleReview timer
+	throttle        wire.Throttle
+	throttleReview  timer
+	isNextCandidate bool
 }
 
 // reviewThrottle names the scheduler for which a lagging standby waited during most of the last rateMeterInterval.

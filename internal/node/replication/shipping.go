@@ -50,6 +50,7 @@ func (p *primary) scheduleShipping(now time.Time) {
 	elapsed, spacing := time.Duration(p.node.getStamp(now)), shipInterval/time.Duration(max(1, len(p.standbys)))
 	if period := int64(elapsed / shipInterval); period != p.period {
 		p.period, p.savedAtPeriod = period, p.node.saved.Position
+		p.chooseNextCandidate(now)
 	}
 	for index, s := range p.standbys {
 		if slot := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && slot != s.lastSlot {

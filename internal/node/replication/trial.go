@@ -136,7 +136,7 @@ func (p *primary) warmCandidates(now time.Time, incumbents []*standby) (laggards
 		// A queue at the primary's own interface delays the candidate too, and a trial would add to it.
 		isPromising := laggards[index].measureBlocking(now) >= minGain+s.linkDelay-s.roundTrip ||
 			getLag(laggards[index]) >= s.linkDelay+s.ack.FlushTime+minGain
-		if isPromising {
+		if isPromising && !p.hasOwnQueue(now) {
 			s.warmUp(now)
 		} else if !s.isWarm {
 			break

@@ -5,8 +5,10 @@ type Class uint8
 
 // The classes, by falling priority.
 const (
-	// ClassStandby is log for a standby that is neither in the wait set nor warm.
-	ClassStandby Class = iota
+	// ClassCandidate is log for the standby that would next enter the commit set.
+	ClassCandidate Class = iota
+	// ClassStandby is log for any other standby that is neither in the wait set nor warm.
+	ClassStandby
 	ClassRead
 	// ClassMaintenance deletes and prepares segments. It must keep up with the writes.
 	ClassMaintenance
@@ -24,6 +26,7 @@ var classes = [ClassCount]struct {
 	name   string
 	weight int64
 }{
+	ClassCandidate:   {"candidate", 2048},
 	ClassStandby:     {"standby", 128},
 	ClassRead:        {"read", 16},
 	ClassMaintenance: {"maintenance", 16},

@@ -11,7 +11,9 @@ const (
 	rateInterval      = 20 * time.Millisecond
 	rateIntervalCount = 32
 	// unusedRateDecay is the part of the highest rate that is remembered through an interval without a pause.
-	unusedRateDecay       = 0.9
+	unusedRateDecay = 0.9
+	// A queue beyond maxOvershoot shows that the limit is far above the capacity, and lowers it at once.
+	maxOvershoot          = 4 * time.Millisecond
 	initialBytesPerSecond = 16 << 20
 	minBytesPerSecond     = 1 << 20
 	// The rate is not limited on a device that no commit has used for commitTimeout.
@@ -58,6 +60,8 @@ type Scheduler struct {
 	intervalBytes     int
 	// hasIntervalPause is set by a queue, and hasIntervalSample by a commit without one.
 	hasIntervalPause, hasIntervalSample bool
+	// intervalQueueDelay is the longest of the interval, and previousQueueDelay that of the one before.
+	intervalQueueDelay, previousQueueDelay time.Duration
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -183,6 +187,13 @@ func (s *Scheduler) updateRate(now time.Time) {
 	}
 	s.rateIndex = (s.rateIndex + 1) % rateIntervalCount
 	s.rates[s.rateIndex] = rate
+	if overshoot := s.intervalQueueDelay - max(s.previousQueueDelay, maxOvershoot); overshoot > 0 {
+		limit := slices.Max(s.rates[:]) * max(0.5, float64(rateInterval)/float64(rateInterval+2*overshoot))
+		for index := range s.rates {
+			s.rates[index] = min(s.rates[index], limit)
+		}
+	}
+	s.previousQueueDelay, s.intervalQueueDelay = s.intervalQueueDelay, 0
 	s.bytesPerSecond = rateGain * max(slices.Max(s.rates[:]), minBytesPerSecond)
 	s.intervalStartedAt, s.intervalBytes = now, 0
 	s.hasIntervalPause, s.hasIntervalSample = now.Before(s.pausedUntil), false
@@ -191,6 +202,7 @@ func (s *Scheduler) updateRate(now time.Time) {
 // ObserveCommit takes the delay of an operation that writes wait for.
 func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	s.committedAt, s.hasIntervalSample = now, s.hasIntervalSample || signal.QueueDelay == 0
+	s.intervalQueueDelay = max(s.intervalQueueDelay, signal.QueueDelay)
 	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
 		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
 	}

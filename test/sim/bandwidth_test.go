@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// configureBulkLoad adds n7 to n9, so that two remote sites have three standbys each, and
+// writes about 3 MB/s of incompressible records.
+func configureBulkLoad(p *parameters) {
+	p.nodeSites = []int{0, 0, 0, 1, 1, 1, 2, 2, 2}
+	p.policy.SegmentBytes, p.policy.WANCompression, p.cacheBytes = 1<<20, false, 64<<20
+	p.writerCount, p.readerCount, p.appendInterval, p.maxRecordBytes = 2, 0, 4*time.Millisecond, 4<<10
+	p.syncLatency = 2 * time.Millisecond
+	p.diskBytes, p.reserveBytes = 1<<30, 8<<20
+}
+
+// limitInterface gives the primary's interface room for copyCount copies of the log, and returns the rate of one.
+func (c *scenario) limitInterface(copyCount float64) (copyBytesPerSecond float64) {
+	copyBytesPerSecond = float64(c.n1.getNode().saved.End().Position) / c.now.Seconds()
+	c.n1.egress.bytesPerSecond = int(copyCount * copyBytesPerSecond)
+	return copyBytesPerSecond
+}
+
+// measureInterface returns the 99th percentile of the primary's queueing delay during duration,
+// and the share of its capacity that was used.
+func (c *scenario) measureInterface(duration time.Duration) (delay time.Duration, utilization float64) {
+	egress := &c.n1.egress
+	sentBytes, delays := egress.sentBytes, []time.Duration(nil)
+	for end := c.now + duration; c.now < end; c.runFor(time.Millisecond) {
+		delays = append(delays, max(0, egress.emptyAt-c.now))
+	}
+	slices.Sort(delays)
+	return delays[len(delays)*99/100], float64(egress.sentBytes-sentBytes) / duration.Seconds() / float64(egress.bytesPerSecond)
+}
+
+func (c *scenario) listAsyncHosts() []*host { return c.listHosts(kindNode)[3:] }
+
+// maxQueueDelay is what promise 13 lets lower classes add to a commit.
+const maxQueueDelay = 25 * time.Millisecond
+
+func TestAsyncStandbysLagOnAFullInterface(t *testing.T) {
+	for name, ignoresDelay := range map[string]bool{"with the scheduler": false, "without it, commits wait": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) {
+				configureBulkLoad(p)
+				p.policy.ForbidsAutomaticRelay, p.ignoresNetworkDelay = true, ignoresDelay
+			}, func(c *scenario) {
+				c.limitInterface(4)
+				c.runFor(200 * time.Millisecond) // Halving the capacity queues what is sent until the next acknowledgement.
+				delay, utilization := c.measureInterface(2 * time.Second)
+				c.require((delay > maxQueueDelay) == ignoresDelay, "the queueing delay is %v; the limit is %v", delay, maxQueueDelay)
+				if !ignoresDelay {
+					c.require(utilization >= 0.85, "%.2f of the interface is used, expected at least 0.85", utilization)
+					throttled := selectElements(c.listAsyncHosts(), func(h *host) bool {
+						return c.findStandbyStatus(h).Throttle == wire.ThrottleNetwork && c.findStandbyStatus(h).Relay == ""
+					})
+					c.require(len(throttled) == 5, "%v are held back, expected all but the next candidate", throttled)
+				}
+				c.n1.egress.bytesPerSecond = 0
+			})
+		})
+	}
+}
+
+func TestFullInterfaceLeavesACandidateForTheCommitSet(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		configureBulkLoad(p)
+		p.policy.ForbidsAutomaticRelay = true
+	}, func(c *scenario) {
+		c.limitInterface(4.5)
+		c.runFor(3 * time.Second)
+		since := c.now
+		c.sync1.killProcess()
+		c.runFor(time.Second)
+		c.require(c.measureWorstPause(since) <= maxPause, "writes paused for %v, expected at most %v", c.measureWorstPause(since), maxPause)
+		c.n1.egress.bytesPerSecond = 0
+	})
+}
+
+func TestReturningSiteDoesNotDelayCommits(t *testing.T) {
+	runScenario(t, configureBulkLoad, func(c *scenario) {
+		c.limitInterface(10)
+		site := selectElements(c.listAsyncHosts(), func(h *host) bool { return h.site == 1 })
+		applyToEach(site, (*host).pauseProcess)
+		c.runFor(time.Second)
+		applyToEach(site, (*host).resumeProcess)
+		delay, _ := c.measureInterface(time.Second)
+		c.require(delay <= maxQueueDelay, "the queueing delay is %v, expected at most %v", delay, maxQueueDelay)
+		applyToEach(site, c.waitForCatchUp)
+	})
+}
+
+func TestRelayTurnsOnAndOffByItself(t *testing.T) {
+	runScenario(t, configureBulkLoad, func(c *scenario) {
+		hosts := c.listAsyncHosts()
+		c.limitInterface(6)
+		c.waitForRelay(hosts[:3]...)
+		c.waitForRelay(hosts[3:]...)
+		c.waitFor("both sites are fresh", func() bool {
+			return !slices.ContainsFunc(hosts, func(h *host) bool { return h.getNode().getStatus().Lag.Staleness > 100*time.Millisecond })
+		})
+		c.n1.egress.bytesPerSecond, c.appendInterval = 0, time.Second
+		c.waitFor("the primary feeds every standby again", func() bool {
+			return !slices.ContainsFunc(hosts, func(h *host) bool { return c.findStandbyStatus(h).Relay != "" })
+		})
+	})
+}
+
+func TestForbiddingTheAutomaticRelayEndsIt(t *testing.T) {
+	runScenario(t, configureBulkLoad, func(c *scenario) {
+		c.limitInterface(4)
+		_, targets := c.waitForRelay(c.n4, c.n5, c.n6)
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "automatic_relay", Value: "false"})
+		c.runFor(200 * time.Millisecond)
+		c.require(c.findStandbyStatus(targets[0]).Relay == "", "%s is still fed by a relay", targets[0])
+		c.n1.egress.bytesPerSecond = 0
+	})
+}
