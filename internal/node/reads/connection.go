@@ -48,7 +48,7 @@ func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
 
 // answerRead returns an error if the connection must end.
 func (s *Service) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
-	err := s.Read(ctx, *request, &frameSink{conn: conn})
+	err := s.read(ctx, *request, &frameSink{conn: conn}, true)
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		last = refusal
@@ -66,7 +66,7 @@ type frameSink struct {
 }
 
 func (f *frameSink) Encode(data *wire.ReadData, output io.Writer) error {
-	f.prefix = data.AppendPrefix(f.prefix[:0])
+	f.prefix = data.AppendPrefix(f.prefix[:0], len(data.Batches))
 	if _, err := output.Write(f.prefix); err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ type Service struct {
 	limits  *Limits
 	metrics Metrics
 
+	credit      readCredit
 	streamCount atomic.Int64
 	viewChanged wait.Broadcast
 	// announced is the view at the last broadcast.
@@ -82,6 +83,10 @@ func (s *Service) getView() replication.ReadView { return s.replica.GetReadView(
 // Read streams saved records to sink. A refusal is a *wire.Error, and follows
 // whole messages.
 func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
+	return s.read(ctx, request, sink, false)
+}
+
+func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink, isNative bool) error {
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
 	s.metrics.StreamCount.Inc()
@@ -94,8 +99,8 @@ func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.
 	if refusal != nil {
 		return refusal
 	}
-	sink = newScheduledSink(ctx, sink, s.limits.bandwidth.Network)
-	stream := &readStream{service: s, cursor: cursor, output: readOutput{sink: sink}, chunkBytes: readChunkBytes}
+	scheduled := s.newScheduledSink(ctx, sink)
+	stream := &readStream{service: s, cursor: cursor, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes}
 	return stream.run(ctx, view)
 }
 

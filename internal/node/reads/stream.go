@@ -16,7 +16,10 @@ const readChunkBytes = 256 << 10
 type readStream struct {
 	service *Service
 	cursor  *replication.Cursor
+	sink    *scheduledSink
 	output  readOutput
+	// isNative is set if sink takes frames of the native protocol.
+	isNative bool
 	// message is the current message. It has batches only during a lease.
 	message wire.ReadData
 	// chunkBytes is the memory for the next message, if that much log is pending.
@@ -68,10 +71,14 @@ func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView
 			err = r.encodeLeased(ctx, batchBytes, func(buffer []byte) error { return r.rereadMessage(ctx, buffer) })
 		}
 	}
-	if errors.Is(err, errBufferTooSmall) {
-		return nil
+	if !errors.Is(err, errBufferTooSmall) {
+		return r.output.finish(err)
 	}
-	return r.output.finish(err)
+	if r.isNative && r.chunkBytes > maxOrdinaryMessageBytes {
+		batchBytes, r.chunkBytes = r.chunkBytes, readChunkBytes
+		return r.streamLargeBatch(ctx, batchBytes)
+	}
+	return nil
 }
 
 // encodeLeased encodes the message that load puts in a buffer of bufferBytes.
@@ -95,7 +102,7 @@ var errBufferTooSmall = errors.New("the next batch exceeds the buffer")
 
 func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 	var requiredBytes int
-	err := r.accessLog(ctx, r.cursor.IsCached(), func(view *replication.ReadView) error {
+	err := r.accessLog(ctx, r.cursor.IsCached(), r.chunkBytes, func(view *replication.ReadView) error {
 		var refusal *wire.Error
 		if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, min(readChunkBytes, cap(buffer))); refusal != nil {
 			return refusal
@@ -115,14 +122,15 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 
 func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 	r.message.Batches = buffer
-	return r.accessLog(ctx, false, func(*replication.ReadView) error { return r.cursor.Reread(buffer) })
+	return r.accessLog(ctx, false, len(buffer), func(*replication.ReadView) error { return r.cursor.Reread(buffer) })
 }
 
 // accessLog calls read, and fails if the log lost saved records before it returned.
-func (r *readStream) accessLog(ctx context.Context, isCached bool, read func(*replication.ReadView) error) error {
+func (r *readStream) accessLog(ctx context.Context, isCached bool, byteCount int, read func(*replication.ReadView) error) error {
+	r.sink.isCached = isCached
 	if diskReads := r.service.limits.diskReads; !isCached {
 		disk := r.service.limits.bandwidth.Disk
-		if err := disk.Acquire(ctx, traffic.ClassRead, r.chunkBytes); err != nil {
+		if err := disk.Acquire(ctx, traffic.ClassRead, byteCount); err != nil {
 			return err
 		}
 		r.cursor.IsPaced = disk.HasCommits()

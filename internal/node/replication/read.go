@@ -94,6 +94,8 @@ type Cursor struct {
 	// position is the start of the batch that holds next, once isPositioned.
 	position     ids.Position
 	isPositioned bool
+	// large is the batch at position that the last Read left out.
+	large record.Header
 	// IsPaced is set by a caller that shares the disk with commits. Read then reads nothing ahead.
 	IsPaced bool
 }
@@ -156,7 +158,8 @@ func (c *Cursor) MakeHeartbeat(view *ReadView) (wire.ReadData, *wire.Error) {
 // Read returns the next message, with about maxBytes of batches in the memory
 // of buffer. It requires HasRecords. The result counts only if CheckUnchanged accepts
 // a view that was taken after the call. If the next batch is
-// longer than both maxBytes and cap(buffer), it only returns that length.
+// longer than both maxBytes and cap(buffer), it returns that length, and the
+// message without batches that TakeLargeBatch would deliver.
 func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.ReadData, requiredBytes int, refusal *wire.Error) {
 	data, refusal = c.MakeHeartbeat(view)
 	if refusal != nil {
@@ -175,6 +178,7 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 	}
 	batches, err := read(buffer[:0], c.position, view.Saved.Position, maxBytes, cap(buffer))
 	if large, isLarge := errors.AsType[*wal.LargeBatchError](err); isLarge {
+		c.large, data.To = large.Header, c.findNext(large.Header)
 		return data, large.Header.Length, nil
 	}
 	if err != nil {
@@ -192,13 +196,23 @@ func (c *Cursor) advance(data *wire.ReadData, view *ReadView, batches []byte) *w
 			return c.explainFailure(view, err)
 		}
 		deliveredBytes += batch.Length
-		if c.next = min(max(c.next, batch.End().Offset), c.end); c.IsFinished() {
+		if c.next = c.findNext(batch.Header); c.IsFinished() {
 			break
 		}
 	}
 	c.position += ids.Position(deliveredBytes)
 	data.To, data.Batches = c.next, batches[:deliveredBytes]
 	return nil
+}
+
+func (c *Cursor) findNext(passed record.Header) ids.Offset {
+	return min(max(c.next, passed.End().Offset), c.end)
+}
+
+// TakeLargeBatch passes the batch that the last Read left out, and returns its reader.
+func (c *Cursor) TakeLargeBatch() *wal.BatchReader {
+	c.next, c.position = c.findNext(c.large), c.large.End().Position
+	return c.log.NewBatchReader(c.large)
 }
 
 // Reread fills batches with those of the last message, which had that length.

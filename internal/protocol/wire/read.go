@@ -95,12 +95,12 @@ const readDataFixedBytes = 1 + 7*8
 
 // AppendFrame implements Message.
 func (d *ReadData) AppendFrame(buffer []byte) []byte {
-	return append(d.AppendPrefix(buffer), d.Batches...)
+	return append(d.AppendPrefix(buffer, len(d.Batches)), d.Batches...)
 }
 
-// AppendPrefix appends the frame up to, but not including, the batches.
-func (d *ReadData) AppendPrefix(buffer []byte) []byte {
-	return appendFields(appendBinaryHeader(buffer, TypeReadData, readDataFixedBytes, len(d.Batches), d.Log),
+// AppendPrefix appends the frame up to, but not including, batches of batchBytes.
+func (d *ReadData) AppendPrefix(buffer []byte, batchBytes int) []byte {
+	return appendFields(appendBinaryHeader(buffer, TypeReadData, readDataFixedBytes, batchBytes, d.Log),
 		uint64(d.From), uint64(d.To), uint64(d.SavedOffset), d.Lag.Records, d.Lag.Bytes, uint64(d.Lag.Staleness))
 }
 

@@ -1,0 +1,72 @@
+package reads
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+func TestNativeReaderOfLargeRecordsNeedsNoBudget(t *testing.T) {
+	n := startNode(t)
+	expected := [][]byte{makeRecord(10), makeRecord(5<<20 + 1), makeRecord(2 << 20), makeRecord(11), makeRecord(3 << 20)}
+	for _, data := range expected {
+		n.saveRecord(data)
+	}
+	require.NoError(t, n.limits.large.bytes.Acquire(t.Context(), largeReadBudgetBytes))
+	defer n.limits.large.bytes.Release(largeReadBudgetBytes)
+	for _, span := range [][2]int{{0, 5}, {1, 3}, {2, 4}} {
+		var output bytes.Buffer
+		request := wire.ReadRequest{From: new(ids.Offset(span[0])), Count: uint64(span[1] - span[0])}
+		require.NoError(t, n.read(t.Context(), request, &stallingSink{hasStalled: true, received: &output}, true))
+		if actual := decodeRecords(t, &output); !slices.EqualFunc(actual, expected[span[0]:span[1]], bytes.Equal) {
+			t.Errorf("the %d records of offsets %v differ from those saved", len(actual), span)
+		}
+	}
+}
+
+type writerFunc func([]byte)
+
+func (w writerFunc) Write(data []byte) (int, error) {
+	w(data)
+	return len(data), nil
+}
+
+func TestLargeBatchThatIsReleasedEndsTheStreamWithoutARefusal(t *testing.T) {
+	n := startNode(t)
+	n.saveRecord(makeRecord(2 << 20))
+	start, err := n.log.Seek(n.saveRecord([]byte("last")))
+	require.NoError(t, err)
+	err = n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: writerFunc(func(piece []byte) {
+		if len(piece) == sendPieceBytes {
+			n.log.Release(start.Position)
+		}
+	})}, true)
+	require.ErrorIs(t, err, wire.ErrIncompleteMessage)
+	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
+		t.Errorf("the refusal %v would follow half a message", refusal)
+	}
+}
+
+func TestCreditFollowsTheWriteRateAndExpires(t *testing.T) {
+	var credit readCredit
+	now, saved := time.Now(), ids.Position(1<<30)
+	countSpends := func() (count int) {
+		for credit.trySpend(now, saved, 1000) {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, "spends of old log", countSpends(), 0)
+	for range 10 {
+		now, saved = now.Add(creditInterval/2), saved+8000
+		require.Equal(t, "spends of new log", countSpends(), 10)
+	}
+	now, saved = now.Add(2*creditInterval), saved+8000
+	require.Equal(t, "spends after a pause", countSpends(), 0)
+}
