@@ -64,6 +64,9 @@ const (
 	TypeStriped // No body. The connection's next frame is on its stripes.
 	TypeStripeJoin
 	TypeStripePiece // The body is the next bytes of the striped frames.
+	TypeHoldings
+	TypeFetch
+	TypeSegmentData
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

@@ -17,6 +17,8 @@ const (
 	// ServiceStripe adds bandwidth to a replication connection. It starts with
 	// StripeJoin, which a keepalive answers, and then carries pieces of frames.
 	ServiceStripe Service = "stripe"
+	// ServiceHistory is dialed by a member that lacks log, and carries one Fetch.
+	ServiceHistory Service = "history"
 	// ServiceClient carries Append, Locate and GetBounds requests.
 	ServiceClient Service = "client"
 	// ServiceRead carries a ReadRequest and its stream of ReadData, and after

@@ -24,6 +24,10 @@ type Attach struct {
 	// Terms ends with the sender's term.
 	Terms record.TermHistory `json:"terms"`
 	First ids.Point          `json:"first"`
+	// SharedFirst is where the log starts that every member should keep. It precedes First while the sender backfills.
+	SharedFirst ids.Point `json:"shared_first"`
+	// Start is the newest saved checkpoint. An empty log starts there or later.
+	Start ids.Point `json:"start"`
 	// Ages lets the standby expire the log that it copies as the primary would.
 	Ages []LogAge `json:"ages,omitempty"`
 	// Mismatch, if it is still the end of the standby's log, makes it quarantine that log.
@@ -44,6 +48,7 @@ func (a *Attach) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buff
 type Attached struct {
 	Process topology.Process `json:"process"`
 	Ack     Ack              `json:"ack"`
+	Holding Holding          `json:"holding,omitzero"`
 	// LastChecksum is that of the batch that ends at Ack.Received.
 	LastChecksum record.Checksum `json:"last_checksum"`
 }
@@ -256,6 +261,8 @@ func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[Attached](body)
 	case TypeAnnounce:
 		return ParseJSON[Announce](body)
+	case TypeHoldings:
+		return ParseJSON[Holdings](body)
 	case TypeHolds:
 		return ParseJSON[Holds](body)
 	case TypeRelayOrder:

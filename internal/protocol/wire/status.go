@@ -30,7 +30,10 @@ type NodeStatus struct {
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
 	// Copy is the log that the node keeps for its history windows. It is zero
 	// unless the node is a confirmed member.
-	Copy topology.Copy `json:"copy,omitzero"`
+	Copy     topology.Copy  `json:"copy,omitzero"`
+	Backfill BackfillStatus `json:"backfill"`
+	// Detached holds the ranges that it stores before a gap in its log.
+	Detached []ids.Range `json:"detached,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 }

@@ -30,6 +30,13 @@ func subtractRange(ranges []Range, removed Range) []Range {
 	return result
 }
 
+// insertRange returns sorted ranges that include added.
+func insertRange(ranges []Range, added Range) []Range {
+	ranges = append(subtractRange(ranges, added), added)
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
+	return ranges
+}
+
 // GetDamage returns the lowest range that is known to be damaged, without I/O.
 // Both ends are batch boundaries.
 func (l *Log) GetDamage() (from, to ids.Position, found bool) { return l.GetDamageAfter(0) }
@@ -73,9 +80,8 @@ func (l *Log) recordDamage(view *snapshot, source segment, ranges ...Range) erro
 		return errStale
 	}
 	for _, damaged := range ranges {
-		l.damage = append(subtractRange(l.damage, damaged), damaged)
+		l.damage = insertRange(l.damage, damaged)
 	}
-	slices.SortFunc(l.damage, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
 	return nil
 }
 
@@ -91,11 +97,17 @@ func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
 	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
+	if view.isDetached {
+		return rebuilt, nil // A read of the damage records it.
+	}
 	return rebuilt, l.recordDamage(view, source.segment, damage...)
 }
 
 // diagnoseFailedRead tells damage from a span that the caller chose wrongly.
 func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range, cause error) error {
+	if view.isDetached {
+		return l.recordDetachedDamage(source)
+	}
 	l.dropCache(source.segment) // The page cache may hold an intact copy.
 	if _, err := l.checkSegment(view, source); err != nil {
 		return err

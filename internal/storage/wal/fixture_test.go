@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -52,6 +53,11 @@ func writeFixture(t *testing.T, directory string) {
 	require.NoError(t, os.Remove(log.getPath(log.space.unused[0].segment)))
 	_, err = log.Quarantine(source.getPoint(11), "diverged")
 	require.NoError(t, err)
+	detached, err := log.StartImport(0, nil) // From version 3 on.
+	require.NoError(t, err)
+	require.NoError(t, detached.Write(source.getBytes(0, 2)))
+	_, err = detached.Finish()
+	require.NoError(t, errors.Join(err, log.Adopt([]*Import{detached}, true)))
 	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 11)), listRecords(t, source.getBytes(11, 12))}
 	require.NoError(t, vfs.WriteDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, content))
 	require.NoError(t, log.Close())
@@ -89,6 +95,11 @@ func TestFixturesOpen(t *testing.T) {
 		batches, err := readRange(log, state.First.Position, state.End.Position)
 		require.NoError(t, err)
 		require.Equal(t, "saved offset", log.GetSaved().Offset, 10)
+		if version >= 3 {
+			start, err := log.Seek(1)
+			require.NoError(t, err)
+			require.Equal(t, "offset in the detached range", start.Offset, 0)
+		}
 		storedIndex, err := log.findIndex(view.getExtent(0))
 		require.NoError(t, err)
 		require.Equal(t, "index is stored", storedIndex != nil, true)

@@ -89,8 +89,8 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	if err := l.checkDirectory(); err != nil {
 		return err
 	}
-	// A patch of a truncated segment must not apply to a new one with its name.
-	if stored := l.doublewrite.stored; len(stored.data) > 0 && stored.segment.start.Position >= target.start.Position {
+	// A patch of a truncated segment must not apply to a new or adopted one with its name.
+	if stored := l.doublewrite.stored; len(stored.data) > 0 && (l.writer == nil || stored.segment.start.Position >= target.start.Position) {
 		if err := l.stageBytes(patch{}); err != nil {
 			return err
 		}

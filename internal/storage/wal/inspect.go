@@ -24,6 +24,8 @@ type Report struct {
 	Terms        record.TermHistory `json:"terms"`
 	Segments     []SegmentReport    `json:"segments"`
 	Damage       []Range            `json:"damage"`
+	// Detached lists the ranges before First, which are not verified.
+	Detached []ids.Range `json:"detached,omitempty"`
 	// HasTornTail is set if parts of an unfinished flush follow End.
 	HasTornTail bool `json:"has_torn_tail"`
 	// HasManifest is unset if the manifest file is missing or corrupt.
@@ -113,6 +115,10 @@ func (i *inspector) inspectSegments() error {
 	if len(segments) == 0 && i.report.IsQuarantine {
 		return fmt.Errorf("%s is neither a data node's directory nor a quarantine: it has no %s directory and no segment",
 			i.directory, logDirectoryName)
+	}
+	detached, segments := i.manifest.splitDetached(segments)
+	for _, run := range detached {
+		i.report.Detached = append(i.report.Detached, run.getRange())
 	}
 	segments = i.manifest.addMissingSegments(segments[:countSegmentsBefore(segments, i.manifest.getLimit())])
 	segments = segments[i.manifest.countReleased(segments):]

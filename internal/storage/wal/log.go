@@ -33,7 +33,7 @@ import (
 
 const (
 	// FormatVersion is the version of the log directory, stored in its manifest.
-	FormatVersion = 2
+	FormatVersion = 3
 	// DefaultCacheBytes holds a whole segment of the default size.
 	DefaultCacheBytes = 96 << 20
 	// DefaultReserveBytes leaves room for appends that were already accepted
@@ -126,6 +126,11 @@ type Log struct {
 	cache cache
 	// segments is never modified in place, so a copy of it is a snapshot.
 	segments []segment
+	// detached holds the ranges before First, in order, and is never modified in place.
+	detached       []segmentRun
+	detachedDamage []Range
+	// isFirstPinned suspends Release while segments are detached or adopted.
+	isFirstPinned bool
 	// indexes belong to the last segments, whose files have no index yet.
 	indexes []*index
 	// writer is nil until a segment exists on disk. Changing it also requires
@@ -241,12 +246,15 @@ type snapshot struct {
 	cacheStart ids.Position
 	generation uint64
 	failure    error
+	detached   []segmentRun
+	// isDetached is true for the view of one detached range.
+	isDetached bool
 }
 
 func (l *Log) getSnapshot() snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return snapshot{l.state, l.segments, l.cache.start, l.generation, l.failure}
+	return snapshot{l.state, l.segments, l.cache.start, l.generation, l.failure, l.detached, false}
 }
 
 // recordFailure makes err the result of every later write, unless it is nil or

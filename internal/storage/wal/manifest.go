@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -23,6 +24,7 @@ const (
 const (
 	manifestHasFirst = 1 << iota
 	manifestIsTruncating
+	manifestHasDetached
 )
 
 // manifest is what recovery needs to know and cannot learn from the segments. It
@@ -43,6 +45,9 @@ type manifest struct {
 	// completes it instead of finding gaps.
 	isTruncating bool
 	truncation   truncation
+
+	// detached lists the retained ranges before first, in order.
+	detached []rangeBounds
 }
 
 func appendSegment(body []byte, s segment) []byte {
@@ -62,11 +67,21 @@ func (m *manifest) encode(blockSize int64) []byte {
 	if m.isTruncating {
 		flags |= manifestIsTruncating
 	}
+	if len(m.detached) > 0 {
+		flags |= manifestHasDetached
+	}
 	body := appendSegment(appendFields(nil, flags), m.first)
 	body = appendSegment(appendFields(appendPoint(body, m.saved), uint64(m.savedChecksum)), m.savedSegment)
-	body = appendFields(body, uint64(len(m.recentTerms)))
-	for _, term := range m.recentTerms {
+	terms := m.recentTerms[max(0, len(m.recentTerms)+2*len(m.detached)-maxManifestTerms):] // They share the block.
+	body = appendFields(body, uint64(len(terms)))
+	for _, term := range terms {
 		body = appendPoint(appendFields(body, uint64(term.Term)), term.Start)
+	}
+	if len(m.detached) > 0 {
+		body = appendFields(body, uint64(len(m.detached)))
+	}
+	for _, bounds := range m.detached {
+		body = appendFields(appendPoint(appendFields(body, uint64(bounds.first)), bounds.end), uint64(bounds.lastTerm))
 	}
 	body = appendFields(body, uint64(m.truncation.first), uint64(m.truncation.end))
 	encoded := vfs.AllocateAligned(blockSize)
@@ -91,6 +106,11 @@ func parseManifest(data []byte) (manifest, error) {
 	}
 	for count := min(input.ReadUint64(), maxManifestTerms); count > 0; count-- {
 		parsed.recentTerms = append(parsed.recentTerms, record.TermStart{Term: ids.Term(input.ReadUint64()), Start: input.ReadPoint()})
+	}
+	if flags&manifestHasDetached != 0 {
+		for count := min(input.ReadUint64(), MaxDetachedRanges); count > 0; count-- {
+			parsed.detached = append(parsed.detached, rangeBounds{ids.Position(input.ReadUint64()), input.ReadPoint(), ids.Term(input.ReadUint64())})
+		}
 	}
 	parsed.truncation = truncation{ids.Position(input.ReadUint64()), ids.Position(input.ReadUint64()), string(input.GetRemainder())}
 	if input.HasFailed() {
@@ -159,11 +179,20 @@ func (l *Log) storeManifest(next manifest) error {
 	return nil
 }
 
-// describeFirst records the first segment, once its file exists.
+// describeFirst records the first segment, once its file exists, and with it the detached ranges.
 func (m *manifest) describeFirst(view *snapshot) {
 	if view.Durable != view.First {
-		m.first, m.hasFirst = view.segments[0], true
+		m.first, m.hasFirst, m.detached = view.segments[0], true, listBounds(view.detached)
 	}
+}
+
+// storeRetained stores the manifest if log was released since the last time.
+func (l *Log) storeRetained(view *snapshot) error {
+	next := l.manifest
+	if next.describeFirst(view); next.first == l.manifest.first && next.hasFirst == l.manifest.hasFirst && slices.Equal(next.detached, l.manifest.detached) {
+		return nil
+	}
+	return l.storeManifest(next)
 }
 
 // describeSaved records a durable point after First.

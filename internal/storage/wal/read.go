@@ -56,6 +56,7 @@ func (l *Log) readRange(buffer []byte, span Range, limit readLimit) (result []by
 		}
 	}
 	err = l.retryIfStale(func(view *snapshot) (err error) {
+		view = view.selectPosition(span.From)
 		result, err = l.readBatches(view, buffer, span, limit, view.cacheStart)
 		return err
 	})

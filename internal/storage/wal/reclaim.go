@@ -19,12 +19,9 @@ const (
 // reclaimFiles reports whether it found a file to recycle or delete.
 func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 	// With First in the manifest, deletions need no order and no directory sync.
-	next := l.manifest
-	if next.describeFirst(view); next.first != l.manifest.first {
-		// On a full copy-on-write volume, only deleting the spares makes space for this.
-		if err := ignoreError(l.storeManifest(next), ErrNoSpace); err != nil {
-			return false, err
-		}
+	// On a full copy-on-write volume, only deleting the spares makes space for this.
+	if err := ignoreError(l.storeRetained(view), ErrNoSpace); err != nil {
+		return false, err
 	}
 	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < maxDeletedBytes; fileCount++ {
 		if !l.selectDeletable() {
@@ -58,7 +55,8 @@ func (l *Log) selectDeletable() bool {
 	defer l.mutex.Unlock()
 	unused := l.space.unused
 	index := slices.IndexFunc(unused, func(file unusedFile) bool {
-		return !file.isReleased() || file.segment.start.Position < l.manifest.first.start.Position
+		start := file.segment.start.Position
+		return !file.isReleased() || start < l.manifest.first.start.Position && !l.manifest.isDetached(start)
 	})
 	if index > 0 {
 		unused[0], unused[index] = unused[index], unused[0]

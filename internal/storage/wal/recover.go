@@ -64,6 +64,7 @@ func (l *Log) recoverSegmentList() error {
 		l.addGarbage(l.getSparePath(number), 0)
 		l.space.nextSpareNumber = max(l.space.nextSpareNumber, number+1)
 	}
+	l.detached, segments = l.manifest.splitDetached(segments)
 	if l.manifest.isTruncating {
 		if segments, err = l.removeTruncatedFiles(segments, l.manifest.truncation); err != nil {
 			return err

@@ -7,14 +7,16 @@ import (
 )
 
 // Release moves First to the last segment start that is at most before and
-// whose checkpoint is durable. It does no I/O: Maintain removes the files, and
+// whose checkpoint is durable, and releases the detached segments that end by before.
+// It does no I/O: Maintain removes the files, and
 // until it has run, a restart brings them back.
 func (l *Log) Release(before ids.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.state.Durable == l.state.First {
+	if l.state.Durable == l.state.First || l.isFirstPinned {
 		return
 	}
+	l.releaseDetached(before)
 	if count := countSegmentsBefore(l.segments, min(before, l.state.Durable.Position-1)+1) - 1; count > 0 {
 		l.releaseSegments(count, true)
 		l.state.First = l.segments[0].start
@@ -49,13 +51,13 @@ func (l *Log) FindSegmentStart(position ids.Position) ids.Point {
 }
 
 // FindReleaseLimit returns the highest segment start before which every record
-// is below offset, or First. It does no I/O.
+// is below offset, or 0. It does no I/O.
 func (l *Log) FindReleaseLimit(offset ids.Offset) ids.Position {
 	view := l.getSnapshot()
-	if index := findSegmentByOffset(view.segments, offset); index > 0 {
+	if index := findSegmentByOffset(view.segments, offset); index >= 0 {
 		return view.segments[index].start.Position
 	}
-	return view.First.Position
+	return view.findDetachedLimit(offset)
 }
 
 // FindAgeLimit returns the highest segment start before which every record is

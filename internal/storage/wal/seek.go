@@ -13,6 +13,7 @@ import (
 // End.Offset. It reads the segment's index and at most indexInterval of log.
 func (l *Log) Seek(offset ids.Offset) (found ids.Point, err error) {
 	err = l.retryIfStale(func(view *snapshot) (err error) {
+		view = view.selectRange(func(stored ids.Range) bool { return stored.ContainsOffset(offset) })
 		switch {
 		case offset < view.First.Offset:
 			return fmt.Errorf("%w: offset %d is before the first retained offset %d", ErrReleased, offset, view.First.Offset)

@@ -26,7 +26,7 @@ func (l *Log) StreamBatch(header record.Header, buffer []byte, write func([]byte
 	var digest record.Digest
 	for position, end := header.Start.Position, header.End().Position; position < end; {
 		piece := buffer[:min(len(buffer), int(end-position))]
-		err := l.retryIfStale(func(view *snapshot) error { return l.readPiece(view, piece, position) })
+		err := l.retryIfStale(func(view *snapshot) error { return l.readPiece(view.selectPosition(position), piece, position) })
 		digest.Add(piece)
 		position += ids.Position(len(piece))
 		if err == nil && position == end && digest.GetChecksum() != header.Checksum {

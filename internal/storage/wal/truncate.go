@@ -143,10 +143,10 @@ func (l *Log) emptyLog(quarantineName string) error {
 	return l.emptyDirectory(truncation{first: first, quarantineName: quarantineName})
 }
 
-// emptyDirectory removes every segment file, released ones included.
+// emptyDirectory removes every segment file, released ones included, except for the detached ranges.
 func (l *Log) emptyDirectory(removal truncation) error {
 	l.forgetReleased()
-	if err := l.storeManifest(manifest{isTruncating: true, truncation: removal}); err != nil {
+	if err := l.storeManifest(manifest{isTruncating: true, truncation: removal, detached: listBounds(l.getSnapshot().detached)}); err != nil {
 		return err
 	}
 	if err := l.applyTruncation(); err != nil {
@@ -162,6 +162,7 @@ func (l *Log) applyTruncation() error {
 	}
 	segments, _, err := listFiles(l.fs, l.directory)
 	if err == nil {
+		_, segments = l.manifest.splitDetached(segments)
 		_, err = l.removeTruncatedFiles(segments, l.manifest.truncation)
 	}
 	return err

@@ -1,0 +1,260 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+)
+
+// The log is one contiguous range, from First to End. Older log that does not adjoin it
+// stays in detached ranges, which can be read and released but not appended to:
+//
+//	[detached)   gap   [detached)   gap   [First ................ End)
+//
+// Their segment files are in the log's directory, and the manifest lists the ranges. So
+// Detach and Adopt each take effect with one write of the manifest.
+
+// MaxDetachedRanges is what the manifest has room for.
+const MaxDetachedRanges = 48
+
+// ErrTooManyRanges reports that a further detached range would exceed MaxDetachedRanges.
+var ErrTooManyRanges = fmt.Errorf("the log already has %d detached ranges", MaxDetachedRanges)
+
+// rangeBounds is what the manifest stores of a detached range.
+type rangeBounds struct {
+	first ids.Position
+	end   ids.Point
+	// lastTerm wrote the batch that ends at end. It tells whether an override has replaced the range.
+	lastTerm ids.Term
+}
+
+// segmentRun is a contiguous range. segments is not empty, and never modified in place.
+type segmentRun struct {
+	segments []segment
+	end      ids.Point
+	lastTerm ids.Term
+}
+
+func (r segmentRun) getRange() ids.Range { return ids.Range{First: r.segments[0].start, End: r.end} }
+
+func listBounds(runs []segmentRun) (bounds []rangeBounds) {
+	for _, run := range runs {
+		bounds = append(bounds, rangeBounds{run.segments[0].start.Position, run.end, run.lastTerm})
+	}
+	return bounds
+}
+
+// isDetached reports whether the segment at start belongs to a detached range.
+func (m *manifest) isDetached(start ids.Position) bool {
+	return slices.ContainsFunc(m.detached, func(bounds rangeBounds) bool { return bounds.first <= start && start < bounds.end.Position })
+}
+
+// splitDetached divides the segment files of a directory into the detached ranges and the others.
+func (m *manifest) splitDetached(segments []segment) (detached []segmentRun, others []segment) {
+	for _, bounds := range m.detached {
+		if from, to := countSegmentsBefore(segments, bounds.first), countSegmentsBefore(segments, bounds.end.Position); from < to {
+			detached = append(detached, segmentRun{slices.Clone(segments[from:to]), bounds.end, bounds.lastTerm})
+		}
+	}
+	return detached, slices.DeleteFunc(segments, func(s segment) bool { return m.isDetached(s.start.Position) })
+}
+
+// selectRange returns a view of the first detached range that matches, or else s.
+func (s *snapshot) selectRange(matches func(ids.Range) bool) *snapshot {
+	for _, run := range s.detached {
+		if stored := run.getRange(); matches(stored) {
+			return &snapshot{
+				State:    State{First: stored.First, End: stored.End, Durable: stored.End},
+				segments: run.segments, cacheStart: noLimit, generation: s.generation, isDetached: true,
+			}
+		}
+	}
+	return s
+}
+
+// selectPosition returns the view through which the byte at position is read.
+func (s *snapshot) selectPosition(position ids.Position) *snapshot {
+	return s.selectRange(func(stored ids.Range) bool { return stored.Contains(position) })
+}
+
+// ListDetached returns the detached ranges in order, without I/O.
+func (l *Log) ListDetached() (ranges []ids.Range) {
+	for _, run := range l.getSnapshot().detached {
+		ranges = append(ranges, run.getRange())
+	}
+	return ranges
+}
+
+// ListIntactRanges returns, in order and without I/O, what a peer can copy: the detached
+// ranges and the segments that end by limit, except for segments with known damage.
+func (l *Log) ListIntactRanges(limit ids.Position) (ranges []ids.Range) {
+	view := l.getSnapshot()
+	runs := view.detached
+	if count := countSegmentsBefore(view.segments, min(limit, view.Durable.Position)+1) - 1; count > 0 {
+		runs = append(slices.Clip(runs), segmentRun{segments: view.segments[:count], end: view.segments[count].start})
+	}
+	l.mutex.Lock()
+	damage := slices.Concat(l.detachedDamage, l.damage)
+	l.mutex.Unlock()
+	for _, run := range runs {
+		rest := run.getRange()
+		for _, damaged := range damage {
+			if damaged.To <= rest.First.Position || damaged.From >= rest.End.Position {
+				continue
+			}
+			if end := run.segments[max(0, countSegmentsBefore(run.segments, damaged.From+1)-1)].start; end.Position > rest.First.Position {
+				ranges = append(ranges, ids.Range{First: rest.First, End: end})
+			}
+			if rest.First = rest.End; damaged.To <= run.segments[len(run.segments)-1].start.Position {
+				rest.First = run.segments[countSegmentsBefore(run.segments, damaged.To)].start
+			}
+		}
+		if rest.First != rest.End {
+			ranges = append(ranges, rest)
+		}
+	}
+	return ranges
+}
+
+// recordDetachedDamage explains a failed read of a detached segment. Such damage is not
+// repaired while the range is detached, so only its segment is recorded.
+func (l *Log) recordDetachedDamage(source extent) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.ContainsFunc(l.detached, func(run segmentRun) bool { return run.getRange().Contains(source.start.Position) }) {
+		return errStale
+	}
+	damaged := Range{source.start.Position, source.end.Position}
+	l.detachedDamage = insertRange(l.detachedDamage, damaged)
+	return fmt.Errorf("%w in the detached segment from position %d to %d", ErrDamaged, damaged.From, damaged.To)
+}
+
+// Detach durably turns the whole log into a detached range, and leaves the log empty.
+// The next Append must start at or after the end of that range. After ErrNoSpace or
+// ErrTooManyRanges the log is unchanged.
+func (l *Log) Detach() error {
+	defer l.excludeWriters()()
+	if err := l.flushLocked(); err != nil {
+		return err
+	}
+	view := l.getSnapshot()
+	switch {
+	case len(view.segments) == 0:
+		return nil
+	case len(view.detached) >= MaxDetachedRanges:
+		return ErrTooManyRanges
+	}
+	// The segment's file must hold all of it, and no patch may apply to a file that later replaces it.
+	if err := l.recordFailure(l.stageBytes(patch{})); err != nil {
+		return fmt.Errorf("detach the log: %w", err)
+	}
+	l.mutex.Lock()
+	l.detached = append(slices.Clip(l.detached), segmentRun{l.segments, l.state.End, l.state.Terms.LastTerm()})
+	l.detachedDamage = slices.Concat(l.detachedDamage, l.damage)
+	l.isFirstPinned = true // A release would now take segments of the detached range.
+	l.mutex.Unlock()
+	defer l.unpinFirst()
+	return l.failTruncation(l.emptyLog(""))
+}
+
+func (l *Log) unpinFirst() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isFirstPinned = false
+}
+
+// CheckDetached reports, without I/O, whether a detached range is no part of the log that has terms,
+// and whether one ends after limit.
+func (l *Log) CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool) {
+	detached := l.getSnapshot().detached
+	if len(detached) == 0 {
+		return false, false
+	}
+	last := detached[len(detached)-1]
+	return !last.isPartOf(terms), last.end.Position > limit
+}
+
+func (r segmentRun) isPartOf(terms record.TermHistory) bool {
+	return terms.FindTermBefore(r.end.Position) == r.lastTerm
+}
+
+// CutDetached durably removes the newest detached segments of an empty log, until
+// CheckDetached finds nothing. If any has diverged, it keeps them in the directory that it returns.
+func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarantineDirectory string, err error) {
+	defer l.excludeWriters()()
+	view := l.getSnapshot()
+	if view.failure != nil {
+		return "", view.failure
+	}
+	if len(view.segments) > 0 || len(view.detached) == 0 {
+		return "", errors.New("cut the detached ranges: the log is not empty, or has none")
+	}
+	removal := truncation{first: view.detached[0].segments[0].start.Position}
+	if hasDiverged, _ := l.CheckDetached(terms, limit); hasDiverged {
+		if removal.quarantineName, err = l.createQuarantine("diverged"); err != nil {
+			return "", fmt.Errorf("quarantine a detached range: %w", err)
+		}
+		quarantineDirectory = l.getQuarantinePath(removal.quarantineName)
+	}
+	kept := slices.Clone(view.detached)
+	for len(kept) > 0 {
+		run := &kept[len(kept)-1]
+		if run.isPartOf(terms) && run.end.Position <= limit {
+			break
+		}
+		// A checkpoint has the term of the batch before it. An unreadable one has none, so the cut goes on.
+		last := run.segments[len(run.segments)-1]
+		checkpoint, _ := l.readBatch(view.selectPosition(last.start.Position), last.start.Position)
+		if *run = (segmentRun{run.segments[:len(run.segments)-1], last.start, checkpoint.Term}); len(run.segments) == 0 {
+			kept = kept[:len(kept)-1]
+		}
+	}
+	l.mutex.Lock()
+	l.generation++
+	l.detached, l.detachedDamage = kept, nil
+	l.mutex.Unlock()
+	return quarantineDirectory, l.failTruncation(l.emptyDirectory(removal))
+}
+
+// releaseDetached queues the detached segments that end by before for Maintain. The caller holds the mutex.
+func (l *Log) releaseDetached(before ids.Position) {
+	for len(l.detached) > 0 {
+		run := l.detached[0]
+		count := countSegmentsBefore(run.segments, before+1) - 1
+		if run.end.Position <= before {
+			count = len(run.segments)
+		}
+		if count <= 0 {
+			return
+		}
+		for index, released := range run.segments[:count] {
+			size := released.getFileOffset(run.end.Position)
+			if index+1 < len(run.segments) {
+				size = estimateFileBytes(run.segments, index)
+			}
+			l.space.addUnused(unusedFile{segment: released, size: size})
+			l.space.appendableBytes += size
+		}
+		l.detachedDamage = subtractRange(l.detachedDamage, Range{0, before})
+		if run.segments = run.segments[count:]; len(run.segments) > 0 {
+			l.detached = slices.Concat([]segmentRun{run}, l.detached[1:])
+			return
+		}
+		l.detached = l.detached[1:]
+	}
+}
+
+// findDetachedLimit is FindReleaseLimit for an offset before First.
+func (s *snapshot) findDetachedLimit(offset ids.Offset) (limit ids.Position) {
+	for _, run := range s.detached {
+		if run.end.Offset <= offset {
+			limit = run.end.Position
+		} else if index := findSegmentByOffset(run.segments, offset); index >= 0 {
+			return run.segments[index].start.Position
+		}
+	}
+	return limit
+}
