@@ -35,9 +35,10 @@ type disk struct {
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.
 	isOvercommitted bool
-	// A sync takes syncFactor times its usual time, and none ends before hungUntil.
-	syncFactor int
-	hungUntil  time.Duration
+	// A sync takes syncFactor times its usual time plus extraSyncLatency, and none ends before hungUntil.
+	syncFactor       int
+	extraSyncLatency time.Duration
+	hungUntil        time.Duration
 	// truncationCrashIndex is the call at which the last truncation crashed, or 0 if it completed.
 	truncationCrashIndex int
 	// isInspected exempts the simulator's own calls from faults.

@@ -39,7 +39,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 }
 
 func (n *nodeShell) drawSyncDuration() time.Duration {
-	return time.Duration(n.host.disk.syncFactor) * n.sim.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
+	return n.host.disk.extraSyncLatency + time.Duration(n.host.disk.syncFactor)*n.sim.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
 }
 
 // awaitDisk calls run once the disk does not hang.

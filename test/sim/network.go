@@ -21,8 +21,9 @@ type controlFaults struct {
 // network is the faults in force between hosts.
 type network struct {
 	// cutCounts holds the number of partitions that cut each route.
-	cutCounts map[route]int
-	control   controlFaults
+	cutCounts  map[route]int
+	control    controlFaults
+	linkFaults map[*host]linkFault
 	// delayControl, if set, returns an extra delay for a control message.
 	delayControl func(route, *wire.Control) time.Duration
 }
@@ -68,7 +69,11 @@ func (s *simulation) drawLatency(from, to *host) time.Duration {
 	if from.site != to.site {
 		latency = s.remoteLatency
 	}
-	return s.drawDuration(latency, latency+latency/2)
+	latency = s.drawDuration(latency, latency+latency/2)
+	if len(s.linkFaults) > 0 {
+		latency += s.drawFaultDelay(from) + s.drawFaultDelay(to)
+	}
+	return latency
 }
 
 // resolveEndpoint returns the host that a dialer would authenticate, or nil.

@@ -22,7 +22,8 @@ func (s *simulation) healCluster() {
 	s.isHealed, s.control, s.diskBytes = true, controlFaults{}, vfs.DefaultMemoryCapacity
 	s.truncationCrashRate, s.delayControl = 0, nil
 	for _, h := range s.listServers() {
-		h.disk.hungUntil = 0
+		h.disk.hungUntil, h.disk.extraSyncLatency = 0, 0
+		delete(s.linkFaults, h)
 		h.disk.memory.SetCapacity(s.diskBytes)
 		if p := h.process; p != nil {
 			p.crash, p.failingOperation = nil, ""

@@ -68,7 +68,9 @@ func (c *scenario) start(configure func(*parameters)) {
 }
 
 func (c *scenario) isCommitSetInMainSite() bool {
-	return c.getPrimaryHost() == c.n1 && slices.Equal(slices.Sorted(slices.Values(c.getNewest().ListCommitSetNames())), []string{"n1", "n2", "n3"})
+	commitSet := c.getNewest().CommitSet
+	isRemote := func(process topology.Process) bool { return c.getMemberHost(process.Member).site != 0 }
+	return c.getPrimaryHost() == c.n1 && len(commitSet) == 3 && !slices.ContainsFunc(commitSet, isRemote)
 }
 
 // keepHistory is a configure function under which no log is released.

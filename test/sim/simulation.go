@@ -65,7 +65,7 @@ func newSimulation(seed uint64, output tracer) *simulation {
 	output.counts = map[string]int{}
 	return &simulation{
 		scheduler:             scheduler{random: rand.New(rand.NewPCG(seed, 0))},
-		network:               network{cutCounts: map[route]int{}},
+		network:               network{cutCounts: map[route]int{}, linkFaults: map[*host]linkFault{}},
 		tracer:                output,
 		hostsByAddress:        map[string]*host{},
 		nodesByBoot:           map[ids.BootID]*nodeShell{},

@@ -147,7 +147,9 @@ func (c *socket) scheduleReceive(minDelay time.Duration) {
 		return
 	}
 	if rate := c.process.host.bytesPerSecond; rate > 0 {
-		minDelay += min(time.Duration(c.inbox[0].byteCount)*time.Second/time.Duration(rate), maxTransferTime)
+		transferTime := min(time.Duration(c.inbox[0].byteCount)*time.Second/time.Duration(rate), maxTransferTime)
+		c.reportArrival(minDelay, transferTime)
+		minDelay += transferTime
 	}
 	c.isReceiving = true
 	c.process.schedule(max(minDelay, c.inbox[0].arrivesAt-c.process.sim.now), c.receivePacket)

@@ -28,5 +28,23 @@ func (p *primary) findBottleneck(now time.Time) *wire.Bottleneck {
 			found.Resource = wire.ResourceDisk
 		}
 	}
+	if found.Resource == wire.ResourceLink && p.isEveryLocalLinkSlow(now, max(found.Delay*2/3, localDelay+minGain)) {
+		found.Name, found.NextDelay = p.node.self.Name, localDelay
+	}
 	return found
+}
+
+// isEveryLocalLinkSlow reports whether several standbys of the wait set are in the primary's
+// site, and all take at least delay. What they have in common is the primary's own link.
+func (p *primary) isEveryLocalLinkSlow(now time.Time, delay time.Duration) bool {
+	count := 0
+	for _, entry := range p.waitSet {
+		if s := entry.standby; s.member.Site == p.node.member.Site {
+			if p.measureMedianDelay(now, &s.meter, sampleCount) < delay {
+				return false
+			}
+			count++
+		}
+	}
+	return count > 1
 }

@@ -27,6 +27,8 @@ type swapState struct {
 	proposal         *topology.Change
 	proposalRetry    timer
 	preferLocalUntil time.Time
+	// needlessStall decided the latest swap that proved needless.
+	needlessStall decidingStall
 }
 
 // reviewCommitSet advances the swap, and with it the state of the write path.

@@ -31,7 +31,7 @@ func (s *standby) observeCommitSet(now time.Time) {
 	case isInside && s.enteredAt.IsZero():
 		s.enteredAt, s.isOnProbation = now, false
 	case !isInside && !s.enteredAt.IsZero():
-		if s.isOutpaced || s.rank == rankUnfit {
+		if s.isOutpaced || s.rank >= rankSlowIncumbent {
 			remembered := s.probation >> (now.Sub(s.enteredAt) / probationHalfLife)
 			s.probation = min(max(probationFactor*remembered, stabilizationPeriod), maxProbation)
 			s.healthySince, s.isOnProbation = now, true

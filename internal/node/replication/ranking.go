@@ -40,6 +40,9 @@ const (
 	// rankLastResort is for a standby that would delay writes. It is chosen only
 	// while they are blocked anyway.
 	rankLastResort
+	// rankSlowIncumbent has exceeded sync_timeout, but answers. It stays unless
+	// another standby is clearly faster.
+	rankSlowIncumbent
 	rankUnfit
 )
 
@@ -51,10 +54,16 @@ func (p *primary) selectStandbys(now time.Time) []topology.Process {
 	isBlocked := slices.ContainsFunc(current, func(process topology.Process) bool {
 		return !p.findStandby(process.Member).isServing(now, process)
 	})
+	var stalledDelay time.Duration
+	for _, s := range p.standbys {
+		if s.rank = p.rankStandby(now, s); s.rank == rankSlowIncumbent {
+			stalledDelay = max(stalledDelay, s.getReportedDelay())
+		}
+	}
 	var fit []*standby
 	for _, s := range p.standbys {
-		s.rank = p.rankStandby(now, s)
-		if s.rank < rankLastResort || (s.rank == rankLastResort && isBlocked) {
+		isSlowAlike := stalledDelay > 0 && s.enteredAt.IsZero() && 3*s.getReportedDelay() > stalledDelay
+		if !isSlowAlike && (s.rank < rankLastResort || (s.rank < rankUnfit && isBlocked)) {
 			fit = append(fit, s)
 		}
 	}
@@ -77,6 +86,10 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	isLeaving := s.member.Retiring || !s.member.SyncEligible
 	if !s.isServing(now, s.process) {
 		s.healthySince = now
+		isAnswering := s.attached && !s.hasLogGap && now.Sub(s.ackedAt) < 2*keepaliveInterval
+		if isIncumbent && isAnswering && s.getReportedDelay() > configuration.Policy.SyncTimeout/2 {
+			return rankSlowIncumbent
+		}
 		return rankUnfit
 	}
 	if s.isFull() {
@@ -119,6 +132,8 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		return rankRemote
 	}
 }
+
+func (s *standby) getReportedDelay() time.Duration { return s.linkDelay + s.ack.FlushTime }
 
 // isAwaitingOwnSite reports whether a local standby may be about to attach to this new primary.
 func (p *primary) isAwaitingOwnSite(now time.Time) bool {

@@ -44,9 +44,10 @@ type trialState struct {
 	// outrunSince is when a set without this standby passed it during its current stall, or zero.
 	outrunSince time.Time
 	// isOutpaced is true if the last trial selected a set without this standby.
-	isOutpaced bool
-	isWarm     bool
-	warmUntil  time.Time
+	isOutpaced    bool
+	decidingStall decidingStall
+	isWarm        bool
+	warmUntil     time.Time
 }
 
 // isFedAtOnce reports whether s is sent each batch as it is sealed.
@@ -84,6 +85,7 @@ func (p *primary) reviewTrial(now time.Time, selected []topology.Process) []topo
 	current := p.node.GetConfiguration().CommitSet[1:]
 	for _, s := range p.standbys {
 		s.isOutpaced = false
+		s.reviewDecidingStall(now)
 		s.isWarm = s.isWarm && s.isTrialCandidate() && now.Before(s.warmUntil)
 	}
 	var incumbents []*standby
@@ -186,7 +188,11 @@ func (p *primary) hasOutrun(now time.Time, next, replaced []*standby) bool {
 	if stalled.outrunSince.Before(findLatest(stalled.progressedAt, stalled.behindSince)) {
 		stalled.outrunSince = now
 	}
-	return now.Sub(stalled.outrunSince) >= minLead && blocking >= max(minStall, jitterFactor*p.measureJitter(now, next))
+	if now.Sub(stalled.outrunSince) < minLead || blocking < p.getStallThreshold(now, next) {
+		return false
+	}
+	stalled.decidingStall = decidingStall{startedAt: now.Add(-blocking), durable: stalled.ack.Durable.Position}
+	return true
 }
 
 // isAheadOf is false for a standby that has flushed more only because it stalled a moment later.
@@ -205,6 +211,7 @@ func (p *primary) hasSustainedGap(now time.Time, next, current []*standby) bool 
 		}
 		first = max(first, s.meter.first)
 	}
+	minGap := minGain + p.node.getFlushTime(now) // Equal disks can be out of phase by one flush.
 	var comparedCount, fasterCount int
 	var newestAge time.Duration
 	for sample := p.samples.count - 1; sample >= first; sample-- {
@@ -213,7 +220,7 @@ func (p *primary) hasSustainedGap(now time.Time, next, current []*standby) bool 
 		if min(nextDelay, currentDelay) == age {
 			continue // Neither set has saved it yet.
 		}
-		if comparedCount++; currentDelay-nextDelay >= max(minGain, currentDelay/3) {
+		if comparedCount++; currentDelay-nextDelay >= max(minGap, currentDelay/3) {
 			fasterCount++
 		}
 		if newestAge = cmp.Or(newestAge, age); comparedCount >= minGapSamples && age-newestAge >= minGapDuration {
