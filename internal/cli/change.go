@@ -132,7 +132,8 @@ func printText(command *cobra.Command, writeText func(io.Writer)) error {
 // isAwaitedByDefault reports whether a change commits only an intent, or has an
 // effect that the next command is likely to depend on.
 func isAwaitedByDefault(kind topology.Kind) bool {
-	return kind == topology.KindRemoveStandby || kind == topology.KindRequestSwitchover || kind == topology.KindTrim || kind.IsOverride()
+	return kind == topology.KindRemoveStandby || kind == topology.KindRequestSwitchover || kind == topology.KindTrim ||
+		kind == topology.KindSetDatabase || kind.IsOverride()
 }
 
 // commitChange asks for confirmation if the plan has risks. isShown is true if

@@ -19,6 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node"
 	"github.com/epochlog/epochlog/internal/node/httpapi"
+	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -44,7 +45,13 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 		if err != nil {
 			return nil, err
 		}
-		return &service{serve: server.Serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
+		serve := func(ctx context.Context, handler http.Handler) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go postgres.RunEmbedded(ctx, server, process.Name, logger)
+			return server.Serve(ctx, handler)
+		}
+		return &service{serve: serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
 	})
 }
 

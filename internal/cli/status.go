@@ -104,7 +104,11 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	if !status.WitnessMajority {
 		epoch += ", not confirmed by a witness majority"
 	}
-	writeTable(output, [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}})
+	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}}
+	if status.Database != nil {
+		summary = append(summary, []string{"Database:", describeDatabase(status.Database)})
+	}
+	writeTable(output, summary)
 
 	rows := [][]string{{"NODE", "SITE", "ROLE", "STATE", "LAG", "BEHIND", "HELD", "TIME LEFT", "LOG", "FREE"}}
 	for _, member := range status.Members {

@@ -38,6 +38,8 @@ func (h *Host) deliverResults(results []replication.Result) {
 			caller.getLoop().queueResult(result)
 		case appendCall:
 			caller <- result.AppendResult
+		case appendCallback:
+			caller(&result.AppendResult)
 		}
 	}
 	for _, loop := range h.clientLoops {

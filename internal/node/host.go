@@ -37,6 +37,8 @@ type Host struct {
 	// replica is that of the log `default`.
 	*replica
 
+	receivers receiverRegistry
+
 	clientLoops []*clientLoop
 	pollers     *poller.Group
 	// sessions holds each open *session as a key.
@@ -109,6 +111,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 			wire.ServiceReplication: h.serveLink,
 			wire.ServiceStripe:      h.stripes.ServeConn,
 			wire.ServiceClient:      h.serveSession,
+			wire.ServiceReceiver:    h.serveReceiver,
 			wire.ServiceRead:        h.reader.ServeConn,
 		},
 	}

@@ -61,28 +61,6 @@ func ParseDSN(dsn string) (*pgconn.Config, error) {
 	return config, nil
 }
 
-// countHosts returns the number of different hosts in a DSN. pgconn lists one
-// twice if it may try it with and without TLS.
-func countHosts(config *pgconn.Config) int {
-	hosts := map[pgconn.FallbackConfig]bool{{Host: config.Host, Port: config.Port}: true}
-	for _, fallback := range config.Fallbacks {
-		hosts[pgconn.FallbackConfig{Host: fallback.Host, Port: fallback.Port}] = true
-	}
-	return len(hosts)
-}
-
-// restrictHosts returns a copy of a parsed DSN that skips the servers whose address isAllowed rejects.
-func restrictHosts(config *pgconn.Config, isAllowed func(address string) bool) *pgconn.Config {
-	restricted := config.Copy()
-	restricted.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if !isAllowed(getAddress(conn)) {
-			return errors.New("skipped")
-		}
-		return config.ValidateConnect(ctx, conn)
-	}
-	return restricted
-}
-
 func getAddress(conn *pgconn.PgConn) string { return conn.Conn().RemoteAddr().String() }
 
 // describeParseError omits the DSN and all of its values, since any part of a

@@ -26,3 +26,23 @@ type remoteLog struct{ *client.Client }
 func (l remoteLog) NewReader(options client.ReadOptions) recordReader {
 	return l.Client.NewReader(options)
 }
+
+func (l remoteLog) NewPipeline(ctx context.Context) pipeline { return l.Client.NewPipeline(ctx) }
+
+// receiverLog is what a receiver needs of a log: a client of the cluster, or the primary that it runs in.
+type receiverLog interface {
+	logReader
+	NewPipeline(context.Context) pipeline
+}
+
+// pipeline is the part of a client.Pipeline that a receiver uses. The stored appends are always a
+// prefix of the submitted ones, but their callbacks may run concurrently.
+type pipeline interface {
+	AppendAt(expectedOffset client.Offset, done func(client.Offset, error), records ...[]byte) error
+	Close() error
+}
+
+// logError marks a failure of the log, as opposed to one of the database.
+type logError struct{ error }
+
+func (e logError) Unwrap() error { return e.error }

@@ -7,11 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,14 +21,21 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
 	// setupTimeout bounds the steps before streaming, which are then retried.
 	setupTimeout  = 30 * time.Second
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = time.Second
+	minRetryDelay = 5 * time.Millisecond
+	// maxRetryDelay bounds how long the commits of a promoted server wait for the next attempt.
+	maxRetryDelay = 250 * time.Millisecond
+	// maxLogRetryDelay is longer, because each attempt makes the server send its WAL again.
+	maxLogRetryDelay = time.Second
+	// stableDuration is the length of an attempt whose failure is news, even if it is the previous one.
+	stableDuration = 10 * time.Second
 	// receiveBufferBytes takes a walsender's largest message, 128 KiB, in one read.
 	receiveBufferBytes = 256 << 10
 )
@@ -41,13 +47,11 @@ const (
 	stateInsufficientPrivilege = "42501"
 	stateFeatureNotSupported   = "0A000"
 	stateNotInPrerequisite     = "55000"
+	stateObjectInUse           = "55006"
 	stateSyntaxError           = "42601"
 )
 
-var (
-	slotPattern     = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
-	errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismatch)
-)
+var errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismatch)
 
 // ReceiveOptions configures Receive.
 type ReceiveOptions struct {
@@ -65,11 +69,35 @@ type ReceiveOptions struct {
 	Logger       *slog.Logger
 }
 
-// receiver is the state of one call of Receive.
+// parseHosts returns the replication connection of each host of dsns. It reads the password file
+// and the TLS files, so each attempt calls it.
+func parseHosts(dsns []string, applicationName string) (hosts []*pgconn.Config, err error) {
+	for _, dsn := range dsns {
+		config, err := ParseDSN(dsn)
+		if err != nil {
+			return nil, err
+		}
+		config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", applicationName
+		config.DialFunc = addRawIO(config.DialFunc)
+		config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+			return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
+		}
+		hosts = append(hosts, splitHosts(config)...)
+	}
+	return hosts, nil
+}
+
+// receiver streams one database's WAL into a log, from a process of its own or from the log's primary.
 type receiver struct {
 	options ReceiveOptions
-	config  *pgconn.Config
-	client  *client.Client
+	log     receiverLog
+	reports *reporter
+	// stallTimeout is how long the log may save none of the pending WAL before the stream is ended.
+	stallTimeout time.Duration
+	// isAsyncAccepted is true if the operator has accepted commits that do not wait.
+	isAsyncAccepted bool
+	// lastProblem is the latest logged failure, which is not logged again.
+	lastProblem string
 	// invalidatedAt is the address of the server that refused the last session its slot, as
 	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
 	// The next session may reach another server, whose slot of that name must stay.
@@ -85,36 +113,68 @@ type receiver struct {
 // and retries whatever may pass: after any failure, and at each timeline
 // switch, it starts again from the end of the log.
 func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptions) error {
-	if !slotPattern.MatchString(options.Slot) {
-		return fmt.Errorf("slot name is %q, expected 1 to 63 lowercase letters, digits or underscores", options.Slot)
-	}
-	config, err := ParseDSN(options.DSN)
-	if err != nil {
+	if err := topology.ValidateSlot(options.Slot); err != nil {
 		return err
 	}
-	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", options.ApplicationName
-	config.DialFunc = addRawIO(config.DialFunc)
-	config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
-	}
-	r := &receiver{options: options, config: config, client: logClient}
-	for delay, lastMessage := minRetryDelay, ""; ; delay = min(2*delay, maxRetryDelay) {
-		start := time.Now()
-		err := r.streamFromAnyHost(ctx)
-		if time.Since(start) > maxRetryDelay {
-			delay, lastMessage = minRetryDelay, ""
+	sink := logClient.NewReceiverReporter()
+	defer sink.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	defer cancel()
+	r := &receiver{options: options, log: remoteLog{logClient}, reports: newReporter(sink), stallTimeout: logStallTimeout, isAsyncAccepted: options.AsyncTimeout == 0}
+	reporting.Go(func() { r.reports.reportPeriodically(ctx) })
+	return r.run(ctx, options.DSN)
+}
+
+// run returns nil when ctx ends, and otherwise a failure that no retry can change.
+func (r *receiver) run(ctx context.Context, dsns ...string) error {
+	for retry := (backoff{maxDelay: maxRetryDelay}); ; retry.sleep(ctx) {
+		retry.startedAt = time.Now()
+		hosts, err := parseHosts(dsns, r.options.ApplicationName)
+		isInvalid := err != nil
+		if !isInvalid {
+			err = r.streamFromAnyHost(ctx, hosts)
 		}
-		switch {
-		case ctx.Err() != nil:
+		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
-		case isPermanent(err):
-			return err
-		case err != nil && err.Error() != lastMessage:
-			lastMessage = err.Error()
-			options.Logger.Warn("not streaming; retrying", "error", err)
 		}
-		wait.Sleep(ctx, delay)
+		if isInvalid || isPermanent(err) {
+			return err
+		}
+		r.noteFailure(err, time.Since(retry.startedAt))
+		// Asking the log, not the server, finds the slot free at once and fills no server log with errors.
+		for hasOtherReceiver := hasSQLState(err, stateObjectInUse); hasOtherReceiver; {
+			hasOtherReceiver = r.reports.sendReport(ctx)
+		}
 	}
+}
+
+// noteFailure reports and logs the end of an attempt, which is nil at a timeline's end.
+func (r *receiver) noteFailure(err error, attemptDuration time.Duration) {
+	if hasSQLState(err, stateObjectInUse) {
+		r.reports.setProblem(wire.ReceiverSpare, err)
+	} else {
+		r.reports.setProblem(wire.ReceiverDetached, err)
+	}
+	if err != nil && (err.Error() != r.lastProblem || attemptDuration > stableDuration) {
+		r.lastProblem = err.Error()
+		r.options.Logger.Warn("not streaming; retrying", "error", err)
+	}
+}
+
+// backoff doubles its delay after each attempt, and starts over after one that lasted.
+type backoff struct {
+	delay, maxDelay time.Duration
+	startedAt       time.Time
+}
+
+func (b *backoff) sleep(ctx context.Context) {
+	if time.Since(b.startedAt) > b.maxDelay {
+		b.delay = 0
+	}
+	b.delay = min(max(2*b.delay, minRetryDelay), b.maxDelay)
+	wait.Sleep(ctx, b.delay)
 }
 
 // addRawIO spares each read and write the wake-up of the runtime's monitor thread.
@@ -128,7 +188,11 @@ func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
 	}
 }
 
+// isPermanent is false for hostErrors while any of the hosts may yet become a usable primary.
 func isPermanent(err error) bool {
+	if failures, ok := errors.AsType[hostErrors](err); ok {
+		return !slices.ContainsFunc(failures, func(failure error) bool { return !isPermanent(failure) })
+	}
 	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
 		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) || errors.Is(err, client.ErrTooLarge)
 }
@@ -139,35 +203,40 @@ func hasSQLState(err error, prefixes ...string) bool {
 	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }
 
-// streamFromAnyHost runs a session with the first primary that continues the log.
+// streamFromAnyHost streams from the first primary that continues the log.
 // After a promotion, an earlier host of the DSN may still be the old primary.
-func (r *receiver) streamFromAnyHost(ctx context.Context) error {
-	rejections := map[string]error{}
-	config := restrictHosts(r.config, func(address string) bool { return rejections[address] == nil })
-	for {
-		conn, err := pgconn.ConnectConfig(ctx, config)
-		if err != nil {
-			// A rejection is not permanent while another host may become the primary.
-			for _, address := range slices.Sorted(maps.Keys(rejections)) {
-				err = fmt.Errorf("%s: %s; %w", address, rejections[address].Error(), err)
-			}
+func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []*pgconn.Config) error {
+	for failures := make(hostErrors, len(hosts)); ; {
+		conn, index := connectFirstHost(ctx, hosts, failures)
+		if conn == nil {
+			return failures
+		}
+		err := r.runSessions(ctx, &server{conn: conn}, hosts[index])
+		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) {
 			return err
 		}
-		address := getAddress(conn)
-		err = r.runSession(ctx, conn)
-		if isRejected := errors.Is(err, ErrMismatch) || errors.Is(err, errFenced); !isRejected || len(rejections)+1 >= countHosts(r.config) {
-			return err
-		}
-		rejections[address] = err
+		failures.setRejection(index, hosts[index], err)
 	}
 }
 
-// runSession streams on conn, and closes it. It returns nil at a timeline's end.
-func (r *receiver) runSession(ctx context.Context, conn *pgconn.PgConn) error {
-	defer conn.Conn().Close()
+// runSessions keeps the connection of source through failures of the log, because a server in a
+// smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
+func (r *receiver) runSessions(ctx context.Context, source *server, host *pgconn.Config) error {
+	defer source.conn.Conn().Close()
+	for retry := (backoff{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
+		retry.startedAt = time.Now()
+		err := r.runSession(ctx, source, host)
+		if _, isOfLog := errors.AsType[logError](err); !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
+			return err
+		}
+		r.noteFailure(err, time.Since(retry.startedAt))
+	}
+}
+
+// runSession streams from the end of the log.
+func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.Config) error {
 	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	source := &server{conn: conn}
 	start, err := r.findStart(setupCtx, source)
 	if err != nil {
 		return err
@@ -179,13 +248,19 @@ func (r *receiver) runSession(ctx context.Context, conn *pgconn.PgConn) error {
 	if err := r.applySettings(current); err != nil {
 		return err
 	}
-	err = pglogrepl.StartReplication(setupCtx, conn, quoteSlot(r.options.Slot), start.getStreamStart(),
+	address := getAddress(source.conn)
+	err = pglogrepl.StartReplication(setupCtx, source.conn, quoteSlot(r.options.Slot), start.getStreamStart(),
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
 	if hasSQLState(err, stateNotInPrerequisite) {
-		r.invalidatedAt = getAddress(conn)
+		r.invalidatedAt = address
 	} else if err == nil {
-		r.options.Logger.Info("streaming WAL", "server", getAddress(conn), "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
-		err = r.streamWhileSynchronous(ctx, conn, start)
+		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
+		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
+		r.reports.savedLSN.Store(uint64(start.next.LSN))
+		r.reports.updateStatus(func(status *wire.ReceiverStatus) {
+			status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", address, uint32(start.next.Timeline)
+		})
+		err = r.streamWhileSynchronous(ctx, source, host, start)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, start.next, err)
@@ -194,15 +269,15 @@ func (r *receiver) runSession(ctx context.Context, conn *pgconn.PgConn) error {
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, conn *pgconn.PgConn, start cursor) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, host *pgconn.Config, start cursor) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	address := getAddress(conn)
-	group.Go(func() error { return r.watchSettings(ctx, address) })
+	address := getAddress(source.conn)
+	group.Go(func() error { return r.watchSettings(ctx, host, address) })
 	group.Go(func() error {
 		defer cancel()
-		return r.streamWAL(ctx, conn, start)
+		return r.streamWAL(ctx, source, start)
 	})
 	return group.Wait()
 }
@@ -213,10 +288,10 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 // findStart reads the log's end before the server's, which is then never
 // behind it merely because another receiver has appended.
 func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error) {
-	a, err := openArchive(ctx, r.client, Source{})
+	a, err := openArchiveOf(ctx, r.log, Source{})
 	isEmpty := errors.Is(err, errEmptyLog)
 	if err != nil && !isEmpty && !errors.Is(err, errNoWholeSection) {
-		return cursor{}, err
+		return cursor{}, logError{err}
 	}
 	if err := source.describe(ctx); err != nil {
 		return cursor{}, err

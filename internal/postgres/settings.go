@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -19,6 +20,8 @@ import (
 const (
 	// maxSettingsInterval is how often a streaming receiver rereads the server's settings.
 	maxSettingsInterval = 10 * time.Second
+	// asyncSettingsInterval replaces it while commits do not wait, so that a correction soon shows.
+	asyncSettingsInterval = time.Second
 	// defaultServerTimeout applies if wal_sender_timeout is 0, which disables it.
 	defaultServerTimeout = time.Minute
 )
@@ -94,6 +97,9 @@ func isStandbyRequired(standbyNames, name string) bool {
 func (r *receiver) applySettings(current settings) error {
 	r.serverTimeout.Store(int64(current.serverTimeout))
 	problem := current.checkSynchronous(r.options.ApplicationName)
+	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
+		status.AsyncReason, status.IsAsyncAccepted = describeProblem(problem), r.isAsyncAccepted
+	})
 	switch isAsync := !r.asyncSince.IsZero(); {
 	case problem == nil && isAsync:
 		r.asyncSince = time.Time{}
@@ -108,14 +114,18 @@ func (r *receiver) applySettings(current settings) error {
 }
 
 // watchSettings applies the settings of the server at address periodically, until that fails or ctx ends.
-func (r *receiver) watchSettings(ctx context.Context, address string) error {
+func (r *receiver) watchSettings(ctx context.Context, host *pgconn.Config, address string) error {
 	interval := maxSettingsInterval
 	if r.options.AsyncTimeout > 0 {
 		interval = min(interval, r.options.AsyncTimeout)
 	}
 	for hasFailed := false; ; {
-		wait.Sleep(ctx, interval)
-		current, err := r.fetchSettings(ctx, address)
+		if r.asyncSince.IsZero() {
+			wait.Sleep(ctx, interval)
+		} else {
+			wait.Sleep(ctx, min(interval, asyncSettingsInterval))
+		}
+		current, err := r.fetchSettings(ctx, host, address)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The session has ended.
@@ -131,10 +141,16 @@ func (r *receiver) watchSettings(ctx context.Context, address string) error {
 }
 
 // fetchSettings uses a connection of its own, since one that streams takes no commands.
-func (r *receiver) fetchSettings(ctx context.Context, address string) (settings, error) {
+func (r *receiver) fetchSettings(ctx context.Context, host *pgconn.Config, address string) (settings, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	config := restrictHosts(r.config, func(other string) bool { return other == address })
+	config := host.Copy()
+	config.ValidateConnect = func(_ context.Context, conn *pgconn.PgConn) error {
+		if getAddress(conn) != address { // One name can have the addresses of several servers.
+			return fmt.Errorf("the server is %s, expected %s", getAddress(conn), address)
+		}
+		return nil
+	}
 	config.RuntimeParams["application_name"] = "settings check of " + r.options.ApplicationName
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {

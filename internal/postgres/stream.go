@@ -1,12 +1,10 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -25,14 +23,19 @@ const (
 	// maxStatusInterval spaces the reports that keep each end from timing out the other.
 	maxStatusInterval = time.Second
 	// logStallTimeout is how long the log may save none of the pending WAL before
-	// the receiver disconnects. A walsender that stops waits, without a timeout,
+	// the receiver ends the stream. A walsender that stops waits, without a timeout,
 	// for the flush of all that it sent, and PostgreSQL's shutdown waits for it.
 	logStallTimeout = 5 * time.Second
 	// idleCheckInterval is how often a receiver without WAL to append looks for a fence.
-	idleCheckInterval = time.Second
+	idleCheckInterval = 250 * time.Millisecond
+	// endTimeout bounds the wait for the server to confirm the end of a stream.
+	endTimeout = 5 * time.Second
 	// postgresEpochMicroseconds is 2000-01-01 in Unix time.
 	postgresEpochMicroseconds = 946_684_800_000_000
 )
+
+// errDrained means that the server has left COPY mode after endStream, and takes commands.
+var errDrained = errors.New("the stream has ended")
 
 // stream moves WAL from one connection in COPY mode to one Pipeline. The append
 // is written by the goroutine that read the WAL, and the report by the one that
@@ -40,15 +43,19 @@ const (
 type stream struct {
 	cursor
 	conn     net.Conn
-	pipeline *client.Pipeline
+	pipeline pipeline
 	buffer   []byte
-	logger   *slog.Logger
+	reports  *reporter
 	// serverTimeout holds the time.Duration for which the server may be silent.
 	serverTimeout *atomic.Int64
 	// pendingCount is the number of appends without a result.
 	pendingCount atomic.Int64
 	// nextOffset publishes the cursor's offset, before the append that leads to it.
 	nextOffset atomic.Uint64
+	// cancelAppends abandons the pending appends, and unblocks the one that waits for buffer space.
+	cancelAppends context.CancelFunc
+	// logFailure is why the receiver has ended the stream, or nil. It is stored under mutex.
+	logFailure atomic.Pointer[logError]
 
 	mutex sync.Mutex
 	// saved is the LSN to report, or 0, which PostgreSQL takes as none.
@@ -56,34 +63,65 @@ type stream struct {
 	report []byte
 }
 
-// streamWAL returns nil when the server has sent a whole timeline, or stops.
-// It first waits for the results of its appends, so a receiver that left the
-// server because the log stalled stays away until the log saves again.
-func (r *receiver) streamWAL(ctx context.Context, conn *pgconn.PgConn, start cursor) error {
+// streamWAL returns nil when the server has sent a whole timeline, or stops. After a
+// logError, source.conn is open again if the server has confirmed the end of the stream.
+func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
-	hijacked, err := conn.Hijack()
+	hijacked, err := source.conn.Hijack()
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, func() { hijacked.Conn.Close() })()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: r.client.NewPipeline(ctx), logger: r.options.Logger, serverTimeout: &r.serverTimeout}
-	context.AfterFunc(ctx, func() { s.conn.Close() })
+	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: r.log.NewPipeline(ctx), reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel}
 	if s.hasPrefix && len(s.overlap) == 0 {
 		s.reportSaved(s.next.LSN, false)
 	}
 	s.nextOffset.Store(uint64(s.offset))
-	go s.reportPeriodically(ctx)
-	go s.watchLogEnd(ctx, r.client)
+	var watchers sync.WaitGroup
+	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
+	watchers.Go(func() { s.watchLogEnd(ctx, r.log) })
 	err = s.receive(hijacked.Frontend)
-	return cmp.Or(s.pipeline.Close(), err)
+	isDrained := errors.Is(err, errDrained)
+	if !isDrained {
+		s.conn.Close()
+	}
+	_ = s.pipeline.Close() // Each failure has reached endStream.
+	cancel()
+	watchers.Wait()
+	failure := s.logFailure.Load()
+	if failure == nil || errors.Is(err, ErrMismatch) {
+		return err
+	}
+	if isDrained && s.conn.SetDeadline(time.Time{}) == nil {
+		if reopened, err := pgconn.Construct(hijacked); err == nil {
+			source.conn = reopened
+		}
+	}
+	return *failure
+}
+
+// endStream asks the server to leave COPY mode, which frees the slot and lets it shut down.
+// receive then discards the WAL that is still on its way.
+func (s *stream) endStream(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.logFailure.CompareAndSwap(nil, &logError{cause}) {
+		s.cancelAppends()
+		s.sendMessage(time.Now(), &pgproto3.CopyDone{})
+		_ = s.conn.SetReadDeadline(time.Now().Add(endTimeout)) // If it fails, so does the read.
+	}
 }
 
 func (s *stream) getServerTimeout() time.Duration { return time.Duration(s.serverTimeout.Load()) }
 
 func (s *stream) receive(frontend *pgproto3.Frontend) error {
 	for {
-		if err := s.conn.SetReadDeadline(time.Now().Add(s.getServerTimeout())); err != nil {
+		err := s.conn.SetReadDeadline(time.Now().Add(s.getServerTimeout()))
+		if err == nil && s.logFailure.Load() != nil {
+			err = s.conn.SetReadDeadline(time.Now().Add(endTimeout))
+		}
+		if err != nil {
 			return err
 		}
 		received, err := frontend.Receive()
@@ -92,15 +130,23 @@ func (s *stream) receive(frontend *pgproto3.Frontend) error {
 		} else if err != nil {
 			return fmt.Errorf("receive from PostgreSQL: %w", err)
 		}
+		isEnding := s.logFailure.Load() != nil
 		switch message := received.(type) {
 		case *pgproto3.CopyData:
-			if err := s.handleCopyData(message.Data); err != nil {
-				return err
+			if !isEnding {
+				err = s.handleCopyData(message.Data)
 			}
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			return nil
+			if !isEnding {
+				return nil
+			}
+		case *pgproto3.ReadyForQuery:
+			return errDrained
 		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(message)
+			err = pgconn.ErrorResponseToPgError(message)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -112,6 +158,7 @@ func (s *stream) handleCopyData(data []byte) error {
 		if err != nil {
 			return err
 		}
+		s.reports.serverLSN.Store(uint64(message.ServerWALEnd))
 		return s.appendWAL(message.WALStart, message.WALData)
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 		// The next report answers it. A stopping walsender repeats its request
@@ -143,25 +190,24 @@ func (s *stream) appendWAL(lsn LSN, data []byte) error {
 			if err == nil {
 				s.reportSaved(end, false)
 			} else {
-				s.conn.Close() // Ends receive; closing the pipeline then returns err.
+				s.endStream(err)
 			}
 		}, records...)
 		if err != nil {
-			return err
+			s.endStream(err)
+			break
 		}
 	}
 	return nil
 }
 
-// reportPeriodically runs until ctx ends, or closes the connection if the log stalls.
-func (s *stream) reportPeriodically(ctx context.Context) {
+// reportPeriodically runs until ctx ends, or ends the stream if the log stalls.
+func (s *stream) reportPeriodically(ctx context.Context, stallTimeout time.Duration) {
 	for lastSaved, lastProgress := LSN(0), time.Now(); ctx.Err() == nil; {
 		if saved := s.reportSaved(0, true); saved > lastSaved || s.pendingCount.Load() == 0 {
 			lastSaved, lastProgress = saved, time.Now()
-		} else if time.Since(lastProgress) >= logStallTimeout {
-			s.logger.Warn("the log saves no WAL; disconnecting from PostgreSQL until it does", "timeout", logStallTimeout, "saved_lsn", saved)
-			s.conn.Close()
-			return
+		} else if time.Since(lastProgress) >= stallTimeout {
+			s.endStream(fmt.Errorf("the log has saved no WAL for %s", stallTimeout))
 		}
 		wait.Sleep(ctx, min(maxStatusInterval, s.getServerTimeout()/4))
 	}
@@ -169,7 +215,7 @@ func (s *stream) reportPeriodically(ctx context.Context) {
 
 // watchLogEnd closes the connection if the log grows while the server sends no WAL.
 // An idle primary that was fenced would otherwise keep the receiver from the promoted one.
-func (s *stream) watchLogEnd(ctx context.Context, logClient *client.Client) {
+func (s *stream) watchLogEnd(ctx context.Context, log logReader) {
 	for {
 		previousOffset := s.nextOffset.Load()
 		if wait.Sleep(ctx, idleCheckInterval); ctx.Err() != nil {
@@ -177,9 +223,9 @@ func (s *stream) watchLogEnd(ctx context.Context, logClient *client.Client) {
 		} else if s.nextOffset.Load() != previousOffset {
 			continue // An append finds any other record, as a conflict.
 		}
-		if bounds, err := logClient.GetBounds(ctx); err == nil && uint64(bounds.SavedOffset) > s.nextOffset.Load() {
-			s.logger.Info("a fence or another receiver has appended to the log; reconnecting", "saved_offset", bounds.SavedOffset)
-			s.conn.Close()
+		if bounds, err := log.GetBounds(ctx); err == nil && uint64(bounds.SavedOffset) > s.nextOffset.Load() {
+			s.endStream(fmt.Errorf("a fence or another receiver has extended the log to offset %d", bounds.SavedOffset))
+			s.conn.Close() // A server that is being replaced may never answer.
 			return
 		}
 	}
@@ -191,7 +237,13 @@ func (s *stream) watchLogEnd(ctx context.Context, logClient *client.Client) {
 func (s *stream) reportSaved(lsn LSN, requestReply bool) LSN {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.saved = max(s.saved, lsn)
+	if s.logFailure.Load() != nil {
+		return s.saved // The connection may belong to the next stream.
+	}
+	if lsn > s.saved {
+		s.saved = lsn
+		s.reports.savedLSN.Store(uint64(lsn))
+	}
 	now := time.Now()
 	status := append(make([]byte, 0, 34), pglogrepl.StandbyStatusUpdateByteID)
 	for _, field := range [...]uint64{uint64(s.saved), uint64(s.saved), 0, uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
@@ -200,10 +252,15 @@ func (s *stream) reportSaved(lsn LSN, requestReply bool) LSN {
 	if status = append(status, 0); requestReply {
 		status[len(status)-1] = 1
 	}
-	s.report, _ = (&pgproto3.CopyData{Data: status}).Encode(s.report[:0]) // It fails only for a gigabyte.
-	_ = s.conn.SetWriteDeadline(now.Add(s.getServerTimeout()))            // If it fails, so does the write.
+	s.sendMessage(now, &pgproto3.CopyData{Data: status})
+	return s.saved
+}
+
+// sendMessage needs the mutex.
+func (s *stream) sendMessage(now time.Time, message pgproto3.FrontendMessage) {
+	s.report, _ = message.Encode(s.report[:0])                 // It fails only for a gigabyte.
+	_ = s.conn.SetWriteDeadline(now.Add(s.getServerTimeout())) // If it fails, so does the write.
 	if _, err := s.conn.Write(s.report); errors.Is(err, os.ErrDeadlineExceeded) {
 		s.conn.Close() // After any other failure, receive reads the server's reason.
 	}
-	return s.saved
 }

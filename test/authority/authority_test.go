@@ -143,7 +143,7 @@ func (s *sender) exchangeFrames(t *testing.T, to wire.Endpoint, service wire.Ser
 
 // sendEverything sends every frame of every service that admits the sender, each on its own connection.
 func (s *sender) sendEverything(t *testing.T, to wire.Endpoint, forger *forger, admitted []wire.Service) {
-	for _, service := range []wire.Service{wire.ServiceControl, wire.ServiceReplication, wire.ServiceClient, wire.ServiceRead} {
+	for _, service := range []wire.Service{wire.ServiceControl, wire.ServiceReplication, wire.ServiceClient, wire.ServiceReceiver, wire.ServiceRead} {
 		var messages []wire.Message
 		for _, message := range forger.listFrames() {
 			messages = append(messages, message)

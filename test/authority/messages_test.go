@@ -65,6 +65,8 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"ReadData":      &wire.ReadData{},
 		"ReadEnd":       wire.Signal(wire.TypeReadEnd),
 
+		"ReceiverStatus": &wire.ReceiverStatus{State: wire.ReceiverStreaming},
+
 		"Announce":       announce,
 		"Attach":         &wire.Attach{Configuration: f.forgeConfiguration()},
 		"Attached":       &wire.Attached{Ack: ack},

@@ -123,23 +123,25 @@ func startLoad(target *server, connectionCount int) *load {
 }
 
 func (l *load) startWorkers(target *server, connectionCount int) {
-	ctx := l.t.Context()
 	for range connectionCount {
-		conn, err := pgx.Connect(ctx, target.dsn)
+		conn, err := pgx.Connect(l.t.Context(), target.dsn)
 		require.NoError(l.t, err)
-		l.workers.Go(func() {
-			defer conn.PgConn().Conn().Close()
-			for {
-				id := l.lastID.Add(1)
-				statement := strings.NewReplacer("$id", fmt.Sprint(id), "$delta", fmt.Sprint(id%997)).Replace(transfer)
-				if _, err := conn.Exec(ctx, statement); err != nil {
-					return
-				}
-				l.mutex.Lock()
-				l.committed = append(l.committed, id)
-				l.mutex.Unlock()
-			}
-		})
+		l.workers.Go(func() { l.runTransfers(conn) })
+	}
+}
+
+// runTransfers closes conn at its first failure.
+func (l *load) runTransfers(conn *pgx.Conn) {
+	defer conn.PgConn().Conn().Close()
+	for {
+		id := l.lastID.Add(1)
+		statement := strings.NewReplacer("$id", fmt.Sprint(id), "$delta", fmt.Sprint(id%997)).Replace(transfer)
+		if _, err := conn.Exec(l.t.Context(), statement); err != nil {
+			return
+		}
+		l.mutex.Lock()
+		l.committed = append(l.committed, id)
+		l.mutex.Unlock()
 	}
 }
 

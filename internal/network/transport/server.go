@@ -250,6 +250,7 @@ func (a *acceptor) readHello(conn *Conn) error {
 var rolesByService = map[wire.Service][]pki.Role{
 	wire.ServiceControl:     {pki.RoleNode, pki.RoleWitness},
 	wire.ServiceReplication: {pki.RoleNode},
+	wire.ServiceReceiver:    {pki.RoleWriter},
 	wire.ServiceStripe:      {pki.RoleNode},
 	wire.ServiceClient:      {pki.RoleReader, pki.RoleWriter, pki.RoleAdmin},
 	wire.ServiceRead:        {pki.RoleReader, pki.RoleWriter, pki.RoleAdmin},

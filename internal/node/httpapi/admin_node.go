@@ -42,7 +42,7 @@ func listNodeAdminRoutes(node Node, process *config.Process) []route {
 }
 
 func (a *nodeAdminAPI) describeSelf(ctx context.Context, status *admin.ProcessStatus) {
-	status.Node = new(a.node.GetStatus())
+	status.Node, status.Receivers = new(a.node.GetStatus()), a.node.ListReceivers()
 	if status.Node.Primary == nil || !status.Node.Primary.SavedKnown {
 		return
 	}

@@ -66,6 +66,7 @@ func (n *fakeNode) Read(ctx context.Context, request wire.ReadRequest, sink wire
 }
 
 func (n *fakeNode) GetBounds(ctx context.Context) (wire.Bounds, error) { return n.onGetBounds(ctx) }
+func (n *fakeNode) ListReceivers() []wire.ReceiverStatus               { return nil }
 func (n *fakeNode) GetStatus() wire.NodeStatus                         { return n.status }
 func (n *fakeNode) GetLocation() wire.Location                         { return n.location }
 func (n *fakeNode) GetCredentials() *pki.Credentials                   { return n.credentials }

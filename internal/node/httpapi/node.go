@@ -23,6 +23,7 @@ type Node interface {
 	GetBounds(context.Context) (wire.Bounds, error)
 	GetLocation() wire.Location
 	GetStatus() wire.NodeStatus
+	ListReceivers() []wire.ReceiverStatus
 	GetConfiguration() *topology.Configuration
 	GetCredentials() *pki.Credentials
 	GetLog() *wal.Log

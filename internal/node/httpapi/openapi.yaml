@@ -518,7 +518,7 @@ components:
         kind:
           type: string
           enum: [add_standby, remove_standby, resync_standby, add_witness, remove_witness, set_policy, set_member, trim,
-                 request_switchover, pause_failover, revoke, trust_disks, allow_data_loss]
+                 request_switchover, pause_failover, set_database, revoke, trust_disks, allow_data_loss]
         request_id: {type: string, description: A unique string. A retry with the same one is applied once.}
         if_epoch: {type: integer, format: int64, description: Refuse the change unless this is the newest epoch.}
         reason: {type: string, description: Kept in the history.}
@@ -530,6 +530,7 @@ components:
         value: {type: string, description: For set_policy and set_member.}
         offset: {$ref: "#/components/schemas/Offset"}
         until: {type: string, format: date-time, description: "For pause_failover. Without it, failover resumes."}
+        database: {$ref: "#/components/schemas/Database"}
         revocation: {$ref: "#/components/schemas/Revocation"}
     ChangeOutcome:
       type: object
@@ -565,6 +566,7 @@ components:
         tombstones: {type: array, items: {type: object}}
         policy: {type: object}
         log_kind: {type: string, enum: [records, postgres]}
+        database: {$ref: "#/components/schemas/Database"}
         trim_offset: {$ref: "#/components/schemas/Offset"}
         failover_paused_until: {type: string, format: date-time}
         revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
@@ -587,6 +589,16 @@ components:
         site: {type: string}
         address: {type: string}
         learner: {type: boolean, readOnly: true}
+    Database:
+      type: object
+      description: The PostgreSQL database from which the log's primary streams. A set_database change without it detaches.
+      required: [hosts, user, sslmode, slot, application_name]
+      properties:
+        hosts: {type: array, items: {type: string}, description: "Each has the form HOST:PORT."}
+        user: {type: string}
+        sslmode: {type: string, enum: [disable, allow, prefer, require, verify-ca, verify-full]}
+        slot: {type: string}
+        application_name: {type: string}
     Revocation:
       type: object
       properties:
@@ -608,9 +620,23 @@ components:
         min_saved_offset: {$ref: "#/components/schemas/Offset"}
         write_bytes_per_second: {$ref: "#/components/schemas/OptionalInteger"}
         witness_majority: {type: boolean}
+        database: {$ref: "#/components/schemas/DatabaseStatus"}
         members: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}
         witnesses: {type: array, items: {$ref: "#/components/schemas/WitnessStatus"}}
         findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+    DatabaseStatus:
+      type: object
+      description: Present if the log is for PostgreSQL's WAL.
+      properties:
+        attached: {type: boolean}
+        detail: {type: string, description: "Why it is not attached, or not synchronous."}
+        receiver: {type: string}
+        is_embedded: {type: boolean, description: The receiver runs in the log's primary.}
+        server: {type: string}
+        timeline: {type: integer}
+        synchronous: {type: boolean, nullable: true, description: Each COMMIT waits for the log. Null unless attached.}
+        ahead_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        spare_count: {type: integer}
     MemberStatus:
       type: object
       properties:

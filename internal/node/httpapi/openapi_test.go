@@ -109,6 +109,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		"TrimRequest": admin.TrimRequest{}, "ChangeRequest": admin.ChangeRequest{}, "ChangeOutcome": admin.Outcome{},
 		"HistoryEntry": topology.HistoryEntry{}, "Configuration": topology.Configuration{}, "Member": topology.Member{},
 		"Witness": topology.Witness{}, "Revocation": topology.Revocation{}, "Status": admin.Status{}, "MemberStatus": admin.MemberStatus{},
+		"Database": topology.Database{}, "DatabaseStatus": admin.DatabaseStatus{},
 		"WitnessStatus": admin.WitnessStatus{}, "Finding": admin.Finding{}, "CheckReport": admin.CheckReport{},
 		"ProcessStatus": admin.ProcessStatus{}, "Point": ids.Point{}, "SegmentList": admin.SegmentList{}, "Digest": admin.Digest{},
 	}

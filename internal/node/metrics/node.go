@@ -13,6 +13,7 @@ import (
 type Node interface {
 	Process
 	GetStatus() wire.NodeStatus
+	ListReceivers() []wire.ReceiverStatus
 	// GetCollector returns the counters and histograms of the write path.
 	GetCollector() prometheus.Collector
 }
@@ -82,6 +83,7 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
 		status := node.GetStatus()
 		nodeGauges.collect(output, &status)
+		collectDatabase(output, node, status.Primary != nil)
 		if configuration := node.GetConfiguration(); status.Primary != nil && configuration != nil {
 			collectPrimary(output, status.Primary, configuration)
 		}

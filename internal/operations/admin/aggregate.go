@@ -52,6 +52,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 		return cmp.Or(cmp.Compare(rankRole(left.Role), rankRole(right.Role)), cmp.Compare(left.Site, right.Site))
 	})
 	status.addForecasts()
+	status.Database = describeDatabase(status, replies)
 	status.Findings = sortFindings(append(diagnoseStatus(status), diagnoseDurability(status, replies)...))
 	return status
 }

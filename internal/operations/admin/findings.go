@@ -54,6 +54,7 @@ func sortFindings(findings []Finding) []Finding {
 func diagnoseStatus(status *Status) []Finding {
 	findings := findingList{}
 	findings.diagnoseWrites(status)
+	findings = append(findings, diagnoseDatabase(status)...)
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
 	findings.diagnoseMembers(status)

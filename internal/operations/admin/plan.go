@@ -95,6 +95,8 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeTrim()
 	case topology.KindRequestSwitchover:
 		plan.describeSwitchover()
+	case topology.KindSetDatabase:
+		plan.describeDatabaseChange()
 	case topology.KindPauseFailover:
 		if !change.Until.IsZero() {
 			plan.addNote("if the primary fails before then, writes stop until 'epochlog failover resume'")

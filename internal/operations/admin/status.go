@@ -27,6 +27,8 @@ type ProcessStatus struct {
 	// there is none, or if the caller already knows its epoch.
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
 	Node          *wire.NodeStatus        `json:"node,omitempty"`
+	// Receivers lists the PostgreSQL receivers that report to a node, or run in it.
+	Receivers []wire.ReceiverStatus `json:"receivers,omitempty"`
 	// Bounds is set only if the process confirmed, after the request arrived,
 	// that it still leads its term.
 	Bounds  *wire.Bounds    `json:"bounds,omitempty"`
@@ -59,6 +61,8 @@ type Status struct {
 	WitnessMajority bool            `json:"witness_majority"`
 	Members         []MemberStatus  `json:"members"`
 	Witnesses       []WitnessStatus `json:"witnesses"`
+	// Database is nil unless the log is for PostgreSQL's WAL.
+	Database *DatabaseStatus `json:"database,omitempty"`
 	// Findings lists what the cluster waits for and what needs attention, most
 	// severe first.
 	Findings []Finding `json:"findings"`

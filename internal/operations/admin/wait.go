@@ -123,6 +123,8 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return assessSwitchover(status, committed)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		return assessWrites(status)
+	case topology.KindSetDatabase:
+		return assessDatabase(status, committed)
 	case topology.KindTrim:
 		return assessAdoption(status, committed.Epoch)
 	}

@@ -52,6 +52,7 @@ var rules = map[Kind]rule{
 	KindTrim:              {OriginOperator, trimHistory},
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
 	KindPauseFailover:     {OriginOperator, pauseFailover},
+	KindSetDatabase:       {OriginOperator, setDatabase},
 	KindRevoke:            {OriginOperator, revokeCertificate},
 	KindTrustDisks:        {OriginOperator, appointBestLog},
 	KindAllowDataLoss:     {OriginOperator, appointBestLog},

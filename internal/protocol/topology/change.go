@@ -34,6 +34,8 @@ const (
 	KindRequestSwitchover Kind = "request_switchover"
 	// KindPauseFailover suspends failover until Until. The zero time resumes it.
 	KindPauseFailover Kind = "pause_failover"
+	// KindSetDatabase replaces the configuration's Database, which may be nil.
+	KindSetDatabase Kind = "set_database"
 	// KindRevoke adds Revocation.
 	KindRevoke Kind = "revoke"
 	// KindTrustDisks appoints the best log among the commit set members that
@@ -126,6 +128,8 @@ type Change struct {
 	Proposer   Process    `json:"proposer,omitzero"`
 	CommitSet  []Process  `json:"commit_set,omitempty"`
 	Successor  Process    `json:"successor,omitzero"`
+	// Database is nil to detach the database.
+	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.
 	LogKind LogKind `json:"log_kind,omitempty"`
 	// AllowHistoryLoss lets the change remove the last copy of log that a member's window covers.

@@ -24,6 +24,8 @@ type Configuration struct {
 	Tombstones []Tombstone `json:"tombstones,omitempty"`
 	Policy     Policy      `json:"policy"`
 	LogKind    LogKind     `json:"log_kind,omitempty"`
+	// Database, if set, makes the primary the receiver of that database's WAL. It is never modified.
+	Database *Database `json:"database,omitempty"`
 	// TrimOffset is the offset before which the application discarded history.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.

@@ -68,6 +68,11 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 			return "resumed failover"
 		}
 		return "paused failover until " + current.FailoverPausedUntil.Format(time.RFC3339)
+	case KindSetDatabase:
+		if change.Database == nil {
+			return "detached the database"
+		}
+		return "attached the database at " + strings.Join(change.Database.Hosts, ", ")
 	case KindRevoke:
 		return fmt.Sprintf("revoked certificate %q", cmp.Or(change.Revocation.Serial, change.Revocation.Name))
 	case KindSetCommitSet:

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+const defaultPostgresPort = "5432"
+
+func newPostgresAttachCommand() *cobra.Command {
+	var database topology.Database
+	command := &cobra.Command{
+		Use:   "attach --host HOST[:PORT],...",
+		Short: "Make the log's primary a synchronous standby of a database",
+		Long: `Make the log's primary stream a database's physical WAL into the log. The receiver
+then moves with every failover of the log, and follows the database's primary among
+the hosts. Repeat the command to change a setting.
+
+No password is stored in the configuration. Each node reads ~/.pgpass and
+~/.postgresql of its own user, or the files that PGPASSFILE and PGSSL* name.
+It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
+		Example: "  epochlog postgres attach --host db1,db2 --user epochlog",
+	}
+	hideDSNInUsageErrors(command)
+	flags := command.Flags()
+	flags.StringSliceVar(&database.Hosts, "host", nil, "`addresses` of every server that may be the database's primary")
+	flags.StringVar(&database.User, "user", "epochlog", "`role` with the REPLICATION attribute")
+	flags.StringVar(&database.SSLMode, "sslmode", "prefer", "libpq's `mode`: disable, allow, prefer, require, verify-ca or verify-full")
+	flags.StringVar(&database.Slot, "slot", "epochlog", "physical replication slot, created if missing")
+	flags.StringVar(&database.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
+	requireFlags(command, "host")
+	return defineChange(command, func([]string) (topology.Change, error) {
+		for index, host := range database.Hosts {
+			if _, _, err := net.SplitHostPort(host); err != nil {
+				database.Hosts[index] = net.JoinHostPort(host, defaultPostgresPort)
+			}
+		}
+		return topology.Change{Kind: topology.KindSetDatabase, Database: &database}, database.Validate()
+	})
+}
+
+func newPostgresDetachCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "detach",
+		Short: "Stop the receiver in the log's primary",
+		Long:  `Undo 'postgres attach'. The log keeps its WAL, and the database its replication slot.`,
+		Args:  cobra.NoArgs,
+	}
+	return defineChange(command, func([]string) (topology.Change, error) { return topology.Change{Kind: topology.KindSetDatabase}, nil })
+}
+
+// describeDatabase is the text of the Database line of `status`.
+func describeDatabase(database *admin.DatabaseStatus) string {
+	if !database.Attached {
+		return "NOT ATTACHED"
+	}
+	commits, receiver := "commits wait for the log", "receiver "+database.Receiver
+	if !*database.Synchronous {
+		commits = "COMMITS DO NOT WAIT"
+	}
+	if database.IsEmbedded {
+		receiver = "receiver in " + database.Receiver
+	}
+	if database.SpareCount > 0 {
+		receiver += fmt.Sprintf(" and %d spare", database.SpareCount)
+	}
+	return fmt.Sprintf("%s on timeline %d, %s, %s ahead, %s", database.Server, database.Timeline, commits, units.FormatBytes(int64(*database.AheadBytes)), receiver)
+}

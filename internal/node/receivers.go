@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/buffers"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// receiverTimeout is the silence after which a receiver's report no longer counts.
+const receiverTimeout = 6 * wire.ReceiverReportInterval
+
+// receiverRegistry holds the latest report of each receiver of PostgreSQL's WAL, oldest
+// receiver first. Reports inform operators and spares, and never decide what is saved.
+type receiverRegistry struct {
+	mutex   sync.Mutex
+	reports []receiverReport
+	changed wait.Broadcast
+}
+
+// receiverReport has no conn if the receiver is in this process.
+type receiverReport struct {
+	conn   *transport.Conn
+	status wire.ReceiverStatus
+}
+
+// setStatus replaces the report of conn, or removes it if status is nil.
+func (g *receiverRegistry) setStatus(conn *transport.Conn, status *wire.ReceiverStatus) {
+	defer g.changed.WakeAll()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch index := slices.IndexFunc(g.reports, func(report receiverReport) bool { return report.conn == conn }); {
+	case index >= 0 && status != nil:
+		g.reports[index].status = *status
+	case index >= 0:
+		g.reports = slices.Delete(g.reports, index, index+1)
+	case status != nil:
+		g.reports = append(g.reports, receiverReport{conn, *status})
+	}
+}
+
+func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, report := range g.reports {
+		statuses = append(statuses, report.status)
+	}
+	return statuses
+}
+
+// answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.
+func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
+	g.setStatus(conn, status)
+	ctx, cancel := context.WithTimeout(ctx, wire.ReceiverReportInterval)
+	defer cancel()
+	for status.State == wire.ReceiverSpare {
+		changed := g.changed.Subscribe()
+		if streaming := wire.FindReceiver(g.listStatuses(), wire.ReceiverStreaming); streaming == nil {
+			break
+		} else if !wait.Receive(ctx, changed) {
+			return streaming
+		}
+	}
+	return new(wire.ReceiverStatus)
+}
+
+// serveReceiver takes the reports of a receiver in another process.
+func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
+	defer h.receivers.setStatus(conn, nil)
+	for conn.SetDeadline(time.Now().Add(receiverTimeout)) == nil {
+		status, err := wire.ReadReceiverStatus(conn.Frames)
+		if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
+			conn.Refuse(refusal)
+		}
+		if err != nil {
+			return
+		}
+		if refusal := wire.CheckLog(status.Log); refusal != nil {
+			conn.Refuse(refusal)
+			return
+		}
+		status.Name, status.IsEmbedded = conn.Peer.Name, false
+		if wire.WriteMessage(conn, h.receivers.answerReport(ctx, conn, status)) != nil {
+			return
+		}
+	}
+}
+
+// ReportReceiver takes a report of the receiver in this process, and returns the reply that
+// wire.ReceiverStatus describes.
+func (r *replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
+	status.Name, status.IsEmbedded = r.host.process.Name, true
+	return r.host.receivers.answerReport(ctx, nil, &status), nil
+}
+
+// ForgetReceiver withdraws that receiver's report.
+func (r *replica) ForgetReceiver() { r.host.receivers.setStatus(nil, nil) }
+
+// ListReceivers returns the reports of the PostgreSQL receivers that report to the node, or run in it.
+func (h *Host) ListReceivers() []wire.ReceiverStatus { return h.receivers.listStatuses() }
+
+// SubscribeToLocation returns a channel that is closed once GetLocation or GetConfiguration has a new result.
+func (r *replica) SubscribeToLocation() <-chan struct{} { return r.locationChanged.Subscribe() }
+
+// appendCallback is the replication.Caller of one call of StartWALAppend.
+type appendCallback func(*wire.AppendResult)
+
+// StartWALAppend submits records as the payload of message, for the receiver in this process.
+// It copies them, and blocks only while the append buffers are full. Unless it returns a refusal,
+// it calls done exactly once, on a goroutine that serves the log, so done must not block.
+func (r *replica) StartWALAppend(ctx context.Context, message wire.Append, records [][]byte, done func(*wire.AppendResult)) error {
+	h, payloadBytes := r.host, 0
+	for _, data := range records {
+		payloadBytes += len(data) + binary.MaxVarintLen32
+	}
+	body := buffers.Get(payloadBytes)
+	message.Payload = (*body)[:0]
+	for _, data := range records {
+		message.Payload = message.Payload.AppendRecord(data)
+	}
+	message.Checksum, payloadBytes = message.Payload.ComputeChecksum(), len(message.Payload)
+	startedAt := time.Now()
+	_, request, refusal := h.validateAppend(message, appendCallback(func(result *wire.AppendResult) {
+		done(result)
+		h.metrics.observeAppend(result.Code, payloadBytes, time.Since(startedAt))
+	}))
+	if refusal == nil && !h.acquireUnsaved(ctx, getAppendCost(payloadBytes)) {
+		refusal = h.newOverloadError()
+	}
+	if refusal != nil {
+		buffers.Put(body)
+		return refusal
+	}
+	request.LogKind = topology.LogKindPostgres
+	r.startFlush(r.handleEvents(event{request: request, body: body}))
+	return nil
+}
+
+// ReleaseProducer forgets a producer of StartWALAppend, which must append nothing more.
+func (r *replica) ReleaseProducer(producer ids.ProducerID) {
+	r.post(func(time.Time) { r.core.ReleaseProducer(producer) })
+}

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// databaseAheadWarning is the WAL beyond the log's end that is a warning. It is PostgreSQL's default max_wal_size.
+const databaseAheadWarning = 1 << 30
+
+// DatabaseStatus describes the PostgreSQL database whose WAL the log holds.
+type DatabaseStatus struct {
+	// Attached is true if a receiver streams from the database. Otherwise Detail says why not.
+	Attached bool   `json:"attached"`
+	Detail   string `json:"detail,omitempty"`
+	// Receiver names the node, if IsEmbedded, or the certificate of the process that streams from Server.
+	Receiver   string `json:"receiver,omitempty"`
+	IsEmbedded bool   `json:"is_embedded,omitempty"`
+	Server     string `json:"server,omitempty"`
+	Timeline   uint32 `json:"timeline,omitempty"`
+	// Synchronous is true if commits wait for the log. Otherwise Detail names the setting.
+	Synchronous *bool `json:"synchronous"`
+	// AheadBytes is the WAL that the database has flushed and the log has not saved.
+	AheadBytes *uint64 `json:"ahead_bytes"`
+	// SpareCount is the number of receivers that wait for the replication slot.
+	SpareCount int `json:"spare_count"`
+
+	isAsyncAccepted bool
+	failedLogins    []*wire.ReceiverStatus
+}
+
+// describeDatabase returns nil unless the log is for PostgreSQL's WAL.
+func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
+	database := &DatabaseStatus{Detail: "no receiver is running"}
+	var receivers []wire.ReceiverStatus
+	for _, member := range status.Members {
+		if process, _ := replies.findProcess(member.Name, member.Address); process == nil {
+			continue
+		} else if status.primary != nil && member.Name == status.Primary {
+			receivers = process.Receivers
+		} else if standby := wire.FindReceiver(process.Receivers, wire.ReceiverStandby); standby != nil && standby.Problem != "" {
+			database.failedLogins = append(database.failedLogins, standby)
+		}
+	}
+	if !status.Configuration.HasDatabase() && wire.FindReceiver(receivers, wire.ReceiverStreaming) == nil {
+		return nil
+	}
+	if status.primary == nil {
+		database.Detail = "the log has no primary"
+	}
+	for _, receiver := range receivers {
+		if receiver.State == wire.ReceiverSpare {
+			database.SpareCount++
+		}
+	}
+	if streaming := wire.FindReceiver(receivers, wire.ReceiverStreaming); streaming != nil {
+		database.Attached, database.Detail, database.isAsyncAccepted = true, streaming.AsyncReason, streaming.IsAsyncAccepted
+		database.Receiver, database.IsEmbedded, database.Server, database.Timeline = streaming.Name, streaming.IsEmbedded, streaming.Server, streaming.Timeline
+		database.Synchronous, database.AheadBytes = new(streaming.AsyncReason == ""), new(streaming.AheadBytes)
+	} else if len(receivers) > 0 {
+		first := cmp.Or(wire.FindReceiver(receivers, wire.ReceiverDetached), &receivers[0])
+		database.Detail = "the receiver " + first.Name + " reports: " + cmp.Or(first.Problem, "connecting")
+	}
+	return database
+}
+
+func diagnoseDatabase(status *Status) (findings findingList) {
+	database := status.Database
+	switch {
+	case database == nil || status.primary == nil: // A missing primary has its own finding.
+		return nil
+	case !database.Attached:
+		var command string
+		if status.Configuration.Database == nil {
+			command = "epochlog postgres attach --host HOST:PORT"
+		}
+		findings.add(SeverityCritical, "database_detached", command, "the database is not attached, so its commits wait or are not saved: %s", database.Detail)
+		return findings
+	case !*database.Synchronous && database.isAsyncAccepted:
+		findings.add(SeverityWarning, "database_async", "", "the database at %s is unprotected, which --async-timeout 0 accepts: %s", database.Server, database.Detail)
+	case !*database.Synchronous:
+		findings.add(SeverityCritical, "database_async", "", "the database at %s is unprotected: %s", database.Server, database.Detail)
+	}
+	if *database.AheadBytes > databaseAheadWarning {
+		findings.add(SeverityWarning, "database_ahead", "", "the database at %s has %s of WAL that the log lacks",
+			database.Server, units.FormatBytes(int64(*database.AheadBytes)))
+	}
+	for _, standby := range database.failedLogins {
+		findings.add(SeverityWarning, "database_login_failed", "", "%s cannot log in to the database, so a failover of the log to it would stop commits: %s",
+			standby.Name, standby.Problem)
+	}
+	return findings
+}
+
+func (p planner) describeDatabaseChange() {
+	if database := p.next.Database; database != nil {
+		p.addNote("each sync-eligible node must reach %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.User)
+	} else {
+		p.addRisk("the database's commits wait until `epochlog postgres receive` runs, and its slot %s retains WAL until you drop it", p.previous.Database.Slot)
+	}
+}
+
+// assessDatabase waits until the database of a committed change is attached.
+func assessDatabase(status *Status, committed *topology.Configuration) Progress {
+	adoption := assessAdoption(status, committed.Epoch)
+	switch {
+	case !status.Configuration.Database.IsEqual(committed.Database):
+		return newAbandoned("a later change replaced the database's settings")
+	case !adoption.Done || committed.Database == nil:
+		return adoption
+	case !status.Database.Attached:
+		return newPending("the database to attach: %s", status.Database.Detail)
+	case !status.Database.IsEmbedded:
+		return newDone("%s takes over when the receiver %s stops", status.Primary, status.Database.Receiver)
+	case !*status.Database.Synchronous:
+		return newDone("%s streams from %s, but %s", status.Primary, status.Database.Server, status.Database.Detail)
+	default:
+		return newDone("%s streams from %s, whose commits wait for the log", status.Primary, status.Database.Server)
+	}
+}

@@ -1,0 +1,89 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// hostHeadStart is how long a host may stay silent before the next one is dialed too.
+const hostHeadStart = 25 * time.Millisecond
+
+// splitHosts returns a configuration for each host of a DSN, in order. pgconn lists
+// a host twice if it may try it with and without TLS.
+func splitHosts(config *pgconn.Config) (hosts []*pgconn.Config) {
+	config = config.Copy()
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	for _, attempt := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		if index := slices.IndexFunc(hosts, func(host *pgconn.Config) bool { return host.Host == attempt.Host && host.Port == attempt.Port }); index >= 0 {
+			hosts[index].Fallbacks = append(hosts[index].Fallbacks, attempt)
+			continue
+		}
+		host := config.Copy()
+		host.Host, host.Port, host.TLSConfig, host.Fallbacks = attempt.Host, attempt.Port, attempt.TLSConfig, nil
+		hosts = append(hosts, host)
+	}
+	return hosts
+}
+
+// hostErrors holds the reason for which each host of a DSN is unusable, or nil while it may be tried.
+type hostErrors []error
+
+func (e hostErrors) Error() string {
+	messages := make([]string, len(e))
+	for index, err := range e {
+		messages[index] = strings.Join(strings.Fields(err.Error()), " ")
+	}
+	return strings.Join(messages, "; ")
+}
+
+func (e hostErrors) setRejection(index int, host *pgconn.Config, err error) {
+	e[index] = fmt.Errorf("%s: %w", net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port))), err)
+}
+
+// connectFirstHost dials the hosts that have no failure yet, and returns the first connection,
+// with its host's index. It adds the failures of the others, and returns nil if all failed.
+// A host that is lost sends no reset, so waiting for it would delay the next by connect_timeout.
+func connectFirstHost(ctx context.Context, hosts []*pgconn.Config, failures hostErrors) (*pgconn.PgConn, int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		conn  *pgconn.PgConn
+		index int
+		err   error
+	}
+	results, returned := make(chan attempt), make(chan struct{})
+	defer close(returned)
+	for nextIndex := 0; slices.Contains(failures, nil); {
+		var headStart <-chan time.Time
+		if offset := slices.Index(failures[nextIndex:], nil); offset >= 0 {
+			index := nextIndex + offset
+			nextIndex, headStart = index+1, time.After(hostHeadStart)
+			go func() {
+				conn, err := pgconn.ConnectConfig(ctx, hosts[index])
+				select {
+				case results <- attempt{conn, index, err}:
+				case <-returned:
+					if err == nil {
+						_ = conn.Close(ctx)
+					}
+				}
+			}()
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result.conn, result.index
+			}
+			failures[result.index] = result.err
+		case <-headStart:
+		}
+	}
+	return nil, 0
+}

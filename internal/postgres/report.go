@@ -1,0 +1,88 @@
+package postgres
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	reportTimeout = 4 * wire.ReceiverReportInterval
+	// maxProblemBytes keeps a report within wire.MaxReceiverStatusBytes, however JSON escapes it.
+	maxProblemBytes = 1 << 10
+)
+
+// reportSink is the log's primary, as wire.ReceiverStatus describes it.
+type reportSink interface {
+	ReportReceiver(context.Context, wire.ReceiverStatus) (*wire.ReceiverStatus, error)
+}
+
+// reporter tells the log's primary what a receiver is doing. It is safe for concurrent use.
+type reporter struct {
+	sink    reportSink
+	changes chan struct{}
+	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
+	serverLSN, savedLSN atomic.Uint64
+
+	mutex  sync.Mutex
+	status wire.ReceiverStatus
+}
+
+func newReporter(sink reportSink) *reporter {
+	return &reporter{sink: sink, changes: make(chan struct{}, 1), status: wire.ReceiverStatus{State: wire.ReceiverDetached}}
+}
+
+// updateStatus reports the result of edit at once, if that differs.
+func (r *reporter) updateStatus(edit func(*wire.ReceiverStatus)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.status
+	if edit(&r.status); r.status != previous {
+		wait.Notify(r.changes)
+	}
+}
+
+// setProblem reports that the receiver is not streaming. err may be nil.
+func (r *reporter) setProblem(state wire.ReceiverState, err error) {
+	r.updateStatus(func(status *wire.ReceiverStatus) {
+		*status = wire.ReceiverStatus{State: state, Problem: describeProblem(err)}
+	})
+}
+
+func describeProblem(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()[:min(len(err.Error()), maxProblemBytes)]
+}
+
+// sendReport reports whether another receiver is streaming, which only a spare is told.
+func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	r.mutex.Lock()
+	status := r.status
+	r.mutex.Unlock()
+	if serverLSN := r.serverLSN.Load(); status.State == wire.ReceiverStreaming {
+		status.AheadBytes = serverLSN - min(serverLSN, r.savedLSN.Load())
+	}
+	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
+	other, err := r.sink.ReportReceiver(ctx, status)
+	return err == nil && other.State == wire.ReceiverStreaming
+}
+
+// reportPeriodically runs until ctx ends.
+func (r *reporter) reportPeriodically(ctx context.Context) {
+	for ticks := time.Tick(wire.ReceiverReportInterval); ctx.Err() == nil; {
+		r.sendReport(ctx)
+		select {
+		case <-ticks:
+		case <-r.changes:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package topology
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+)
+
+// MaxDatabaseHosts bounds Database.Hosts.
+const MaxDatabaseHosts = 16
+
+var (
+	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+	// roleNamePattern excludes the "=" and ":" of a connection string, and so a misplaced password.
+	roleNamePattern = regexp.MustCompile(`^[\pL\pN_.@$-]{1,63}$`)
+	sslModes        = []string{"disable", "allow", "prefer", "require", "verify-ca", "verify-full"}
+)
+
+// Database says how the log's primary reaches the PostgreSQL database whose WAL it receives.
+// It has no field for a secret: each node reads its own password file and keys.
+type Database struct {
+	// Hosts holds the HOST:PORT of every server that may become the database's primary.
+	Hosts           []string `json:"hosts"`
+	User            string   `json:"user"`
+	SSLMode         string   `json:"sslmode"`
+	Slot            string   `json:"slot"`
+	ApplicationName string   `json:"application_name"`
+}
+
+// IsEqual reports whether two values, which may be nil, have the same fields.
+func (d *Database) IsEqual(other *Database) bool { return reflect.DeepEqual(d, other) }
+
+// Validate quotes no value in its errors, since a malformed one may hold a password.
+func (d *Database) Validate() error {
+	switch {
+	case len(d.Hosts) == 0 || len(d.Hosts) > MaxDatabaseHosts:
+		return Refuse("the database has %d hosts, expected 1 to %d", len(d.Hosts), MaxDatabaseHosts)
+	case !roleNamePattern.MatchString(d.User) || !roleNamePattern.MatchString(d.ApplicationName):
+		return Refuse("user and application_name must each have 1 to 63 letters, digits or characters of _.@$-")
+	case !slices.Contains(sslModes, d.SSLMode):
+		return Refuse("sslmode must be one of %v", sslModes)
+	}
+	for index, host := range d.Hosts {
+		if ValidateAddress(host) != nil {
+			return Refuse("host %d of the database must have the form HOST:PORT, with an address that every node can dial", index+1)
+		}
+	}
+	return ValidateSlot(d.Slot)
+}
+
+// ValidateSlot checks the name of a PostgreSQL replication slot.
+func ValidateSlot(slot string) error {
+	if !slotPattern.MatchString(slot) {
+		return Refuse("the slot name must have 1 to 63 lowercase letters, digits or underscores")
+	}
+	return nil
+}
+
+func setDatabase(c *Configuration, change Change) error {
+	if change.Database.IsEqual(c.Database) {
+		return ErrAlreadyDone
+	}
+	if c.Database = change.Database; c.Database == nil {
+		return nil
+	}
+	return c.Database.Validate()
+}
+
+// HasDatabase reports whether the log holds a database's WAL, or is about to.
+func (c *Configuration) HasDatabase() bool { return c.LogKind == LogKindPostgres || c.Database != nil }
