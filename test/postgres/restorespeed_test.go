@@ -37,10 +37,10 @@ func TestRestoreComparison(t *testing.T) {
 		t.Skip("a benchmark: pass -restore-transactions 64000 to run it")
 	}
 	i := newPgbenchInstallation(t)
-	bridged, cluster := startWithReceiver(i, devcluster.Site{Name: "main", NodeCount: 3, WitnessCount: 3}, devcluster.Site{Name: "east", NodeCount: 1})
+	bridged, cluster := startWithLog(i, "receive", devcluster.Site{Name: "main", NodeCount: 3, WitnessCount: 3}, devcluster.Site{Name: "east", NodeCount: 1})
 	i.installRestoreCommand(cluster.GetContextPath())
 	names := generateWAL(bridged.primary)
-	delayNode(t, cluster, "east-1", *restoreRoundTrip)
+	delayNode(t, cluster.Cluster, "east-1", *restoreRoundTrip)
 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d segments from\treading alone, s\tredo, s\tstart to writable, s\tflush p50 ms\n", len(names))

@@ -59,6 +59,12 @@ func StartWithExecutable(t testing.TB, topology *config.Topology, executable str
 	return open(t, devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
 }
 
+// StartDirect is Start for a benchmark: the segments keep their size, and links inside a site bypass the emulator.
+func StartDirect(t testing.TB, topology *config.Topology) *Cluster {
+	t.Helper()
+	return open(t, devcluster.Options{Directory: t.TempDir(), Executable: GetBinary(t), Topology: topology, DirectLocal: true})
+}
+
 // Reopen is Start for the cluster that is in directory already.
 func Reopen(t testing.TB, directory string) *Cluster {
 	t.Helper()
