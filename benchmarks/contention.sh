@@ -12,7 +12,7 @@ directory=$(mktemp -d)
 export EPOCHLOG_CONTEXT=$directory/cluster/context.toml
 primary_namespace=epochlog-primary-$$ other_namespace=epochlog-other-$$
 node_names=(main-1 main-2 main-3 east-1 east-2 east-3 west-1 west-2 west-3)
-declare -A process_ids
+declare -A process_ids=()
 
 run_on_primary() { ip netns exec "$primary_namespace" "$@"; }
 run_epochlog() { ip netns exec "$other_namespace" "$binary" "$@"; }
@@ -87,7 +87,7 @@ measure_load() { # LABEL [EVENT...]
   python3 - "$label" "$directory" $((sent_bytes / (duration - 1) * 100 / (rate * 1120))) <<'END'
 import json, sys
 label, directory, copy_percent = sys.argv[1:]
-load, nodes = json.load(open(directory + "/load.json")), json.load(open(directory + "/status.json"))["nodes"]
+load, nodes = json.load(open(directory + "/load.json")), json.load(open(directory + "/status.json"))["members"]
 lag_bytes = max(node.get("lag_bytes") or 0 for node in nodes)
 print(f"{label:16} {load['records_per_second']:6.0f}/s p50 {load['p50_ms']:.2f} p99 {load['p99_ms']:.1f} max {load['max_ms']:.0f}",
       f"copies {int(copy_percent) / 100} lag {lag_bytes >> 20} MiB")
