@@ -170,6 +170,8 @@ func describeMemberState(status *admin.Status, member admin.MemberStatus) string
 		return "no primary"
 	case !member.Connected:
 		return "DISCONNECTED"
+	case member.Throttle != "" && member.CatchUpSeconds == nil:
+		return "HELD BACK (" + strings.ReplaceAll(string(member.Throttle), "_", " ") + ")"
 	case member.HoldSecondsLeft != nil:
 		return "NOT GAINING"
 	case member.Role == topology.RoleJoining:

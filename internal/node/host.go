@@ -77,7 +77,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		unsaved:     newBudget(maxUnsavedBytes),
 		bandwidth:   traffic.NewLimiters(),
 	}
-	h.readLimits = reads.NewLimits(h.bandwidth)
+	h.readLimits, h.metrics.bandwidth = reads.NewLimits(h.bandwidth), h.bandwidth
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
 	if h.replica, err = h.openReplica(fileSystem, process.DataDirectory); err != nil {
 		return nil, err

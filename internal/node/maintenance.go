@@ -4,14 +4,15 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
-	// Log maintenance pauses between steps, so that deleting or preparing
-	// segments never keeps the disk from a flush for long.
-	busyMaintenancePause = 10 * time.Millisecond
+	// maintenanceStepBytes is what a step that deletes or prepares segments asks of the disk.
+	maintenanceStepBytes = 256 << 10
+	// idleMaintenancePause follows a step that left no work.
 	idleMaintenancePause = 100 * time.Millisecond
 	// unchangedMaintenancePause is the further pause while the log stays the same.
 	unchangedMaintenancePause = time.Second
@@ -35,6 +36,10 @@ func (r *replica) runLogMaintenance() {
 				return
 			}
 		}
+		if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassMaintenance, maintenanceStepBytes) != nil {
+			return
+		}
+		startedAt := time.Now()
 		more, err := r.disk.Log.Maintain()
 		switch {
 		case errors.Is(err, vfs.ErrDetached):
@@ -43,7 +48,7 @@ func (r *replica) runLogMaintenance() {
 			r.host.logger.Error("log maintenance failed", "error", err)
 			pause = time.Second
 		case more:
-			pause = busyMaintenancePause
+			pause = traffic.GetRestAfter(time.Since(startedAt))
 		default:
 			pause = idleMaintenancePause
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochlog/epochlog/internal/node/reads"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -19,6 +20,7 @@ type metrics struct {
 	flushSeconds  prometheus.Histogram
 	sessionCount  prometheus.Gauge
 	reads         reads.Metrics
+	bandwidth     traffic.Limiters
 }
 
 func newMetrics() *metrics {
@@ -72,4 +74,5 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	} {
 		collector.Collect(samples)
 	}
+	m.bandwidth.CollectMetrics(samples)
 }

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// The scrub reads 2.5 MiB/s, which covers a terabyte in five days, and pauses
+// The scrub asks the disk scheduler for 2.5 MiB/s, which covers a terabyte in five days, and pauses
 // between passes.
 const (
 	scrubStepBytes     = 256 << 10
@@ -33,6 +34,9 @@ func (r *replica) runScrub() {
 	for pause := scrubStepPause; wait.Sleep(r.host.lifetime, pause) == nil; {
 		// Between passes the state is still stored, because reads find damage too.
 		if pause = scrubStateInterval; time.Now().After(nextPassAt) {
+			if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
+				break
+			}
 			passComplete, err := r.disk.Log.Scrub(scrubStepBytes)
 			r.logScrubError(err)
 			if pause = scrubStepPause; passComplete {

@@ -2,8 +2,12 @@ package devcluster
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/traffic"
 )
 
 // Wipe empties the data directories of stopped processes. It changes nothing
@@ -60,7 +64,29 @@ func (c *Cluster) removeDisk(process *managedProcess) error {
 	if err := requireStopped(process); err != nil {
 		return err
 	}
-	return os.RemoveAll(c.GetDataDirectory(process.Name))
+	return removeGradually(c.GetDataDirectory(process.Name))
+}
+
+// removeGradually is os.RemoveAll for a disk on which other nodes commit. Their flushes wait
+// while blocks are freed, so it frees a few at a time, as a node does.
+func removeGradually(directory string) error {
+	const stepBytes = 8 << 20
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error { // RemoveAll reports what fails.
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		for size := info.Size(); size > 0 && err == nil; size -= stepBytes {
+			startedAt := time.Now()
+			err = os.Truncate(path, max(0, size-stepBytes))
+			time.Sleep(traffic.GetRestAfter(time.Since(startedAt)))
+		}
+		return err
+	})
+	return os.RemoveAll(directory)
 }
 
 func requireStopped(process *managedProcess) error {

@@ -6,8 +6,14 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochlog/epochlog/internal/network/rawio"
 )
+
+// maxUnsentBytes bounds what waits in the kernel for a peer's window. Those bytes leave in one
+// burst when the window opens, ahead of any commit and out of the network scheduler's reach.
+const maxUnsentBytes = 256 << 10
 
 // runtimeStream waits on the Go runtime's network poller.
 type runtimeStream struct {
@@ -34,6 +40,13 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 		return nil, errors.New("the connection is not a socket")
 	}
 	raw, err := source.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// Only advice: a socket that is not TCP has no such option.
+	err = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
 	s := &runtimeStream{raw: raw, reader: transfer{call: rawio.Read}, writer: transfer{call: rawio.Write}}
 	s.reader.attempt, s.writer.attempt = s.reader.attemptOnce, s.writer.attemptOnce
 	return s, err

@@ -654,6 +654,7 @@ components:
         lag_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         lag_seconds: {$ref: "#/components/schemas/OptionalSeconds"}
         held_bytes: {$ref: "#/components/schemas/OptionalInteger"}
+        throttle: {type: string, enum: [network, primary_disk, own_disk], description: Present while the member is held back so that commits do not wait.}
         hold_seconds_left: {type: number, nullable: true, description: Null unless the hold grows.}
         catch_up_seconds: {type: number, nullable: true, description: Null unless the member is behind and gaining.}
         retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}

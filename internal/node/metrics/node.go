@@ -78,6 +78,11 @@ var standbyGauges = newGaugeGroup([]string{"member"}, []gauge[*wire.StandbyStatu
 		func(s *wire.StandbyStatus) float64 { return s.RoundTrip.Seconds() }},
 })
 
+var throttleGauges = newGaugeGroup([]string{"member", "reason"}, []gauge[*wire.StandbyStatus]{
+	{"standby_held_back", "1 while the standby is held back so that commits do not wait. The reason is network, primary_disk or own_disk.",
+		func(s *wire.StandbyStatus) float64 { return convertBool(s.Throttle != "") }},
+})
+
 // NewNodeRegistry returns the metrics of a data node.
 func NewNodeRegistry(node Node) *prometheus.Registry {
 	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
@@ -97,6 +102,7 @@ func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus
 	}
 	for _, standby := range primary.Standbys {
 		standbyGauges.collect(output, &standby, standby.Name)
+		throttleGauges.collect(output, &standby, standby.Name, string(standby.Throttle))
 	}
 }
 

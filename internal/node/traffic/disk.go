@@ -55,3 +55,8 @@ func (t *WriteThrottle) ObserveWrite(byteCount int, duration time.Duration) {
 		disk.scheduler.ObserveLowerClass(now, t.limiters.writes.observe(now, byteCount, duration))
 	})
 }
+
+// GetRestAfter returns the pause after a step that held the whole disk for duration, as freeing
+// blocks does. No delay sample shows whose flushes that held up, so such work takes a fixed share
+// of the time.
+func GetRestAfter(duration time.Duration) time.Duration { return min(3*duration, maxStarvation/2) }

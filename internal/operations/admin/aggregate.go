@@ -131,6 +131,7 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 	if view := s.findStandbyView(member.ID); view != nil {
 		entry.Connected, entry.Relay, entry.HeldBytes = view.Connected, view.Relay, new(view.HeldBytes)
 		entry.ReceiveBytesPerSecond, entry.RejoinObstacle = new(view.ReceiveBytesPerSecond), view.RejoinObstacle
+		entry.Throttle = view.Throttle
 		entry.setLag(view.Lag)
 	} else if s.primary != nil && entry.Role == topology.RolePrimary {
 		entry.Connected, entry.HeldBytes = true, new(int64(0))

@@ -2,9 +2,11 @@ package admin
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -12,6 +14,7 @@ const removeStandbyCommand = "epochlog standby remove "
 
 func (l *findingList) diagnoseMembers(status *Status) {
 	var unreachable, disconnected []*MemberStatus
+	throttled := map[wire.Throttle][]*MemberStatus{}
 	for index := range status.Members {
 		switch member := &status.Members[index]; {
 		case member.Role == topology.RolePrimary:
@@ -29,12 +32,17 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		case status.primary == nil:
 		case !member.Connected:
 			disconnected = append(disconnected, member)
+		case member.Throttle != "" && member.CatchUpSeconds == nil:
+			throttled[member.Throttle] = append(throttled[member.Throttle], member)
 		case status.isBehind(member):
 			l.diagnoseCopy(status, member)
 		case !member.Readable && member.Role != topology.RoleJoining:
 			l.add(SeverityWarning, "not_readable", "", "%s serves no reads: %s", member.Name, member.Detail)
 		}
 		l.diagnoseDisk(status, &status.Members[index])
+	}
+	for _, throttle := range slices.Sorted(maps.Keys(throttled)) {
+		l.addThrottled(status, throttle, throttled[throttle])
 	}
 	l.addOutage(unreachable, "member_unreachable", "unreachable", "start")
 	l.addOutage(disconnected, "member_disconnected", "running, but not connected to the primary", "reconnect")

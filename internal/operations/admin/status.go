@@ -100,6 +100,8 @@ type MemberStatus struct {
 	// HoldLimit and the member needs a resync. It is nil unless the hold grows.
 	HoldSecondsLeft *float64 `json:"hold_seconds_left"`
 	HoldLimit       string   `json:"hold_limit,omitempty"`
+	// Throttle says what the member is held back from, so that commits do not wait for it.
+	Throttle wire.Throttle `json:"throttle,omitempty"`
 	// RejoinObstacle says why a connected member that needs a resync is not joining.
 	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`
 	// CatchUpSeconds is nil unless the member is behind and gaining.

@@ -9,7 +9,7 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  * @typedef {import("./format.js").OptionalNumber} OptionalNumber
  * @typedef {{name: string, site: string, address: string, reachable: boolean, detail?: string}} Process
  * @typedef {Process & {role: string, retiring: boolean, connected: boolean, lag_seconds: OptionalNumber, held_bytes: OptionalNumber,
- *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, catch_up_seconds: OptionalNumber}} Member
+ *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, throttle?: string, catch_up_seconds: OptionalNumber}} Member
  * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
  * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
  * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
@@ -102,6 +102,7 @@ function renderMember(member, colorClass, isRoleConfirmed) {
     member.reachable ? "" : "unreachable",
     member.retiring ? "retiring" : "",
     member.detail ?? "",
+    member.throttle ? `held back for commits: ${member.throttle.replace("_", " ")}` : "",
     member.hold_seconds_left == null ? "" : `needs a resync in ${formatSeconds(member.hold_seconds_left)}`,
     member.role === "joining" && member.catch_up_seconds != null ? `catches up in ${formatSeconds(member.catch_up_seconds)}` : "",
   ].filter(Boolean);

@@ -1,0 +1,24 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func TestStandbysThatAreHeldBackShareOneFinding(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "automatic_relay", Value: "false"})
+	for _, name := range []string{"east-1", "east-2"} {
+		view := cluster.getView(name)
+		view.Throttle, view.Lag.Bytes, view.HeldBytes, view.ReceiveBytesPerSecond = wire.ThrottleNetwork, units.GiB, units.GiB, 10*units.MiB
+	}
+	status := cluster.getStatus()
+	expectEqual(t, "throttle", wire.ThrottleNetwork, status.FindMember("east-1").Throttle)
+	finding := requireFinding(t, status.Findings, "held_back")
+	expectContains(t, finding.Message, "log for east-1, east-2 is held back")
+	expectContains(t, finding.Message, "cannot carry every copy")
+	expectEqual(t, "command", "epochlog policy set automatic_relay true", finding.Command)
+}
