@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -16,12 +15,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/pginstall"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
 )
-
-// nobodyID is the user and group that runs PostgreSQL, which refuses root.
-const nobodyID = 65534
 
 // installation runs PostgreSQL's programs in one directory, as its owner.
 type installation struct {
@@ -47,19 +44,11 @@ func (i *installation) getPath(names ...string) string {
 
 // grantAccess gives a tree to the user that runs PostgreSQL.
 func (i *installation) grantAccess(root string) {
-	if os.Geteuid() == 0 {
-		require.NoError(i.t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, nobodyID, nobodyID) }))
-	}
+	require.NoError(i.t, pginstall.GrantAccess(root))
 }
 
 func (i *installation) newCommand(program string, arguments ...string) *exec.Cmd {
-	command := exec.Command(filepath.Join(i.binaryDirectory, program), arguments...)
-	command.Dir, command.Env = i.directory, []string{"LC_ALL=C", "PATH=" + os.Getenv("PATH")}
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
-	if os.Geteuid() == 0 {
-		command.SysProcAttr.Credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
-	}
-	return command
+	return pginstall.Installation{BinaryDirectory: i.binaryDirectory, Directory: i.directory}.NewCommand(program, arguments...)
 }
 
 func (i *installation) run(program string, arguments ...string) string {
