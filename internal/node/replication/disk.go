@@ -117,8 +117,8 @@ func (n *Node) startDiskRequest(request *DiskRequest) {
 	n.ready.DiskRequests = append(n.ready.DiskRequests, request)
 }
 
-// startDiskWork starts the next write. It waits for a new epoch to be stored, so no
-// log that follows an epoch is durable on a disk that lacks that epoch.
+// startDiskWork starts the next write. It waits for a new epoch to be stored. A flush that
+// had already started may still include later log, and safety does not depend on the order.
 func (n *Node) startDiskWork(now time.Time) {
 	d := &n.disk
 	if d.identityStartedAt.IsZero() && n.identity != d.storedIdentity && !now.Before(d.identityRetryAt) {

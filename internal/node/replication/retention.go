@@ -9,6 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// maxCopyStaleness is the staleness above which a node measures no window from the end of the log.
+const maxCopyStaleness = 500 * time.Millisecond
+
 // retentionState decides which log a node keeps.
 type retentionState struct {
 	// minRetainedPosition is the position from which some member still needs the log.
@@ -80,7 +83,7 @@ func (n *Node) describeCopy(now time.Time) topology.Copy {
 	configuration, state := n.GetConfiguration(), n.log.GetState()
 	first, end := state.First, max(n.saved.Position, n.follower.primarySaved.Position)
 	start := n.findWindowStart(now, end).Offset
-	return topology.Copy{
+	described := topology.Copy{
 		Member:      n.member.ID,
 		Epoch:       configuration.Epoch,
 		OffsetRange: topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
@@ -90,6 +93,10 @@ func (n *Node) describeCopy(now time.Time) topology.Copy {
 		PolicyFirst: max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
 		Span:        topology.HistoryWindow{Bytes: measureDistance(first.Position, end), Age: n.ages.measureAge(now, first.Position)},
 	}
+	if n.GetReadView(now).Lag.Staleness > maxCopyStaleness || !n.caughtUp {
+		described.PolicyFirst, described.Span.Bytes = topology.UnboundedOffset, int64(topology.UnboundedOffset)
+	}
+	return described
 }
 
 // getFirstOffset hides trimmed records at once, although their segments are released later.

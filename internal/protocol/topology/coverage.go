@@ -48,6 +48,7 @@ type Copy struct {
 	// PolicyFirst is the value that First would have without the member's own window.
 	PolicyFirst ids.Offset `json:"policy_first_offset,omitempty"`
 	// Span holds the size and the age of the stored log. A longer window releases none of it.
+	// PolicyFirst and Span.Bytes are UnboundedOffset while the member does not know the end of the log.
 	Span HistoryWindow `json:"span,omitzero"`
 }
 
@@ -74,8 +75,11 @@ func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies
 	var remaining OffsetRange
 	if own := findCopy(copies, subject.ID); own != nil {
 		remaining, evidence = OffsetRange{own.First, max(own.End, own.StoredEnd)}, []Copy{*own}
-	} else if !c.keepsWindow(nil, subject.History) {
-		remaining = OffsetRange{End: UnboundedOffset}
+		if own.Epoch != c.Epoch && own.IsComplete && subject.History != nil {
+			remaining.First = 0 // Its window may have grown since, to cover log that it still stores.
+		}
+	} else if subject.History != nil {
+		remaining = OffsetRange{End: UnboundedOffset} // Even if the policy's window is as long: that may be recent.
 	}
 	type candidate struct {
 		OffsetRange

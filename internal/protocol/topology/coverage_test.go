@@ -53,6 +53,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		{"equal window that expired a segment earlier", remove, []Copy{primary, subject, makeCopy(4, 110, 990, true)}, ""},
 		{"unreachable subject", remove, []Copy{primary}, "offsets 0 to 899"},
 		{"unreachable subject with a complete peer", remove, []Copy{primary, makeCopy(4, 100, 990, true)}, ""},
+		{"report from before the window grew", remove, []Copy{primary, {Member: 5, OffsetRange: OffsetRange{50, 50}, IsComplete: true}}, "offsets 0 to 49"},
 		{"no evidence", remove, nil, "offsets 0 to the end"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -121,6 +122,28 @@ func TestWindowNeedsItsUnit(t *testing.T) {
 			if actual != expected {
 				t.Errorf("%s = %q: expected %d bytes, actual %d", key, value, expected, actual)
 			}
+		}
+	}
+}
+
+func TestLongerPolicyDoesNotReplaceTheHistoryOfAnUnreachableMember(t *testing.T) {
+	current := newHistoryConfiguration(t)
+	current.Policy.History = HistoryWindow{UntilTrim: true}
+	for isComplete, expected := range map[bool][]OffsetRange{false: {{0, 900}}, true: nil} {
+		change := Change{Kind: KindRemoveStandby, Name: "west-1", Copies: []Copy{makeCopy(1, 900, 1000, isComplete)}}
+		if actual := current.FindHistoryLoss(change); !slices.Equal(actual, expected) {
+			t.Errorf("with IsComplete %t on the primary, the removal loses %v, expected %v", isComplete, actual, expected)
+		}
+	}
+}
+
+func TestMemberThatMayLoseItsLogIsNoCopy(t *testing.T) {
+	for _, holder := range []Member{{Retiring: true}, {MayDiscardHistory: true}} {
+		current := newHistoryConfiguration(t)
+		current.Members[3].Retiring, current.Members[3].MayDiscardHistory = holder.Retiring, holder.MayDiscardHistory
+		copies := []Copy{makeCopy(1, 900, 1000, true), makeCopy(4, 100, 1000, true), makeCopy(5, 100, 1000, true)}
+		if lost, _ := current.AssessCopies(&current.Members[4], copies); len(lost) == 0 {
+			t.Errorf("the copy of %+v was counted", current.Members[3])
 		}
 	}
 }
