@@ -5,13 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // storedRange is the log on one disk.
-type storedRange struct{ first, end ids.Position }
+type storedRange struct {
+	first, end   ids.Position
+	savedSamples []moment
+}
 
 // diskSurvey is what every node's disk stored at one moment.
 type diskSurvey struct {
@@ -29,7 +33,7 @@ func (s *simulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
 		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{n.first, n.tip.getEnd().Position}
+			survey.stored[h] = storedRange{n.first, n.tip.getEnd().Position, n.savedSamples}
 		}
 	}
 	return survey
@@ -56,6 +60,14 @@ func (s *simulation) isInWindow(b *batch, window topology.HistoryWindow, when mo
 	}
 }
 
+// getOwnTrimOffset returns the trim that applies to the own window of member, which it must have.
+func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Member) ids.Offset {
+	if member.History.UntilTrim {
+		return configuration.TrimOffset
+	}
+	return configuration.ForcedTrimOffset
+}
+
 // findLastCopy returns a saved batch of records that the own window of the member
 // name covers, and that no other member of configuration stored in survey.
 func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
@@ -68,7 +80,7 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 		return stored.first <= b.Start.Position && b.End().Position <= stored.end
 	}
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isInWindow(b, *subject.History, survey.moment, configuration.GetTrimOffset(subject)) &&
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isInWindow(b, *subject.History, survey.moment, getOwnTrimOffset(configuration, subject)) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}
@@ -98,10 +110,11 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 		}
 		keeps := func(window topology.HistoryWindow, trimOffset ids.Offset) bool {
 			// A node may underestimate an age, and then keeps the log although the true clock would not.
-			return window.Age > 0 && s.now-last.sealedAt < window.Age+s.measureAgeError(previous.FindMemberByName(change.Name)) || s.isInWindow(last, window, survey.moment, trimOffset)
+			return window.Age > 0 && survey.measureKnownAge(s.hostsByAddress[previous.FindMemberByName(change.Name).Address], last) < window.Age ||
+				s.isInWindow(last, window, survey.moment, trimOffset)
 		}
 		if member := next.FindMemberByName(change.Name); last == nil || keeps(next.Policy.History, next.TrimOffset) ||
-			member.History != nil && keeps(*member.History, next.GetTrimOffset(member)) {
+			member.History != nil && keeps(*member.History, getOwnTrimOffset(next, member)) {
 			return
 		}
 	default:
@@ -114,10 +127,21 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 	}
 }
 
-// measureAgeError bounds by how much a member may underestimate the age of its log.
-// It need not count the time before its process started.
-func (s *simulation) measureAgeError(member *topology.Member) time.Duration {
-	return s.hostsByAddress[member.Address].process.startedAt + time.Second + s.now/10
+// measureKnownAge returns the lowest age that a node may give b: the time since its process
+// knew b to be saved, less the precision of its samples and the age of its last report.
+func (survey diskSurvey) measureKnownAge(h *host, b *batch) time.Duration {
+	for _, sample := range survey.stored[h].savedSamples {
+		if sample.saved >= b.End().Position {
+			return (survey.at-sample.at)*15/16 - 2*replication.IdleTickInterval
+		}
+	}
+	return 0
+}
+
+func (n *nodeShell) sampleSaved() {
+	if saved := n.saved.getEnd().Position; len(n.savedSamples) == 0 || saved > n.savedSamples[len(n.savedSamples)-1].saved {
+		n.savedSamples = append(n.savedSamples, moment{n.sim.now, saved})
+	}
 }
 
 // findSegmentEnd returns the last saved batch of the segment that holds b.
@@ -139,8 +163,8 @@ func (s *simulation) recordRejoin(proposer *nodeShell, name string) {
 // checkDiscard runs when the node has emptied its log, which ended with previous.
 func (n *nodeShell) checkDiscard(previous *batch) {
 	s, survey := n.sim, n.sim.surveyDisks()
-	survey.stored[n.host] = storedRange{n.first, previous.getEnd().Position}
-	if last := s.findLastCopy(n.configuration, n.host.Name, survey); last != nil && n.configuration.Epoch >= n.host.disk.historyKeptFrom {
+	survey.stored[n.host] = storedRange{first: n.first, end: previous.getEnd().Position}
+	if last := s.findLastCopy(n.configuration, n.host.Name, survey); last != nil && n.epochBeforeDiscard >= n.host.disk.historyKeptFrom {
 		s.fail(checkHistory, "%s discarded the last copy of %+v, inside its history window", n.boot, last.Start)
 	}
 	if !s.hasLostDisk && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {

@@ -21,6 +21,12 @@ type nodeObservation struct {
 	epochAtStart          ids.Epoch
 	quarantineCount       int
 	isReadable, isPrimary bool
+	// retractedSaved is what the process called saved before it started a discard.
+	retractedSaved *batch
+	// epochBeforeDiscard is the last that it learned while no discard was in progress.
+	epochBeforeDiscard ids.Epoch
+	// savedSamples holds its saved position at each tick at which that had grown.
+	savedSamples []moment
 	holdObservation
 	// knownHolds is the latest sample that this process must have received.
 	knownHolds *holdSample
@@ -48,6 +54,16 @@ func (n *nodeShell) checkRecovery() {
 	}
 }
 
+// checkStoredEpoch runs when a request that changes log starts.
+func (n *nodeShell) checkStoredEpoch() {
+	if n.host.disk.reportedEpoch >= n.configuration.Epoch {
+		return
+	}
+	if stored := n.getStatus().Report.Epoch; stored < n.configuration.Epoch {
+		n.sim.fail(checkEpochs, "%s writes log in epoch %d, and has stored only epoch %d", n.boot, n.configuration.Epoch, stored)
+	}
+}
+
 func (n *nodeShell) observeReportedEpoch() {
 	if !n.hasIdentityError {
 		n.host.disk.reportedEpoch = n.getStatus().Report.Epoch
@@ -59,6 +75,9 @@ func (n *nodeShell) checkState() {
 	n.observeConfiguration(view.IsPrimary)
 	n.observeLog(state)
 	if view.Saved != n.saved.getEnd() || !n.tip.hasPrefix(n.saved) {
+		if view.Saved.Position < n.saved.getEnd().Position && n.tip.hasPrefix(n.saved) {
+			n.retractedSaved, n.savedSamples = n.saved, nil
+		}
 		if n.saved = n.tip.findPrefix(view.Saved.Position); n.saved.getEnd() != view.Saved {
 			s.fail(checkSavedLog, "%s calls %+v saved, which is not in its log; that ends at %+v", n.boot, view.Saved, state.End)
 		}
@@ -80,6 +99,9 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
 	}
 	s.checkConfiguration(n.process, current)
+	if n.getStatus().Report.End == n.log.GetState().End {
+		n.epochBeforeDiscard = current.Epoch
+	}
 	n.observeReportedEpoch()
 	n.host.disk.term = max(n.host.disk.term, current.Term)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {

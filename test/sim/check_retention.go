@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -42,7 +43,7 @@ func (n *nodeShell) checkHistoryWindow(last *batch) {
 	s, configuration, now := n.sim, n.configuration, moment{n.sim.now, n.core.GetReadView(n.readClock()).Saved.Position}
 	member := configuration.FindMemberByName(n.host.Name)
 	if s.isInWindow(last, configuration.Policy.History, now, configuration.TrimOffset) ||
-		member.History != nil && s.isInWindow(last, *member.History, now, configuration.GetTrimOffset(member)) {
+		member.History != nil && s.isInWindow(last, *member.History, now, getOwnTrimOffset(configuration, member)) {
 		s.fail(checkHistory, "%s released log up to %+v, inside its history window", n.boot, last.End())
 	}
 }
@@ -52,12 +53,13 @@ func (n *nodeShell) checkHistoryWindow(last *batch) {
 func (n *nodeShell) checkQuarantine() {
 	previousCount, t := n.quarantineCount, n.sim.findTimeline(n.configuration.Term)
 	n.quarantineCount = n.countQuarantines()
-	if n.saved == nil || t.getTip() == nil || t.contains(n.saved) || n.tip.hasPrefix(n.saved) {
+	saved := cmp.Or(n.retractedSaved, n.saved)
+	if n.retractedSaved = nil; saved == nil || t.getTip() == nil || t.contains(saved) || n.tip.hasPrefix(saved) {
 		return
 	}
 	n.sim.count("saved log was quarantined after an override")
 	if n.quarantineCount == previousCount {
-		n.sim.fail(checkSavedLog, "%s deleted diverged log that was saved, up to %+v", n.boot, n.saved.End())
+		n.sim.fail(checkSavedLog, "%s deleted diverged log that was saved, up to %+v", n.boot, saved.End())
 	}
 }
 

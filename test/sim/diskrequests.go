@@ -17,7 +17,8 @@ type flusher struct {
 	flush         *replication.DiskRequest
 	isInsideFlush bool
 	// isWriting is true from the start of a request that changes log until its completion.
-	isWriting bool
+	isWriting        bool
+	isRecordingSaved bool
 
 	resumeCoroutine func() (struct{}, bool)
 	stopCoroutine   func()
@@ -29,7 +30,12 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 			n.sim.fail(checkDurable, "%s starts a disk request of kind %d during another write", n.boot, request.Kind)
 		}
 		n.isWriting = true
+		n.checkStoredEpoch()
 	}
+	if request.Kind == replication.DiskDiscard && n.isRecordingSaved {
+		n.sim.fail(checkDurable, "%s discards log while it records its saved point", n.boot)
+	}
+	n.isRecordingSaved = n.isRecordingSaved || request.Kind == replication.DiskRecordSaved
 	if request.Kind == replication.DiskFlush {
 		n.flush, n.isInsideFlush = request, true
 		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
@@ -92,6 +98,7 @@ func (n *nodeShell) continueFlush() {
 
 func (n *nodeShell) completeDiskRequest(request *replication.DiskRequest) {
 	n.isWriting = n.isWriting && request.Kind > replication.DiskRepair
+	n.isRecordingSaved = n.isRecordingSaved && request.Kind != replication.DiskRecordSaved
 	n.core.HandleDiskCompletion(n.readClock(), request)
 	if request.Kind == replication.DiskStoreIdentity {
 		n.hasIdentityError = request.Err != nil

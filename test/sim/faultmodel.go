@@ -28,7 +28,8 @@ func (s *simulation) recordDataLoss(faultTarget *host) {
 	newest := s.getNewest()
 	for _, witness := range newest.Witnesses {
 		applied := s.getConfiguration(max(1, s.hostsByAddress[witness.Address].appliedEpoch))
-		if applied.CountVoters()-applied.GetMajority() < newest.CountVoters()-newest.GetMajority() {
+		if applied.CountVoters()-applied.GetMajority() < newest.CountVoters()-newest.GetMajority() ||
+			applied.HasProcess(faultTarget.Name, true) && !newest.HasProcess(faultTarget.Name, true) {
 			s.hasLostVoterInTransition = true
 		}
 	}

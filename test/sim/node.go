@@ -62,6 +62,7 @@ func (n *nodeShell) tick() {
 		n.core.Tick(n.readClock())
 		n.checkState()
 		n.checkHolds()
+		n.sampleSaved()
 		n.countTrials()
 	}
 }

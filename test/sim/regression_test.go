@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // Random seeds found these cases. A seed stops replaying when the code changes,
@@ -124,5 +126,58 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 		c.require(c.n4.getNode().log.HasUncertainTerms(), "the damage does not hide the start of term %d", term)
 		c.waitForCatchUp(c.n4)
 		c.require(c.n4.getNode().countQuarantines() == 1, "n4 has %d quarantines, expected 1", c.n4.getNode().countQuarantines())
+	})
+}
+
+func TestDelayedQueryOfAnEmptyWitnessTakesNoVoteFromItsSuccessor(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		wiped := c.listOtherWitnesses(c.waitForWitnessLeader(c.witnesses...))[0]
+		c.delayControl = func(path route, _ *wire.Control) time.Duration {
+			if path.from == wiped {
+				return 3 * time.Second
+			}
+			return 0
+		}
+		wiped.wipeDisk()
+		wiped.startProcess()
+		c.runFor(500 * time.Millisecond)
+		wiped.killProcess()
+		c.delayControl = nil
+		wiped.startProcess()
+		c.runFor(5 * time.Second)
+		c.requireCount("epoch: readmit_witness", 1)
+	})
+}
+
+func TestStandbyThatIsAppointedDuringADiscardFinishesItFirst(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.FailureTimeout = 10 * time.Second }, func(c *scenario) {
+		heal, node := c.cutRoutes([]*host{c.n1}, []*host{c.sync1}), c.sync2.getNode()
+		c.runFor(5 * time.Millisecond)
+		c.writers[0].submitCall(false)
+		c.waitFor("only the second successor has a tail", func() bool { return node.durable.End().Offset > c.sync1.getNode().tip.End().Offset })
+		shared := c.sync1.getNode().tip.End()
+		c.n1.killProcess()
+		c.waitForNewTerm()
+		c.waitFor("its discard has started", func() bool { return node.isWriting && node.getStatus().Report.End == shared })
+		c.require(node.tip.End() != shared, "it reported the end of the shared log only after the discard")
+		c.sync2.disk.hungUntil = c.now + time.Second
+		c.sync1.killProcess()
+		c.waitForNewTerm()
+		c.require(c.getPrimaryHost() == c.sync2 && node.tip.End() != shared, "%s is the primary, or the discard is over", c.getPrimaryHost())
+		heal()
+	})
+}
+
+func TestStandbyThatIsCutOffMeasuresNoWindowInBytes(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "until_trim"})
+		c.saveBytes(64 << 10)
+		heal := c.partitionHosts([]*host{c.n6}, c.listHosts(kindNode))
+		storedBytes := c.n6.getNode().tip.End().Position - c.n6.getNode().first
+		c.saveBytes(64 << 10)
+		c.runFor(time.Second)
+		change := topology.Change{Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: fmt.Sprintf("%dB", storedBytes+16<<10)}
+		c.require(len(c.getNewest().FindHistoryLoss(c.attachCopies(change))) > 0, "a window of %s seems to release nothing", change.Value)
+		heal()
 	})
 }
