@@ -76,6 +76,9 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"RepairRequest":  &wire.RepairRequest{To: point.Position},
 		"RepairData":     &wire.RepairData{},
 		"Holds":          &wire.Holds{},
+		"Holdings":       &wire.Holdings{},
+		"Fetch":          &wire.Fetch{Member: f.current.Primary().Member, To: point.Position},
+		"SegmentData":    wire.Signal(wire.TypeSegmentData),
 		"RelayOrder":     &wire.RelayOrder{Target: f.current.Primary().Member, Assignment: 1},
 		"RelayAttach":    &wire.RelayAttach{Term: f.current.Term, RelayOrder: wire.RelayOrder{Target: f.current.CommitSet[len(f.current.CommitSet)-1].Member, Assignment: 1}},
 	}
