@@ -59,6 +59,11 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 // sendRecords sends one message. Whenever its lease is revoked, it waits for the
 // reader without one, and then reads the same batches again.
 func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView) error {
+	if !r.cursor.IsPositioned() {
+		if err := r.seek(ctx); err != nil {
+			return err
+		}
+	}
 	bufferBytes := max(int(min(r.cursor.GetPendingBytes(view), int64(r.chunkBytes))), maxUnbudgetedBytes)
 	var batchBytes int
 	err := r.encodeLeased(ctx, bufferBytes, func(buffer []byte) (err error) {
@@ -79,6 +84,16 @@ func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView
 		return r.streamLargeBatch(ctx, batchBytes)
 	}
 	return nil
+}
+
+// seek reads too little to wait for a grant, which a reader of cached log never needs.
+func (r *readStream) seek(ctx context.Context) error {
+	return r.accessLog(ctx, false, 0, func(view *replication.ReadView) error {
+		if refusal := r.cursor.Seek(view); refusal != nil {
+			return refusal
+		}
+		return nil
+	})
 }
 
 // encodeLeased encodes the message that load puts in a buffer of bufferBytes.

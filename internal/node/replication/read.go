@@ -165,12 +165,8 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 	if refusal != nil {
 		return data, 0, refusal
 	}
-	if !c.isPositioned {
-		point, err := c.log.Seek(c.next)
-		if err != nil {
-			return data, 0, c.explainFailure(view, err)
-		}
-		c.position, c.isPositioned = point.Position, true
+	if refusal := c.Seek(view); refusal != nil {
+		return data, 0, refusal
 	}
 	read := c.log.ReadBounded
 	if c.IsPaced {
@@ -187,6 +183,21 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 	refusal = c.advance(&data, view, batches)
 	return data, 0, refusal
 }
+
+// Seek does the part of the first Read that finds its batch, so that IsCached can tell.
+func (c *Cursor) Seek(view *ReadView) *wire.Error {
+	if !c.isPositioned {
+		point, err := c.log.Seek(c.next)
+		if err != nil {
+			return c.explainFailure(view, err)
+		}
+		c.position, c.isPositioned = point.Position, true
+	}
+	return nil
+}
+
+// IsPositioned reports whether Seek has succeeded.
+func (c *Cursor) IsPositioned() bool { return c.isPositioned }
 
 // advance passes the batches at the cursor's position, and adds them to data.
 func (c *Cursor) advance(data *wire.ReadData, view *ReadView, batches []byte) *wire.Error {
