@@ -165,6 +165,20 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
+func (f *memoryFile) Allocate(size int64) error {
+	return f.run(OperationTruncate, func() error {
+		switch growth := size - int64(len(f.inode.data)); {
+		case f.mode&ReadWrite == 0:
+			return syscall.EBADF
+		case growth > f.memory.countFreeBytes():
+			return syscall.ENOSPC
+		case growth > 0:
+			f.mutate(mutation{offset: int(size)})
+		}
+		return nil
+	})
+}
+
 func (f *memoryFile) DropCache() error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()

@@ -164,6 +164,10 @@ func (f *osFile) Sync() error {
 	}
 }
 
+func (f *osFile) Allocate(size int64) error {
+	return newPathError("fallocate", f.Name(), unix.Fallocate(int(f.Fd()), 0, 0, size))
+}
+
 func (f *osFile) DropCache() error {
 	return newPathError("fadvise", f.Name(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 }

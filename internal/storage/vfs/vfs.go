@@ -76,6 +76,8 @@ type File interface {
 	Sync() error
 	GetSize() (int64, error)
 	Truncate(size int64) error
+	// Allocate extends a shorter file to size with blocks that read as zeros, and writes none of them.
+	Allocate(size int64) error
 	// DropCache makes later reads of synced content come from the device.
 	DropCache() error
 	// CheckPath returns ErrDetached unless path leads to this file. Writes and

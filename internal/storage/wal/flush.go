@@ -99,6 +99,7 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	if err != nil {
 		return err
 	}
+	l.allocateForBulk(file)
 	next := &segmentWriter{
 		segment: target.segment, path: l.getPath(target.segment), file: file, end: target.start.Position, hasIndex: trailer != nil,
 	}
@@ -107,7 +108,7 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	}
 	if err != nil {
 		// The file holds batches at their own positions, so it is no spare.
-		l.addGarbage(file.path, file.size.Load())
+		l.addGarbage(file.path, file.getUsedBytes())
 		return errors.Join(err, file.Close())
 	}
 	previous := l.writer
@@ -116,13 +117,25 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if previous != nil && previous.file.size.Load() > l.computeMaxFileBytes(previous.getFileOffset(previous.end)) {
+	if previous != nil && previous.file.getUsedBytes() > l.computeMaxFileBytes(previous.getFileOffset(previous.end)) {
 		l.space.oversized = append(l.space.oversized, previous.start.Position)
 	}
 	for l.indexes[0].points[0] != target.start {
 		l.indexes = l.indexes[1:]
 	}
 	return nil
+}
+
+// allocateForBulk gives a new segment its predicted length, unless Maintain is writing zeros
+// for that. Large writes are almost twice as fast if they need not extend the file. That is
+// all that is lost if the file system cannot do it. See journal/bulk-throughput.md.
+func (l *Log) allocateForBulk(file *writableFile) {
+	view, space := l.getSnapshot(), l.getSpace()
+	size := roundUp(view.predictFileBytes(), l.blockSize)
+	if space.meanFlushBytes >= bulkFlushBytes && file.size.Load() < size-size/64 && space.volumeFreeBytes-size >= l.reserveBytes {
+		file.allocatedBytes.Store(size) // A failed call may have allocated a part.
+		_ = file.Allocate(size)
+	}
 }
 
 func (l *Log) advanceDurable(durable ids.Point) error {

@@ -10,6 +10,10 @@ import (
 
 const (
 	maxSpareCount = 2
+	// Writers whose mean flush is fastFlushBytes fill several segments between two steps of
+	// Maintain, and released files come in bursts too. They get maxFastSpareCount.
+	fastFlushBytes    = 2 << 20
+	maxFastSpareCount = 6
 	// One step of Maintain deletes until it reaches either of these limits.
 	// Freeing blocks stalls the flushes of every file on the volume.
 	maxDeletedBytes = 8 << 20
@@ -33,7 +37,7 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 		if file.isReleased() {
 			path = l.getPath(file.segment)
 		}
-		if file.isRecyclable && len(space.spares) < maxSpareCount && space.volumeFreeBytes >= l.reserveBytes &&
+		if file.isRecyclable && len(space.spares) < space.getMaxSpareCount() && space.volumeFreeBytes >= l.reserveBytes &&
 			file.size <= 2*max(view.predictFileBytes(), l.blockSize) {
 			err = l.recycleFile(path)
 		} else {
@@ -46,6 +50,13 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 		found, byteCount = true, byteCount+deletedBytes
 	}
 	return found, nil
+}
+
+func (s *space) getMaxSpareCount() int {
+	if s.meanFlushBytes >= fastFlushBytes {
+		return maxFastSpareCount
+	}
+	return maxSpareCount
 }
 
 // selectDeletable moves a file that recovery will not look for to the front of

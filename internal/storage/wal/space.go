@@ -73,7 +73,7 @@ func (l *Log) refreshSpace() error {
 	defer l.mutex.Unlock()
 	headroomBytes := -int64(l.state.End.Position - max(durable, l.state.First.Position))
 	if l.writer != nil {
-		headroomBytes += max(0, l.writer.file.size.Load()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
+		headroomBytes += max(0, l.writer.file.getUsedBytes()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
 	}
 	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
 	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.unusedBytes - l.reserveBytes

@@ -49,10 +49,11 @@ type writableFile struct {
 	filler vfs.File
 	// path is where the file was opened, before any rename.
 	path string
-	// growthMutex is held by every write that goes past size, and by Close.
-	growthMutex sync.Mutex
-	size        atomic.Int64
-	closed      bool
+	// growthMutex is shared by the writes of log that go past size. extend and Close exclude them.
+	growthMutex sync.RWMutex
+	// size is the end of what has been written. The file may be allocated up to allocatedBytes.
+	size, allocatedBytes atomic.Int64
+	closed               bool
 }
 
 // openWritable adds mode, which is zero or vfs.Create, to the flags for writing.
@@ -79,14 +80,19 @@ func (f *writableFile) write(data []byte, offset int64) error {
 		_, err := f.WriteAt(data, offset)
 		return markNoSpace(err)
 	}
-	f.growthMutex.Lock()
-	defer f.growthMutex.Unlock()
+	f.growthMutex.RLock()
+	defer f.growthMutex.RUnlock()
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return markNoSpace(err)
 	}
-	f.size.Store(max(f.size.Load(), offset+int64(len(data))))
+	for size, end := f.size.Load(), offset+int64(len(data)); size < end && !f.size.CompareAndSwap(size, end); {
+		size = f.size.Load()
+	}
 	return nil
 }
+
+// getUsedBytes returns the file's share of the volume.
+func (f *writableFile) getUsedBytes() int64 { return max(f.size.Load(), f.allocatedBytes.Load()) }
 
 // extend appends byteCount zeros, a multiple of blockSize, and syncs them.
 func (f *writableFile) extend(byteCount, blockSize int64) error {
