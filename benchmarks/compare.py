@@ -36,6 +36,7 @@ SCENARIOS = {
     "shared": Scenario("birchmoor", LOAD + " --clients 8"),
     "concurrent": Scenario("three", "--connections 3000"),
     "batched": Scenario("three", "--connections 16 --depth 8 --batch 128"),
+    "large": Scenario("three", "--connections 64 --size 16MiB"),
     "mixed": Scenario("three", "--rate 1000 --connections 10 --size 100 --large-writers 64"),
 }
 COLUMNS = ["records/s", "p50", "p99", "p99.9", "max", "primary", "standby", "client"]

@@ -59,7 +59,12 @@ func startNode(t *testing.T) *testNode {
 }
 
 // startNodes returns once the first node is the writable primary.
-func startNodes(t *testing.T, names ...string) (nodes []*testNode) {
+func startNodes(t *testing.T, names ...string) []*testNode {
+	t.Helper()
+	return startCluster(t, 0, names...)
+}
+
+func startCluster(t *testing.T, syncStandbyCount int, names ...string) (nodes []*testNode) {
 	t.Helper()
 	t.Parallel()
 	ports := portset.New()
@@ -71,7 +76,7 @@ func startNodes(t *testing.T, names ...string) (nodes []*testNode) {
 		return described
 	}
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
-	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = 0, 1<<20, time.Minute, record.MaxRecordBytes
+	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = syncStandbyCount, 1<<20, time.Minute, record.MaxRecordBytes
 	directory := filepath.Join(t.TempDir(), "cluster")
 	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe(names...), Witnesses: describe("witness-1")}, directory))(t)
 	admin := must(config.LoadContext(cluster.Bundles[len(names)+1].Path))(t)

@@ -2,20 +2,21 @@ package node
 
 import (
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-const (
-	// A link uses stripes while it sends at least minStripedRate, in bytes a second, over
-	// rateInterval. Below that, one connection has CPU time to spare, and several would
-	// only take a larger share of a slow network.
-	minStripedRate = 128 << 20
-	rateInterval   = 100 * time.Millisecond
-)
+// A link uses stripes while it sends at least minStripedRate, in bytes a second, over
+// rateInterval. Below that, one connection has CPU time to spare, and several would
+// only take a larger share of a slow network. Only tests change the rate.
+var minStripedRate float64 = 128 << 20
+
+const rateInterval = 100 * time.Millisecond
 
 // stripeState is the part of a linkConnection that spreads large frames over several
 // connections. The link's own still orders all frames.
@@ -26,29 +27,57 @@ type stripeState struct {
 	stripedFrames *wire.Reader
 
 	// The link's writer owns the remaining fields.
-	intervalStart      time.Time
-	intervalBytes      int
-	isFast, hasStripes bool
+	dialing       sync.Once
+	intervalStart time.Time
+	intervalBytes int
+	isFast        bool
 }
 
-// selectOutput returns where to write the frame that starts with encoded.
-func (c *linkConnection) selectOutput(encoded []byte) (io.Writer, error) {
+// findStripes returns nil unless the next large frame should be striped.
+func (c *linkConnection) findStripes() *transport.StripeWriter {
 	if elapsed := time.Since(c.intervalStart); elapsed >= rateInterval {
 		c.isFast = float64(c.intervalBytes) >= minStripedRate*elapsed.Seconds()
 		c.intervalStart, c.intervalBytes = time.Now(), 0
 	}
+	if !c.isFast || c.stripedFrames != nil {
+		return nil
+	}
+	c.dialing.Do(func() { c.replica.host.workers.start(c.dialStripes) })
+	return c.stripeWriter.Load()
+}
+
+// selectOutput returns where to write the frame that starts with encoded.
+func (c *linkConnection) selectOutput(encoded []byte) (io.Writer, error) {
 	_, bodyLength := wire.ParseFrameHeader([wire.FrameHeaderSize]byte(encoded))
-	if c.intervalBytes += bodyLength; !c.isFast || bodyLength <= maxInlineSendBytes {
+	stripes := c.findStripes()
+	if c.intervalBytes += bodyLength; stripes == nil || bodyLength <= maxInlineSendBytes {
 		return c.conn, nil
 	}
-	if stripes := c.stripeWriter.Load(); stripes != nil {
-		return stripes, wire.WriteMessage(c.conn, wire.Signal(wire.TypeStriped))
+	return stripes, wire.WriteMessage(c.conn, wire.Signal(wire.TypeStriped))
+}
+
+// sendPinned lets the stripes encrypt a frame straight from the log's cache. It
+// does nothing unless isSent.
+func (c *linkConnection) sendPinned(frame *replication.Frame) (isSent bool, err error) {
+	stripes := c.findStripes()
+	if stripes == nil {
+		return false, nil
 	}
-	if !c.hasStripes && c.stripedFrames == nil {
-		c.hasStripes = true
-		c.replica.host.workers.start(c.dialStripes)
+	prefix, log := c.replica.encoder.Pin(frame, maxInlineSendBytes)
+	if log == nil {
+		return false, nil
 	}
-	return c.conn, nil
+	h, byteCount := c.replica.host, len(prefix)+log.ByteCount
+	c.intervalBytes += byteCount
+	h.metrics.linkBytes.Add(float64(byteCount))
+	h.bandwidth.Network.Charge(byteCount)
+	if err := c.lifetime.Err(); err != nil { // As in encodeFrame.
+		return true, err
+	}
+	if err := wire.WriteMessage(c.conn, wire.Signal(wire.TypeStriped)); err != nil {
+		return true, err
+	}
+	return true, stripes.WriteParts(append([][]byte{prefix}, log.Parts...), log.Release)
 }
 
 // dialStripes leaves the link with its one connection if it fails.

@@ -62,10 +62,11 @@ func (e *linkEnd) startFrame(frame *replication.Frame) {
 	}
 }
 
-func (e *linkEnd) sendFrame(frame *replication.Frame) {
-	n := e.node
-	if e.socket.isClosed || e.socket.peer == nil {
-		return
+// encodeFrame pins the log of larger frames, as a host does on a fast link.
+func (n *nodeShell) encodeFrame(frame *replication.Frame) ([]byte, error) {
+	if prefix, log := n.encoder.Pin(frame, 500); log != nil {
+		defer log.Release()
+		return append(prefix, slices.Concat(log.Parts...)...), nil
 	}
 	encoded, err := n.encoder.Encode(frame, n.sim.frameBuffer)
 	if err == nil {
@@ -74,6 +75,15 @@ func (e *linkEnd) sendFrame(frame *replication.Frame) {
 			return nil
 		})
 	}
+	return encoded, err
+}
+
+func (e *linkEnd) sendFrame(frame *replication.Frame) {
+	n := e.node
+	if e.socket.isClosed || e.socket.peer == nil {
+		return
+	}
+	encoded, err := n.encodeFrame(frame)
 	if err != nil {
 		n.core.HandleClosed(n.readClock(), e.link, err)
 		return

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,18 +27,14 @@ func (c *Conn) exportID() ([]byte, error) {
 type StripeWriter struct {
 	// lifetime ends with the first failure.
 	lifetime context.Context //nolint:containedctx // Write implements io.Writer.
-	stripes  [wire.StripeCount]stripeBuffer
+	stripes  [wire.StripeCount]chan outgoingPiece
 	index    int
 }
 
-// stripeBuffer passes one buffer back and forth between a stripe's goroutine and the stream's.
-type stripeBuffer struct{ full, empty chan []byte }
-
-func newStripeBuffers() (buffers [wire.StripeCount]stripeBuffer) {
-	for index := range buffers {
-		buffers[index] = stripeBuffer{full: make(chan []byte, 1), empty: make(chan []byte, 1)}
-	}
-	return buffers
+// outgoingPiece is a frame in parts, and what to call once they are no longer needed.
+type outgoingPiece struct {
+	parts   [][]byte
+	release func()
 }
 
 // DialStripes opens the stripes of main, which was dialed to endpoint and is registered there.
@@ -48,16 +45,16 @@ func (d *Dialer) DialStripes(ctx context.Context, endpoint wire.Endpoint, main *
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	w := &StripeWriter{lifetime: ctx, stripes: newStripeBuffers()}
-	for index, stripe := range w.stripes {
+	w := &StripeWriter{lifetime: ctx}
+	for index := range w.stripes {
 		conn, err := d.joinStripe(ctx, endpoint, &wire.StripeJoin{Connection: id, Index: index})
 		if err != nil {
 			cancel(err)
 			return nil, fmt.Errorf("open stripe %d to %s: %w", index, endpoint.Name, err)
 		}
-		stripe.empty <- nil
+		w.stripes[index] = make(chan outgoingPiece)
 		go func() {
-			if err := stripe.sendPieces(ctx, conn); ctx.Err() == nil {
+			if err := sendPieces(ctx, conn, w.stripes[index]); ctx.Err() == nil {
 				cancel(err)
 				fail(fmt.Errorf("send on stripe %d: %w", index, err))
 			}
@@ -82,33 +79,77 @@ func (d *Dialer) joinStripe(ctx context.Context, endpoint wire.Endpoint, join *w
 	return conn, err
 }
 
-func (b stripeBuffer) sendPieces(ctx context.Context, conn *Conn) error {
+func sendPieces(ctx context.Context, conn *Conn, pieces <-chan outgoingPiece) error {
 	for {
 		select {
-		case frame := <-b.full:
-			if err := conn.Send(frame); err != nil {
+		case piece := <-pieces:
+			if err := conn.Send(piece.parts...); err != nil {
 				return err
 			}
-			b.empty <- frame
+			piece.release()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// Write copies data, and blocks only while the next stripe is busy with its last piece.
-func (w *StripeWriter) Write(data []byte) (byteCount int, err error) {
-	for piece := range slices.Chunk(data, wire.MaxStripePieceBytes) {
-		stripe := w.stripes[w.index]
-		select {
-		case buffer := <-stripe.empty:
-			stripe.full <- wire.StripePiece(piece).AppendFrame(buffer[:0])
-		case <-w.lifetime.Done():
-			return byteCount, context.Cause(w.lifetime)
+// WriteParts sends parts from their own memory, and calls release once it has, unless a
+// stripe fails. It blocks only while the next stripe is busy with its last piece.
+func (w *StripeWriter) WriteParts(parts [][]byte, release func()) error {
+	var referenceCount atomic.Int64
+	dropReference := func() {
+		if referenceCount.Add(-1) == 0 {
+			release()
 		}
-		w.index, byteCount = (w.index+1)%wire.StripeCount, byteCount+len(piece)
 	}
-	return byteCount, nil
+	referenceCount.Add(1)
+	defer dropReference()
+	for piece := range splitIntoPieces(parts) {
+		referenceCount.Add(1)
+		select {
+		case w.stripes[w.index] <- outgoingPiece{piece, dropReference}:
+			w.index = (w.index + 1) % wire.StripeCount
+		case <-w.lifetime.Done():
+			return context.Cause(w.lifetime)
+		}
+	}
+	return nil
+}
+
+// splitIntoPieces iterates over the parts of frames that carry the bytes of parts.
+func splitIntoPieces(parts [][]byte) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		piece, byteCount := [][]byte{nil}, 0
+		yieldPiece := func() bool {
+			piece[0] = wire.AppendStripePiecePrefix(nil, byteCount)
+			return yield(piece)
+		}
+		for _, part := range parts {
+			for data := range slices.Chunk(part, wire.MaxStripePieceBytes) {
+				if byteCount+len(data) > wire.MaxStripePieceBytes {
+					if !yieldPiece() {
+						return
+					}
+					piece, byteCount = [][]byte{nil}, 0
+				}
+				piece, byteCount = append(piece, data), byteCount+len(data)
+			}
+		}
+		if byteCount > 0 {
+			yieldPiece()
+		}
+	}
+}
+
+// Write is WriteParts for a copy of data.
+func (w *StripeWriter) Write(data []byte) (int, error) {
+	copied, _ := outputPool.Get().(*[]byte)
+	*copied = append(*copied, data...)
+	return len(data), w.WriteParts([][]byte{*copied}, func() {
+		if *copied = (*copied)[:0]; cap(*copied) <= maxPooledOutputBytes {
+			outputPool.Put(copied)
+		}
+	})
 }
 
 // StripeRegistry joins accepted stripes to their connections. The zero value is ready for use.
@@ -126,13 +167,22 @@ type StripeReader struct {
 	unread []byte
 }
 
+// stripeBuffer lends a stripe's one piece to the StripeReader.
+type stripeBuffer struct {
+	full  chan []byte
+	empty chan struct{}
+}
+
 // Register accepts stripes for main until ctx ends.
 func (s *StripeRegistry) Register(ctx context.Context, main *Conn) (*StripeReader, error) {
 	id, err := main.exportID()
 	if err != nil {
 		return nil, err
 	}
-	r := &StripeReader{stripes: newStripeBuffers()}
+	r := new(StripeReader)
+	for index := range r.stripes {
+		r.stripes[index] = stripeBuffer{full: make(chan []byte, 1), empty: make(chan struct{}, 1)}
+	}
 	r.lifetime, r.fail = context.WithCancelCause(ctx)
 	s.readers.Store(string(id), r)
 	context.AfterFunc(r.lifetime, func() { s.readers.Delete(string(id)) })
@@ -209,7 +259,7 @@ func (r *StripeReader) Read(buffer []byte) (int, error) {
 	}
 	byteCount := copy(buffer, r.unread)
 	if r.unread = r.unread[byteCount:]; len(r.unread) == 0 {
-		stripe.empty <- nil
+		stripe.empty <- struct{}{}
 		r.index = (r.index + 1) % wire.StripeCount
 	}
 	return byteCount, nil

@@ -4,7 +4,7 @@ const (
 	// StripeCount is the number of stripes of a connection. Pieces take them in turn.
 	StripeCount = 4
 	// MaxStripePieceBytes bounds the body of a TypeStripePiece frame.
-	MaxStripePieceBytes = 512 << 10
+	MaxStripePieceBytes = 576 << 10
 )
 
 // StripeJoin makes its connection a stripe of another.
@@ -20,10 +20,7 @@ func (s *StripeJoin) AppendFrame(buffer []byte) []byte {
 	return appendJSONFrame(buffer, TypeStripeJoin, s)
 }
 
-// StripePiece is at most MaxStripePieceBytes of a striped frame.
-type StripePiece []byte
-
-// AppendFrame implements Message.
-func (s StripePiece) AppendFrame(buffer []byte) []byte {
-	return append(appendFrameHeader(buffer, TypeStripePiece, len(s)), s...)
+// AppendStripePiecePrefix appends the frame of a piece up to, but not including, its bytes.
+func AppendStripePiecePrefix(buffer []byte, byteCount int) []byte {
+	return appendFrameHeader(buffer, TypeStripePiece, byteCount)
 }

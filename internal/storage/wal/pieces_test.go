@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -97,4 +98,51 @@ func TestCachedReadDoesNotWaitForTheMutex(t *testing.T) {
 	actual, err := log.Read(nil, start, noLimit, 0)
 	require.NoError(t, err)
 	require.Equal(t, "match of the batch", log.IsCached(start) && slices.Equal(actual, batch), true)
+}
+
+func TestPinnedLogEqualsARead(t *testing.T) {
+	log := newTestLog(t, 1, 1, 100)
+	start := log.getEnd()
+	for _, recordBytes := range []int{10, chunkSize, 500, 3 * chunkSize, 10} {
+		require.NoError(t, log.Append(log.addRecords(recordBytes)))
+	}
+	var pins []*Pinned
+	var expected [][]byte
+	for _, maxBytes := range []int{0, 200, chunkSize + 1000, 1 << 20} {
+		data, err := log.Read(nil, start.Position, noLimit, maxBytes)
+		require.NoError(t, err)
+		pins, expected = append(pins, log.Pin(start.Position, noLimit, maxBytes)), append(expected, data)
+	}
+	for _, position := range []ids.Position{start.Position + 1, log.getEnd().Position} {
+		require.Equal(t, "the pin of no batch", log.Pin(position, noLimit, 1<<20), nil)
+	}
+	// Other log takes the same positions, and any recycled memory.
+	require.NoError(t, log.Truncate(start))
+	log.batches = log.batches[:log.countBatchesBefore(start.Position)]
+	appendAndFlush(t, log.Log, log.addRecords(20*chunkSize))
+	for index, pinned := range pins {
+		require.Equal(t, "match of the pinned log", slices.Equal(slices.Concat(pinned.Parts...), expected[index]), true)
+		require.Equal(t, "ByteCount", pinned.ByteCount, len(expected[index]))
+		pinned.Release()
+	}
+	require.Equal(t, "the pin of evicted log", log.Pin(start.Position, noLimit, 0), nil)
+}
+
+func TestAllocatedSegmentSurvivesACrashAndShrinks(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 100)
+	for range 4 {
+		appendAndFlush(t, log.Log, log.addRecords(4*bulkFlushBytes))
+	}
+	appendAndFlush(t, log.Log, log.addSegments(1, 1, 100))
+	allocatedBytes := log.memory.GetUsedBytes()
+	require.Equal(t, "allocation of the predicted length", allocatedBytes > 2*16*bulkFlushBytes, true)
+	image := log.memory.Clone(1)
+	image.Crash()
+	requireContent(t, openLog(t, image), log.history)
+	log.space.meanFlushBytes = 0
+	appendAndFlush(t, log.Log, log.addSegments(1, 1, 100))
+	found, err := log.shrinkSegment(nil)
+	require.NoError(t, err)
+	require.Equal(t, "release of the unused space", found && log.memory.GetUsedBytes() < allocatedBytes-15*bulkFlushBytes, true)
 }
