@@ -216,6 +216,12 @@ func TestBusyMachinesCauseNoChurn(t *testing.T) {
 	})
 }
 
+func TestFirstCommitSetIsTheConfiguredOne(t *testing.T) {
+	runScenario(t, addLocalSpare, func(c *scenario) {
+		c.require(!c.isInCommitSet(c.findHost("n7")), "the commit set is %v", c.getNewest().ListCommitSetNames())
+	})
+}
+
 func TestHealthyCommitSetHasNoWarmCandidate(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
 		warmCount := c.counts["candidate was warm"]

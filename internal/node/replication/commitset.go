@@ -51,7 +51,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 // isSwapAwaiting reports whether an acknowledgement of s may let a swap go on that writes
 // wait for, and that should therefore not wait for the next tick.
 func (p *primary) isSwapAwaiting(now time.Time, s *standby) bool {
-	isCandidate := s.isAwaited && s.enteredAt.IsZero()
+	isCandidate := s.isAwaited && !s.isInCommitSet()
 	return p.proposal == nil && (isCandidate || s.isWarm && p.isBlockedByStandby(now))
 }
 

@@ -25,6 +25,9 @@ type probationState struct {
 	enteredAt time.Time
 }
 
+// isInCommitSet is about the member, whichever of its processes the commit set names.
+func (s *standby) isInCommitSet() bool { return !s.enteredAt.IsZero() }
+
 // observeCommitSet runs at each epoch, before the standby is ranked again.
 func (s *standby) observeCommitSet(now time.Time) {
 	switch isInside := s.node.GetConfiguration().IsInCommitSet(s.member.ID); {

@@ -62,7 +62,7 @@ func (p *primary) selectStandbys(now time.Time) []topology.Process {
 	}
 	var fit []*standby
 	for _, s := range p.standbys {
-		isSlowAlike := stalledDelay > 0 && s.enteredAt.IsZero() && 3*s.getReportedDelay() > stalledDelay
+		isSlowAlike := stalledDelay > 0 && !s.isInCommitSet() && 3*s.getReportedDelay() > stalledDelay
 		if !isSlowAlike && (s.rank < rankLastResort || (s.rank < rankUnfit && isBlocked)) {
 			fit = append(fit, s)
 		}
@@ -101,7 +101,7 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 			s.healthySince, s.penalizedUntil = now, now.Add(stabilizationPeriod)
 		}
 		switch {
-		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, !isLocal && p.isAwaitingOwnSite(now):
+		case isLeaving && !configuration.IsInCommitSet(s.member.ID), s.member.State != topology.StateActive, s.ack.Impaired, p.isAwaitingBetter(now, s):
 			return rankUnfit
 		case s.isFull() && p.refusal == nil:
 			return rankUnfit
@@ -135,10 +135,13 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 
 func (s *standby) getReportedDelay() time.Duration { return s.linkDelay + s.ack.FlushTime }
 
-// isAwaitingOwnSite reports whether a local standby may be about to attach to this new primary.
-func (p *primary) isAwaitingOwnSite(now time.Time) bool {
-	return now.Before(p.preferLocalUntil) && slices.ContainsFunc(p.standbys, func(s *standby) bool {
-		return !s.attached && s.member.Site == p.node.member.Site && s.member.SyncEligible && s.member.ID != p.failedMember
+// isAwaitingBetter reports whether a standby with a better claim than s may be about to
+// attach to this new primary: a member of the commit set, or one in its own site.
+func (p *primary) isAwaitingBetter(now time.Time, s *standby) bool {
+	site := p.node.member.Site
+	return now.Before(p.preferLocalUntil) && slices.ContainsFunc(p.standbys, func(other *standby) bool {
+		isBetter := other.member.Site == site && (s.member.Site != site || other.isInCommitSet() && !s.isInCommitSet())
+		return isBetter && !other.attached && other.member.SyncEligible && other.member.ID != p.failedMember
 	})
 }
 
@@ -161,6 +164,8 @@ func compareStandbys(left, right *standby) int {
 	case left.rank == rankLastResort:
 		return cmp.Or(left.penalizedUntil.Compare(right.penalizedUntil),
 			cmp.Compare(right.ack.Received.Position, left.ack.Received.Position))
+	case left.isInCommitSet() != right.isInCommitSet():
+		return right.enteredAt.Compare(left.enteredAt) // After a restart, its members keep their roles.
 	case left.isAwaited && !right.isAwaited:
 		return -1 // A candidate is not dropped for an equal.
 	case right.isAwaited && !left.isAwaited:
