@@ -45,7 +45,7 @@ func newPolicySetCommand() *cobra.Command {
 		Long: `Change one setting. A change that keeps fewer copies or less log asks first.
 
   sync_standbys       synchronous standbys that must store each write
-  sync_timeout        stall after which a synchronous standby is replaced
+  sync_timeout        stall of a synchronous standby after which writes are refused
   failure_timeout     silence after which a witness finds the primary unreachable
   history_bytes       keep this much log
   history_age         keep log for this long
