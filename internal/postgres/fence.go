@@ -14,7 +14,11 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-const replayPollInterval = 100 * time.Millisecond
+const (
+	replayPollInterval = 100 * time.Millisecond
+	// replayStallTimeout is how long a replica may replay nothing before its walreceiver is restarted.
+	replayStallTimeout = 500 * time.Millisecond
+)
 
 // ErrNotFenced marks a failure of Fence that left the log unchanged.
 var ErrNotFenced = errors.New("nothing was fenced")
@@ -235,7 +239,7 @@ func (r *replica) hasReplayed(ctx context.Context, a *archive) (bool, error) {
 // awaitEnd reads the log only when the replica's position has stopped changing.
 func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
 	var checked Position
-	for {
+	for progressAt := time.Now(); ; {
 		previousLSN := r.replayedLSN
 		err := r.readProgress(ctx)
 		if current := (Position{Timeline: r.flushed.Timeline, LSN: r.replayedLSN}); err == nil && current != checked && (current.LSN == previousLSN || current.LSN >= a.last.getEnd().LSN) {
@@ -250,6 +254,12 @@ func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
 				r.replayedLSN, a.last.getEnd(), context.Cause(ctx))
 		} else if err != nil {
 			return err
+		}
+		if r.replayedLSN != previousLSN {
+			progressAt = time.Now()
+		} else if time.Since(progressAt) >= replayStallTimeout {
+			restartWALReceiver(r.conn)
+			progressAt = time.Now()
 		}
 		wait.Sleep(ctx, replayPollInterval)
 	}
