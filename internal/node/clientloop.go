@@ -61,7 +61,7 @@ func (l *clientLoop) addEvent(target *replica, added event) {
 
 func (l *clientLoop) submitEvents() {
 	if len(l.events) > 0 {
-		l.target.startFlush(l.target.handleEvents(l.events...))
+		l.target.takeTurn(false, l.events...)
 		clear(l.events)
 		l.events = l.events[:0]
 	}

@@ -128,11 +128,16 @@ func (r *replica) close() error {
 }
 
 // post runs an event now or soon. It does not wait for a disk, a socket or another owner.
-func (r *replica) post(run func(now time.Time)) { r.startFlush(r.handleEvents(event{run: run})) }
+func (r *replica) post(run func(now time.Time)) { r.takeTurn(false, event{run: run}) }
 
 // handleEvents is post for several events. If they lead to a flush, it leaves that to the
 // caller, which can save a thread wake-up by running it itself.
 func (r *replica) handleEvents(events ...event) (flush *replication.DiskRequest) {
+	return r.takeTurn(true, events...)
+}
+
+// takeTurn queues events, and handles the queue unless another goroutine owns the replica.
+func (r *replica) takeTurn(keepsFlush bool, events ...event) (flush *replication.DiskRequest) {
 	r.mutex.Lock()
 	r.queue = append(r.queue, events...)
 	if r.isOwned || len(r.queue) == 0 {
@@ -154,9 +159,13 @@ func (r *replica) handleEvents(events ...event) (flush *replication.DiskRequest)
 	hasMore := len(r.queue) > 0
 	r.mutex.Unlock()
 	if hasMore {
-		go func() { r.startFlush(r.handleEvents()) }()
+		go r.takeTurn(false)
 	}
-	flush = r.dispatch(ready)
+	if flush = r.startDiskRequests(ready.DiskRequests); !keepsFlush {
+		r.startFlush(flush) // Before the frames, because its thread takes longest to start.
+		flush = nil
+	}
+	r.dispatch(ready)
 	ready.Reset()
 	readyPool.Put(ready)
 	return flush
@@ -204,9 +213,8 @@ func (r *replica) publish(now time.Time, hasLocationChange bool) {
 	r.published.Store(next)
 }
 
-// dispatch starts the output of a turn, but for a flush, which it returns. The
-// standbys come first, because the next commit waits longest for them.
-func (r *replica) dispatch(ready *replication.Ready) (flush *replication.DiskRequest) {
+// dispatch sends the output of a turn. The standbys come first, because the next commit waits longest for them.
+func (r *replica) dispatch(ready *replication.Ready) {
 	h := r.host
 	if ready.Halt != nil {
 		h.stop(ready.Halt)
@@ -231,11 +239,15 @@ func (r *replica) dispatch(ready *replication.Ready) (flush *replication.DiskReq
 		r.locationChanged.WakeAll()
 	}
 	r.reader.WakeReaders()
-	for _, request := range ready.DiskRequests {
+}
+
+// startDiskRequests starts all but a flush, which it returns.
+func (r *replica) startDiskRequests(requests []*replication.DiskRequest) (flush *replication.DiskRequest) {
+	for _, request := range requests {
 		if request.Kind == replication.DiskFlush {
 			flush = request
 		} else {
-			h.workers.start(func() { r.runDiskRequests(request) })
+			r.host.workers.start(func() { r.runDiskRequests(request) })
 		}
 	}
 	return flush
@@ -245,6 +257,9 @@ func (r *replica) dispatch(ready *replication.Ready) (flush *replication.DiskReq
 func (r *replica) startFlush(flush *replication.DiskRequest) {
 	if flush != nil {
 		r.host.workers.start(func() { r.runDiskRequests(flush) })
+		// Another thread waits 55 µs before it takes a processor's newest goroutine, but
+		// takes an older one at once. See journal/pollers.md.
+		go func() {}()
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	// maxPollSpin. With larger flushes, that only costs CPU time.
 	maxSpinFlushBytes = 6 << 10
 	minSpinCoreCount  = 8
-	maxPollSpin       = 600 * time.Microsecond
+	maxPollSpin       = time.Millisecond
 )
 
 var coreCount = runtime.GOMAXPROCS(0)
