@@ -250,7 +250,8 @@ func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
 			checked = current
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("the replica has replayed up to %s, and the log ends at %s (it needs restore-wal as its restore_command, and a recovery that is not paused or delayed): %w",
+			return fmt.Errorf("the replica has replayed up to %s, and the log ends at %s (it needs `postgres serve` or restore-wal as a source of WAL, "+
+				"and a recovery that is not paused, delayed or held up by a query): %w",
 				r.replayedLSN, a.last.getEnd(), context.Cause(ctx))
 		} else if err != nil {
 			return err

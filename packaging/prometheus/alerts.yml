@@ -45,6 +45,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no space left for log, or will have none within 4 hours"
 
+  - name: epochlog-postgres
+    rules:
+      # A deposed primary may still export these series. Its term is old.
+      - alert: EpochlogDatabaseDetached
+        expr: max by (job) (epochlog_postgres_attached and on (job, instance) (epochlog_term == on (job) group_left max by (job) (epochlog_term))) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No receiver streams from the database, so its commits wait or are not saved; epochlog status says why"
+      - alert: EpochlogDatabaseNotSynchronous
+        expr: max by (job) (epochlog_postgres_synchronous == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The database's commits do not wait for the log; epochlog status names the setting"
+      - alert: EpochlogDatabaseAhead
+        expr: max by (job) (epochlog_postgres_ahead_bytes > 1024 ^ 3)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The database has {{ $value | humanize1024 }}B of WAL that the log lacks"
+      - alert: EpochlogDatabaseLoginFailed
+        expr: epochlog_postgres_login_failed == 1 and on (job) epochlog_postgres_attached == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot log in to the database, so a failover of the log to it would stop commits"
+
   - name: epochlog-availability
     rules:
       # A deposed primary that is cut off may still report itself writable. Its term is old.

@@ -3,6 +3,45 @@ rule_files: [alerts.yml]
 evaluation_interval: 1m
 
 tests:
+  - name: a database is unprotected, then far ahead, then detached; a deposed primary still reports it attached
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_term{job="epochlog",instance="main-1"}', values: 3x20}
+      - {series: 'epochlog_term{job="epochlog",instance="main-3"}', values: 2x20}
+      - {series: 'epochlog_postgres_attached{job="epochlog",instance="main-1"}', values: 1x14 0x5}
+      - {series: 'epochlog_postgres_attached{job="epochlog",instance="main-3"}', values: _x15 1x5}
+      - {series: 'epochlog_postgres_synchronous{job="epochlog",instance="main-1"}', values: 0x3 1x10 NaN NaN NaN NaN}
+      - {series: 'epochlog_postgres_ahead_bytes{job="epochlog",instance="main-1"}', values: 0x3 2147483648x10 NaN NaN NaN NaN}
+      - {series: 'epochlog_postgres_login_failed{job="epochlog",instance="main-2"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: EpochlogDatabaseNotSynchronous
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: critical}
+            exp_annotations:
+              summary: "The database's commits do not wait for the log; epochlog status names the setting"
+      - eval_time: 10m
+        alertname: EpochlogDatabaseAhead
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: warning}
+            exp_annotations:
+              summary: "The database has 2GiB of WAL that the log lacks"
+      - eval_time: 10m
+        alertname: EpochlogDatabaseLoginFailed
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-2, severity: warning}
+            exp_annotations:
+              summary: "main-2 cannot log in to the database, so a failover of the log to it would stop commits"
+      - {eval_time: 10m, alertname: EpochlogDatabaseDetached}
+      - {eval_time: 17m, alertname: EpochlogDatabaseNotSynchronous}
+      - {eval_time: 17m, alertname: EpochlogDatabaseAhead}
+      - eval_time: 17m
+        alertname: EpochlogDatabaseDetached
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: critical}
+            exp_annotations:
+              summary: "No receiver streams from the database, so its commits wait or are not saved; epochlog status says why"
+
   - name: a departed standby alerts until it is removed; a healthy or joining one never does
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
+	"github.com/epochlog/epochlog/internal/portset"
 )
 
 var updateReference = flag.Bool("update", false, "rewrite the metrics reference in docs/monitoring.md")
@@ -29,7 +31,21 @@ func TestMetrics(t *testing.T) {
 	scrape := func(name string) string { return callProcess(t, cluster, name, http.MethodGet, "/metrics", "").body }
 
 	t.Run("reference is current", func(t *testing.T) {
-		reference := formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"))
+		// Some series need a database, even one that refuses connections.
+		ports := portset.New()
+		defer ports.ReleaseAll()
+		database, err := ports.ReserveFree()
+		require.NoError(t, err)
+		cluster.Run("", "postgres", "attach", "--host", database, "--timeout", "1ms")
+		defer cluster.MustRun("", "postgres", "detach", "--yes")
+		var reference string
+		clustertest.WaitUntil(t, func() error {
+			if !strings.Contains(scrape("main-1"), "postgres") || !strings.Contains(scrape("main-2"), "postgres") {
+				return errors.New("the nodes have not adopted the database")
+			}
+			reference = formatReference(t, scrape("main-1"), scrape("main-2"), scrape("witness-1"))
+			return nil
+		})
 		checkReference(t, reference)
 		suffix := regexp.MustCompile(`_bucket$`)
 		for _, match := range regexp.MustCompile(`[^:](epochlog_\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "packaging/prometheus/alerts.yml"), -1) {
