@@ -34,12 +34,16 @@ func (f *fixture) startFeed(contextPath, address string, arguments ...string) *f
 	return &feed{process: started, fixture: f, address: listenAddressPattern.FindStringSubmatch(started.readLog())[1]}
 }
 
+func (s *feed) getPort() string {
+	_, port, err := net.SplitHostPort(s.address)
+	require.NoError(s.t, err)
+	return port
+}
+
 // formatConninfo returns the documented connection string, with the certificate in a bundle.
 func (s *feed) formatConninfo(bundle string) string {
-	host, port, err := net.SplitHostPort(s.address)
-	require.NoError(s.t, err)
-	return fmt.Sprintf("host=%s port=%s user=replica sslmode=verify-full sslrootcert=%[3]s/authority.pem sslcert=%[3]s/certificate.pem sslkey=%[3]s/key.pem",
-		host, port, s.fixture.getPath(bundle, "tls"))
+	return fmt.Sprintf("host=127.0.0.1 port=%s sslmode=verify-full sslrootcert=%[2]s/authority.pem sslcert=%[2]s/certificate.pem sslkey=%[2]s/key.pem",
+		s.getPort(), s.fixture.getPath(bundle, "tls"))
 }
 
 // startReplica makes a hot standby from a copy of a backup. Its only source of WAL is the feed.

@@ -9,14 +9,17 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 func TestPostgresServeKeepsAReplicaStreamingThroughFailuresOfTheLog(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())
-	primary, _ := f.startPrimary()
+	primary := f.startAttachedPrimary()
 	f.run("pgbench", "--initialize", "--quiet", primary.dsn)
 	primary.takeBackup("backup")
 	feedContext := f.issueBundle("reader", "feed", "--host", "127.0.0.1")
@@ -111,4 +114,62 @@ func TestPostgresServeFeedsAPromotionAndTheReplicasThatFollowIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "equality of "+filepath.Base(path), bytes.Equal(actual, expected), true)
 	}
+}
+
+func TestPostgresServeResumesFromHistoryAndLetsAReportFinish(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startAttachedPrimary("max_wal_size=4MB", "min_wal_size=2MB")
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	first := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", "east")
+	second := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", "east")
+	replica := first.startReplica("backup", "replica")
+	replica.awaitCondition("count(*) = 1 FROM commits")
+	replica.stop(syscall.SIGINT)
+
+	// The database recycles the WAL that the replica lacks, and the first server is gone.
+	primary.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 12 << 20))", "INSERT INTO commits SELECT generate_series(2, 1000)", "CHECKPOINT")
+	first.stop(syscall.SIGKILL)
+	replica = second.restartReplica("replica", "hot_standby_feedback=on", "max_standby_streaming_delay=-1",
+		fmt.Sprintf("primary_conninfo=%s host=127.0.0.1,127.0.0.1 port=%s,%s", second.formatConninfo("reader"), first.getPort(), second.getPort()))
+	replica.awaitCondition("count(*) = 1000 FROM commits")
+	second.awaitOutput("hot_standby_feedback does not reach the primary")
+
+	// The primary removes the rows that a report sees. Replay waits, and the WAL keeps arriving.
+	report, err := pgx.Connect(t.Context(), replica.dsn)
+	require.NoError(t, err)
+	defer report.PgConn().Conn().Close()
+	_, err = report.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM commits")
+	require.NoError(t, err)
+	primary.execute("DELETE FROM commits", "VACUUM commits", "INSERT INTO commits VALUES (0)")
+	primary.awaitCondition("pg_relation_size('commits') = 8192")
+	replica.awaitCondition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'")
+	replica.awaitCondition(fmt.Sprintf("pg_last_wal_receive_lsn() - '0/0' >= %d", primary.getWALPosition()))
+	var rowCount int
+	require.NoError(t, report.QueryRow(t.Context(), "SELECT count(*) FROM commits").Scan(&rowCount))
+	require.Equal(t, "the report's row count", rowCount, 1000)
+	require.NoError(t, report.Close(t.Context()))
+	replica.awaitCondition("count(*) = 1 FROM commits")
+}
+
+func TestPostgresServeFeedsAPromotionAfterTheMainSiteIsLost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 1}, {Name: "east", NodeCount: 3, WitnessCount: 2}}))
+	primary := f.startAttachedPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	served := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", "east")
+	replica := served.startReplica("backup", "replica", synchronousSetting, "wal_keep_size=64MB")
+	follower := served.startReplica("backup", "follower")
+	replica.awaitCondition("count(*) = 1 FROM commits")
+	primary.stop(syscall.SIGQUIT)
+	f.cluster.Must(f.cluster.Kill("main"))
+
+	f.cluster.MustRun("", "failover", "--allow-data-loss", "--yes")
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", replica.dsn)
+	f.run("pg_ctl", "promote", "--pgdata", "replica")
+	f.cluster.MustRun("", "postgres", "attach", "--host", replica.getAddress(), "--user", "postgres", "--yes", "--wait")
+	replica.execute("INSERT INTO commits VALUES (2)")
+	follower.awaitCondition("count(*) = 2 FROM commits")
 }

@@ -2,6 +2,7 @@ package walsender
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,18 +28,23 @@ func newMonitor(options Options) *monitor {
 
 func (m *monitor) getView() *view { return m.view.Load() }
 
+// pollStatus runs until ctx ends, and logs each change of what is unreachable.
 func (m *monitor) pollStatus(ctx context.Context) {
-	for wasReachable := true; ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+	for wasReachable, hadLocal := true, true; ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
 		err := m.refreshStatus(ctx)
-		if err != nil && wasReachable && ctx.Err() == nil {
+		hasLocal := slices.ContainsFunc(m.getView().sources, func(candidate source) bool { return candidate.isLocal })
+		switch {
+		case err != nil && wasReachable:
 			m.options.Logger.Warn("the cluster is unreachable; retrying", "error", err)
+		case err == nil && hadLocal && !hasLocal:
+			m.options.Logger.Warn("the site has no reachable node; reading from other sites", "site", m.options.Site)
 		}
-		wasReachable = err == nil
+		wasReachable, hadLocal = err == nil, hasLocal || err != nil
 	}
 }
 
 // refreshStatus applies the cluster's revocations, and replaces the view.
-// Concurrent calls share one round of requests.
+// It fails unless some node can be read. Concurrent calls share one round of requests.
 func (m *monitor) refreshStatus(ctx context.Context) error {
 	_, err, _ := m.refreshes.Do("", func() (any, error) {
 		// Each request has a timeout, and the other callers need the result.
@@ -48,8 +54,12 @@ func (m *monitor) refreshStatus(ctx context.Context) error {
 		}
 		m.options.Credentials.SetRevocations(status.Configuration.Revocations)
 		previous := m.getView()
-		m.view.Store(buildView(status, m.options.Site, previous))
+		next := buildView(status, m.options.Site, previous)
+		m.view.Store(next)
 		close(previous.replaced)
+		if len(next.sources) == 0 {
+			return nil, errNoSource
+		}
 		return nil, nil
 	})
 	return err

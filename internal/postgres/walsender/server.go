@@ -73,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		case err == nil:
 			goroutines.Go(func() { s.serveConnection(ctx, socket) })
 		case ctx.Err() != nil:
-			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
+			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:

@@ -102,7 +102,7 @@ func (s *session) admitPeer(ctx context.Context, socket net.Conn, peer *pki.Iden
 	}
 	// On this code, libpq tries the next host of its connection string.
 	if err := s.monitor.refreshStatus(ctx); err != nil {
-		return newError(stateCannotConnectNow, "the log is unreachable: %v", err)
+		return newError(stateCannotConnectNow, "cannot serve WAL: %v", err)
 	}
 	if err := s.Credentials.TrackPeer(socket, peer); err != nil {
 		return newError(stateInvalidAuthorization, "%v", err)
