@@ -16,6 +16,7 @@ type metrics struct {
 	savedAppends  prometheus.Counter
 	savedBytes    prometheus.Counter
 	linkBytes     prometheus.Counter
+	historyBytes  prometheus.Counter
 	commitSeconds prometheus.Histogram
 	flushSeconds  prometheus.Histogram
 	sessionCount  prometheus.Gauge
@@ -37,6 +38,7 @@ func newMetrics() *metrics {
 		appends:       prometheus.NewCounterVec(prometheus.CounterOpts(describe("appends_total", "Append requests, by result.")), []string{"result"}),
 		savedBytes:    prometheus.NewCounter(prometheus.CounterOpts(describe("append_bytes_total", "Payload bytes of saved appends."))),
 		linkBytes:     prometheus.NewCounter(prometheus.CounterOpts(describe("replication_bytes_total", "Bytes sent on replication links, after compression."))),
+		historyBytes:  prometheus.NewCounter(prometheus.CounterOpts(describe("backfill_sent_bytes_total", "Bytes of history sent to members that backfill, after compression."))),
 		commitSeconds: newLatencyHistogram("commit_duration_seconds", "Time from the arrival of an append until it is saved."),
 		flushSeconds:  newLatencyHistogram("flush_duration_seconds", "Duration of a flush of the local log."),
 		sessionCount:  prometheus.NewGauge(prometheus.GaugeOpts(describe("client_connections", "Open native client connections."))),
@@ -70,7 +72,7 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for _, collector := range []prometheus.Collector{
-		m.appends, m.savedBytes, m.reads.Bytes, m.linkBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.reads.StreamCount,
+		m.appends, m.savedBytes, m.reads.Bytes, m.linkBytes, m.historyBytes, m.commitSeconds, m.flushSeconds, m.sessionCount, m.reads.StreamCount,
 	} {
 		collector.Collect(samples)
 	}

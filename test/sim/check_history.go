@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,8 +12,15 @@ import (
 
 // storedRange is the log on one disk.
 type storedRange struct {
-	first, end   ids.Position
+	log          storedLog
 	savedSamples []moment
+}
+
+// storedLog holds the detached ranges of a log, and then the one that follows the end.
+type storedLog []ids.Range
+
+func (l storedLog) contains(b *batch) bool {
+	return slices.ContainsFunc(l, func(stored ids.Range) bool { return stored.Contains(b.Start.Position) })
 }
 
 // diskSurvey is what every node's disk stored at one moment.
@@ -33,7 +39,7 @@ func (s *simulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
 		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{n.first, n.tip.getEnd().Position, n.savedSamples}
+			survey.stored[h] = storedRange{n.stored, n.savedSamples}
 		}
 	}
 	return survey
@@ -68,19 +74,18 @@ func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Me
 	return configuration.ForcedTrimOffset
 }
 
-// findLastCopy returns a saved batch of records that the own window of the member
-// name covers, and that no other member of configuration stored in survey.
+// findLastCopy returns a saved batch of records that a window of the member name
+// covers, and that no other member of configuration stored in survey.
 func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
 	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
-	if subject == nil || subject.History == nil || s.hasLostDisk {
+	if subject == nil || s.hasLostDisk {
 		return nil
 	}
 	stores := func(member *topology.Member, b *batch) bool {
-		stored := survey.stored[s.hostsByAddress[member.Address]]
-		return stored.first <= b.Start.Position && b.End().Position <= stored.end
+		return survey.stored[s.hostsByAddress[member.Address]].log.contains(b)
 	}
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isInWindow(b, *subject.History, survey.moment, getOwnTrimOffset(configuration, subject)) &&
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isCovered(configuration, subject, b, survey.moment) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}
@@ -88,21 +93,21 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 	return nil
 }
 
+// isCovered reports whether the policy's window or the member's own covers b.
+func (s *simulation) isCovered(configuration *topology.Configuration, member *topology.Member, b *batch, when moment) bool {
+	return s.isInWindow(b, configuration.Policy.History, when, configuration.TrimOffset) ||
+		member.History != nil && s.isInWindow(b, *member.History, when, getOwnTrimOffset(configuration, member))
+}
+
 // checkHistoryChange runs when a change is committed. The disks are
 // those of the time of the request, and the members those of the commit.
 func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, change topology.Change) {
-	if change.Kind == topology.KindFinishJoin || change.Kind == topology.KindDropHold {
-		// The process may still act on the earlier epoch.
-		s.hostsByAddress[next.FindMemberByName(change.Name).Address].disk.historyKeptFrom = next.Epoch
-	}
 	if change.Kind.GetOrigin() != topology.OriginOperator {
 		return
 	}
 	survey := s.operations[change.Request].disks
 	last := s.findLastCopy(previous, change.Name, survey)
 	switch change.Kind {
-	case topology.KindResyncStandby:
-		s.hostsByAddress[next.FindMemberByName(change.Name).Address].disk.historyKeptFrom = math.MaxUint64
 	case topology.KindRemoveStandby:
 	case topology.KindSetMember:
 		if last != nil {
@@ -152,20 +157,15 @@ func (t *timeline) findSegmentEnd(b *batch) *batch {
 	return b
 }
 
-// recordRejoin runs when a primary proposes that a member join again.
-func (s *simulation) recordRejoin(proposer *nodeShell, name string) {
-	configuration := proposer.core.GetConfiguration()
-	if s.findLastCopy(configuration, name, s.surveyDisks()) == nil {
-		s.hostsByAddress[configuration.FindMemberByName(name).Address].disk.historyKeptFrom = math.MaxUint64
-	}
-}
-
-// checkDiscard runs when the node has emptied its log, which ended with previous.
+// checkDiscard runs when the node has emptied its log, which ended with previous. That must
+// be detached: no rejoin and no resync discards saved log.
 func (n *nodeShell) checkDiscard(previous *batch) {
-	s, survey := n.sim, n.sim.surveyDisks()
-	survey.stored[n.host] = storedRange{first: n.first, end: previous.getEnd().Position}
-	if last := s.findLastCopy(n.configuration, n.host.Name, survey); last != nil && n.epochBeforeDiscard >= n.host.disk.historyKeptFrom {
-		s.fail(checkHistory, "%s discarded the last copy of %+v, inside its history window", n.boot, last.Start)
+	s, kept := n.sim, storedLog(n.log.ListDetached())
+	if saved := s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term); !s.hasLostDisk && saved != nil && n.stored.contains(saved) && !kept.contains(saved) {
+		s.fail(checkHistory, "%s discarded its saved log up to %+v", n.boot, saved.End())
+	}
+	if len(kept) > 0 {
+		s.count("log was detached")
 	}
 	if !s.hasLostDisk && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
 		s.fail(checkHistory, "%s quarantined log that has not diverged", n.boot)

@@ -16,6 +16,7 @@ import (
 // nodeObservation is a node's state after its previous step.
 type nodeObservation struct {
 	first                 ids.Position
+	stored                storedLog
 	tip, durable, saved   *batch
 	configuration         *topology.Configuration
 	epochAtStart          ids.Epoch
@@ -23,8 +24,8 @@ type nodeObservation struct {
 	isReadable, isPrimary bool
 	// retractedSaved is what the process called saved before it started a discard.
 	retractedSaved *batch
-	// epochBeforeDiscard is the last that it learned while no discard was in progress.
-	epochBeforeDiscard ids.Epoch
+	// termBeforeDiscard is the last that it learned while no discard was in progress.
+	termBeforeDiscard ids.Term
 	// savedSamples holds its saved position at each tick at which that had grown.
 	savedSamples []moment
 	holdObservation
@@ -48,7 +49,8 @@ func (n *nodeShell) checkRecovery() {
 	if !n.tip.hasPrefix(disk.durable) {
 		s.count("restart lost log that had been durable")
 	}
-	disk.durable = n.tip
+	disk.durable, n.stored = n.tip, append(n.log.ListDetached(), ids.Range{First: state.First, End: state.End})
+	n.checkRecoveredHistory()
 	if stored := n.getStatus().Report.Epoch; stored < disk.reportedEpoch && !disk.hasRegressed {
 		s.fail(checkEpochs, "%s starts in epoch %d, and its predecessor reported epoch %d", n.boot, stored, disk.reportedEpoch)
 	}
@@ -100,7 +102,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 	}
 	s.checkConfiguration(n.process, current)
 	if n.getStatus().Report.End == n.log.GetState().End {
-		n.epochBeforeDiscard = current.Epoch
+		n.termBeforeDiscard = current.Term
 	}
 	n.observeReportedEpoch()
 	n.host.disk.term = max(n.host.disk.term, current.Term)
@@ -139,6 +141,7 @@ func (n *nodeShell) observeLog(state wal.State) {
 	if state.First.Position > n.first && previous != nil {
 		n.checkRelease(state.First.Position)
 	}
+	n.observeStoredLog(state)
 	n.first = state.First.Position
 }
 
@@ -174,7 +177,8 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		if !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term)) {
+		isDamaged := s.hasLostDisk && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
+		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}
 		n.checkQuarantine()

@@ -31,7 +31,7 @@ func (n *nodeShell) checkRelease(first ids.Position) {
 	}
 	for _, member := range s.getNewest().Members {
 		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
-		if s.isProtected(&member) && durable.Position < first {
+		if s.isProtected(&member) && durable.Position < first && durable.Position > 0 { // An empty log starts anywhere.
 			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
 		}
 	}

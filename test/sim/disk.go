@@ -26,11 +26,11 @@ type disk struct {
 	// reportedEpoch is the last that a process on this disk showed to an operator.
 	reportedEpoch ids.Epoch
 	flips         []bitFlip
+	// detached is the last that the log reported, less what may be released.
+	detached storedLog
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool
-	// historyKeptFrom is the epoch from which its process may not discard a last copy.
-	historyKeptFrom ids.Epoch
 	// hasFailedSync is set while reads may show writes that the device lacks.
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.

@@ -50,6 +50,8 @@ type host struct {
 	egress         egressQueue
 	// shippedBytes counts the log, as encoded, that primaries have sent to it.
 	shippedBytes int
+	// fetchedBytes counts the history that it has received, by source.
+	fetchedBytes map[*host]int
 	// appliedEpoch is the last epoch that a witness applied, and doubtedEpoch the
 	// last in which it had reason to vote.
 	appliedEpoch, doubtedEpoch ids.Epoch
@@ -58,7 +60,7 @@ type host struct {
 }
 
 func (s *simulation) addHost(kind hostKind, name string, site int) *host {
-	h := &host{sim: s, kind: kind, site: site, index: len(s.hosts), label: name}
+	h := &host{sim: s, kind: kind, site: site, index: len(s.hosts), label: name, fetchedBytes: map[*host]int{}}
 	if s.findHost(name) != nil {
 		h.label = fmt.Sprintf("%s.%d", name, h.index)
 	}

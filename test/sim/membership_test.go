@@ -58,27 +58,25 @@ func TestRemovalFreesTheDiskThatAStuckStandbyFilled(t *testing.T) {
 
 func TestInterruptedCopyOverASlowLinkResumes(t *testing.T) {
 	runScenario(t, keepHistory, func(c *scenario) {
-		// A member counts as joined when it lacks less than about a mebibyte.
 		c.maxRecordBytes = 20 << 10
 		c.runFor(3 * time.Second)
+		c.maxRecordBytes = 200
 		added := c.addHost(kindNode, "n7", 1)
-		added.bytesPerSecond = 300 << 10
+		added.bytesPerSecond = 100 << 10
 		added.startProcess()
 		c.addStandby(added)
-		c.runFor(4 * time.Second)
-		writeRate := c.n1.getNode().getStatus().Primary.WriteBytesPerSecond
-		c.waitFor("the status shows that n7 cannot gain", func() bool {
-			return c.findStandbyStatus(added).ReceiveBytesPerSecond < writeRate && c.findStandbyStatus(added).Lag.Bytes > 1<<20
-		})
-		c.require(c.findMember(added).State == topology.StateJoining, "n7 is %s, expected joining", c.findMember(added).State)
+		c.runFor(2 * time.Second)
+		status := added.getNode().getStatus()
+		c.require(status.Readable && !status.Backfill.IsComplete && status.Backfill.RemainingBytes > 1<<20 && status.Backfill.BytesPerSecond > 0, "the status of n7 is %+v", status)
 
-		copied := added.disk.durable
+		copied, first := added.disk.durable, added.getNode().first
 		c.require(copied != nil, "n7 has flushed no log")
 		added.cutPower()
 		added.startProcess()
-		c.require(added.getNode().tip.hasPrefix(copied), "n7 lost its partial copy")
+		c.require(added.getNode().tip.hasPrefix(copied) && added.getNode().first <= first, "n7 lost its partial copy")
+		c.require(added.getNode().core.GetIdentity().Retention.SharedFirst != nil, "n7 has forgotten that it is incomplete")
 		added.bytesPerSecond = 0
-		c.waitForCatchUp(added)
+		c.waitForCompletion(added)
 		c.requireCount("log was emptied", 0)
 	})
 }

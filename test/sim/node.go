@@ -20,6 +20,7 @@ type nodeShell struct {
 	disk             replication.Disk
 	encoder          replication.Encoder
 	ready            replication.Ready
+	fetchers         []*fetcher
 	hasIdentityError bool
 	sinceTick        time.Duration
 	nodeObservation
@@ -43,6 +44,7 @@ func startNode(p *process) error {
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,
 		SavedPointInterval: s.stateStorageInterval,
+		StripeBytes:        s.stripeBytes,
 		Logger:             s.newLogger(p.host),
 	}, p.readClock())
 	n.scheduler = traffic.NewScheduler(traffic.Network)
@@ -109,6 +111,10 @@ func (n *nodeShell) handleReady() {
 	for _, frame := range ready.Frames {
 		getLinkEnd(frame.Link).startFrame(frame)
 	}
+	for _, transfer := range ready.Transfers {
+		n.startTransfer(transfer)
+	}
+	n.closeCanceledTransfers()
 	for _, request := range ready.DiskRequests {
 		n.startDiskRequest(request)
 	}
@@ -116,9 +122,6 @@ func (n *nodeShell) handleReady() {
 	for _, control := range ready.Controls {
 		if change := control.Message.Propose; change != nil && change.Kind == topology.KindSetCommitSet {
 			n.sim.recordProposal(change)
-		}
-		if change := control.Message.Propose; change != nil && change.Kind == topology.KindRejoin {
-			n.sim.recordRejoin(n, change.Name)
 		}
 		n.sendControl(control.To, control.Message)
 	}

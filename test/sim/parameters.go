@@ -22,6 +22,9 @@ type parameters struct {
 	ownWindows []topology.HistoryWindow
 
 	cacheBytes, reserveBytes, diskBytes int64
+	stripeBytes                         int64
+	// forgedSegmentRate is the share of the segments in transfers whose last batch is replaced.
+	forgedSegmentRate                   float64
 	stateStorageInterval, scrubInterval time.Duration
 
 	localLatency, remoteLatency time.Duration
@@ -60,7 +63,7 @@ func newReferenceParameters() parameters {
 	policy.SegmentBytes = 4 << 10
 	return parameters{
 		nodeSites: []int{0, 0, 0, 1, 1, 2}, witnessSites: []int{0, 0, 1, 1, 2}, siteCount: 3, policy: policy,
-		cacheBytes: 16 << 10, reserveBytes: 256 << 10, diskBytes: vfs.DefaultMemoryCapacity,
+		stripeBytes: 16 << 10, cacheBytes: 16 << 10, reserveBytes: 256 << 10, diskBytes: vfs.DefaultMemoryCapacity,
 		stateStorageInterval: time.Second, scrubInterval: time.Hour,
 		localLatency: 100 * time.Microsecond, remoteLatency: 10 * time.Millisecond,
 		syncLatency: 500 * time.Microsecond, maxWakeupDelay: 50 * time.Microsecond, windowBytes: 1 << 20,
@@ -146,6 +149,8 @@ func (p *parameters) drawWideArea(s *scheduler) {
 
 func (p *parameters) drawMachines(s *scheduler) {
 	random := s.random
+
+	p.stripeBytes = drawElement[int64](random, 1, 4<<10, 64<<20)
 	p.cacheBytes = drawElement[int64](random, 1, 2000, 64<<10, wal.DefaultCacheBytes)
 	p.stateStorageInterval = drawElement(random, 100*time.Millisecond, time.Second, time.Second)
 	p.localLatency = s.drawScale(20*time.Microsecond, 2*time.Millisecond)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/witness"
@@ -87,23 +89,11 @@ func (s *simulation) superviseCluster() {
 	}
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
-	s.giveUpLastCopies(s.drawRunningWitness())
+
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
-		}
-	}
-}
-
-// giveUpLastCopies resyncs a standby that waits for an operator because it has a last copy.
-func (s *simulation) giveUpLastCopies(target *host) {
-	if n := s.getPrimaryHost().getNode(); n != nil && n.isPrimary {
-		for _, standby := range n.getStatus().Primary.Standbys {
-			if strings.Contains(standby.RejoinObstacle, "last copy") {
-				s.count("standby kept a last copy")
-				s.submitChange(target, topology.Change{Kind: topology.KindResyncStandby, Name: standby.Name, AllowHistoryLoss: true, IfEpoch: n.configuration.Epoch})
-			}
 		}
 	}
 }
@@ -197,7 +187,7 @@ func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
 	case n.core.GetReadView(n.readClock()).Lag.Staleness > time.Second:
 		return "reports a staleness of more than a second"
 	default:
-		return n.findUnreleasedLog(member)
+		return cmp.Or(n.findUnreleasedLog(member), n.findMissingHistory(member))
 	}
 }
 
@@ -211,8 +201,20 @@ func (n *nodeShell) findUnreleasedLog(member *topology.Member) string {
 			return fmt.Sprintf("has not released the segment that ends at %+v", segments[1])
 		}
 	}
-	if fileCount := len(n.host.disk.listSegmentFiles()); fileCount != len(segments) {
-		return fmt.Sprintf("has %d segment files for %d segments", fileCount, len(segments))
+	segmentCount := len(segments)
+	for _, detached := range n.log.ListDetached() {
+		last := n.tip.findPrefix(detached.End.Position)
+		if member.History == nil && (window.Age > 0 || !n.sim.isInWindow(last, window, moment{n.sim.now, n.saved.End().Position}, n.configuration.TrimOffset)) {
+			return fmt.Sprintf("has not released the detached range %+v", detached)
+		}
+		for b := last; b != nil && detached.Contains(b.Start.Position); b = b.parent {
+			if b.Kind == record.KindCheckpoint {
+				segmentCount++
+			}
+		}
+	}
+	if fileCount := len(n.host.disk.listSegmentFiles()); fileCount != segmentCount {
+		return fmt.Sprintf("has %d segment files for %d segments", fileCount, segmentCount)
 	}
 	return ""
 }

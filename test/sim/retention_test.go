@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -116,26 +115,6 @@ func TestStandbyOnASlowLinkServesItsLogUntilTheLinkRecovers(t *testing.T) {
 		c.runFor(10 * time.Second)
 		c.waitForCatchUp(c.n6)
 		c.requireCount("epoch: rejoin", 1)
-	})
-}
-
-func TestResyncKeepsALastCopyUntilAnOperatorGivesItUp(t *testing.T) {
-	configure := func(p *parameters) { limitHolds(p); p.ownWindows = []topology.HistoryWindow{{Age: time.Hour}} }
-	runScenario(t, configure, func(c *scenario) {
-		c.overloadLink()
-		c.runFor(time.Second)
-		c.n6.bytesPerSecond, c.maxRecordBytes = 0, 200
-		c.runFor(10 * time.Second)
-		c.require(c.n6.getNode().isReadable && c.n6.getNode().first == 0, "n6 no longer serves offset 0")
-		c.require(strings.Contains(c.findStandbyStatus(c.n6).RejoinObstacle, "last copy of offsets 0 to"), "the status of n6 is %+v", c.findStandbyStatus(c.n6))
-
-		resync := c.attachCopies(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
-		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), resync)
-		c.waitFor("the resync is refused", refused.isDenied)
-		resync.AllowHistoryLoss = true
-		c.commitChange(resync)
-		c.waitForCatchUp(c.n6)
-		c.require(c.n6.getNode().countQuarantines() == 0, "n6 quarantined log that has not diverged")
 	})
 }
 

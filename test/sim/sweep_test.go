@@ -46,7 +46,8 @@ var requiredStates = []string{
 	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
 	"log was relayed", "log was compressed", "producer was released",
-	"clock was stepped", "hold was inherited", "last copy was given up on request", "standby kept a last copy",
+	"clock was stepped", "hold was inherited", "last copy was given up on request",
+	"log was detached", "history was backfilled", "gap in a log was closed", "transfer of history failed", "primary backfilled",
 	"removed process forged a configuration",
 }
 

@@ -252,6 +252,7 @@ var rolesByService = map[wire.Service][]pki.Role{
 	wire.ServiceReplication: {pki.RoleNode},
 	wire.ServiceReceiver:    {pki.RoleWriter},
 	wire.ServiceStripe:      {pki.RoleNode},
+	wire.ServiceHistory:     {pki.RoleNode},
 	wire.ServiceClient:      {pki.RoleReader, pki.RoleWriter, pki.RoleAdmin},
 	wire.ServiceRead:        {pki.RoleReader, pki.RoleWriter, pki.RoleAdmin},
 }

@@ -72,10 +72,10 @@ func (a ageIndex) countUpTo(position ids.Position) int {
 	return len(a)
 }
 
-// compact drops the samples before first, and those whose absence keeps the error
-// within agePrecision. The oldest stays, because it bounds the age of released log.
-func (a *ageIndex) compact(now time.Time, first ids.Position) {
-	samples, kept := (*a)[a.countUpTo(max(first, 1)-1):], (*a)[:0]
+// compact drops the samples whose absence keeps the error within agePrecision. Those of
+// released log stay, for a member with a longer window that backfills it.
+func (a *ageIndex) compact(now time.Time) {
+	samples, kept := *a, (*a)[:0]
 	for index, sample := range samples {
 		if index > 0 && index < len(samples)-1 {
 			if next := samples[index+1]; next.savedBy.Sub(kept[len(kept)-1].savedBy) <= now.Sub(next.savedBy)/agePrecision {
@@ -128,5 +128,5 @@ func (n *Node) updateAges(now time.Time) {
 		savedBy = n.primaryAges[0].savedBy
 	}
 	n.ages.insert(ageSample{saved, state.Terms.FindTermBefore(saved), savedBy})
-	n.ages.compact(now, state.First.Position)
+	n.ages.compact(now)
 }

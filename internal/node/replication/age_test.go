@@ -14,7 +14,7 @@ func TestAgeIndexIsSmallAndNeverOverestimates(t *testing.T) {
 	for position := range ids.Position(sampleCount) { // One position a second.
 		now = now.Add(time.Second)
 		index.insert(ageSample{position: position + 1, savedBy: now})
-		index.compact(now, 0)
+		index.compact(now)
 	}
 	if len(index) > 500 {
 		t.Errorf("the index has %d samples", len(index))

@@ -55,10 +55,14 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		return
 	}
 	node.dropForeignAges()
+	if node.log.GetState().End.Position == 0 {
+		node.setSharedFirst(now, &attach.SharedFirst)
+	}
+	f.attachStamp, f.sentHolding = attach.Stamp, node.describeHolding()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
 	f.primary, f.echoedAt = primary.ID, now
 	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), LastChecksum: node.log.GetState().LastChecksum})
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), Holding: f.sentHolding, LastChecksum: node.log.GetState().LastChecksum})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
 }
@@ -70,10 +74,11 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	state := node.log.GetState()
 	// The primary's own term has no end yet: it never takes back a batch.
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
-	isJoining := node.member.State == topology.StateJoining
-	isCopied := common.Position < attach.First.Position && node.mayDiscardLog(node.member)
+	isOutdated := state.End.Position < attach.First.Position || attach.IsRestart && state.End.Position < attach.Start.Position
+	damageStart, _, isDamaged := node.log.GetDamageAfter(f.primaryFirst)
 	switch {
 	case state.End.Position == 0:
+		f.reconcileDetached(attach)
 	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.diverged = false
 		f.discardLog(ids.Point{}, "checksum-mismatch")
@@ -84,46 +89,65 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case common.Position < node.saved.Position:
 		node.halt(now, fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
 			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset))
-	case isJoining && node.isDamaged():
-		f.discardLog(ids.Point{}, "damaged")
-	case isCopied && node.member.History != nil && !node.member.MayDiscardHistory:
-		// Writes wait for this member of the commit set, and no other node may have that log.
-		f.discardLog(ids.Point{}, "extended-history")
-	case isCopied:
-		f.discardLog(ids.Point{}, "")
+	case isDamaged && node.member.State == topology.StateJoining:
+		f.discardLog(node.log.FindSegmentStart(damageStart), "damaged")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
 		f.startDiscard(common, "")
+	case isOutdated && node.mayCopyLog(node.member):
+		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
+		f.withdrawLog()
+		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return "", log.Detach() })
+	}
+}
+
+// reconcileDetached starts a discard, unless the detached ranges are part of the primary's log and
+// end before the empty log will start. What it deletes for the second reason, the primary has.
+func (f *follower) reconcileDetached(attach *wire.Attach) {
+	if hasDiverged, exceedsStart := f.node.log.CheckDetached(attach.Terms, attach.Start.Position); hasDiverged || exceedsStart {
+		f.withdrawLog()
+		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(attach.Terms, attach.Start.Position) })
 	}
 }
 
 // discardLog removes log that may have been read. With a quarantineLabel it is
 // kept for an operator to inspect.
 func (f *follower) discardLog(from ids.Point, quarantineLabel string) {
-	node := f.node
-	node.generation++
-	node.minRetainedPosition = 0
-	node.requireCatchUp()
-	f.freshness = freshness{}
-	node.logger.Warn("discarding log that the primary cannot extend", "from_offset", from.Offset)
+	f.withdrawLog()
+	f.node.logger.Warn("discarding log that the primary cannot extend", "from_offset", from.Offset)
 	f.startDiscard(from, quarantineLabel)
 }
 
+// withdrawLog ends every read, and serves none until the node has caught up again.
+func (f *follower) withdrawLog() {
+	f.node.generation++
+	f.node.minRetainedPosition = 0
+	f.node.requireCatchUp()
+	f.freshness = freshness{}
+}
+
 func (f *follower) startDiscard(from ids.Point, quarantineLabel string) {
-	node := f.node
-	if from.Position <= node.log.GetState().First.Position {
+	if from.Position <= f.node.log.GetState().First.Position {
 		from = ids.Point{} // All that precedes it was released, so the log becomes empty.
 	}
+	f.queueDiscard(from, func(log *wal.Log) (string, error) {
+		if quarantineLabel == "" {
+			return "", log.Truncate(from)
+		}
+		return log.Quarantine(from, quarantineLabel)
+	})
+}
+
+// queueDiscard runs discard, which ends the log at from and returns any quarantine's directory.
+func (f *follower) queueDiscard(from ids.Point, discard func(*wal.Log) (directory string, err error)) {
+	node := f.node
 	f.isDiscarding, f.discardedFrom = true, from
 	node.saved, node.replay = findEarliestPoint(node.saved, from), replayState{}
 	var directory string
 	node.disk.queue = append(node.disk.queue, &DiskRequest{
 		Kind: DiskDiscard, IsUrgent: true,
 		run: func(disk *Disk) (err error) {
-			if quarantineLabel == "" {
-				return disk.Log.Truncate(from)
-			}
-			directory, err = disk.Log.Quarantine(from, quarantineLabel)
+			directory, err = discard(disk.Log)
 			return err
 		},
 		complete: func(now time.Time, err error) {
@@ -144,8 +168,8 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 		// not give up saved log, so it halts, and its successor does this.
 		f.discardLog(ids.Point{}, "damaged")
 		return
-	case errors.Is(err, wal.ErrNoSpace):
-		node.logger.Error("cannot follow the primary until there is space to quarantine diverged log", "error", err)
+	case errors.Is(err, wal.ErrNoSpace), errors.Is(err, wal.ErrTooManyRanges):
+		node.logger.Error("cannot follow the primary until there is room to keep the old log", "error", err)
 		pending.link.close()
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))

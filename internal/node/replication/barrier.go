@@ -28,7 +28,7 @@ type barrier struct {
 // exactly one BoundsResult.
 func (n *Node) ConfirmBounds(now time.Time, caller Caller) {
 	answer := func(refusal *wire.Error) {
-		bounds := wire.Bounds{FirstOffset: n.getFirstOffset(), SavedOffset: n.saved.Offset}
+		bounds := wire.Bounds{FirstOffset: n.getReadableFirst(), SavedOffset: n.saved.Offset}
 		n.ready.Bounds = append(n.ready.Bounds, BoundsResult{caller, bounds, refusal})
 	}
 	if n.primary == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -32,6 +33,9 @@ type Log interface {
 	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position
 	FindAgeLimit(cutoff time.Time) ids.Position
+	ListDetached() []ids.Range
+	ListIntactRanges(limit ids.Position) []ids.Range
+	CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool)
 }
 
 // Disk is the storage of one replica. Only its host has it.
@@ -52,6 +56,7 @@ const (
 	DiskRepair
 	DiskStoreIdentity
 	DiskRecordSaved
+	DiskAdopt
 	DiskRead
 )
 
@@ -126,7 +131,7 @@ func (n *Node) startDiskWork(now time.Time) {
 		n.startDiskRequest(n.newIdentityRequest())
 	}
 	switch {
-	case d.write != nil || n.halted || n.getStoredEpoch() < n.getEpoch():
+	case d.write != nil || n.halted || n.getStoredEpoch() < n.getEpoch() || n.isStoringSharedFirst():
 		return
 	case len(d.queue) > 0 && !d.isRecordingSaved: // A discard may remove the point that is being recorded.
 		d.write, d.queue = d.queue[0], d.queue[1:]

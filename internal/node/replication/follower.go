@@ -41,6 +41,9 @@ type follower struct {
 	echoedAt time.Time
 	// arrivingBytes is how much of an incomplete frame has arrived.
 	arrivingBytes int64
+	// attachStamp is the primary's stamp when it opened link, and sentHolding the last report on it.
+	attachStamp wire.Stamp
+	sentHolding wire.Holding
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
 	// diverged is set when checksums contradict the term history.
@@ -64,6 +67,7 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	relayAttach, isRelayAttach := message.(*wire.RelayAttach)
 	order, isOrder := message.(*wire.RelayOrder)
 	holds, isHolds := message.(*wire.Holds)
+	holdings, isHoldings := message.(*wire.Holdings)
 	switch isNew := link != f.link && link != f.source; {
 	case isShip && link == f.link:
 		f.handleShip(now, ship)
@@ -73,6 +77,9 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 		f.handleAttach(now, link, attach)
 	case isRelayAttach && isNew:
 		f.handleRelayAttach(now, link, relayAttach)
+	case isHoldings && link == f.link:
+		f.node.backfill.holdings = holdings
+		f.node.maintainHistory(now)
 	case isHolds && link == f.link:
 		f.node.holds = holds.Holds
 	case isOrder && link == f.link:
@@ -171,7 +178,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 // isDormant is false wherever there is a relay, since the primary then times a standby's silence closely.
 func (f *follower) isDormant() bool {
 	node := f.node
-	return f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
+	return node.backfill.isComplete && f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
 		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay && f.source == nil && len(f.targets) == 0
 }
 

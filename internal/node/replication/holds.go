@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,10 +27,7 @@ type holdState struct {
 // was saved between that publication and this term does not count as missing.
 func (p *primary) inheritHold(member *topology.Member) holdState {
 	node := p.node
-	state := holdState{missingFrom: p.markerEnd}
-	if member.State != topology.StateJoining {
-		state.hold = node.minRetainedPosition
-	}
+	state := holdState{hold: node.minRetainedPosition, missingFrom: p.markerEnd}
 	if published := findHold(node.holds, member.ID); published != nil {
 		state.hold = max(state.hold, published.Position)
 		state.missingFrom -= min(state.missingFrom, ids.Position(published.MissingBytes))
@@ -57,6 +53,9 @@ func (p *primary) publishHolds() {
 	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position)}}
 	node.minRetainedPosition = saved
 	for _, s := range p.standbys {
+		if s.member.State == topology.StateJoining && !s.attached {
+			s.hold, s.missingFrom = p.findStart().Position, saved // It can start at any checkpoint.
+		}
 		if s.isHeld() {
 			holds = append(holds, wire.Hold{Member: s.member.ID, Position: min(s.getHold(), saved), MissingBytes: s.getMissingBytes()})
 			node.minRetainedPosition = min(node.minRetainedPosition, s.getHold())
@@ -75,13 +74,10 @@ func (s *standby) sendHolds() {
 	}
 }
 
-// isHeld is also true while a rejoin is proposed, so that no gap opens before it commits.
-func (s *standby) isHeld() bool {
-	return s.member.State != topology.StateNeedsResync || s.isRejoinProposed
-}
+func (s *standby) isHeld() bool { return s.member.State != topology.StateNeedsResync }
 
 // getHold returns the position from which the log is kept for the standby.
-func (s *standby) getHold() ids.Position { return max(s.hold, s.node.log.GetState().First.Position) }
+func (s *standby) getHold() ids.Position { return max(s.hold, s.node.getSharedFirst().Position) }
 
 // getHeldBytes returns the saved log that is kept for the standby.
 func (s *standby) getHeldBytes() int64 {
@@ -101,8 +97,7 @@ func (s *standby) getMissingBytes() int64 {
 func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	node, maxHoldBytes := p.node, p.node.getPolicy().MaxHoldBytes
 	// Dropping a hold frees no log that the window or the commit set still needs.
-	windowStart := node.findWindowStart(now, node.saved.Position).Position
-	releaseLimit := windowStart
+	releaseLimit := node.findWindowStart(now, node.saved.Position).Position
 	for _, process := range node.GetConfiguration().CommitSet[1:] {
 		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
 	}
@@ -112,13 +107,7 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 		if s.member.State == topology.StateNeedsResync || node.GetConfiguration().IsInCommitSet(s.member.ID) || p.isCaughtUp(s) {
 			continue
 		}
-		chargedBytes := s.getMissingBytes()
-		if s.member.State == topology.StateJoining {
-			// It starts out lacking the whole log, so only what has left the window since then counts.
-			s.joinWindowStart = cmp.Or(s.joinWindowStart, &windowStart)
-			chargedBytes = min(chargedBytes, measureDistance(max(s.getHold(), *s.joinWindowStart), releaseLimit))
-		}
-		if maxHoldBytes > 0 && chargedBytes > maxHoldBytes {
+		if maxHoldBytes > 0 && s.getMissingBytes() > maxHoldBytes {
 			return s, "its hold passed max_hold_bytes"
 		}
 		if slowest == nil || s.getHold() < slowest.getHold() {

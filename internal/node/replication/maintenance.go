@@ -18,6 +18,7 @@ const (
 // runMaintenance does the work that can wait for maintenanceInterval.
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
+	p.resumeShipping()
 	p.reviewLogKind()
 	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
 		p.proposeChange(change)
@@ -53,11 +54,11 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 // findStateChange returns the next step in the life cycle of a standby, if any.
 func (p *primary) findStateChange(s *standby) (kind topology.Kind, reason string) {
 	switch state := s.member.State; {
-	case !s.attached:
+	case !s.attached, p.awaitsBackfill(s):
 	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
 	case state == topology.StateJoining && p.hasCopiedLog(s):
-		return topology.KindFinishJoin, "it has copied the log"
+		return topology.KindFinishJoin, "it follows the end of the log"
 	}
 	return "", ""
 }

@@ -73,21 +73,16 @@ func (n *Node) adoptMembership() {
 }
 
 // mayCopyLog reports whether member, if its log ends before the primary's
-// begins, starts over from there. Any other member first needs a resync, but one
+// begins, detaches it and starts over. Any other member first needs a resync, but one
 // in the commit set cannot change state, and writes may be waiting for it.
 func (n *Node) mayCopyLog(member *topology.Member) bool {
 	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
 }
 
-// mayDiscardLog reports whether member may first empty its log for that. Log that
-// only its own window covers may be the last copy, which takes a committed decision.
-func (n *Node) mayDiscardLog(member *topology.Member) bool {
-	return n.mayCopyLog(member) && (member.History == nil || member.MayDiscardHistory || n.GetConfiguration().IsInCommitSet(member.ID))
-}
-
 // requireCatchUp stops reads until the log has reached a primary's saved position again.
 func (n *Node) requireCatchUp() {
 	n.caughtUp = false
+	n.stopBackfill()
 	n.follower.catchUpTarget = 0
 }
 

@@ -36,7 +36,9 @@ type Options struct {
 	Log       Log
 	// SavedPointInterval is the period at which the saved point is stored.
 	SavedPointInterval time.Duration
-	Logger             *slog.Logger
+	// StripeBytes is the history that one Transfer asks for, unless a segment is longer.
+	StripeBytes int64
+	Logger      *slog.Logger
 }
 
 // Node is one process of a data node. It is not safe for concurrent use.
@@ -63,6 +65,7 @@ type Node struct {
 	follower follower
 	replay   replayState
 	disk     diskState
+	backfill backfillState
 	// ready is the output of the events since TakeReady, which also visits wokenLinks.
 	ready      Ready
 	wokenLinks []*Link
@@ -108,6 +111,7 @@ func NewNode(options Options, now time.Time) *Node {
 		witnessContacts:    map[string]time.Time{},
 	}
 	node.follower.node = node
+	node.backfill = backfillState{stripeBytes: options.StripeBytes, failures: map[ids.MemberID]sourceFailure{}}
 	node.loadRetention(now)
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.startEpoch = configuration.Epoch
@@ -127,7 +131,7 @@ func (n *Node) Tick(now time.Time) {
 	}
 	n.recordSavedPoint(now)
 	if n.member != nil && !n.follower.isDiscarding && n.maintenance.fire(now, maintenanceInterval) {
-		n.releaseLog(now)
+		n.maintainHistory(now)
 		n.requestRepair(now)
 		if n.primary != nil {
 			n.primary.runMaintenance(now)

@@ -15,6 +15,7 @@ import (
 type primary struct {
 	node      *Node
 	term      ids.Term
+	startedAt time.Time
 	sequencer *sequencer
 	// standbys has one entry for every other member.
 	standbys []*standby
@@ -58,7 +59,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		return
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
-	p := &primary{node: n, term: term, sequencer: sequencer, relays: map[string]*standby{}, shortages: map[string]*siteShortage{}}
+	p := &primary{node: n, term: term, startedAt: now, sequencer: sequencer, relays: map[string]*standby{}, shortages: map[string]*siteShortage{}}
 	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
@@ -165,6 +166,8 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		}
 	} else if ok && s.link == s.uncheckedLink {
 		s.unchecked.Ack = *ack
+	} else if own, ok := message.(*wire.Holdings); ok && s.attached && len(own.Holdings) == 1 && own.Holdings[0].Member == s.member.ID {
+		s.holding = own.Holdings[0]
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && s.link != s.uncheckedLink && attached.Process.Member == s.member.ID {
 		p.checkStandbyLog(now, s, attached)
 	} else {

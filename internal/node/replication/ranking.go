@@ -31,6 +31,8 @@ const (
 	rankRemoteIncumbent
 	rankLocal
 	rankRemote
+	// rankIncomplete is for a standby that is still copying history.
+	rankIncomplete
 	rankProbation
 	// A standby with a full disk stops writes, but its reserve holds the start
 	// marker of a term, without which no node serves reads.
@@ -124,6 +126,8 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		return rankRemoteIncumbent
 	case s.isOnProbation:
 		return rankProbation
+	case s.holding.LacksSharedHistory:
+		return rankIncomplete
 	case isLocal && now.Sub(s.healthySince) >= stabilizationPeriod && p.mayDisplaceRemote(now, s):
 		return rankLocalProven
 	case isLocal:

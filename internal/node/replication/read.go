@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -22,6 +23,11 @@ type ReadView struct {
 	takenAt    time.Time
 	name       string
 	generation uint64
+	// storedFirst starts the node's contiguous log. earlier says what precedes it, or is nil.
+	storedFirst   ids.Offset
+	earlier       *earlierLog
+	configuration *topology.Configuration
+	member        ids.MemberID
 	// refusal is why the node serves no ordinary read, or nil.
 	refusal *wire.Error
 }
@@ -29,12 +35,16 @@ type ReadView struct {
 // GetReadView returns what the node may serve now.
 func (n *Node) GetReadView(now time.Time) ReadView {
 	view := ReadView{
-		FirstOffset: n.getFirstOffset(),
-		Saved:       n.saved,
-		IsPrimary:   n.primary != nil,
-		takenAt:     now,
-		name:        n.self.Name,
-		generation:  n.generation,
+		FirstOffset:   n.getReadableFirst(),
+		storedFirst:   n.getFirstOffset(),
+		earlier:       n.backfill.earlier,
+		configuration: n.GetConfiguration(),
+		member:        n.identity.Member,
+		Saved:         n.saved,
+		IsPrimary:     n.primary != nil,
+		takenAt:       now,
+		name:          n.self.Name,
+		generation:    n.generation,
 	}
 	if n.primary != nil {
 		view.Lag.Staleness = measureStaleness(n.primary.getFreshTime(), now)
@@ -110,8 +120,8 @@ func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor,
 		c.next = *request.From
 	}
 	switch isAhead := c.next > view.Saved.Offset; {
-	case c.next < view.FirstOffset:
-		return nil, newReleasedError(view, c.next)
+	case !view.isStored(c.next):
+		return nil, view.explainAbsence(c.next)
 	case isAhead && request.From == nil:
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached the first retained offset, %d", view.name, c.next)
 	case isAhead && request.PreviousTerm != 0 && log.GetState().Terms.FindTermBefore(view.Saved.Position) <= request.PreviousTerm:
@@ -257,7 +267,7 @@ func newReplacedError(view *ReadView) *wire.Error {
 func (c *Cursor) explainFailure(view *ReadView, err error) *wire.Error {
 	switch {
 	case errors.Is(err, wal.ErrReleased):
-		return newReleasedError(view, c.next)
+		return view.explainAbsence(c.next)
 	case errors.Is(err, wal.ErrDamaged):
 		return wire.NewError(wire.CodeDamaged, "the copy of offset %d on %s is damaged and awaits repair", c.next, view.name)
 	default:

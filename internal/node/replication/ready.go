@@ -25,6 +25,8 @@ type Ready struct {
 	BandwidthRequests []*BandwidthRequest
 	// NetworkSignals are the commit links' delays, for the host's network scheduler.
 	NetworkSignals []traffic.Signal
+	// Transfers are reported by HandleSegment and HandleTransferEnd.
+	Transfers []*Transfer
 	// Controls may be lost.
 	Controls []Control
 	Results  []Result
@@ -78,6 +80,7 @@ func (r *Ready) add(other *Ready) {
 	r.DiskRequests = append(r.DiskRequests, other.DiskRequests...)
 	r.BandwidthRequests = append(r.BandwidthRequests, other.BandwidthRequests...)
 	r.NetworkSignals = append(r.NetworkSignals, other.NetworkSignals...)
+	r.Transfers = append(r.Transfers, other.Transfers...)
 	r.Controls = append(r.Controls, other.Controls...)
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
@@ -92,7 +95,7 @@ func (r *Ready) Reset() {
 	*r = Ready{
 		Closes: resetSlice(r.Closes), Dials: resetSlice(r.Dials), Frames: resetSlice(r.Frames), DiskRequests: resetSlice(r.DiskRequests),
 		BandwidthRequests: resetSlice(r.BandwidthRequests), NetworkSignals: resetSlice(r.NetworkSignals),
-		Controls: resetSlice(r.Controls), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
+		Transfers: resetSlice(r.Transfers), Controls: resetSlice(r.Controls), Results: resetSlice(r.Results), Bounds: resetSlice(r.Bounds),
 	}
 }
 

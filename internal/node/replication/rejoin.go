@@ -9,9 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// A standby that needs a resync serves the log that it has. Joining again may
-// discard that log, so the primary first tests the link: it ships recent log, which
-// the standby ignores, and requires a rate above the write rate.
+// A standby that needs a resync serves the log that it has. Joining again detaches
+// that log and takes a hold, so the primary first tests the link: it ships recent log,
+// which the standby ignores, and requires a rate above the write rate.
 const (
 	// minRejoinDelay lets the log be released before a dropped hold is taken again.
 	// The delay doubles with each dropped hold, until the member has been active for stableActiveAge.
@@ -40,8 +40,6 @@ type rejoinState struct {
 	linkTest        *linkTest
 	// isRejoinProposed is true from a passed test until the member's state changes.
 	isRejoinProposed bool
-	// joinWindowStart is where the primary's window began when it first saw the member joining.
-	joinWindowStart *ids.Position
 	// rejoinObstacle says why the standby is not joining yet.
 	rejoinObstacle string
 }
@@ -77,38 +75,19 @@ func (r *rejoinState) cancelLinkTest() { r.linkTest, r.isRejoinProposed = nil, f
 
 // findRejoinChange advances the rejoin of an attached standby that needs a resync.
 func (p *primary) findRejoinChange(now time.Time, s *standby) (topology.Change, bool) {
-	configuration := p.node.GetConfiguration()
+
 	// A frozen standby stays attached until linkTimeout, so it must have answered.
-	if s.ackedAt.Sub(s.waitingSince) < s.linkTestDelay || s.ack.Copy.Epoch != configuration.Epoch {
+	if s.ackedAt.Sub(s.waitingSince) < s.linkTestDelay {
 		return topology.Change{}, false
 	}
 	if s.ack.Echo <= p.node.getStamp(s.dialedAt) {
 		return topology.Change{}, false // Until a Ship is answered, roundTrip includes any pause during the dial.
 	}
-	lastCopies, evidence := configuration.AssessCopies(s.member, p.listCopies(now))
-	if len(lastCopies) > 0 && s.ack.Received.Position < p.copyStart.Position {
-		s.deferLinkTest(now, minRejoinDelay)
-		s.rejoinObstacle = "a resync would discard the last copy of " + topology.FormatRanges(lastCopies)
-		return topology.Change{}, false
-	}
 	if !s.isRejoinProposed && !p.advanceLinkTest(now, s) {
 		return topology.Change{}, false
 	}
 	s.isRejoinProposed, s.rejoinObstacle = true, ""
-	return topology.Change{Kind: topology.KindRejoin, Name: s.member.Name, Copies: evidence, Reason: "its link is faster than the write rate"}, true
-}
-
-func (p *primary) listCopies(now time.Time) []topology.Copy {
-	var copies []topology.Copy
-	if !p.node.hasDamagedHistory() {
-		copies = append(copies, p.node.describeCopy(now))
-	}
-	for _, s := range p.standbys {
-		if s.attached && (s.member.State == topology.StateNeedsResync || !s.ack.Impaired && s.isServing(now, s.process)) {
-			copies = append(copies, s.ack.Copy)
-		}
-	}
-	return copies
+	return topology.Change{Kind: topology.KindRejoin, Name: s.member.Name, Reason: "its link is faster than the write rate"}, true
 }
 
 // advanceLinkTest reports whether the test has passed.

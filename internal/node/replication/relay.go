@@ -41,7 +41,7 @@ func (f *follower) handleRelayOrder(order *wire.RelayOrder) {
 		return
 	}
 	target := &relayTarget{member: member.ID, link: f.node.dialMember(member)}
-	target.link.target = target
+	target.link.target, target.link.cursor = target, order.Start
 	target.link.send(&wire.RelayAttach{Term: f.term, RelayOrder: *order})
 	f.targets = append(f.targets, target)
 }
@@ -71,7 +71,7 @@ func (t *relayTarget) handleMessage(message wire.Message) {
 		t.link.close()
 		return
 	}
-	t.attached, t.link.cursor = true, attached.Ack.Received.Position
+	t.attached, t.link.cursor = true, max(t.link.cursor, attached.Ack.Received.Position)
 	t.link.wake()
 }
 
@@ -95,7 +95,9 @@ func (f *follower) wakeTargets() {
 
 func (f *follower) handleRelayAttach(now time.Time, link *Link, attach *wire.RelayAttach) {
 	node := f.node
-	if f.link == nil || attach.Term != f.term || attach.Target != f.member || node.log.GetState().End.Position == 0 ||
+	// An order from before the current link may start an empty log at another checkpoint than the primary does.
+	hasStaleStart := node.log.GetState().End.Position == 0 && attach.Assignment < f.attachStamp
+	if f.link == nil || attach.Term != f.term || attach.Target != f.member || hasStaleStart ||
 		(f.source != nil && attach.Assignment <= f.assignment) || node.GetConfiguration().FindMemberByName(link.Peer.Name) == nil {
 		link.close()
 		return

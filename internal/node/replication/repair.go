@@ -36,7 +36,7 @@ func (n *Node) findSharedStart() ids.Position {
 
 func (p *primary) findLatestFirst() (latest ids.Point) {
 	for _, s := range p.standbys {
-		if s.ack.First.Position > latest.Position {
+		if s.ack.First.Position > latest.Position && !s.holding.LacksSharedHistory {
 			latest = s.ack.First
 		}
 	}

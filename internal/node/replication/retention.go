@@ -16,6 +16,9 @@ const maxCopyStaleness = 500 * time.Millisecond
 type retentionState struct {
 	// minRetainedPosition is the position from which some member still needs the log.
 	minRetainedPosition ids.Position
+	// sharedFirst is where the cluster's log started when this node's did. It is nil once the
+	// node has the part of that which every member should keep.
+	sharedFirst *ids.Point
 	// holds is what a primary, this node or another, last published.
 	holds []wire.Hold
 	// ages describes the local log, and primaryAges the log that has yet to arrive.
@@ -81,17 +84,26 @@ func (n *Node) findOffsetBefore(position ids.Position) ids.Offset {
 // window in bytes is measured from the primary's end, however far behind this node is.
 func (n *Node) describeCopy(now time.Time) topology.Copy {
 	configuration, state := n.GetConfiguration(), n.log.GetState()
-	first, end := state.First, max(n.saved.Position, n.follower.primarySaved.Position)
+	first, end, oldest := state.First, max(n.saved.Position, n.follower.primarySaved.Position), state.First.Position
 	start := n.findWindowStart(now, end).Offset
+	var detached []topology.OffsetRange
+	for _, stored := range slices.Backward(n.log.ListDetached()) {
+		oldest = stored.First.Position
+		if covered := (topology.OffsetRange{First: max(stored.First.Offset, start), End: stored.End.Offset}); !covered.IsEmpty() {
+			detached = slices.Insert(detached, 0, covered)
+		}
+	}
 	described := topology.Copy{
-		Member:      n.member.ID,
-		Epoch:       configuration.Epoch,
-		OffsetRange: topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
-		StoredEnd:   state.End.Offset,
-		IsComplete:  start >= first.Offset,
-		IsCurrent:   slices.Contains(configuration.CommitSet, n.getProcess()),
-		PolicyFirst: max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
-		Span:        topology.HistoryWindow{Bytes: measureDistance(first.Position, end), Age: n.ages.measureAge(now, first.Position)},
+		Detached:      detached,
+		IsBackfilling: n.sharedFirst != nil || state.End.Position == 0,
+		Member:        n.member.ID,
+		Epoch:         configuration.Epoch,
+		OffsetRange:   topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
+		StoredEnd:     state.End.Offset,
+		IsComplete:    start >= first.Offset && state.End.Position > 0,
+		IsCurrent:     slices.Contains(configuration.CommitSet, n.getProcess()),
+		PolicyFirst:   max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
+		Span:          topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: n.ages.measureAge(now, oldest)},
 	}
 	if n.GetReadView(now).Lag.Staleness > maxCopyStaleness || !n.caughtUp {
 		described.PolicyFirst, described.Span.Bytes = topology.UnboundedOffset, int64(topology.UnboundedOffset)

@@ -20,6 +20,8 @@ const (
 type StoredRetention struct {
 	Holds []wire.Hold   `json:"holds,omitempty"`
 	Ages  []wire.LogAge `json:"ages,omitempty"`
+	// SharedFirst is retentionState.sharedFirst. It is stored before the log that it describes.
+	SharedFirst *ids.Point `json:"shared_first,omitempty"`
 	// Saved is the saved position at that time.
 	Saved ids.Position `json:"saved_position"`
 }
@@ -28,7 +30,7 @@ type StoredRetention struct {
 // directory from before ages were stored has a configuration without them.
 func (n *Node) loadRetention(now time.Time) {
 	if stored := n.identity.Retention; stored != nil {
-		n.holds, n.ages = stored.Holds, decodeAges(now, stored.Ages)
+		n.holds, n.ages, n.sharedFirst = stored.Holds, decodeAges(now, stored.Ages), stored.SharedFirst
 		n.dropForeignAges()
 	} else if n.identity.Configuration != nil {
 		n.ages = estimateAges(now, n.log)
@@ -36,8 +38,14 @@ func (n *Node) loadRetention(now time.Time) {
 	n.storeRetention(now)
 }
 
+// isStoringSharedFirst is true while a restart would take an incomplete log for a complete one.
+func (n *Node) isStoringSharedFirst() bool {
+	stored := n.disk.storedIdentity.Retention
+	return n.sharedFirst != nil && (stored == nil || stored.SharedFirst == nil) && n.disk.identityRetryAt.IsZero()
+}
+
 func (n *Node) storeRetention(now time.Time) {
-	n.identity.Retention = &StoredRetention{Holds: n.holds, Ages: n.ages.encode(now), Saved: n.saved.Position}
+	n.identity.Retention = &StoredRetention{Holds: n.holds, Ages: n.ages.encode(now), SharedFirst: n.sharedFirst, Saved: n.saved.Position}
 	n.retentionStoredAt = now
 }
 

@@ -56,7 +56,8 @@ func (p *primary) reviewRelays(now time.Time) {
 		}
 	}
 	for _, s := range p.standbys {
-		p.routeStandby(now, s, p.relays[s.member.Site])
+		p.reviewFeeder(now, s)
+		p.routeStandby(now, s, cmp.Or(s.feeder, p.relays[s.member.Site]))
 	}
 }
 
@@ -101,13 +102,13 @@ func (p *primary) electRelay(now time.Time, site string) {
 
 // routeStandby gives, keeps or cancels the order to feed s. relay may be nil.
 func (p *primary) routeStandby(now time.Time, s, relay *standby) {
-	isPossible := relay != nil && relay != s && p.mayBeRouted(s) && relay.ack.First.Position <= s.ack.Received.Position
+	isPossible := relay != nil && relay != s && (relay == s.feeder || p.mayBeRouted(s)) && relay.ack.First.Position <= s.getEnd()
 	switch {
 	case s.relayLink == nil:
 		if isPossible && !now.Before(s.directUntil) && p.isCloseTo(relay, s.ack.Received.Position) {
 			s.relayLink, s.assignment = relay.link, p.node.getStamp(now)
 			s.pace = paceMonitor{keptUpAt: now.Add(stabilizationPeriod)} // Time for the relay to connect.
-			relay.link.send(&wire.RelayOrder{Target: s.member.ID, Assignment: s.assignment})
+			relay.link.send(&wire.RelayOrder{Target: s.member.ID, Assignment: s.assignment, Start: s.start.Position})
 		}
 	case !isPossible || s.relayLink != relay.link:
 		s.cancelRelayOrder()

@@ -54,6 +54,7 @@ type standby struct {
 	probationState
 	logCheckState
 	holdState
+	holdingState
 	rejoinState
 	shippingState
 	routeState
@@ -105,6 +106,9 @@ func (s *standby) maintainLink(now time.Time) {
 		Stamp:         s.node.getStamp(now),
 		Terms:         s.node.log.GetState().Terms,
 		First:         s.node.primary.copyStart,
+		SharedFirst:   s.node.getSharedFirst(),
+		Start:         s.node.primary.findStart(),
+		IsRestart:     s.isRestartDue,
 		Ages:          s.node.ages.encode(now),
 		Mismatch:      s.getProvenMismatch(),
 	})
@@ -133,17 +137,26 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
 	s.roundTrip = now.Sub(s.dialedAt) / time.Duration(s.setupRoundTrips)
 	s.linkDelay, s.trialState = s.roundTrip, trialState{}
-	s.holdState = holdState{hold: s.ack.Durable.Position}
-	s.link.cursor = s.ack.Received.Position
-	if s.link.cursor == 0 && s.node.mayCopyLog(s.member) {
-		s.link.cursor = first
+	isJoining, start := s.member.State == topology.StateJoining, s.node.primary.findStart()
+	if s.relayLink != nil {
+		s.cancelRelayOrder() // It may name another start.
 	}
+	s.holdingState = holdingState{holding: attached.Holding}
+	if s.ack.Received.Position == 0 {
+		s.start = start
+	}
+	s.holdState = holdState{hold: max(s.ack.Durable.Position, s.start.Position)}
+	if isJoining || s.ack.Received.Position == 0 {
+		s.missingFrom = s.node.saved.Position // It is not at fault for what it lacks at first.
+	}
+	s.link.cursor = s.getEnd()
 	s.hasLogGap = s.link.cursor < first
+	s.isRestartDue = isJoining && measureDistance(s.link.cursor, start.Position) > s.node.getPolicy().SegmentBytes
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
-	if s.hasLogGap && s.node.mayDiscardLog(s.member) {
-		s.disconnect(now, errors.New("log was released while the link was being attached"))
+	if s.isRestartDue || s.hasLogGap && s.node.mayCopyLog(s.member) {
+		s.disconnect(now, errors.New("its log is to start again at the newest checkpoint"))
 	}
 }
 
@@ -160,7 +173,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 		(isAnswer && (!s.isFedAtOnce() || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
 		s.progressedAt = now
 	}
-	s.ack, s.ackedAt, s.hold = *ack, now, ack.Durable.Position
+	s.ack, s.ackedAt, s.hold = *ack, now, max(ack.Durable.Position, s.start.Position)
 	s.node.primary.observeDurable(now, &s.meter, ack.Durable.Position, s.roundTrip)
 }
 

@@ -112,7 +112,7 @@ func (p *primary) reviewTrial(now time.Time, selected []topology.Process) []topo
 }
 
 func (s *standby) isTrialCandidate() bool {
-	return s.rank == rankLocalProven || s.rank == rankLocal || s.rank == rankRemote || s.rank == rankProbation
+	return s.rank == rankLocalProven || s.rank == rankLocal || s.rank == rankRemote || s.rank == rankIncomplete || s.rank == rankProbation
 }
 
 // warmCandidates returns the laggards, slowest first, and a warm candidate for as many of

@@ -57,7 +57,7 @@ type Process struct {
 // State is a member's stage in its life cycle.
 type State string
 
-// A member is added as joining, and is active once it has copied the log. It
+// A member is added as joining, and is active once it follows the end of the log. It
 // needs a resync when the log that it lacks is no longer held for it.
 const (
 	StateJoining     State = "joining"
@@ -90,9 +90,6 @@ type Member struct {
 	Retiring bool `json:"retiring,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
-	// MayDiscardHistory lets a joining member discard log that its own window
-	// covers. Until it is active, it counts as no copy.
-	MayDiscardHistory bool `json:"may_discard_history,omitempty"`
 }
 
 // Witness is a member of the Raft group.

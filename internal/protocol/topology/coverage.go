@@ -39,6 +39,10 @@ type Copy struct {
 	// Epoch is the configuration whose windows the member applied.
 	Epoch ids.Epoch `json:"epoch"`
 	OffsetRange
+	// Detached holds further ranges, which precede a gap, in order.
+	Detached []OffsetRange `json:"detached,omitempty"`
+	// IsBackfilling is true if it may lack log of the policy's window that another member has.
+	IsBackfilling bool `json:"backfilling,omitempty"`
 	// StoredEnd is the end of its log. A node that has restarted may not know how much of that is saved.
 	StoredEnd ids.Offset `json:"stored_end_offset,omitempty"`
 	// IsComplete is true if the windows cover no record before First.
@@ -70,56 +74,86 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 
 // AssessCopies returns the ranges of which subject has the only copy, and the
 // entries of copies that lead to that result. A member without an entry is no
-// copy. If subject has none, it is assumed to store all that its own window covers.
+// copy. If subject has none, it is assumed to store all that its windows cover.
 func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies []OffsetRange, evidence []Copy) {
-	var remaining OffsetRange
+	holders := slices.DeleteFunc(slices.Clone(copies), func(entry Copy) bool {
+		holder := c.FindMember(entry.Member)
+		return holder == nil || holder.ID == subject.ID || holder.Retiring || entry.Epoch != c.Epoch
+	})
+	var stored []OffsetRange
 	if own := findCopy(copies, subject.ID); own != nil {
-		remaining, evidence = OffsetRange{own.First, max(own.End, own.StoredEnd)}, []Copy{*own}
-		if own.Epoch != c.Epoch && own.IsComplete && subject.History != nil {
-			remaining.First = 0 // Its window may have grown since, to cover log that it still stores.
+		stored, evidence = append(slices.Clone(own.Detached), OffsetRange{own.First, max(own.End, own.StoredEnd)}), []Copy{*own}
+		if own.Epoch != c.Epoch && subject.History != nil && (own.IsComplete || len(own.Detached) > 0) {
+			stored[0].First = 0 // Its window may have grown since, to cover log that it still stores.
 		}
 	} else if subject.History != nil {
-		remaining = OffsetRange{End: UnboundedOffset} // Even if the policy's window is as long: that may be recent.
+		stored = []OffsetRange{{End: UnboundedOffset}} // Even if the policy's window is as long: that may be recent.
+	} else if len(holders) > 0 && !slices.ContainsFunc(holders, func(entry Copy) bool { return !entry.IsBackfilling }) {
+		// Only a member that has finished its backfill stands for all of the policy's window.
+		oldest := slices.MinFunc(holders, func(left, right Copy) int { return cmp.Compare(left.First, right.First) })
+		stored, evidence = []OffsetRange{{End: cmp.Or(oldest.First, UnboundedOffset)}}, []Copy{oldest}
 	}
+	if lastCopies, evidence = c.subtractCopies(subject, stored, holders, evidence, false); len(lastCopies) > 0 || subject.History == nil {
+		return lastCopies, evidence
+	}
+	// If a member is to take over the subject's window, a shorter one is no substitute: it may expire first.
+	isSuccessor := func(member Member) bool {
+		return member.ID != subject.ID && !member.Retiring && c.keepsWindow(member.History, subject.History)
+	}
+	if !slices.ContainsFunc(c.Members, isSuccessor) {
+		return nil, evidence
+	}
+	successors := slices.DeleteFunc(holders, func(entry Copy) bool { return !isSuccessor(*c.FindMember(entry.Member)) || entry.End == 0 })
+	return c.subtractCopies(subject, stored, successors, evidence, true)
+}
+
+// subtractCopies returns the parts of stored that no holder covers, and adds the holders that it used to evidence.
+// With ignoresLag, a holder covers the log after its end too, which is held for it.
+func (c *Configuration) subtractCopies(subject *Member, stored []OffsetRange, holders, evidence []Copy, ignoresLag bool) (lastCopies []OffsetRange, _ []Copy) {
 	type candidate struct {
 		OffsetRange
 		source Copy
 	}
 	var candidates []candidate
-	for _, entry := range copies {
-		if covered := c.findCoveredRange(entry, subject); !covered.IsEmpty() {
+	for _, entry := range holders {
+		for _, covered := range c.listCoveredRanges(entry, subject, ignoresLag) {
 			candidates = append(candidates, candidate{covered, entry})
 		}
 	}
-	for !remaining.IsEmpty() {
-		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.End <= remaining.First || other.First >= remaining.End })
-		if len(candidates) == 0 {
-			return append(lastCopies, remaining), evidence
+	for _, remaining := range stored {
+		for !remaining.IsEmpty() {
+			candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other.IsEmpty() || other.End <= remaining.First })
+			var best candidate
+			if len(candidates) > 0 {
+				best = slices.MinFunc(candidates, func(left, right candidate) int {
+					return cmp.Or(cmp.Compare(max(left.First, remaining.First), max(right.First, remaining.First)), cmp.Compare(right.End, left.End))
+				})
+			}
+			if best.IsEmpty() || best.First >= remaining.End {
+				lastCopies = append(lastCopies, remaining)
+				break
+			}
+			if best.First > remaining.First {
+				lastCopies = append(lastCopies, OffsetRange{remaining.First, best.First})
+			}
+			if remaining.First = best.End; findCopy(evidence, best.source.Member) == nil {
+				evidence = append(evidence, best.source)
+			}
 		}
-		best := slices.MinFunc(candidates, func(left, right candidate) int {
-			return cmp.Or(cmp.Compare(max(left.First, remaining.First), max(right.First, remaining.First)), cmp.Compare(right.End, left.End))
-		})
-		if best.First > remaining.First {
-			lastCopies = append(lastCopies, OffsetRange{remaining.First, best.First})
-		}
-		remaining.First, evidence = best.End, append(evidence, best.source)
 	}
 	return lastCopies, evidence
 }
 
-// findCoveredRange returns the range for which entry can replace the copy of subject.
-func (c *Configuration) findCoveredRange(entry Copy, subject *Member) OffsetRange {
-	holder, covered := c.FindMember(entry.Member), entry.OffsetRange
-	if holder == nil || holder.ID == subject.ID || holder.Retiring || holder.MayDiscardHistory || entry.Epoch != c.Epoch {
-		return OffsetRange{}
-	}
-	if entry.IsComplete && c.keepsWindow(holder.History, subject.History) {
+// listCoveredRanges returns the ranges for which entry can replace the copy of subject.
+func (c *Configuration) listCoveredRanges(entry Copy, subject *Member, ignoresLag bool) []OffsetRange {
+	covered := entry.OffsetRange
+	if entry.IsComplete && c.keepsWindow(c.FindMember(entry.Member).History, subject.History) {
 		covered.First = 0 // Any earlier record has expired for subject too, even if its report is older.
 	}
-	if entry.IsCurrent {
+	if entry.IsCurrent || ignoresLag {
 		covered.End = UnboundedOffset
 	}
-	return covered
+	return append(slices.Clone(entry.Detached), covered)
 }
 
 // FindHistorySubject returns the member whose copy of the log change may remove
@@ -130,7 +164,7 @@ func (c *Configuration) FindHistorySubject(change Change) *Member {
 		return nil
 	}
 	switch change.Kind {
-	case KindRemoveStandby, KindResyncStandby:
+	case KindRemoveStandby:
 		return member
 	case KindSetMember:
 		if window, err := parseMemberHistory(change.Value); change.Key == "history" && err == nil && !c.keepsWindow(window, member.History) {

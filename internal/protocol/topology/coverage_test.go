@@ -31,6 +31,10 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 	synchronous, lagging := subject, subject
 	synchronous.IsCurrent, lagging.End, lagging.PolicyFirst = true, 200, 100
 	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
+	withGap := makeCopy(5, 950, 1000, false)
+	withGap.Detached = []OffsetRange{{100, 300}}
+	replacement := withGap
+	replacement.Member = 4
 	setWindow := func(value string) Change { return Change{Kind: KindSetMember, Key: "history", Value: value} }
 	for _, test := range []struct {
 		name   string
@@ -39,8 +43,10 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		lost   string
 	}{
 		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
-		{"resync of a node that knows no saved offset", resync, []Copy{primary, {Member: 5, Epoch: 1, StoredEnd: 50}}, "offsets 0 to 49"},
-		{"resync", resync, []Copy{primary, subject}, "offsets 100 to 899"},
+		{"node that knows no saved offset", remove, []Copy{primary, {Member: 5, Epoch: 1, StoredEnd: 50}}, "offsets 0 to 49"},
+		{"resync, which detaches the log", resync, []Copy{primary, subject}, ""},
+		{"detached range", remove, []Copy{primary, withGap}, "offsets 100 to 299"},
+		{"detached range that the replacement has", remove, []Copy{primary, withGap, replacement}, ""},
 		{"default window", setWindow("default"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"default window of the only reachable node", setWindow("default"), []Copy{synchronous}, "offsets 100 to 899"},
 		{"default window of a node that lags", setWindow("default"), []Copy{primary, lagging}, "offsets 100 to 199"},
@@ -71,7 +77,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 }
 
 func TestTwoChangesCannotCountOnEachOther(t *testing.T) {
-	for _, first := range []Change{{Kind: KindRemoveStandby}, {Kind: KindResyncStandby}, {Kind: KindSetMember, Key: "history", Value: "default"}} {
+	for _, first := range []Change{{Kind: KindRemoveStandby}, {Kind: KindSetMember, Key: "history", Value: "default"}} {
 		copies := []Copy{makeCopy(1, 900, 1000, true), makeCopy(4, 100, 1000, true), makeCopy(5, 100, 1000, true)}
 		first.Name, first.Copies = "east-1", copies
 		next, err := Apply(newHistoryConfiguration(t), first)
@@ -138,12 +144,23 @@ func TestLongerPolicyDoesNotReplaceTheHistoryOfAnUnreachableMember(t *testing.T)
 }
 
 func TestMemberThatMayLoseItsLogIsNoCopy(t *testing.T) {
-	for _, holder := range []Member{{Retiring: true}, {MayDiscardHistory: true}} {
-		current := newHistoryConfiguration(t)
-		current.Members[3].Retiring, current.Members[3].MayDiscardHistory = holder.Retiring, holder.MayDiscardHistory
-		copies := []Copy{makeCopy(1, 900, 1000, true), makeCopy(4, 100, 1000, true), makeCopy(5, 100, 1000, true)}
-		if lost, _ := current.AssessCopies(&current.Members[4], copies); len(lost) == 0 {
-			t.Errorf("the copy of %+v was counted", current.Members[3])
+	copies := []Copy{makeCopy(1, 0, 1000, true), makeCopy(4, 600, 1000, false), makeCopy(5, 100, 1000, true)}
+	current := newHistoryConfiguration(t)
+	if lost, _ := current.AssessCopies(&current.Members[4], copies); !slices.Equal(lost, []OffsetRange{{100, 600}}) {
+		t.Errorf("the removal loses %v, expected what the replacement lacks although a shorter window still has it", lost)
+	}
+	current.Members[3].Retiring, copies[0].First, copies[1].First = true, 900, 100
+	if lost, _ := current.AssessCopies(&current.Members[4], copies); len(lost) == 0 {
+		t.Error("the copy of a retiring member was counted")
+	}
+}
+
+func TestUnreachableMemberNeedsAPeerThatHasFinishedItsBackfill(t *testing.T) {
+	current, peer := newHistoryConfiguration(t), makeCopy(1, 900, 1000, false)
+	for isBackfilling, expected := range map[bool][]OffsetRange{true: {{0, 900}}, false: nil} {
+		peer.IsBackfilling = isBackfilling
+		if actual, _ := current.AssessCopies(&current.Members[2], []Copy{peer}); !slices.Equal(actual, expected) {
+			t.Errorf("with IsBackfilling %t, the removal loses %v, expected %v", isBackfilling, actual, expected)
 		}
 	}
 }

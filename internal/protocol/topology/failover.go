@@ -104,7 +104,7 @@ func appointBestLog(c *Configuration, change Change) error {
 	}
 	c.startTerm(commitSet)
 	appointee := c.FindMember(best.Process.Member)
-	appointee.State, appointee.MayDiscardHistory = StateActive, false
+	appointee.State = StateActive
 	c.completeRemovals()
 	if change.Kind.IsOverride() {
 		c.ForcedTerm = c.Term

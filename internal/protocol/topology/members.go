@@ -50,11 +50,7 @@ func removeStandby(c *Configuration, change Change) error {
 
 func resyncStandby(c *Configuration, change Change) error {
 	if tombstone := c.FindTombstone(change.Name); tombstone != nil {
-		if err := c.insertMember(tombstone.Member, StateJoining); err != nil {
-			return err
-		}
-		c.FindMemberByName(change.Name).MayDiscardHistory = change.AllowHistoryLoss
-		return nil
+		return c.insertMember(tombstone.Member, StateJoining)
 	}
 	member, err := c.requireMember(change.Name)
 	if err != nil {
@@ -69,7 +65,7 @@ func resyncStandby(c *Configuration, change Change) error {
 	if err := c.checkSyncSetWithout(member); err != nil {
 		return err
 	}
-	member.ID, member.State, member.MayDiscardHistory = ids.MemberID(c.allocateID()), StateJoining, true
+	member.ID, member.State = ids.MemberID(c.allocateID()), StateJoining
 	c.clearUnusableSwitchoverTarget()
 	return nil
 }
@@ -128,13 +124,7 @@ func dropHold(c *Configuration, change Change) error {
 }
 
 func rejoinMember(c *Configuration, change Change) error {
-	if err := c.transitionMember(change.Name, StateJoining, StateNeedsResync); err != nil {
-		return err
-	}
-	member := c.FindMemberByName(change.Name)
-	lastCopies, _ := c.AssessCopies(member, change.Copies)
-	member.MayDiscardHistory = len(lastCopies) == 0
-	return nil
+	return c.transitionMember(change.Name, StateJoining, StateNeedsResync)
 }
 
 func (c *Configuration) transitionMember(name string, to State, from ...State) error {
@@ -148,7 +138,7 @@ func (c *Configuration) transitionMember(name string, to State, from ...State) e
 	if !slices.Contains(from, member.State) {
 		return Refuse("%s cannot go from state %s to %s", name, member.State, to)
 	}
-	member.State, member.MayDiscardHistory = to, false
+	member.State = to
 	c.clearUnusableSwitchoverTarget()
 	return nil
 }
@@ -176,7 +166,7 @@ func (c *Configuration) insertMember(member Member, state State) error {
 		}
 		member.History = &window
 	}
-	member.ID, member.State, member.Retiring, member.MayDiscardHistory = ids.MemberID(c.allocateID()), state, false, false
+	member.ID, member.State, member.Retiring = ids.MemberID(c.allocateID()), state, false
 	c.Members = append(c.Members, member)
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil

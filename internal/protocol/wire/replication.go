@@ -28,6 +28,8 @@ type Attach struct {
 	SharedFirst ids.Point `json:"shared_first"`
 	// Start is the newest saved checkpoint. An empty log starts there or later.
 	Start ids.Point `json:"start"`
+	// IsRestart tells a joining standby that is far behind to detach its log, and so start there too.
+	IsRestart bool `json:"is_restart,omitempty"`
 	// Ages lets the standby expire the log that it copies as the primary would.
 	Ages []LogAge `json:"ages,omitempty"`
 	// Mismatch, if it is still the end of the standby's log, makes it quarantine that log.

@@ -1,0 +1,310 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+const (
+	// maxTransferCount transfers run at once. That hides the round trips between two of them, and
+	// keeps several reads and writes queued at each disk.
+	maxTransferCount = 4
+	// maxStripesAhead bounds what is fetched beyond a slow stripe, and lost in a restart.
+	maxStripesAhead = 2 * maxTransferCount
+	// spareSegmentCount segments of free space are left for the end of the log.
+	spareSegmentCount = 4
+	// A transfer may receive nothing for transferTimeout, and a source that failed rests for sourceRetryDelay.
+	// Both double with each failure of the source, up to maxFailureDoublings times.
+	transferTimeout     = 5 * time.Second
+	sourceRetryDelay    = 100 * time.Millisecond
+	maxFailureDoublings = 6
+	// archiveMember is the archive's ID as a holder. No member has it.
+	archiveMember ids.MemberID = 0
+)
+
+// distance orders holders, nearest first. The commit set's disks and links are the last to be loaded.
+type distance int
+
+const (
+	distanceLocal distance = iota
+	distanceLocalSync
+	distanceArchive
+	distanceRemote
+	distanceRemoteSync
+	distancePrimary
+)
+
+// holder is a member, or the archive, that has log before this node's.
+type holder struct {
+	member   ids.MemberID
+	endpoint wire.Endpoint
+	distance distance
+	isLocal  bool
+	ranges   []ids.Range
+}
+
+// sourceFailure describes the consecutive failures of one source.
+type sourceFailure struct {
+	count   int
+	retryAt time.Time
+	cause   error
+}
+
+// listHolders leaves out any that is no longer a member.
+func (n *Node) listHolders() (holders []holder) {
+	b, configuration := &n.backfill, n.GetConfiguration()
+	if b.holdings == nil {
+		return nil
+	}
+	for _, holding := range b.holdings.Holdings {
+		member := configuration.FindMember(holding.Member)
+		if member == nil {
+			continue
+		}
+		entry := holder{member.ID, wire.Endpoint{Name: member.Name, Address: member.Address}, distanceRemote, member.Site == n.member.Site, holding.Ranges}
+		if entry.isLocal {
+			entry.distance = distanceLocal
+		}
+		if member.ID == configuration.Primary().Member {
+			entry.distance = distancePrimary
+		} else if configuration.IsInCommitSet(member.ID) {
+			entry.distance++
+		}
+		holders = append(holders, entry)
+	}
+	if b.archived != (ids.Range{}) {
+		holders = append(holders, holder{archiveMember, wire.Endpoint{Name: "archive"}, distanceArchive, false, []ids.Range{b.archived}})
+	}
+	return holders
+}
+
+// findRangeEndingAfter returns the holder's range with the byte before position.
+func (h *holder) findRangeEndingAfter(position ids.Position) (ids.Range, bool) {
+	if index := slices.IndexFunc(h.ranges, func(stored ids.Range) bool { return stored.Contains(position - 1) }); index >= 0 {
+		return h.ranges[index], true
+	}
+	return ids.Range{}, false
+}
+
+// startTransfers asks for the newest stripes that nothing covers yet.
+func (n *Node) startTransfers(now time.Time) {
+	b := &n.backfill
+	b.obstacle, b.isStuck = "", false
+	frontier, found := n.getFrontier()
+	if !found {
+		return
+	}
+	holders, segmentBytes := n.listHolders(), n.getPolicy().SegmentBytes
+	stripe := ids.Position(max(b.stripeBytes, segmentBytes))
+	for {
+		runningCount, requestedBytes := b.measureRunning(func(*Transfer) bool { return true })
+		from, to := b.findUncovered(frontier)
+		if from >= to || runningCount >= maxTransferCount || frontier.End.Position-to >= maxStripesAhead*stripe {
+			return
+		}
+		source, err := n.selectSource(now, holders, to)
+		if err == nil {
+			from = max(from, to-min(to, stripe), findStripeFloor(holders, source, to))
+			if requiredBytes := requestedBytes + int64(to-from) + spareSegmentCount*segmentBytes; n.log.GetFreeBytes() < requiredBytes {
+				err = fmt.Errorf("its disk has %d bytes above the reserve, and the next step needs %d", n.log.GetFreeBytes(), requiredBytes)
+			}
+		}
+		if err != nil {
+			if runningCount == 0 {
+				b.obstacle, b.isStuck = err.Error(), !errors.Is(err, errAwaitsImporter)
+			}
+			return
+		}
+		transfer := &Transfer{
+			Source: source.endpoint, IsArchive: source.member == archiveMember, Canceled: make(chan struct{}),
+			Request: wire.Fetch{Member: n.member.ID, From: from, To: to, IsCompressed: !source.isLocal && n.getPolicy().WANCompression},
+			source:  source.member, isLocal: source.isLocal, progressedAt: now,
+		}
+		b.transfers, n.ready.Transfers = append(b.transfers, transfer), append(n.ready.Transfers, transfer)
+	}
+}
+
+func (b *backfillState) measureRunning(matches func(*Transfer) bool) (count int, requestedBytes int64) {
+	for _, transfer := range b.transfers {
+		if !transfer.hasEnded && matches(transfer) {
+			count, requestedBytes = count+1, requestedBytes+measureDistance(transfer.Request.From, transfer.Request.To)
+		}
+	}
+	return count, requestedBytes
+}
+
+// findUncovered returns the newest part of frontier that is neither fetched nor requested.
+func (b *backfillState) findUncovered(frontier missingRange) (from, to ids.Position) {
+	uncovered := subtractRange([]ids.Range{{First: ids.Point{Position: frontier.floor}, End: frontier.End}}, b.adopting)
+	for _, transfer := range b.transfers {
+		uncovered = subtractRange(uncovered, ids.Range{First: ids.Point{Position: transfer.Request.From}, End: ids.Point{Position: transfer.Request.To}})
+	}
+	for _, segment := range b.fetched {
+		uncovered = subtractRange(uncovered, segment.GetRange())
+	}
+	if len(uncovered) == 0 {
+		return 0, 0
+	}
+	return uncovered[len(uncovered)-1].First.Position, uncovered[len(uncovered)-1].End.Position
+}
+
+// findStripeFloor returns where source's range starts, or where that of a nearer holder ends.
+func findStripeFloor(holders []holder, source *holder, to ids.Position) ids.Position {
+	own, _ := source.findRangeEndingAfter(to)
+	floor := own.First.Position
+	for _, other := range holders {
+		for _, stored := range other.ranges {
+			if other.distance < source.distance && stored.End.Position < to {
+				floor = max(floor, stored.End.Position)
+			}
+		}
+	}
+	return floor
+}
+
+var errAwaitsImporter = errors.New("it waits for a member of its site that copies the range")
+
+// selectSource returns the nearest and least busy holder of the log that ends at to.
+func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (best *holder, err error) {
+	b := &n.backfill
+	countTransfers := func(h *holder) int {
+		count, _ := b.measureRunning(func(transfer *Transfer) bool { return transfer.source == h.member })
+		return count
+	}
+	maxDistance := distancePrimary
+	for index := range holders {
+		candidate := &holders[index]
+		if _, found := candidate.findRangeEndingAfter(to); !found {
+			continue
+		}
+		if failure := b.failures[candidate.member]; now.Before(failure.retryAt) {
+			if err = fmt.Errorf("the copy from %s failed: %w", candidate.endpoint.Name, failure.cause); failure.count == 1 {
+				maxDistance = min(maxDistance, candidate.distance) // One failure does not justify a farther source.
+			}
+		} else if best == nil || cmp.Or(cmp.Compare(candidate.distance, best.distance), cmp.Compare(countTransfers(candidate), countTransfers(best))) < 0 {
+			best = candidate
+		}
+	}
+	if best == nil || best.distance > maxDistance {
+		return nil, err
+	}
+	if importer := n.findImporter(to); !best.isLocal && importer != "" {
+		return nil, fmt.Errorf("%w, %s", errAwaitsImporter, importer)
+	}
+	return best, nil
+}
+
+// findImporter names the member that brings the log before to into this site, unless that is
+// this node. Whoever has begun goes on, and otherwise the lowest ID begins.
+func (n *Node) findImporter(to ids.Position) string {
+	isImporting := n.backfill.isImporting()
+	for _, peer := range n.backfill.holdings.Holdings {
+		member := n.GetConfiguration().FindMember(peer.Member)
+		hasPriority := peer.IsImporting && !isImporting || peer.IsImporting == isImporting && peer.Member < n.member.ID
+		if member != nil && hasPriority && peer.Backfill.Contains(to-1) {
+			return member.Name
+		}
+	}
+	return ""
+}
+
+func (b *backfillState) isImporting() bool {
+	return slices.ContainsFunc(b.transfers, func(transfer *Transfer) bool { return !transfer.isLocal })
+}
+
+// retireTransfers ends the transfers that cannot succeed or are not needed, and drops such segments.
+func (n *Node) retireTransfers(now time.Time) {
+	b := &n.backfill
+	frontier, found := n.getFrontier()
+	holders, end := n.listHolders(), frontier.End.Position
+	b.dropFetched(func(segment fetchedSegment) bool {
+		return !found || segment.GetRange().End.Position > end || segment.GetRange().End.Position <= frontier.floor
+	})
+	hasNextSegment := b.adopting != (ids.Range{}) || slices.ContainsFunc(b.fetched, func(segment fetchedSegment) bool { return segment.GetRange().End == frontier.End })
+	b.dropTransfers(func(transfer *Transfer) bool {
+		if b.countProgress(transfer) {
+			transfer.progressedAt = now
+		}
+		from, to := transfer.Request.From, transfer.Request.To
+		var err error
+		switch timeout := transferTimeout << min(b.failures[transfer.source].count, maxFailureDoublings); {
+		case !found || from >= end || to <= frontier.floor:
+		case transfer.hasEnded && (to < end || hasNextSegment):
+			return false
+		case transfer.hasEnded:
+			err = fmt.Errorf("it has no segment that ends at position %d", end)
+		case !slices.ContainsFunc(holders, func(h holder) bool { return h.member == transfer.source }):
+		case !transfer.isLocal && n.findImporter(min(to, end)) != "":
+		case now.Sub(transfer.progressedAt) > timeout:
+			err = fmt.Errorf("nothing arrived for %v", timeout)
+		default:
+			return false
+		}
+		if err != nil {
+			n.recordOutcome(now, transfer.source, err)
+		}
+		return true
+	})
+}
+
+func (b *backfillState) countProgress(transfer *Transfer) bool {
+	addedBytes := transfer.receivedBytes.Load() - transfer.countedBytes
+	transfer.countedBytes, b.copiedBytes = transfer.countedBytes+addedBytes, b.copiedBytes+addedBytes
+	return addedBytes > 0
+}
+
+func (b *backfillState) dropTransfers(isDropped func(*Transfer) bool) {
+	b.transfers = slices.DeleteFunc(b.transfers, func(transfer *Transfer) bool {
+		if !isDropped(transfer) {
+			return false
+		}
+		b.countProgress(transfer)
+		close(transfer.Canceled)
+		return true
+	})
+}
+
+// recordOutcome counts the failures of transfers that ran together as one.
+func (n *Node) recordOutcome(now time.Time, source ids.MemberID, err error) {
+	failure := n.backfill.failures[source]
+	if err == nil {
+		if !now.Before(failure.retryAt) {
+			delete(n.backfill.failures, source)
+		}
+	} else if !now.Before(failure.retryAt) {
+		n.logger.Warn("a copy of history failed", "source_member_id", source, "error", err)
+		n.backfill.failures[source] = sourceFailure{failure.count + 1, now.Add(sourceRetryDelay << min(failure.count, maxFailureDoublings)), err}
+	}
+}
+
+// HandleSegment takes a segment that transfer has received.
+func (n *Node) HandleSegment(now time.Time, transfer *Transfer, segment *wal.Import) {
+	b := &n.backfill
+	isDuplicate := slices.ContainsFunc(b.fetched, func(other fetchedSegment) bool { return other.GetRange().End == segment.GetRange().End })
+	if isDuplicate || !slices.Contains(b.transfers, transfer) {
+		segment.Discard()
+		return
+	}
+	if b.fetched = append(b.fetched, fetchedSegment{segment, transfer.source}); b.adopting == (ids.Range{}) {
+		n.reviewBackfill(now)
+	}
+}
+
+// HandleTransferEnd reports that the source has sent all that it has, or else why not.
+func (n *Node) HandleTransferEnd(now time.Time, transfer *Transfer, err error) {
+	if !slices.Contains(n.backfill.transfers, transfer) {
+		return
+	}
+	if transfer.hasEnded = true; err != nil {
+		n.recordOutcome(now, transfer.source, err)
+		n.backfill.dropTransfers(func(other *Transfer) bool { return other == transfer })
+	}
+	n.reviewBackfill(now)
+}
