@@ -110,6 +110,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 			wire.ServiceControl:     h.mesh.ServeConn,
 			wire.ServiceReplication: h.serveLink,
 			wire.ServiceStripe:      h.stripes.ServeConn,
+			wire.ServiceHistory:     h.serveHistory,
 			wire.ServiceClient:      h.serveSession,
 			wire.ServiceReceiver:    h.serveReceiver,
 			wire.ServiceRead:        h.reader.ServeConn,

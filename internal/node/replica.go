@@ -24,6 +24,8 @@ const (
 	// their output. It is about what handing them to another thread would cost.
 	maxTurnDuration    = 50 * time.Microsecond
 	savedPointInterval = time.Second
+	// stripeBytes is long enough that a transfer's handshakes and slow start hardly count.
+	stripeBytes = 64 << 20
 )
 
 // event is an append, or a function of the state machine if run is set.
@@ -43,6 +45,8 @@ type replica struct {
 	disk    replication.Disk
 	encoder replication.Encoder
 	reader  *reads.Service
+	// archiveSource answers the transfers that name the archive.
+	archiveSource segmentSource
 
 	// mutex guards queue and isOwned.
 	mutex   sync.Mutex
@@ -101,6 +105,7 @@ func (h *Host) openReplica(fileSystem vfs.FS, directory string) (*replica, error
 		Witnesses:          process.Witnesses,
 		Log:                log,
 		SavedPointInterval: savedPointInterval,
+		StripeBytes:        stripeBytes,
 		Logger:             h.logger,
 	}, r.startedAt)
 	r.reader = reads.NewService(r, log, h.readLimits, h.metrics.reads)
@@ -239,6 +244,9 @@ func (r *replica) dispatch(ready *replication.Ready) {
 		r.locationChanged.WakeAll()
 	}
 	r.reader.WakeReaders()
+	for _, transfer := range ready.Transfers {
+		h.workers.start(func() { r.runTransfer(transfer) })
+	}
 }
 
 // startDiskRequests starts all but a flush, which it returns.
