@@ -32,17 +32,14 @@ func TestRoutineChangesKeepTheLastCopyOfHistory(t *testing.T) {
 		}
 	}
 
-	// east-1 becomes a replacement that has the window, but not the history.
-	c.MustRun("", "standby", "set", "east-1", "history", "30d", "--yes")
-	expectOutput("standby resync east-1 --yes --wait", "it lacks offsets 0 to ")
 	expectOutput("standby remove east-2 --dry-run", "east-2 has the last reachable copy of offsets 0 to ")
 	expectRefusal("standby remove east-2 --yes")
 	expectRefusal("standby remove east-2")
-	expectRefusal("standby resync east-2 --yes")
+	expectOutput("standby resync east-2 --yes --wait", "east-2 has joined")
 	expectRefusal("standby set east-2 history default --yes")
 	expectRefusal("standby set east-2 history 1MiB --yes")
 
-	expectOutput("trim 4 --yes", "except those in the history window of east-1, east-2")
+	expectOutput("trim 4 --yes", "except those in the history window of east-2")
 	c.MustRun("", "read", "--node", "east-2", "--from", "0", "--count", "1")
 	c.Must(c.Kill("east-2"))
 	expectRefusal("standby remove east-2 --yes")

@@ -117,6 +117,17 @@ func (p *primary) selectHoldings(all *wire.Holdings, recipient *topology.Member,
 	return selected
 }
 
+// describeCopy returns the standby's last report. An Ack has no room for detached ranges.
+func (s *standby) describeCopy() topology.Copy {
+	described := s.ack.Copy
+	for _, stored := range s.holding.Ranges {
+		if stored.End.Position < s.holding.First.Position {
+			described.Detached = append(described.Detached, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
+		}
+	}
+	return described
+}
+
 // findStart returns the newest checkpoint that is saved, at which an empty log starts.
 func (p *primary) findStart() ids.Point {
 	if saved := p.node.saved.Position; saved > p.copyStart.Position {

@@ -77,7 +77,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			IsWarm:                s.isWarm,
 			FlushTime:             s.ack.FlushTime,
 			RemainingProbation:    s.getRemainingProbation(now),
-			Copy:                  s.ack.Copy,
+			Copy:                  s.describeCopy(),
 			RejoinObstacle:        s.rejoinObstacle,
 		})
 	}

@@ -157,7 +157,7 @@ func assessJoin(status *Status, name string) Progress {
 	switch {
 	case member == nil:
 		return newAbandoned("%s was removed before it joined", name)
-	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable:
+	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable && member.node.Backfill.IsComplete:
 		missingHistory := describeMissingHistory(status, member)
 		progress := newDone("%s has joined as %s and serves reads%s", name, member.Role, missingHistory)
 		progress.lacksHistory = missingHistory != ""
