@@ -70,7 +70,7 @@ count_sent_bytes() { run_on_primary cat /sys/class/net/primary/statistics/tx_byt
 signal_site() { kill "-$1" "${process_ids[east-1]}" "${process_ids[east-2]}" "${process_ids[east-3]}"; }
 read_cold_log() { timeout "$duration" ip netns exec "$other_namespace" "$binary" read --node main-1 --from 0 >/dev/null || true; }
 
-# measure_load prints the latency, the copies' worth of bytes that the primary sent, and the largest lag.
+# measure_load prints the latency, the copies' worth of bytes that the primary sent, and the range of the lags.
 measure_load() { # LABEL [EVENT...]
   local label=$1 sent_bytes
   shift
@@ -88,9 +88,9 @@ measure_load() { # LABEL [EVENT...]
 import json, sys
 label, directory, copy_percent = sys.argv[1:]
 load, nodes = json.load(open(directory + "/load.json")), json.load(open(directory + "/status.json"))["members"]
-lag_bytes = max(node.get("lag_bytes") or 0 for node in nodes)
+lags = [(node["lag_bytes"] or 0) >> 20 for node in nodes[3:]] or [0]
 print(f"{label:16} {load['records_per_second']:6.0f}/s p50 {load['p50_ms']:.2f} p99 {load['p99_ms']:.1f} max {load['max_ms']:.0f}",
-      f"copies {int(copy_percent) / 100} lag {lag_bytes >> 20} MiB")
+      f"copies {int(copy_percent) / 100} lag {min(lags)}-{max(lags)} MiB")
 END
 }
 

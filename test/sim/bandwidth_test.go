@@ -19,11 +19,11 @@ func configureBulkLoad(p *parameters) {
 	p.diskBytes, p.reserveBytes = 1<<30, 8<<20
 }
 
-// limitInterface gives the primary's interface room for copyCount copies of the log, and returns the rate of one.
-func (c *scenario) limitInterface(copyCount float64) (copyBytesPerSecond float64) {
-	copyBytesPerSecond = float64(c.n1.getNode().saved.End().Position) / c.now.Seconds()
-	c.n1.egress.bytesPerSecond = int(copyCount * copyBytesPerSecond)
-	return copyBytesPerSecond
+// limitInterface gives the primary's interface room for copyCount of the eight copies that it sends.
+func (c *scenario) limitInterface(copyCount float64) {
+	sentBytes := c.n1.egress.sentBytes
+	c.runFor(time.Second)
+	c.n1.egress.bytesPerSecond = int(copyCount * float64(c.n1.egress.sentBytes-sentBytes) / 8)
 }
 
 // measureInterface returns the 99th percentile of the primary's queueing delay during duration,
@@ -59,7 +59,7 @@ func TestAsyncStandbysLagOnAFullInterface(t *testing.T) {
 					throttled := selectElements(c.listAsyncHosts(), func(h *host) bool {
 						return c.findStandbyStatus(h).Throttle == wire.ThrottleNetwork && c.findStandbyStatus(h).Relay == ""
 					})
-					c.require(len(throttled) == 5, "%v are held back, expected all but the next candidate", throttled)
+					c.require(len(throttled) >= 4, "%v are held back, expected all but the two for which there is room", throttled)
 				}
 				c.n1.egress.bytesPerSecond = 0
 			})
@@ -72,12 +72,27 @@ func TestFullInterfaceLeavesACandidateForTheCommitSet(t *testing.T) {
 		configureBulkLoad(p)
 		p.policy.ForbidsAutomaticRelay = true
 	}, func(c *scenario) {
-		c.limitInterface(4.5)
+		c.limitInterface(4)
 		c.runFor(3 * time.Second)
 		since := c.now
 		c.sync1.killProcess()
 		c.runFor(time.Second)
 		c.require(c.measureWorstPause(since) <= maxPause, "writes paused for %v, expected at most %v", c.measureWorstPause(since), maxPause)
+		c.n1.egress.bytesPerSecond = 0
+	})
+}
+
+// Each short stall of a synchronous standby starts a trial of a warm candidate.
+func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
+	runScenario(t, configureBulkLoad, func(c *scenario) {
+		c.limitInterface(3)
+		c.runFor(300 * time.Millisecond)
+		for range 4 {
+			c.sync1.pauseProcess()
+			c.schedule(15*time.Millisecond, c.sync1.resumeProcess)
+			delay, _ := c.measureInterface(150 * time.Millisecond)
+			c.require(delay <= maxQueueDelay, "the queueing delay is %v, expected at most %v", delay, maxQueueDelay)
+		}
 		c.n1.egress.bytesPerSecond = 0
 	})
 }

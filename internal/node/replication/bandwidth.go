@@ -54,10 +54,14 @@ func (l *Link) takeGrant(now time.Time, limit ids.Position) (byteCount int) {
 }
 
 func (l *Link) getClass() traffic.Class {
-	if l.standby != nil && l.standby.isNextCandidate {
+	switch s := l.standby; {
+	case s != nil && s.isWarm:
+		return traffic.ClassWarm
+	case s != nil && s.isNextCandidate:
 		return traffic.ClassCandidate
+	default:
+		return traffic.ClassStandby
 	}
-	return traffic.ClassStandby
 }
 
 // chooseNextCandidate picks the standby that is served first while bandwidth is short. If all

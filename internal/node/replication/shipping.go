@@ -102,7 +102,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	default:
 		frame.limit = s.limit
 	}
-	if !s.isFedAtOnce() {
+	if !s.isAwaited {
 		if frame.GrantedBytes = link.takeGrant(now, frame.limit); frame.GrantedBytes == 0 {
 			frame.limit = 0
 		}

@@ -29,11 +29,15 @@ func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime t
 	}
 	b.current, b.lowest = min(b.current, delay), min(b.lowest, delay)
 	baseline := min(b.current, b.previous)
-	if delay-baseline > profile.getTolerance(baseline)+serviceTime/2 {
+	tolerance := profile.getTolerance(baseline)
+	if profile.isBuffered {
+		tolerance = profile.getTolerance(b.lowest) // Otherwise a standing queue would compound.
+	}
+	if delay-baseline > tolerance+serviceTime/2 {
 		signal.QueueDelay = delay - baseline
 	}
 	if now.Sub(b.windowStartedAt) >= profile.baselineWindow {
-		if baseline-b.lowest > profile.getTolerance(b.lowest) {
+		if baseline-b.lowest > tolerance {
 			signal.BaselineRise = baseline - b.lowest
 		}
 		b.previous, b.current, b.windowStartedAt = b.current, delay, now

@@ -5,9 +5,12 @@ type Class uint8
 
 // The classes, by falling priority.
 const (
+	// ClassWarm is log for a standby on trial for the commit set. The rate limit applies to it,
+	// but no pause does, because the delay may be that of the peer that it would replace.
+	ClassWarm Class = iota
 	// ClassCandidate is log for the standby that would next enter the commit set.
-	ClassCandidate Class = iota
-	// ClassStandby is log for any other standby that is neither in the wait set nor warm.
+	ClassCandidate
+	// ClassStandby is log for any other standby outside the wait set.
 	ClassStandby
 	ClassRead
 	// ClassMaintenance deletes and prepares segments. It must keep up with the writes.
@@ -26,6 +29,7 @@ var classes = [ClassCount]struct {
 	name   string
 	weight int64
 }{
+	ClassWarm:        {"warm", 16384},
 	ClassCandidate:   {"candidate", 2048},
 	ClassStandby:     {"standby", 128},
 	ClassRead:        {"read", 16},

@@ -19,7 +19,7 @@ type Profile struct {
 var (
 	Network = &Profile{
 		minQuantumBytes: 16 << 10, maxQuantumBytes: 512 << 10,
-		minTolerance: 500 * time.Microsecond, toleratedShare: 0.125, baselineWindow: time.Second, isBuffered: true,
+		minTolerance: 250 * time.Microsecond, toleratedShare: 0.125, baselineWindow: time.Second, isBuffered: true,
 	}
 	Disk = &Profile{
 		minQuantumBytes: 256 << 10, maxQuantumBytes: 4 << 20,

@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// The rate limit is rateGain times the highest rate of the last rateIntervalCount intervals.
-	rateGain          = 1.25
+	// The rate limit is a gain times the highest rate of the last rateIntervalCount intervals. The
+	// gain falls while that rate meets a queue, since the device is then full, and otherwise rises.
+	minGain, maxGain  = 1.1, 1.3
+	gainStep          = 0.05
+	fullRateShare     = 0.85
 	rateInterval      = 20 * time.Millisecond
 	rateIntervalCount = 32
 	// unusedRateDecay is the part of the highest rate that is remembered through an interval without a pause.
@@ -19,14 +22,17 @@ const (
 	// The rate is not limited on a device that no commit has used for commitTimeout.
 	commitTimeout = 2 * time.Second
 
-	// quantumDuration is how long a commit may wait behind one grant.
-	quantumDuration = 500 * time.Microsecond
+	// quantumDuration times the gain above 1 is how long a commit may wait behind one grant.
+	quantumDuration = 2500 * time.Microsecond
 	// maxBurstDuration is the unused time that carries over, since timers fire late.
 	maxBurstDuration = 2 * time.Millisecond
 	// A queue pauses the lower classes for pauseFactor times its delay, since commits go on
 	// filling it. A sample without a queue ends the pause.
 	pauseFactor = 4
 	maxPause    = 200 * time.Millisecond
+	// A class with one sender has no request waiting just after its grant. While the device is
+	// full, lower classes leave it anticipation to return, or it would get no more than they do.
+	anticipation = time.Millisecond
 	// maxStarvation is the longest time without a grant for a class that waits.
 	maxStarvation = 100 * time.Millisecond
 )
@@ -50,7 +56,9 @@ type Scheduler struct {
 	// freeAt is when the bytes so far will have passed at bytesPerSecond.
 	freeAt         time.Time
 	bytesPerSecond float64
-	committedAt    time.Time
+	// bytesPerSecond is gain times highestRate.
+	gain, highestRate float64
+	committedAt       time.Time
 	// pausedUntil is set by a queue, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
 
@@ -71,7 +79,9 @@ type classQueue struct {
 	startTag int64
 	// servedAt is the time of the last grant, or of the first request after it found the queue empty.
 	servedAt time.Time
-	usage    Usage
+	// expectedUntil is in the future while the last grant's sender is expected to ask for more.
+	expectedUntil time.Time
+	usage         Usage
 }
 
 // Usage counts what one class has been granted, and for how long it has had a request waiting.
@@ -82,7 +92,7 @@ type Usage struct {
 
 // NewScheduler returns a Scheduler that knows nothing about the device's capacity.
 func NewScheduler(profile *Profile) *Scheduler {
-	s := &Scheduler{profile: profile, bytesPerSecond: rateGain * initialBytesPerSecond}
+	s := &Scheduler{profile: profile, gain: maxGain, highestRate: initialBytesPerSecond, bytesPerSecond: maxGain * initialBytesPerSecond}
 	s.rates[0] = initialBytesPerSecond
 	return s
 }
@@ -120,6 +130,14 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 		return nil, time.Time{}
 	}
 	openAt := findLatest(s.freeAt, findLatest(s.pausedUntil, s.drainedUntil))
+	for index := range s.queues {
+		if queue := &s.queues[index]; len(queue.requests) == 0 && queue.startTag < next.startTag {
+			openAt = findLatest(openAt, queue.expectedUntil)
+		}
+	}
+	if warm := &s.queues[ClassWarm]; len(warm.requests) > 0 {
+		next, openAt = warm, s.freeAt
+	}
 	switch starvedAt := starved.servedAt.Add(maxStarvation); {
 	case !now.Before(starvedAt):
 		return s.grantFirst(now, starved), time.Time{}
@@ -136,7 +154,12 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	request := queue.requests[0]
 	queue.requests = slices.Delete(queue.requests, 0, 1)
-	request.ByteCount = min(request.ByteCount, s.getQuantum(now))
+	queue.expectedUntil = time.Time{}
+	if quantum := s.getQuantum(now); request.ByteCount > quantum {
+		if request.ByteCount = quantum; s.isContended(now) {
+			queue.expectedUntil = now.Add(anticipation)
+		}
+	}
 	// The bound keeps grants during a long pause from counting against the class afterward.
 	queue.startTag = min(queue.startTag, s.virtualTime) + int64(request.ByteCount)*classes[0].weight/classes[request.Class].weight
 	queue.usage.GrantedBytes += int64(request.ByteCount)
@@ -149,13 +172,15 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 func (s *Scheduler) getQuantum(now time.Time) int {
 	switch {
 	case s.HasCommits(now):
-	case now.Sub(s.pausedUntil) < commitTimeout: // Another process is using the device.
+	case s.isContended(now): // Another process is using the device.
 		return s.profile.minQuantumBytes
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	return min(max(int(s.bytesPerSecond*quantumDuration.Seconds()), s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
+	return min(max(int(s.bytesPerSecond*(s.gain-1)*quantumDuration.Seconds()), s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
+
+func (s *Scheduler) isContended(now time.Time) bool { return now.Sub(s.pausedUntil) < commitTimeout }
 
 // HasCommits reports whether a commit of this host has used the device lately.
 func (s *Scheduler) HasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
@@ -180,10 +205,10 @@ func (s *Scheduler) updateRate(now time.Time) {
 	}
 	rate := float64(s.intervalBytes) / elapsed.Seconds()
 	if !s.hasIntervalSample && s.profile.isBuffered {
-		rate = min(rate, s.bytesPerSecond/rateGain) // Nothing shows that the device passed more.
+		rate = min(rate, s.highestRate) // Nothing shows that the device passed more.
 	}
 	if !s.hasIntervalPause {
-		rate = max(rate, unusedRateDecay*s.bytesPerSecond/rateGain, min(initialBytesPerSecond, s.bytesPerSecond))
+		rate = max(rate, unusedRateDecay*s.highestRate, min(initialBytesPerSecond, s.bytesPerSecond))
 	}
 	s.rateIndex = (s.rateIndex + 1) % rateIntervalCount
 	s.rates[s.rateIndex] = rate
@@ -194,7 +219,13 @@ func (s *Scheduler) updateRate(now time.Time) {
 		}
 	}
 	s.previousQueueDelay, s.intervalQueueDelay = s.intervalQueueDelay, 0
-	s.bytesPerSecond = rateGain * max(slices.Max(s.rates[:]), minBytesPerSecond)
+	s.highestRate = max(slices.Max(s.rates[:]), minBytesPerSecond)
+	if s.hasIntervalPause && rate >= fullRateShare*s.highestRate {
+		s.gain = max(minGain, s.gain-2*gainStep)
+	} else {
+		s.gain = min(maxGain, s.gain+gainStep)
+	}
+	s.bytesPerSecond = s.gain * s.highestRate
 	s.intervalStartedAt, s.intervalBytes = now, 0
 	s.hasIntervalPause, s.hasIntervalSample = now.Before(s.pausedUntil), false
 }
