@@ -88,7 +88,7 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 	attempt.roundCount++
 	attempt.refusal, attempt.hasTransientFailure = nil, false
 	if r.isLinearizable() && !r.hasStarted && r.end == unbounded {
-		bounds, err := r.client.GetBounds(ctx)
+		bounds, err := r.getBounds(ctx)
 		if err != nil {
 			return fmt.Errorf("find the end of the log: %w", err)
 		}
@@ -100,6 +100,21 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 	}
 	attempt.remaining, err = r.listNodes(ctx, attempt.roundCount > 1)
 	return err
+}
+
+// getBounds turns to a connection of its own if the client's gives no answer. The query may be
+// queued there behind a slow upload, which must not use up the reader's timeout.
+func (r *Reader) getBounds(ctx context.Context) (Bounds, error) {
+	sharedContext, cancel := context.WithTimeout(ctx, minReadTimeout)
+	defer cancel()
+	bounds, err := r.client.GetBounds(sharedContext)
+	if err == nil || sharedContext.Err() == nil || ctx.Err() != nil {
+		return bounds, err
+	}
+	clone := r.client.Clone()
+	defer clone.Close()
+	defer context.AfterFunc(r.client.lifetime, func() { clone.Close() })()
+	return clone.GetBounds(ctx)
 }
 
 // isLinearizable reports whether the read must reach the primary's saved offset.

@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -97,6 +100,15 @@ func TestSlowUploadsAndDownloadsOutlastEveryTimeout(t *testing.T) {
 	run("Append", func() error {
 		_, err := c.Append(ctx, data)
 		return err
+	})
+	group.Go(func() error {
+		time.Sleep(time.Second) // The upload then fills the client's connection.
+		reader := c.NewReader(client.ReadOptions{From: new(client.Offset(1)), Timeout: 4 * time.Second})
+		defer reader.Close()
+		if _, err := reader.Next(ctx); !errors.Is(err, io.EOF) {
+			return fmt.Errorf("a read beside the upload gave %w, expected io.EOF", err)
+		}
+		return nil
 	})
 	run("the append command", func() error { return runCommand(string(data), "\n", "append") })
 	run("the read command", func() error { return runCommand("", string(data), "read", "--node", primary, "--count", "1") })
