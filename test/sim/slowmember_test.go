@@ -216,8 +216,14 @@ func TestBusyMachinesCauseNoChurn(t *testing.T) {
 	})
 }
 
-func TestFirstCommitSetIsTheConfiguredOne(t *testing.T) {
+func TestRestartedCommitSetKeepsItsMembers(t *testing.T) {
 	runScenario(t, addLocalSpare, func(c *scenario) {
+		members := []*host{c.n1, c.sync1, c.sync2}
+		applyToEach(members, (*host).killProcess)
+		applyToEach(members, func(h *host) { c.linkFaults[h] = linkFault{extraRoundTrip: 30 * time.Millisecond} }) // The spare attaches first.
+		applyToEach(members, (*host).startProcess)
+		c.waitForNewTerm()
+		c.waitForWrites()
 		c.require(!c.isInCommitSet(c.findHost("n7")), "the commit set is %v", c.getNewest().ListCommitSetNames())
 	})
 }
