@@ -266,3 +266,27 @@ func TestRecordThatIsSlowToArriveIsNoStall(t *testing.T) {
 		c.require(c.measureWorstPause(since) > c.policy.SyncTimeout, "no record took longer than sync_timeout to arrive")
 	})
 }
+
+func TestLaggingStandbyBecomesWarmWhileWritesStall(t *testing.T) {
+	configure := func(p *parameters) {
+		addLocalSpare(p)
+		p.nodeSites, p.policy.SegmentBytes, p.cacheBytes = []int{0, 0, 0, 0, 1, 1}, 1<<20, 64<<20
+		p.ineligibleCount = 2
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.n4.pauseProcess()
+		c.maxRecordBytes = 100 << 10
+		c.runFor(400 * time.Millisecond)
+		c.maxRecordBytes = 16
+		c.runFor(time.Second)
+		c.require(c.findStandbyStatus(c.n4).Lag.Bytes > 4<<20, "n4 lags by only %d bytes", c.findStandbyStatus(c.n4).Lag.Bytes)
+		c.n4.bytesPerSecond = 20 << 20
+		c.n4.resumeProcess()
+		c.sync1.pauseProcess()
+		c.runFor(100 * time.Millisecond)
+		status := c.findStandbyStatus(c.n4)
+		c.require(status.IsWarm && status.Lag.Bytes > 2<<20, "n4 is %+v, expected it to be warm and still behind", status)
+		c.waitFor("n4 has replaced the frozen standby", func() bool { return c.isInCommitSet(c.n4) })
+		c.sync1.resumeProcess()
+	})
+}

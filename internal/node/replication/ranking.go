@@ -39,8 +39,9 @@ const (
 	rankFullIncumbent
 	rankFull
 	rankLeavingIncumbent
-	// rankLastResort is for a standby that would delay writes. It is chosen only
-	// while they are blocked anyway.
+	// rankLagging and rankLastResort are for a standby that would delay writes. It is
+	// chosen only while they are blocked anyway.
+	rankLagging
 	rankLastResort
 	// rankSlowIncumbent has exceeded sync_timeout, but answers. It stays unless
 	// another standby is clearly faster.
@@ -65,7 +66,7 @@ func (p *primary) selectStandbys(now time.Time) []topology.Process {
 	var fit []*standby
 	for _, s := range p.standbys {
 		isSlowAlike := stalledDelay > 0 && !s.isInCommitSet() && 3*s.getReportedDelay() > stalledDelay
-		if !isSlowAlike && (s.rank < rankLastResort || (s.rank < rankUnfit && isBlocked)) {
+		if !isSlowAlike && (s.rank < rankLagging || (s.rank < rankUnfit && isBlocked)) {
 			fit = append(fit, s)
 		}
 	}
@@ -107,8 +108,10 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 			return rankUnfit
 		case s.isFull() && p.refusal == nil:
 			return rankUnfit
-		case isLeaving, now.Before(s.penalizedUntil), !s.isAwaited && !p.isCaughtUp(s):
+		case isLeaving, now.Before(s.penalizedUntil):
 			return rankLastResort
+		case !s.isAwaited && !p.isCaughtUp(s):
+			return rankLagging
 		}
 	}
 	switch {
@@ -165,7 +168,7 @@ func compareStandbys(left, right *standby) int {
 	switch {
 	case left.rank != right.rank:
 		return cmp.Compare(left.rank, right.rank)
-	case left.rank == rankLastResort:
+	case left.rank == rankLagging, left.rank == rankLastResort:
 		return cmp.Or(left.penalizedUntil.Compare(right.penalizedUntil),
 			cmp.Compare(right.ack.Received.Position, left.ack.Received.Position))
 	case left.isInCommitSet() != right.isInCommitSet():

@@ -25,6 +25,9 @@ const (
 	minGapDuration = 400 * time.Millisecond
 	minGapSamples  = 8
 
+	// catchUpTimePerByte, about 1 Gbit/s, weighs a candidate's backlog against its delay.
+	catchUpTimePerByte = 8 * time.Nanosecond
+
 	// witnessContactTimeout is the age at which a probe no longer shows that a witness could commit a swap.
 	witnessContactTimeout = 300 * time.Millisecond
 )
@@ -112,7 +115,7 @@ func (p *primary) reviewTrial(now time.Time, selected []topology.Process) []topo
 }
 
 func (s *standby) isTrialCandidate() bool {
-	return s.rank == rankLocalProven || s.rank == rankLocal || s.rank == rankRemote || s.rank == rankIncomplete || s.rank == rankProbation
+	return s.rank == rankLocalProven || s.rank == rankLocal || s.rank == rankRemote || s.rank == rankIncomplete || s.rank == rankProbation || s.rank == rankLagging
 }
 
 // warmCandidates returns the laggards, slowest first, and a warm candidate for as many of
@@ -135,10 +138,11 @@ func (p *primary) warmCandidates(now time.Time, incumbents []*standby) (laggards
 		if index == len(laggards) {
 			break
 		}
-		// A queue at the primary's own interface delays the candidate too, and a trial would add to it.
-		isPromising := laggards[index].measureBlocking(now) >= minGain+s.linkDelay-s.roundTrip ||
-			getLag(laggards[index]) >= s.linkDelay+s.ack.FlushTime+minGain
-		if isPromising && !p.hasOwnQueue(now) {
+		// A queue at the primary's own interface delays the candidate too, and a trial would add to
+		// it. So would a candidate's backlog. Neither matters while no write is saved anyway.
+		stall := laggards[index].measureBlocking(now) - (s.linkDelay - s.roundTrip)
+		isPromising := stall >= minGain || getLag(laggards[index]) >= s.linkDelay+s.ack.FlushTime+minGain
+		if stall >= minStall || isPromising && s.rank != rankLagging && !p.hasOwnQueue(now) {
 			s.warmUp(now)
 		} else if !s.isWarm {
 			break
@@ -156,8 +160,9 @@ func (p *primary) listCandidates(now time.Time) []*standby {
 		if s.rank == rankProbation {
 			cost += p.node.getPolicy().SyncTimeout
 		}
+		cost += time.Duration(measureDistance(s.ack.Received.Position, p.node.saved.Position)) * catchUpTimePerByte
 		if s.member.Site != p.node.member.Site {
-			cost += minGain
+			cost += 2 * minGain
 		}
 		if !s.isWarm {
 			cost += minGain
@@ -211,7 +216,11 @@ func (p *primary) hasSustainedGap(now time.Time, next, current []*standby) bool 
 		}
 		first = max(first, s.meter.first)
 	}
-	minGap := minGain + p.node.getFlushTime(now) // Equal disks can be out of phase by one flush.
+	flushTime := p.node.getFlushTime(now)
+	for _, s := range next {
+		flushTime = max(flushTime, s.ack.FlushTime)
+	}
+	minGap := minGain + flushTime // Equal disks can be out of phase by one flush.
 	var comparedCount, fasterCount int
 	var newestAge time.Duration
 	for sample := p.samples.count - 1; sample >= first; sample-- {
