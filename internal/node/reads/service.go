@@ -49,6 +49,7 @@ type Service struct {
 	metrics Metrics
 
 	credit      readCredit
+	sharedGrant sharedGrant
 	streamCount atomic.Int64
 	viewChanged wait.Broadcast
 	// announced is the view at the last broadcast.

@@ -32,8 +32,8 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	err := r.sendHeartbeat(&view)
 	for err == nil && !r.cursor.IsFinished() {
 		changed := r.service.viewChanged.Subscribe()
-		if view = r.service.getView(); r.cursor.HasRecords(&view) {
-			err = r.sendRecords(ctx, &view)
+		if latest := r.service.replica.GetReadView(); r.cursor.HasRecords(latest) {
+			err = r.sendRecords(ctx, latest)
 			continue
 		}
 		select {
