@@ -119,6 +119,9 @@ func (c *linkConnection) send(frame *replication.Frame) {
 }
 
 func (c *linkConnection) sendFrame(frame *replication.Frame) error {
+	if isSent, err := c.sendPinned(frame); isSent {
+		return err
+	}
 	encoded, output, err := c.startFrame(frame)
 	if err == nil {
 		_, err = output.Write(encoded)
