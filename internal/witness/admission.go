@@ -72,9 +72,6 @@ func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
 			c.sendAdmission(from, pending)
 		}
 	case query.Empty && !witness.Learner:
-		if !c.confirmEmptyDisk(from.Name, query.Nonce) {
-			return
-		}
 		if voter := c.group.peers[witness.ID]; voter != nil && !c.hasElapsed(voter.heardAt, activePeerTimeout) {
 			return // The query may be a late one from an earlier start. Demoting a running voter can end the majority.
 		}
@@ -86,23 +83,6 @@ func (c *Core) admitWitness(from wire.Endpoint, query *restartQuery) {
 	case c.proposeCommand(command{Barrier: &query.Nonce}):
 		c.leadership.barriers[from.Name] = &barrier{nonce: query.Nonce}
 	}
-}
-
-// emptyDiskReport is a voter's first query that said that its disk is empty.
-type emptyDiskReport struct {
-	nonce      wire.Nonce
-	receivedAt time.Time
-}
-
-// confirmEmptyDisk requires a repeated query, and no Raft message in between. A delayed
-// query of an earlier process would otherwise take the vote of one that has caught up.
-func (c *Core) confirmEmptyDisk(name string, nonce wire.Nonce) bool {
-	first, found := c.leadership.emptyDisks[name]
-	if !found || first.nonce != nonce {
-		c.leadership.emptyDisks[name] = emptyDiskReport{nonce, c.now}
-		return false
-	}
-	return c.hasElapsed(first.receivedAt, restartQueryTicks*TickInterval)
 }
 
 // confirmBarrier ignores an entry of an earlier term, which does not prove that

@@ -112,7 +112,7 @@ func (c *Core) reactToLeader() {
 	timer.failureCount = 0
 	c.logger.Info("the witnesses have a leader", "leader", c.findLeader().endpoint.Name, "raft_term", status.GetTerm())
 	if status.RaftState == raft.StateLeader {
-		c.leadership = &leadership{since: c.now, barriers: map[string]*barrier{}, emptyDisks: map[string]emptyDiskReport{}}
+		c.leadership = &leadership{since: c.now, barriers: map[string]*barrier{}}
 		c.announceConfiguration(nil)
 	}
 	c.requestReadIndex()

@@ -31,7 +31,6 @@ type leadership struct {
 	// haltInFlight is true from the proposal of a halt until the halt ends.
 	haltInFlight bool
 	barriers     map[string]*barrier
-	emptyDisks   map[string]emptyDiskReport
 	recordedAt   time.Time
 
 	round *round

@@ -119,9 +119,6 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 		c.handleAdmission(from, content.Admission)
 	case c.restart != nil:
 	case content.Raft != nil:
-		if c.leadership != nil {
-			delete(c.leadership.emptyDisks, from.Name)
-		}
 		c.handleRaftMessage(from, content.Raft)
 	case c.getConfiguration().FindWitnessByName(from.Name) == nil:
 	case content.Suspicion != nil:
