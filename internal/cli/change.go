@@ -28,6 +28,8 @@ type changeFlags struct {
 	ifEpoch          uint64
 	reason           string
 	timeout          units.Duration
+	// waitFor is the stage of a join at which the wait ends, or empty.
+	waitFor string
 	// isStep marks one step of a command that has shown and confirmed its whole plan.
 	isStep bool
 }
@@ -46,8 +48,25 @@ func addChangeFlags(command *cobra.Command) *changeFlags {
 		if command.Flags().Changed("if-epoch") && flags.ifEpoch == 0 {
 			return newUsageError("--if-epoch is 0, but epochs start at 1")
 		}
+		if command.Flags().Changed("wait-for") && flags.waitFor != stageCurrent && flags.waitFor != stageComplete {
+			return newUsageError("--wait-for is %q, expected %s or %s", flags.waitFor, stageCurrent, stageComplete)
+		}
+		flags.wait = flags.wait || flags.waitFor != ""
 		return nil
 	}
+	return flags
+}
+
+// The values of --wait-for.
+const (
+	stageCurrent  = "current"
+	stageComplete = "complete"
+)
+
+// addJoinFlags is addChangeFlags for a change that makes a member join.
+func addJoinFlags(command *cobra.Command) *changeFlags {
+	flags := addChangeFlags(command)
+	command.Flags().StringVar(&flags.waitFor, "wait-for", "", "wait until the node has reached a `stage`: current, or complete as with --wait")
 	return flags
 }
 
@@ -197,7 +216,11 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 		defer cancel()
 	}
 	line := newProgressLine(command.ErrOrStderr())
-	progress, err := client.WaitForChange(ctx, change, report.Outcome, func(progress admin.Progress) { showChangeProgress(line, progress) })
+	waitForChange := client.WaitForChange
+	if f.waitFor == stageCurrent {
+		waitForChange = client.WaitUntilCurrent
+	}
+	progress, err := waitForChange(ctx, change, report.Outcome, func(progress admin.Progress) { showChangeProgress(line, progress) })
 	line.finish()
 	report.Progress = &progress
 	switch {
@@ -217,7 +240,11 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 
 func showChangeProgress(line *progressLine, progress admin.Progress) {
 	member := progress.Copying
-	if member == nil {
+	if member != nil && member.Backfill != nil {
+		line.showBar(member.Name+" is current; copying history", *member.RetainedBytes, *member.RetainedBytes+member.Backfill.RemainingBytes, member.Backfill.String())
+		return
+	}
+	if member == nil || member.Current || member.LagBytes == nil || member.ReceiveBytesPerSecond == nil {
 		line.showStage(progress.Message)
 		return
 	}

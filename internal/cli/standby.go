@@ -21,8 +21,9 @@ func newStandbyAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add NAME --site SITE --address HOST:PORT",
 		Short: "Add an async standby",
-		Long: `Add a data node. It joins by copying the retained log from the primary, which
-holds that log from this change on.
+		Long: `Add a data node. It starts at the newest segment, and is current as soon as it
+follows the end of the log. It then copies the history that its windows cover from the
+nearest members that have it, and is complete. --wait returns when it is complete.
 
 If the context names the cluster's authority, this also writes the node's bundle.
 Copy it to the new host and run 'epochlog node' there, before or after this
@@ -35,7 +36,7 @@ command returns. Repeating the command is safe.`,
 	command.Flags().BoolVar(&member.SyncEligible, "sync-eligible", true, "let the node become a synchronous standby or the primary")
 	command.Flags().StringVar(&history, "history", "", "keep a longer `window` than the policy: a size, a duration or until_trim")
 	requireFlags(command, "site", "address")
-	flags := addChangeFlags(command)
+	flags := addJoinFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		member.Name = arguments[0]
 		if history != "" {
@@ -81,12 +82,11 @@ func newStandbyResyncCommand() *cobra.Command {
 		Use:   "resync NAME",
 		Short: "Make an async standby or a removed node join again",
 		Long: `Make a node join again under a new member ID, at the address that it had. Its log
-is reused if the primary can continue it, is quarantined where it has diverged, and is
-otherwise discarded. So the change is refused if the node has the last reachable copy
-of records that its history window covers.`,
+is quarantined where it has diverged. The rest is continued or, if it is far behind,
+kept as a detached range until the node has copied what follows it.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
+	return addJoinFlags(command).bindChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindResyncStandby, Name: arguments[0]}, nil
 	})
 }

@@ -25,6 +25,7 @@ func newStatusCommand() *cobra.Command {
 without a primary or a witness majority; "?" (null in JSON) is unknown.
 
 BEHIND is the saved log that a node lacks, and LAG bounds how stale its reads are.
+HISTORY says whether it has all that its windows cover, or what it has yet to copy.
 HELD is the log that every node keeps for it. TIME LEFT is how long, at the current
 rates, until that hold is dropped and the node needs a resync.
 
@@ -110,7 +111,7 @@ func writeStatus(output io.Writer, status *admin.Status) {
 	}
 	writeTable(output, summary)
 
-	rows := [][]string{{"NODE", "SITE", "ROLE", "STATE", "LAG", "BEHIND", "HELD", "TIME LEFT", "LOG", "FREE"}}
+	rows := [][]string{{"NODE", "SITE", "ROLE", "STATE", "LAG", "BEHIND", "HELD", "TIME LEFT", "LOG", "FREE", "HISTORY"}}
 	for _, member := range status.Members {
 		rows = append(rows, formatMemberRow(status, member))
 	}
@@ -154,7 +155,20 @@ func formatMemberRow(status *admin.Status, member admin.MemberStatus) []string {
 	}
 	return []string{
 		member.Name, member.Site, role, describeMemberState(status, member), lag, behind, held, timeLeft,
-		formatOptional(member.RetainedBytes, units.FormatBytes), formatOptional(member.FreeBytes, units.FormatBytes),
+		formatOptional(member.RetainedBytes, units.FormatBytes), formatOptional(member.FreeBytes, units.FormatBytes), describeHistory(member),
+	}
+}
+
+func describeHistory(member admin.MemberStatus) string {
+	switch {
+	case member.Complete && len(member.Detached) > 0:
+		return "complete, with a gap"
+	case member.Complete:
+		return "complete"
+	case member.Backfill != nil:
+		return member.Backfill.String()
+	default:
+		return "?"
 	}
 }
 

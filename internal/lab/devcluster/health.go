@@ -21,16 +21,16 @@ func FindWriteProblem(status *admin.Status) error {
 }
 
 // FindHealthProblem returns nil if the cluster takes writes, every member has
-// joined and serves reads, and every witness votes.
+// joined with its history and serves reads, and every witness votes.
 func FindHealthProblem(status *admin.Status) error {
 	if err := FindWriteProblem(status); err != nil {
 		return err
 	}
 	for _, member := range status.Members {
 		joined := member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync
-		if !joined || !member.Connected || !member.Readable || member.Retiring {
-			return fmt.Errorf("%s is %s (connected %t, readable %t, retiring %t) %s",
-				member.Name, member.Role, member.Connected, member.Readable, member.Retiring, member.Detail)
+		if !joined || !member.Connected || !member.Readable || !member.Complete || member.Retiring {
+			return fmt.Errorf("%s is %s (connected %t, readable %t, complete %t, retiring %t) %s",
+				member.Name, member.Role, member.Connected, member.Readable, member.Complete, member.Retiring, member.Detail)
 		}
 	}
 	for _, witness := range status.Witnesses {

@@ -648,6 +648,22 @@ components:
         reachable: {type: boolean}
         connected: {type: boolean}
         readable: {type: boolean}
+        current: {type: boolean, description: The member follows the end of the log.}
+        complete: {type: boolean, description: It has all history that its windows cover and a connected member has.}
+        backfill:
+          type: object
+          description: Present while the member copies history.
+          properties:
+            remaining_bytes: {type: integer}
+            copied_bytes: {type: integer}
+            bytes_per_second: {type: integer}
+            seconds_left: {type: number, nullable: true}
+            sources: {type: array, items: {type: string}}
+            obstacle: {type: string}
+        detached:
+          type: array
+          description: The ranges that it has before a gap in its log.
+          items: {type: object, properties: {first_offset: {type: integer}, end_offset: {type: integer}}}
         detail: {type: string}
         first_offset: {$ref: "#/components/schemas/OptionalInteger"}
         lag_records: {$ref: "#/components/schemas/OptionalInteger"}

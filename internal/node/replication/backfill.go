@@ -231,6 +231,7 @@ func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	}
 	slices.Sort(status.Sources)
 	status.RemainingBytes, status.BytesPerSecond, status.Obstacle = max(0, status.RemainingBytes), b.rate.bytesPerSecond, b.obstacle
+	status.IsStuck = b.isStuck && len(b.missing) > 0
 	if len(b.missing) == 0 && b.holdings != nil {
 		status.Obstacle = fmt.Sprintf("no connected member has the log before offset %d, and one that may has just disconnected", n.log.GetState().First.Offset)
 	}

@@ -164,4 +164,5 @@ func (m *MemberStatus) setOwnReport(node *wire.NodeStatus) {
 	m.FirstOffset, m.FreeBytes = new(node.FirstOffset), new(max(node.FreeBytes, 0))
 	m.RetainedBytes = new(getRetainedBytes(node))
 	m.LagSeconds = node.Lag.GetSeconds()
+	m.setHistory(node)
 }

@@ -41,22 +41,16 @@ func findHistoryLoss(status *Status, configuration *topology.Configuration, chan
 	return configuration.FindHistoryLoss(attachCopies(status, configuration, change))
 }
 
-// describeMissingHistory returns a clause about the records that the windows of
-// member would cover, and that only other members have, or "".
-func describeMissingHistory(status *Status, member *MemberStatus) string {
-	if member.node == nil || member.node.Copy.IsComplete || member.node.Copy.Member != member.ID {
+// describeMissingHistory returns a clause if the windows of a complete member cover records that no connected member has.
+func describeMissingHistory(member *MemberStatus) string {
+	switch stored := member.node.Copy; {
+	case stored.IsComplete:
 		return ""
+	case len(stored.Detached) > 0:
+		return fmt.Sprintf("; it has %s, then a gap that no connected member can fill, and all from offset %d on", topology.FormatRanges(stored.Detached), stored.First)
+	default:
+		return fmt.Sprintf("; its history starts at offset %d, and no connected member has earlier records", stored.First)
 	}
-	missing, holder := topology.OffsetRange{First: member.node.Copy.First, End: member.node.Copy.First}, ""
-	for _, other := range status.listCopies(nil) {
-		if !other.IsEmpty() && other.First < missing.First {
-			missing.First, holder = other.First, status.Configuration.FindMember(other.Member).Name
-		}
-	}
-	if missing.IsEmpty() {
-		return fmt.Sprintf("; its history starts at offset %d, later than its window", missing.End)
-	}
-	return fmt.Sprintf("; it lacks %s, which %s keeps", topology.FormatRanges([]topology.OffsetRange{missing}), holder)
 }
 
 // listMembersKeeping returns the members whose own window outlasts the trim of offset.

@@ -19,11 +19,11 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		switch member := &status.Members[index]; {
 		case member.Role == topology.RolePrimary:
 		case member.Connected && member.RejoinObstacle != "":
-			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name+" --dry-run",
+			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name,
 				"no log is held for %s, and it keeps the log that it has: %s", member.Name, member.RejoinObstacle)
 		case member.Role == topology.RoleNeedsResync:
 			l.add(SeverityWarning, "needs_resync", removeStandbyCommand+member.Name,
-				"no log is held for %s; it copies the log again once it is connected, or you can retire it", member.Name)
+				"no log is held for %s; it joins again once it is connected, or you can retire it", member.Name)
 		case member.Role == topology.RoleJoining && !member.Reachable && !member.Connected:
 			l.add(gradeHold(member), "joining_unreachable", "epochlog node --config "+member.Name+"/config.toml",
 				"%s joins once it runs at %s%s", member.Name, member.Address, describeHold(member))
@@ -44,6 +44,7 @@ func (l *findingList) diagnoseMembers(status *Status) {
 	for _, throttle := range slices.Sorted(maps.Keys(throttled)) {
 		l.addThrottled(status, throttle, throttled[throttle])
 	}
+	l.diagnoseHistory(status)
 	l.addOutage(unreachable, "member_unreachable", "unreachable", "start")
 	l.addOutage(disconnected, "member_disconnected", "running, but not connected to the primary", "reconnect")
 }

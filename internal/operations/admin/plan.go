@@ -130,7 +130,11 @@ func getRetainedBytes(node *wire.NodeStatus) int64 {
 	if node == nil {
 		return 0
 	}
-	return int64(node.Report.End.Position - node.Report.First.Position)
+	retainedBytes := int64(node.Report.End.Position - node.Report.First.Position)
+	for _, stored := range node.Detached {
+		retainedBytes += int64(stored.End.Position - stored.First.Position)
+	}
+	return retainedBytes
 }
 
 // describeNameReuse says what becomes of a removed process when its name is added again.
@@ -150,10 +154,7 @@ func (p planner) describeJoin(name string) {
 		p.addNote("the copy starts once there is a primary")
 		return
 	}
-	p.CopyBytes = new(getRetainedBytes(p.status.primary))
-	if first := p.status.primary.Report.First.Offset; first > 0 && p.change.Member.History != nil {
-		p.addNote("%s copies the primary's log, which starts at offset %d; it gets no earlier record, whatever its window", name, first)
-	}
+	p.CopyBytes = new(p.status.estimateCopyBytes(p.next.FindMemberByName(name).History))
 	if rate := *p.status.WriteBytesPerSecond; rate > 0 {
 		p.addNote("%s must receive more than the write rate of %s to catch up", name, FormatRate(rate))
 	}
@@ -295,6 +296,7 @@ func (p planner) describeOverride() {
 	if warning := cmp.Or(describeLivePrimary(p.status), describeSilentPrimary(p.status)); warning != "" {
 		p.addRisk("%s", warning)
 	}
+	p.describeSurvivingHistory(evidence.EndOffset)
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
 	if countSpareMembers(p.status, p.next) < 0 {
 		p.addNote("writes resume once %d sync-eligible members are available; now: %s",

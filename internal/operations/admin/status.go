@@ -88,6 +88,13 @@ type MemberStatus struct {
 	// Relay names the standby through which the member gets the log, if any.
 	Relay    string `json:"relay,omitempty"`
 	Readable bool   `json:"readable"`
+	// Current is true if the member follows the end of the log. Complete is true if it also has
+	// the history that its windows cover. Backfill is set while it copies that.
+	Current  bool      `json:"current"`
+	Complete bool      `json:"complete"`
+	Backfill *Backfill `json:"backfill,omitempty"`
+	// Detached holds the records that it has before a gap in its log.
+	Detached []topology.OffsetRange `json:"detached,omitempty"`
 	// Detail says why the member is unreachable, disconnected or unreadable.
 	Detail      string      `json:"detail,omitempty"`
 	FirstOffset *ids.Offset `json:"first_offset"`

@@ -59,7 +59,8 @@ type Progress struct {
 	// Copying is the member whose copy the change waits for, if any.
 	Copying *MemberStatus `json:"-"`
 
-	lacksHistory bool
+	// isCurrent is true once a joining member follows the end of the log.
+	isCurrent bool
 }
 
 // WaitForChange waits until a change that Submit returned outcome for has taken
@@ -67,30 +68,35 @@ type Progress struct {
 // poll. When ctx ends it returns the last progress with an error; the change
 // continues.
 func (c *Client) WaitForChange(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
+	return c.waitForProgress(ctx, outcome, report, func(status *Status) Progress { return assessProgress(status, change, outcome.Configuration) })
+}
+
+// WaitUntilCurrent is WaitForChange, except that a member need only follow the end of the log to have joined.
+func (c *Client) WaitUntilCurrent(ctx context.Context, change topology.Change, outcome *Outcome, report func(Progress)) (Progress, error) {
+	return c.waitForProgress(ctx, outcome, report, func(status *Status) Progress {
+		progress := assessProgress(status, change, outcome.Configuration)
+		if progress.isCurrent {
+			return newDone("%s is current and serves reads; it goes on copying its history", progress.Copying.Name)
+		}
+		return progress
+	})
+}
+
+func (c *Client) waitForProgress(ctx context.Context, outcome *Outcome, report func(Progress), assess func(*Status) Progress) (Progress, error) {
 	c.LearnConfiguration(outcome.Configuration)
 	progress := Progress{Message: "waiting for the status of the cluster"}
 	status, err := c.pollStatus(ctx, func(status *Status) bool {
-		current := assessProgress(status, change, outcome.Configuration)
+		current := assess(status)
 		return current.Done || current.Abandoned
 	}, func(status *Status) {
-		progress = assessProgress(status, change, outcome.Configuration)
-		if report != nil {
+		if progress = assess(status); report != nil {
 			report(progress)
 		}
 	})
 	if err != nil {
 		return progress, err
 	}
-	progress = assessProgress(status, change, outcome.Configuration)
-	if progress.lacksHistory {
-		// status may be partial, and omit the member that keeps that history.
-		if status, err = c.GetStatus(ctx); err == nil {
-			if complete := assessProgress(status, change, outcome.Configuration); complete.Done {
-				return complete, nil
-			}
-		}
-	}
-	return progress, nil
+	return assess(status), nil
 }
 
 func newDone(format string, values ...any) Progress {
@@ -157,10 +163,12 @@ func assessJoin(status *Status, name string) Progress {
 	switch {
 	case member == nil:
 		return newAbandoned("%s was removed before it joined", name)
-	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable && member.node.Backfill.IsComplete:
-		missingHistory := describeMissingHistory(status, member)
-		progress := newDone("%s has joined as %s and serves reads%s", name, member.Role, missingHistory)
-		progress.lacksHistory = missingHistory != ""
+	case member.Role != topology.RoleJoining && member.Role != topology.RoleNeedsResync && member.Readable:
+		if member.Complete {
+			return newDone("%s has joined as %s and serves reads%s", name, member.Role, describeMissingHistory(member))
+		}
+		progress := newPending("%s to copy its history", name)
+		progress.Copying, progress.isCurrent = member, true
 		return progress
 	case !member.Reachable:
 		return newPending("%s to start at %s (%s)", name, member.Address, member.Detail)
@@ -171,7 +179,7 @@ func assessJoin(status *Status, name string) Progress {
 	case member.RejoinObstacle != "":
 		return newPending("%s to join again: %s", name, member.RejoinObstacle)
 	}
-	progress := newPending("%s to copy the log", name)
+	progress := newPending("%s to reach the end of the log", name)
 	if member.Role != topology.RolePrimary {
 		progress.Copying = member
 	}

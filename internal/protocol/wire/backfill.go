@@ -95,6 +95,7 @@ type BackfillStatus struct {
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	// Sources names the members that it is copying from.
 	Sources []string `json:"sources,omitempty"`
-	// Obstacle says why an incomplete node is not copying.
+	// Obstacle says why an incomplete node is not copying. IsStuck is true unless it only waits for a peer.
 	Obstacle string `json:"obstacle,omitempty"`
+	IsStuck  bool   `json:"stuck,omitempty"`
 }

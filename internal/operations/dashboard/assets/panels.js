@@ -9,7 +9,9 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  * @typedef {import("./format.js").OptionalNumber} OptionalNumber
  * @typedef {{name: string, site: string, address: string, reachable: boolean, detail?: string}} Process
  * @typedef {Process & {role: string, retiring: boolean, connected: boolean, lag_seconds: OptionalNumber, held_bytes: OptionalNumber,
- *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, throttle?: string, catch_up_seconds: OptionalNumber}} Member
+ *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, throttle?: string, catch_up_seconds: OptionalNumber,
+ *   current: boolean, backfill?: Backfill}} Member
+ * @typedef {{remaining_bytes: number, seconds_left: OptionalNumber, sources: string[], obstacle?: string}} Backfill
  * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
  * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
  * @typedef {{cluster: string, time: string, epoch: number, term: number, primary: string, writable: boolean, reason: string,
@@ -86,6 +88,13 @@ export function renderSites(status, getColorClass) {
   });
 }
 
+/** @type {(backfill: Backfill, isCurrent: boolean) => string} */
+function describeBackfill(backfill, isCurrent) {
+  const sources = backfill.sources.length ? ` from ${backfill.sources.join(", ")}` : "";
+  const outlook = backfill.seconds_left == null ? backfill.obstacle : `complete in ${formatSeconds(backfill.seconds_left)}`;
+  return [isCurrent ? "current" : "", `${formatBytes(backfill.remaining_bytes)} of history to copy${sources}`, outlook].filter(Boolean).join(" · ");
+}
+
 /** @type {(member: Member, colorClass: string, isRoleConfirmed: boolean) => HTMLElement[]} */
 function renderMember(member, colorClass, isRoleConfirmed) {
   const isPrimary = member.role === "primary";
@@ -105,6 +114,7 @@ function renderMember(member, colorClass, isRoleConfirmed) {
     member.throttle ? `held back for commits: ${member.throttle.replace("_", " ")}` : "",
     member.hold_seconds_left == null ? "" : `needs a resync in ${formatSeconds(member.hold_seconds_left)}`,
     member.role === "joining" && member.catch_up_seconds != null ? `catches up in ${formatSeconds(member.catch_up_seconds)}` : "",
+    member.backfill ? describeBackfill(member.backfill, member.current) : "",
   ].filter(Boolean);
   if (!notes.length) return [row];
   const note = createElement("td", member.reachable ? "warning" : "critical", notes.join(" · "));

@@ -1,0 +1,160 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// Backfill is the progress of a member that is current but not complete.
+type Backfill struct {
+	RemainingBytes int64 `json:"remaining_bytes"`
+	// CopiedBytes counts since the member's process started.
+	CopiedBytes    int64 `json:"copied_bytes"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// SecondsLeft is nil while nothing arrives.
+	SecondsLeft *float64 `json:"seconds_left"`
+	Sources     []string `json:"sources"`
+	// Obstacle says why it is not copying.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// setHistory runs once the primary's view of the member is set.
+func (m *MemberStatus) setHistory(node *wire.NodeStatus) {
+	m.Current = m.Connected && m.Readable && m.Role != topology.RoleNeedsResync
+	m.Complete = node.Backfill.IsComplete
+	for _, stored := range node.Detached {
+		m.Detached = append(m.Detached, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
+	}
+	if own := &node.Backfill; !own.IsComplete && (len(own.Missing) > 0 || own.Obstacle != "") {
+		m.Backfill = &Backfill{
+			RemainingBytes: own.RemainingBytes, CopiedBytes: own.CopiedBytes, BytesPerSecond: own.BytesPerSecond,
+			Sources: append([]string{}, own.Sources...), Obstacle: own.Obstacle,
+		}
+		if own.BytesPerSecond > 0 {
+			m.Backfill.SecondsLeft = new(float64(own.RemainingBytes) / float64(own.BytesPerSecond))
+		}
+	}
+}
+
+// String returns text such as "2 GiB to go from east-1, 300 MiB/s, 7s left".
+func (b *Backfill) String() string {
+	text := units.FormatBytes(b.RemainingBytes) + " to go"
+	if len(b.Sources) > 0 {
+		text += " from " + formatNames(b.Sources)
+	}
+	if b.SecondsLeft != nil {
+		return fmt.Sprintf("%s, %s, %s left", text, FormatRate(b.BytesPerSecond), FormatSeconds(*b.SecondsLeft))
+	} else if b.Obstacle != "" {
+		return text + "; " + b.Obstacle
+	}
+	return text
+}
+
+func (l *findingList) diagnoseHistory(status *Status) {
+	isCommitSetIncomplete := false
+	for _, member := range status.Members {
+		switch {
+		case !member.Reachable:
+			continue
+		case member.node.Backfill.IsStuck:
+			l.add(SeverityWarning, "backfill_blocked", "", "%s cannot copy its history: %s", member.Name, member.Backfill.Obstacle)
+		case member.Backfill != nil:
+			l.add(SeverityOK, "backfilling", "", "%s is copying its history: %s", member.Name, member.Backfill)
+		}
+		isCommitSetIncomplete = isCommitSetIncomplete || member.Readable && member.node.Copy.IsBackfilling && status.Configuration.IsInCommitSet(member.ID)
+	}
+	if !isCommitSetIncomplete {
+		return
+	}
+	var scarce []string
+	requiredCount, policyFirst := status.Configuration.Policy.SyncStandbys+1, status.findPolicyFirst()
+	for _, part := range status.listCoverage(policyFirst, status.MinSavedOffset) {
+		if len(part.holders) < requiredCount && part.End < status.MinSavedOffset { // The commit set has the end.
+			scarce = append(scarce, part.String())
+		}
+	}
+	if len(scarce) > 0 {
+		l.add(SeverityWarning, "few_copies", "", "until the synchronous set has its history, fewer than %d reachable nodes have %s", requiredCount, strings.Join(scarce, "; "))
+	}
+}
+
+// findPolicyFirst returns the first offset of the policy's window that a complete member has, or 0.
+func (s *Status) findPolicyFirst() (first ids.Offset) {
+	for _, entry := range s.listCopies(nil) {
+		if !entry.IsBackfilling && entry.PolicyFirst != topology.UnboundedOffset {
+			first = max(first, entry.PolicyFirst)
+		}
+	}
+	return first
+}
+
+// coveredRange is a range and the reachable members that keep all of it.
+type coveredRange struct {
+	topology.OffsetRange
+	holders []string
+}
+
+func (r coveredRange) String() string {
+	return fmt.Sprintf("%s (%s)", topology.FormatRanges([]topology.OffsetRange{r.OffsetRange}), formatNames(r.holders))
+}
+
+// listCoverage cuts the offsets from first to end wherever their holders change.
+func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
+	var held []coveredRange
+	bounds := []ids.Offset{first, end}
+	for _, entry := range s.listCopies(nil) {
+		name := s.Configuration.FindMember(entry.Member).Name
+		if entry.End = max(entry.End, entry.StoredEnd); entry.IsCurrent {
+			entry.End = end
+		}
+		for _, stored := range append(slices.Clone(entry.Detached), entry.OffsetRange) {
+			held, bounds = append(held, coveredRange{stored, []string{name}}), append(bounds, min(max(stored.First, first), end), min(max(stored.End, first), end))
+		}
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	for index := 1; index < len(bounds) && first < end; index++ {
+		part := coveredRange{OffsetRange: topology.OffsetRange{First: bounds[index-1], End: bounds[index]}}
+		for _, stored := range held {
+			if stored.First <= part.First && part.End <= stored.End {
+				part.holders = append(part.holders, stored.holders...)
+			}
+		}
+		if last := len(parts) - 1; last >= 0 && slices.Equal(parts[last].holders, part.holders) {
+			parts[last].End = part.End
+		} else {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// describeSurvivingHistory says which records before end the reachable members have after an override.
+func (p planner) describeSurvivingHistory(end ids.Offset) {
+	mayLackEarlier := !slices.ContainsFunc(p.status.listCopies(nil), func(entry topology.Copy) bool { return !entry.IsBackfilling })
+	for index, part := range p.status.listCoverage(0, end) {
+		switch {
+		case len(part.holders) > 0:
+			p.addNote("kept: %s", part)
+		case index > 0 || mayLackEarlier:
+			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",
+				topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
+		}
+	}
+}
+
+// estimateCopyBytes returns the log that a member with window copies, at most.
+func (s *Status) estimateCopyBytes(window *topology.HistoryWindow) (copyBytes int64) {
+	for _, member := range s.Members {
+		if own := s.Configuration.FindMember(member.ID).History; own == nil || window != nil && window.Includes(*own) {
+			copyBytes = max(copyBytes, getRetainedBytes(member.node))
+		}
+	}
+	return copyBytes
+}
