@@ -3,53 +3,18 @@ package reads
 import (
 	"context"
 	"io"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/node/traffic"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
-	// Writers that saturate a node leave no spare bandwidth, and would starve the reader that
-	// they write for until its log is released. So the readers of cached log share creditFactor
-	// times the bytes that were saved lately. Credit expires after one to two creditIntervals.
-	creditFactor   = 1.25
-	creditInterval = 100 * time.Millisecond
-
 	// Messages of up to maxSharingBytes share grants of up to sharedGrantBytes. With one grant for
 	// each, a thousand tail readers would queue for the scheduler's lock ahead of every commit.
 	maxSharingBytes  = 16 << 10
 	sharedGrantBytes = 256 << 10
 )
-
-// readCredit is what may be sent without a grant.
-type readCredit struct {
-	mutex sync.Mutex
-	// The credit is the log from spent to the saved position.
-	spent ids.Position
-	// intervalStart was the saved position at intervalStartedAt.
-	intervalStart     ids.Position
-	intervalStartedAt time.Time
-}
-
-func (c *readCredit) trySpend(now time.Time, saved ids.Position, byteCount int) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if age := now.Sub(c.intervalStartedAt); age >= creditInterval {
-		if c.spent = max(c.spent, c.intervalStart); age >= 2*creditInterval || saved < c.intervalStart {
-			c.spent = saved
-		}
-		c.intervalStart, c.intervalStartedAt = saved, now
-	}
-	spent := c.spent + ids.Position(float64(byteCount)/creditFactor)
-	if spent <= saved {
-		c.spent = spent
-	}
-	return spent <= saved
-}
 
 // sharedGrant is network bandwidth that a log's readers have been granted together.
 type sharedGrant struct {
@@ -83,8 +48,8 @@ type scheduledSink struct {
 	service *Service
 	ctx     context.Context //nolint:containedctx // It is that of the one read that the sink serves.
 	output  io.Writer
-	// isCached describes the log of the current message.
-	isCached bool
+	// isRecent is set if the log of the current message may use the credit.
+	isRecent atomic.Bool
 }
 
 func (s *Service) newScheduledSink(ctx context.Context, sink wire.ReadSink) *scheduledSink {
@@ -95,7 +60,7 @@ func (s *scheduledSink) Send(piece []byte) error {
 	service, limits, isSharing := s.service, s.service.limits, len(piece) <= maxSharingBytes
 	switch {
 	case len(piece) <= traffic.MaxUngrantedBytes, isSharing && service.sharedGrant.tryTake(len(piece)):
-	case s.isCached && service.credit.trySpend(time.Now(), service.replica.GetReadView().Saved.Position, len(piece)):
+	case s.isRecent.Load() && service.credit.trySpend(service.replica.GetReadView().Saved.Position, len(piece)):
 		limits.bandwidth.Network.Charge(len(piece))
 	case isSharing && service.sharedGrant.isRenewing.CompareAndSwap(false, true):
 		if err := service.sharedGrant.renew(s.ctx, limits.bandwidth.Network, len(piece)); err != nil {

@@ -3,11 +3,13 @@ package reads
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -56,17 +58,35 @@ func TestLargeBatchThatIsReleasedEndsTheStreamWithoutARefusal(t *testing.T) {
 func TestCreditFollowsTheWriteRateAndExpires(t *testing.T) {
 	var credit readCredit
 	now, saved := time.Now(), ids.Position(1<<30)
+	advance := func(byteCount ids.Position) {
+		now, saved = now.Add(creditInterval/2), saved+byteCount
+		credit.observe(now, saved)
+	}
 	countSpends := func() (count int) {
-		for credit.trySpend(now, saved, 1000) {
+		for credit.trySpend(saved, 1000) {
 			count++
 		}
 		return count
 	}
+	advance(0)
 	require.Equal(t, "spends of old log", countSpends(), 0)
 	for range 10 {
-		now, saved = now.Add(creditInterval/2), saved+8000
+		advance(8000)
 		require.Equal(t, "spends of new log", countSpends(), 10)
 	}
-	now, saved = now.Add(2*creditInterval), saved+8000
+	require.Equal(t, "recent positions", [2]bool{credit.isRecent(saved - 2*8000), credit.isRecent(saved - 4*8000)}, [2]bool{true, false})
+	for _, byteCount := range []ids.Position{8000, 0, 0, 0, 0} {
+		advance(byteCount)
+	}
 	require.Equal(t, "spends after a pause", countSpends(), 0)
+}
+
+func TestReaderOfRecentLogNeedsNoGrant(t *testing.T) {
+	n := startNode(t)
+	n.saveRecord(makeRecord(200 << 10))
+	n.credit.interval.Store(&savedInterval{startedAt: time.Now().Add(testTimeout)})
+	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true))
+	require.Equal(t, "granted bytes", n.limits.bandwidth.Network.GetUsage(traffic.ClassRead).GrantedBytes, 0)
+	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true))
+	require.Equal(t, "a second copy needs grants", n.limits.bandwidth.Network.GetUsage(traffic.ClassRead).GrantedBytes > 100<<10, true)
 }

@@ -66,6 +66,7 @@ func NewService(replica Replica, log *wal.Log, limits *Limits, metrics Metrics) 
 
 // WakeReaders must follow each new view. It does not block.
 func (s *Service) WakeReaders() {
+	s.credit.observe(time.Now(), s.replica.GetReadView().Saved.Position)
 	if s.streamCount.Load() == 0 || !s.replica.GetReadView().ConcernsReaders(s.announced.Load()) || !s.isBroadcasting.CompareAndSwap(false, true) {
 		return
 	}

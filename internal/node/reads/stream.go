@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -64,7 +65,9 @@ func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView
 			return err
 		}
 	}
-	bufferBytes := max(int(min(r.cursor.GetPendingBytes(view), int64(r.chunkBytes))), maxUnbudgetedBytes)
+	pendingBytes := r.cursor.GetPendingBytes(view)
+	r.sink.isRecent.Store(r.service.credit.isRecent(view.Saved.Position - ids.Position(pendingBytes)))
+	bufferBytes := max(int(min(pendingBytes, int64(r.chunkBytes))), maxUnbudgetedBytes)
 	var batchBytes int
 	err := r.encodeLeased(ctx, bufferBytes, func(buffer []byte) (err error) {
 		err = r.readMessage(ctx, buffer)
@@ -142,13 +145,14 @@ func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 
 // accessLog calls read, and fails if the log lost saved records before it returned.
 func (r *readStream) accessLog(ctx context.Context, isCached bool, byteCount int, read func(*replication.ReadView) error) error {
-	r.sink.isCached = isCached
 	if diskReads := r.service.limits.diskReads; !isCached {
-		disk := r.service.limits.bandwidth.Disk
-		if err := disk.Acquire(ctx, traffic.ClassRead, byteCount); err != nil {
+		disk, isRecent := r.service.limits.bandwidth.Disk, r.sink.isRecent.Load()
+		if isRecent {
+			disk.Charge(byteCount)
+		} else if err := disk.Acquire(ctx, traffic.ClassRead, byteCount); err != nil {
 			return err
 		}
-		r.cursor.IsPaced = disk.HasCommits()
+		r.cursor.IsPaced = !isRecent && disk.HasCommits()
 		if err := diskReads.Acquire(ctx, 1); err != nil {
 			return err
 		}
