@@ -14,6 +14,8 @@ type Baseline struct {
 
 // Signal is what one delay sample says about a queue.
 type Signal struct {
+	// Duration is how long ago the operation began.
+	Duration time.Duration
 	// QueueDelay is the delay above the baseline, or 0 if that is within the tolerance.
 	QueueDelay time.Duration
 	// BaselineRise is set once in each window while the baseline is above its lowest value.
@@ -29,6 +31,7 @@ func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime t
 	}
 	b.current, b.lowest = min(b.current, delay), min(b.lowest, delay)
 	baseline := min(b.current, b.previous)
+	signal.Duration = delay + serviceTime
 	tolerance := profile.getTolerance(baseline)
 	if profile.isBuffered {
 		tolerance = profile.getTolerance(b.lowest) // Otherwise a standing queue would compound.

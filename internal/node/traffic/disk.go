@@ -12,7 +12,8 @@ type diskBaselines [48]Baseline
 func (b *diskBaselines) observe(now time.Time, byteCount int, duration time.Duration) Signal {
 	blockCount := uint64(min(max(byteCount>>12, 4), 1<<20))
 	signal := b[bits.Len64(blockCount*blockCount)].Observe(Disk, now, duration, 0)
-	return Signal{QueueDelay: signal.QueueDelay} // Each caller waits for its I/O, so no queue stands.
+	signal.BaselineRise = 0 // Each caller waits for its I/O, so no queue stands.
+	return signal
 }
 
 // ObserveFlush reports a flush of byteCount that writes waited for.
@@ -31,11 +32,13 @@ type WriteThrottle struct {
 	class    Class
 	// yieldTime adds up the waits for grants.
 	yieldTime *time.Duration
+	// previousDelay is that of the last write. One slow write alone is jitter.
+	previousDelay time.Duration
 }
 
 // NewWriteThrottle returns a throttle that stops waiting when ctx ends.
 func (l Limiters) NewWriteThrottle(ctx context.Context, class Class, yieldTime *time.Duration) *WriteThrottle {
-	return &WriteThrottle{l, ctx, class, yieldTime}
+	return &WriteThrottle{limiters: l, ctx: ctx, class: class, yieldTime: yieldTime}
 }
 
 // AcquireWrite blocks until the next write may start, and returns its size, at most maxBytes.
@@ -52,7 +55,9 @@ func (t *WriteThrottle) AcquireWrite(maxBytes int) int {
 func (t *WriteThrottle) ObserveWrite(byteCount int, duration time.Duration) {
 	disk := t.limiters.Disk
 	disk.update(func(now time.Time) {
-		disk.scheduler.ObserveLowerClass(now, t.limiters.writes.observe(now, byteCount, duration))
+		signal := t.limiters.writes.observe(now, byteCount, duration)
+		signal.QueueDelay, t.previousDelay = min(signal.QueueDelay, t.previousDelay), signal.QueueDelay
+		disk.scheduler.ObserveLowerClass(now, signal)
 	})
 }
 

@@ -6,19 +6,6 @@ import (
 )
 
 const (
-	// The rate limit is a gain times the highest rate of the last rateIntervalCount intervals. The
-	// gain falls while that rate meets a queue, since the device is then full, and otherwise rises.
-	minGain, maxGain  = 1.1, 1.3
-	gainStep          = 0.05
-	fullRateShare     = 0.85
-	rateInterval      = 20 * time.Millisecond
-	rateIntervalCount = 32
-	// unusedRateDecay is the part of the highest rate that is remembered through an interval without a pause.
-	unusedRateDecay = 0.9
-	// A queue beyond maxOvershoot shows that the limit is far above the capacity, and lowers it at once.
-	maxOvershoot          = 4 * time.Millisecond
-	initialBytesPerSecond = 16 << 20
-	minBytesPerSecond     = 1 << 20
 	// The rate is not limited on a device that no commit has used for commitTimeout.
 	commitTimeout = 2 * time.Second
 
@@ -53,23 +40,18 @@ type Scheduler struct {
 	// virtualTime is the start tag of the last grant, as in start-time fair queueing.
 	virtualTime int64
 
-	// freeAt is when the bytes so far will have passed at bytesPerSecond.
-	freeAt         time.Time
-	bytesPerSecond float64
-	// bytesPerSecond is gain times highestRate.
-	gain, highestRate float64
-	committedAt       time.Time
+	// freeAt is when the bytes so far will have passed at the limit.
+	freeAt      time.Time
+	limit       rateLimit
+	interval    interval
+	committedAt time.Time
+
 	// pausedUntil is set by a queue, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
-
-	rates             [rateIntervalCount]float64
-	rateIndex         int
-	intervalStartedAt time.Time
-	intervalBytes     int
-	// hasIntervalPause is set by a queue, and hasIntervalSample by a commit without one.
-	hasIntervalPause, hasIntervalSample bool
-	// intervalQueueDelay is the longest of the interval, and previousQueueDelay that of the one before.
-	intervalQueueDelay, previousQueueDelay time.Duration
+	// hasQueue is true if the latest commit met one.
+	hasQueue    bool
+	jitter      jitterFilter
+	queueDelays peakMeter
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -92,9 +74,7 @@ type Usage struct {
 
 // NewScheduler returns a Scheduler that knows nothing about the device's capacity.
 func NewScheduler(profile *Profile) *Scheduler {
-	s := &Scheduler{profile: profile, gain: maxGain, highestRate: initialBytesPerSecond, bytesPerSecond: maxGain * initialBytesPerSecond}
-	s.rates[0] = initialBytesPerSecond
-	return s
+	return &Scheduler{profile: profile, limit: newRateLimit()}
 }
 
 // Submit queues request until TakeGrant returns it.
@@ -165,7 +145,9 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	queue.usage.GrantedBytes += int64(request.ByteCount)
 	queue.usage.WaitTime += now.Sub(queue.servedAt)
 	queue.servedAt = now
-	s.Charge(now, request.ByteCount)
+	if s.Charge(now, request.ByteCount); s.HasCommits(now) {
+		s.interval.grantedBytes += request.ByteCount
+	}
 	return request
 }
 
@@ -177,7 +159,8 @@ func (s *Scheduler) getQuantum(now time.Time) int {
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	return min(max(int(s.bytesPerSecond*(s.gain-1)*quantumDuration.Seconds()), s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
+	byteCount := int(s.limit.getBytesPerSecond() * (s.limit.gain - 1) * quantumDuration.Seconds())
+	return min(max(byteCount, s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
 
 func (s *Scheduler) isContended(now time.Time) bool { return now.Sub(s.pausedUntil) < commitTimeout }
@@ -190,50 +173,34 @@ func (s *Scheduler) Charge(now time.Time, byteCount int) {
 	if !s.HasCommits(now) {
 		return
 	}
-	s.updateRate(now)
-	s.intervalBytes += byteCount
-	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(time.Duration(float64(byteCount) / s.bytesPerSecond * float64(time.Second)))
-	if limit := now.Add(rateInterval); s.freeAt.After(limit) {
-		s.freeAt = limit // Commits can exceed the rate. If that builds a queue, its delay shows it.
+	if now.Sub(s.interval.startedAt) >= rateInterval {
+		s.endInterval(now)
+	}
+	s.interval.totalBytes += byteCount
+	duration := time.Duration(float64(byteCount) / s.limit.getBytesPerSecond() * float64(time.Second))
+	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(duration)
+	if latest := now.Add(rateInterval); s.freeAt.After(latest) {
+		s.freeAt = latest // Commits can exceed the rate. If that builds a queue, its delay shows it.
 	}
 }
 
-func (s *Scheduler) updateRate(now time.Time) {
-	elapsed := now.Sub(s.intervalStartedAt)
-	if elapsed < rateInterval {
-		return
+func (s *Scheduler) endInterval(now time.Time) {
+	queueDelay := s.queueDelays.takePeak(now)
+	if !s.hasQueue {
+		queueDelay = 0
 	}
-	rate := float64(s.intervalBytes) / elapsed.Seconds()
-	if !s.hasIntervalSample && s.profile.isBuffered {
-		rate = min(rate, s.highestRate) // Nothing shows that the device passed more.
-	}
-	if !s.hasIntervalPause {
-		rate = max(rate, unusedRateDecay*s.highestRate, min(initialBytesPerSecond, s.bytesPerSecond))
-	}
-	s.rateIndex = (s.rateIndex + 1) % rateIntervalCount
-	s.rates[s.rateIndex] = rate
-	if overshoot := s.intervalQueueDelay - max(s.previousQueueDelay, maxOvershoot); overshoot > 0 {
-		limit := slices.Max(s.rates[:]) * max(0.5, float64(rateInterval)/float64(rateInterval+2*overshoot))
-		for index := range s.rates {
-			s.rates[index] = min(s.rates[index], limit)
-		}
-	}
-	s.previousQueueDelay, s.intervalQueueDelay = s.intervalQueueDelay, 0
-	s.highestRate = max(slices.Max(s.rates[:]), minBytesPerSecond)
-	if s.hasIntervalPause && rate >= fullRateShare*s.highestRate {
-		s.gain = max(minGain, s.gain-2*gainStep)
-	} else {
-		s.gain = min(maxGain, s.gain+gainStep)
-	}
-	s.bytesPerSecond = s.gain * s.highestRate
-	s.intervalStartedAt, s.intervalBytes = now, 0
-	s.hasIntervalPause, s.hasIntervalSample = now.Before(s.pausedUntil), false
+	s.limit.update(s.profile, now, s.interval, queueDelay)
+	s.jitter.decay()
+	s.interval = interval{startedAt: now, hasPause: now.Before(s.pausedUntil)}
 }
 
 // ObserveCommit takes the delay of an operation that writes wait for.
 func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
-	s.committedAt, s.hasIntervalSample = now, s.hasIntervalSample || signal.QueueDelay == 0
-	s.intervalQueueDelay = max(s.intervalQueueDelay, signal.QueueDelay)
+	s.committedAt = now
+	if s.hasQueue = s.jitter.observe(now, signal, now.Before(s.pausedUntil)); !s.hasQueue {
+		signal.QueueDelay, s.interval.hasClearSample = 0, true
+	}
+	s.queueDelays.observe(now, signal.QueueDelay)
 	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
 		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
 	}
@@ -244,7 +211,7 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 // of another process on the same device.
 func (s *Scheduler) ObserveLowerClass(now time.Time, signal Signal) {
 	if signal.QueueDelay > 0 {
-		s.pausedUntil, s.hasIntervalPause = now.Add(min(pauseFactor*signal.QueueDelay, maxPause)), true
+		s.pausedUntil, s.interval.hasPause = now.Add(min(pauseFactor*signal.QueueDelay, maxPause)), true
 	}
 	if signal.BaselineRise > 0 {
 		s.drainedUntil = now.Add(min(pauseFactor*signal.BaselineRise, maxPause))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -160,4 +161,24 @@ func TestLimiterPassesDataAndStopsWithItsContext(t *testing.T) {
 	if err := network.Acquire(ctx, ClassRead, 1<<30); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Acquire returned %v, expected %v", err, context.Canceled)
 	}
+}
+
+// The interface has room to spare, and the peer answers up to 30 ms late for a few milliseconds at a time.
+func TestJitterDoesNotStarveLowerClasses(t *testing.T) {
+	m, random := newInterfaceModel(ClassStandby), rand.New(rand.NewPCG(1, 2))
+	var share float64
+	for step := range 2000 {
+		m.peerDelay = 300*time.Microsecond + time.Duration(random.ExpFloat64()*float64(2*time.Millisecond))
+		if step%10 == 0 {
+			m.peerDelay += time.Duration(random.Int64N(int64(30 * time.Millisecond)))
+		}
+		_, shares := m.runFor(5 * time.Millisecond)
+		share += shares[ClassStandby] / 2000
+	}
+	if share < 0.3 {
+		t.Fatalf("the share is %.2f of a spare 0.5, expected at least 0.3", share)
+	}
+	m.peerDelay = 300 * time.Microsecond
+	m.runFor(8 * time.Second)
+	m.requireSteadyState(t, time.Second, 3*time.Millisecond, 0.42)
 }
