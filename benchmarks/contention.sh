@@ -95,7 +95,7 @@ END
 }
 
 create_namespaces
-for scenario in ${*:-healthy full return reader burst}; do
+for scenario in ${*:-healthy full return catchup reader burst}; do
   case $scenario in
   healthy)
     start_cluster 6 256MiB
@@ -114,6 +114,14 @@ for scenario in ${*:-healthy full return reader burst}; do
     signal_site STOP
     measure_load "site paused"
     measure_load "site returns" signal_site CONT
+    ;;
+  catchup)
+    start_cluster 1 256MiB
+    measure_load "one async"
+    kill -STOP "${process_ids[east-1]}"
+    run_epochlog bench --connections 4 --depth 4 --batch 128 --duration 3s --no-verify &>/dev/null
+    measure_load "it is paused"
+    measure_load "it catches up" kill -CONT "${process_ids[east-1]}"
     ;;
   reader)
     start_cluster 0 2GiB

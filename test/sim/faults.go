@@ -259,10 +259,12 @@ func (s *simulation) stallConnection() {
 	}
 }
 
+// injectSlowLink limits each stream toward a node, or fills its interface.
 func (s *simulation) injectSlowLink() {
 	faultTarget := s.drawNode()
-	faultTarget.bytesPerSecond = s.maxRecordBytes * drawElement(s.random, 10, 100)
-	s.scheduleUndo(func() { faultTarget.bytesPerSecond = 0 })
+	limit := drawElement(s.random, &faultTarget.bytesPerSecond, &faultTarget.egress.bytesPerSecond)
+	*limit = s.maxRecordBytes * drawElement(s.random, 10, 100)
+	s.scheduleUndo(func() { *limit = 0 })
 }
 
 func (s *simulation) injectSlowDisk() {
