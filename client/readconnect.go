@@ -237,6 +237,7 @@ func (r *Reader) buildRequest() *wire.ReadRequest {
 	request := &wire.ReadRequest{
 		From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
 		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
+		Since: options.Since, IncludeArchive: options.IncludeArchive,
 	}
 	// The node must have the records before required.
 	required := r.end

@@ -23,6 +23,12 @@ type ReadOptions struct {
 	// It fails with [ErrDiverged] if a failover with data loss removed the record,
 	// where From would skip the new records at the offsets that were reused.
 	After Cursor
+	// Since, if From and After are not set, starts at the first record whose Time is not before it.
+	// It fails with [ErrReleased] if records of that time may have been released, and are not archived.
+	Since time.Time
+	// IncludeArchive makes a read without From, After or Since start at the first
+	// archived record. Those three reach archived records by themselves.
+	IncludeArchive bool
 	// Count, if positive, ends the read after that many records.
 	Count uint64
 	// Follow waits for new records instead of ending at the saved offset.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,10 +26,13 @@ type initReport struct {
 	Context  string             `json:"context"`
 	Bundles  []provision.Bundle `json:"bundles"`
 	Warnings []string           `json:"warnings"`
+	// Archive is the archive that the cluster continues, if any.
+	Archive *archiveReport `json:"archive,omitempty"`
 }
 
 func newInitCommand() *cobra.Command {
 	var directory, rootsPath string
+	var source archiveFlags
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY.toml",
 		Short: "Create a cluster: its authority, and a bundle for each process",
@@ -37,15 +41,18 @@ authority, an admin's context.toml, and one bundle for each node and witness, to
 be copied to its host. Nothing is ever overwritten.
 
 Keep the output directory private and backed up: its authority can issue any
-certificate, and 'standby add' and 'cert' need it.`,
+certificate, and 'standby add' and 'cert' need it.
+
+With --from-archive, the new cluster continues the log of one that lost every node.
+Records that were saved after the archive's end are lost, and their offsets are used again.`,
 		Example: "  epochlog init topology.toml --output cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := createCluster(arguments[0], directory, rootsPath)
+			cluster, origin, err := createCluster(command, arguments[0], directory, rootsPath, &source)
 			if err != nil {
 				return err
 			}
-			report := initReport{Cluster: cluster.Genesis.Cluster, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}}
+			report := initReport{Cluster: cluster.Genesis.Cluster, Context: cluster.Bundles[len(cluster.Bundles)-1].Path, Bundles: cluster.Bundles, Warnings: []string{}, Archive: origin}
 			findings := slices.Concat(admin.CheckWitnessPlacement(cluster.Genesis), admin.CheckCopyCount(cluster.Genesis))
 			if vfs.IsMemoryBacked(directory) {
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
@@ -60,26 +67,35 @@ certificate, and 'standby add' and 'cert' need it.`,
 	}
 	command.Flags().StringVarP(&directory, "output", "o", filepath.Dir(config.DefaultContextPath), "`directory` to write")
 	command.Flags().StringVar(&rootsPath, "external-authority", "", "trust the root certificates in this PEM `file`, and write signing requests for that authority")
+	command.Flags().StringVar(&source.url, "from-archive", "", "continue the log in the archive at this `URL`")
+	source.addTo(command.Flags())
 	addJSONFlag(command)
 	return command
 }
 
-func createCluster(topologyPath, directory, rootsPath string) (*provision.Cluster, error) {
+func createCluster(command *cobra.Command, topologyPath, directory, rootsPath string, source *archiveFlags) (cluster *provision.Cluster, origin *archiveReport, err error) {
 	description, err := config.LoadTopology(topologyPath)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, source.validate()); err != nil {
+		return nil, nil, err
 	}
 	var rootsPEM []byte
 	if rootsPath != "" {
 		if rootsPEM, err = os.ReadFile(rootsPath); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	cluster, err := provision.InitWithAuthority(description, directory, rootsPEM)
-	if err != nil {
-		return nil, classifyProvisionError(fmt.Errorf("cannot create a cluster from %s: %w", topologyPath, err))
+	if source.url == "" {
+		cluster, err = provision.InitWithAuthority(description, directory, rootsPEM)
+	} else if snapshot, openError := source.openSnapshot(command); openError != nil {
+		err = openError
+	} else {
+		origin = describeSnapshot(snapshot)
+		cluster, err = provision.InitFromArchive(command.Context(), description, directory, rootsPEM, source.url, snapshot)
 	}
-	return cluster, nil
+	if err != nil {
+		return nil, nil, classifyProvisionError(fmt.Errorf("cannot create a cluster from %s: %w", topologyPath, err))
+	}
+	return cluster, origin, nil
 }
 
 func classifyProvisionError(err error) error {
@@ -91,6 +107,10 @@ func classifyProvisionError(err error) error {
 
 func (r *initReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "Created cluster %s.\n\n", r.Cluster)
+	if r.Archive != nil {
+		r.Archive.writeText(output)
+		fmt.Fprintf(output, "The next record gets offset %d.\n\n", r.Archive.EndOffset)
+	}
 	writeBundleTable(output, r.Bundles)
 	fmt.Fprintln(output)
 	if r.Bundles[0].SigningRequest != "" {

@@ -55,7 +55,11 @@ func newPolicySetCommand() *cobra.Command {
   segment_bytes       size of a log file, the unit of release
   wan_compression     compress the log that goes to other sites (true or false)
   site_relay          always feed each site's asynchronous standbys through one of them (true or false)
-  automatic_relay     do so while the network cannot carry every copy (true or false)`,
+  automatic_relay     do so while the network cannot carry every copy (true or false)
+  archive_url         s3://BUCKET/PREFIX, file:///DIRECTORY or none
+  archive_interval    longest time for which a record waits to be uploaded
+  archive_age         keep archived log for this long, or forever
+  archive_on_full     when unarchived log fills a disk: refuse (writes) or gap`,
 		Example:   "  epochlog policy set history_age 7d",
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: topology.PolicyKeys,

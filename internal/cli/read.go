@@ -35,6 +35,7 @@ To resume a consumer, read with --json, store the cursor of the last record that
 it applied, and pass that to --after. If "failover --allow-data-loss" has removed
 that record, the command fails with status 1. --from cannot detect that.`,
 		Example: `  epochlog read --from 100 --count 10
+  epochlog read --since 2027-01-08T09:30:00Z
   epochlog read --node east-1 --follow --max-lag 5s
   epochlog read --json --follow --after 41:2`,
 		Args: cobra.NoArgs,
@@ -55,6 +56,11 @@ that record, the command fails with status 1. --from cannot detect that.`,
 	flags.Func("after", "resume after the record with this `cursor`, as --json prints it", func(text string) error {
 		return options.After.UnmarshalText([]byte(text))
 	})
+	flags.Func("since", "start at the first record of this `time`: RFC 3339, or an age such as 90m", func(text string) (err error) {
+		options.Since, err = units.ParseTime(text, time.Now())
+		return err
+	})
+	flags.BoolVar(&options.IncludeArchive, "include-archive", false, "start at the first archived record; --from, --after and --since reach the archive without it")
 	flags.Uint64Var(&options.Count, "count", 0, "stop after this `number` of records")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "wait for new records")
 	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
@@ -65,7 +71,7 @@ that record, the command fails with status 1. --from cannot detect that.`,
 	flags.Var(&timeout, "timeout", "fail when no node serves the read for this long (0: never)")
 	flags.Var(&format, "format", "how stdout separates records: "+framing.Names)
 	addJSONFlag(command)
-	command.MarkFlagsMutuallyExclusive("from", "after")
+	command.MarkFlagsMutuallyExclusive("from", "after", "since", "include-archive")
 	command.MarkFlagsMutuallyExclusive("node", "site")
 	command.MarkFlagsMutuallyExclusive("format", jsonFlag)
 	return command

@@ -73,6 +73,7 @@ func NewRootCommand() *cobra.Command {
 		newFailoverCommand(),
 		newHistoryCommand(),
 		newVerifyCommand(),
+		newArchiveCommand(),
 		newInspectCommand(),
 		newDashboardCommand(),
 		newContextCommand(),

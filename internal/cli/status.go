@@ -106,6 +106,9 @@ func writeStatus(output io.Writer, status *admin.Status) {
 		epoch += ", not confirmed by a witness majority"
 	}
 	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}}
+	if status.Archive != nil {
+		summary = append(summary, []string{"Archive:", describeArchive(status.Archive)})
+	}
 	if status.Database != nil {
 		summary = append(summary, []string{"Database:", describeDatabase(status.Database)})
 	}

@@ -10,19 +10,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
 func newVerifyCommand() *cobra.Command {
 	busyRate := units.Bytes(admin.DefaultBusyRate)
-	var allowUnread bool
+	var allowUnread, skipArchive bool
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Reread every replica from disk and compare checksums",
 		Long: `Make every reachable data node reread its saved log from disk, in parallel, and
 compare the checksums. Writes and release go on meanwhile: a node reads at full
 speed while its log is idle, and otherwise at --busy-rate, newest log first.
-A node that finds damage repairs it from a peer.
+A node that finds damage repairs it from a peer. One node then rereads the archive.
 
 Exit status: 0 if every replica was read and all are identical, 1 if one is
 damaged or differs, and otherwise 4.`,
@@ -33,6 +34,11 @@ damaged or differs, and otherwise 4.`,
 				BusyRate:       int64(busyRate),
 				ReportProgress: line.showVerifyProgress,
 			})
+			if err == nil && !skipArchive {
+				report.Archive, err = client.VerifyArchive(command.Context(), func(next, first, end ids.Offset) {
+					line.showBar("verifying the archive", int64(next-first), int64(end-first), fmt.Sprintf("offset %d of %d", next, end))
+				})
+			}
 			line.finish()
 			if err != nil {
 				return withExitStatus(exitUnknown, err)
@@ -45,6 +51,7 @@ damaged or differs, and otherwise 4.`,
 	}
 	command.Flags().Var(&busyRate, "busy-rate", "bytes that each node reads in a second while its log is being written")
 	command.Flags().BoolVar(&allowUnread, "allow-unread", false, "exit with 0 although some replicas could not be read, if at least two were")
+	command.Flags().BoolVar(&skipArchive, "skip-archive", false, "do not download the archive")
 	addJSONFlag(command)
 	return command
 }
@@ -70,6 +77,10 @@ func checkVerifyReport(report *admin.VerifyReport, allowUnread bool) error {
 	switch {
 	case !report.Identical:
 		return errors.New("the replicas are not identical")
+	case report.Archive != nil && len(report.Archive.Problems) > 0:
+		return errors.New("the archive is damaged")
+	case report.Archive != nil && report.Archive.Error != "":
+		return withExitStatus(exitUnknown, errors.New("could not read the archive"))
 	case len(unread) > 0 && (!allowUnread || len(report.Replicas)-len(unread) < 2):
 		return withExitStatus(exitUnknown, fmt.Errorf("could not read %s", strings.Join(unread, ", ")))
 	default:
@@ -109,6 +120,7 @@ func writeVerifyReport(output io.Writer, report *admin.VerifyReport) {
 		fmt.Fprintf(output, "%s differs between offsets %d and %d (positions %d and %d): %s\n", difference.Name,
 			difference.From.Offset, difference.To.Offset, difference.From.Position, difference.To.Position, sanitizeText(difference.Reason))
 	}
+	defer writeArchiveCheck(output, report.Archive)
 	if readCount := len(report.Replicas) - len(listUnreadReplicas(report)); report.Identical {
 		fmt.Fprintf(output, "No difference; %d of %d replicas were read.\n", readCount, len(report.Replicas))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -39,6 +40,7 @@ func describeBuild() buildReport {
 		Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Protocol: wire.ProtocolVersion,
 		Formats: map[string]int{
 			"batch": record.FormatVersion, "segment": wal.SegmentFormatVersion, "log_directory": wal.FormatVersion,
+			"archive":       archive.FormatVersion,
 			"node_state":    replication.IdentityFormatVersion,
 			"witness_state": witness.FormatVersion, "configuration_file": config.FormatVersion,
 		},

@@ -68,7 +68,7 @@ func TestLoadProcessAsEditorsSaveIt(t *testing.T) {
 		actual, err := LoadProcess(path)
 		requireEqual(t, actual, err, &Process{
 			Cluster: "C", Name: "main-1", Site: "main", Address: "10.0.0.1:7400", ListenAddress: "10.0.0.1:7400",
-			DataDirectory: directory + "/data", CacheBytes: 1e9, ReserveBytes: 1024,
+			DataDirectory: directory + "/data", CacheBytes: 1e9, ReserveBytes: 1024, ArchiveSettingsPath: directory + "/archive.toml",
 			TLS:       pki.Files{Authority: "/etc/ssl/root.pem", Certificate: directory + "/tls/certificate.pem", Key: filepath.Dir(directory) + "/key.pem"},
 			Witnesses: []wire.Endpoint{{Name: "witness-1", Address: "[::1]:7401"}},
 		})
@@ -82,6 +82,7 @@ func TestEncodedFilesFollowTheirDirectory(t *testing.T) {
 		return &Process{
 			Cluster: "C", Name: "n", Site: "s", Address: "a:1", ListenAddress: ":1", HealthAddress: ":2", Proxy: "socks5://e:3",
 			DataDirectory: directory + "/data", TLS: files, Witnesses: endpoints, CacheBytes: 1025, ReserveBytes: units.GiB, MaxConnections: 7,
+			ArchiveSettingsPath: directory + "/archive.toml",
 		}, &Context{Cluster: "C", AuthorityDirectory: directory + "/authority", TLS: files, Witnesses: endpoints}
 	}
 	process, context := makeFiles("/cluster")

@@ -17,6 +17,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// ArchiveSettingsFileName is the name of an optional file beside a node's configuration.
+const ArchiveSettingsFileName = "archive.toml"
+
 // Process configures one data node or witness.
 type Process struct {
 	Cluster ids.ClusterID
@@ -34,6 +37,8 @@ type Process struct {
 	Witnesses []wire.Endpoint
 	// Proxy, if set, is the URL of the proxy through which the process dials.
 	Proxy string
+	// ArchiveSettingsPath is where the endpoint and keys of an s3:// archive are, if that file exists.
+	ArchiveSettingsPath string
 	// CacheBytes, ReserveBytes and MaxConnections have a default if zero.
 	CacheBytes     int64
 	ReserveBytes   int64
@@ -71,11 +76,12 @@ func LoadProcess(path string) (*Process, error) {
 	if err := file.validate(); err != nil {
 		return nil, addPath(path, err)
 	}
-	err := resolvePaths(path, append(getTLSPaths(&file.TLS), &file.DataDirectory)...)
+	archiveSettingsPath := ArchiveSettingsFileName
+	err := resolvePaths(path, append(getTLSPaths(&file.TLS), &file.DataDirectory, &archiveSettingsPath)...)
 	return &Process{
 		Cluster: file.Cluster, Name: file.Name, Site: file.Site, Address: file.Address,
 		ListenAddress: cmp.Or(file.ListenAddress, file.Address), HealthAddress: file.HealthAddress,
-		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, Proxy: file.Proxy,
+		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, Proxy: file.Proxy, ArchiveSettingsPath: archiveSettingsPath,
 		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections,
 	}, err
 }

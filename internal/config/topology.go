@@ -63,6 +63,10 @@ type policyTable struct {
 	SegmentBytes     size      `toml:"segment_bytes"`
 	WANCompression   bool      `toml:"wan_compression"`
 	SiteRelay        bool      `toml:"site_relay"`
+	ArchiveURL       string    `toml:"archive_url"`
+	ArchiveInterval  string    `toml:"archive_interval"`
+	ArchiveAge       string    `toml:"archive_age"`
+	ArchiveOnFull    string    `toml:"archive_on_full"`
 	AutomaticRelay   bool      `toml:"automatic_relay"`
 }
 
@@ -102,6 +106,16 @@ func (f *topologyFile) buildTopology() (*Topology, error) {
 		return nil, fmt.Errorf("found %d [[nodes]] and %d [[witnesses]] entries, expected at least one of each", len(f.Nodes), len(f.Witnesses))
 	}
 	built := &Topology{Policy: f.Policy.buildPolicy()}
+	for key, value := range map[string]string{
+		"archive_url": f.Policy.ArchiveURL, "archive_interval": f.Policy.ArchiveInterval, "archive_age": f.Policy.ArchiveAge, "archive_on_full": f.Policy.ArchiveOnFull,
+	} {
+		if value == "" {
+			continue
+		}
+		if err := built.Policy.Archive.SetValue(key, value); err != nil {
+			return nil, fmt.Errorf("%s in [policy]: %w", key, err)
+		}
+	}
 	for index, entry := range f.Nodes {
 		node, err := entry.buildNode()
 		if err != nil {

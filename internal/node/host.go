@@ -82,6 +82,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	if h.replica, err = h.openReplica(fileSystem, process.DataDirectory); err != nil {
 		return nil, err
 	}
+	h.disk.Archive = h.newArchiveAccess(h.disk.Log)
 	h.replicas = map[ids.LogID]*replica{ids.DefaultLog: h.replica}
 	return h, nil
 }

@@ -144,6 +144,10 @@ func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
 }
 
 func (a *archive) newReader(from *client.Offset, count uint64) recordReader {
+	return a.log.NewReader(a.getReadOptions(from, count))
+}
+
+func (a *archive) getReadOptions(from *client.Offset, count uint64) client.ReadOptions {
 	options := client.ReadOptions{
 		From: from, Count: count, Node: a.source.Node, Site: a.source.Site,
 		AllowUnconfirmed: a.source.AllowStale, Timeout: a.source.Timeout,
@@ -152,7 +156,7 @@ func (a *archive) newReader(from *client.Offset, count uint64) recordReader {
 		// The records are known to exist, and following spares confirming that again.
 		options.Follow, options.MinOffset = true, new(a.endOffset-1)
 	}
-	return a.log.NewReader(options)
+	return options
 }
 
 // readChunk returns the last chunk of a section that is at or before offset.

@@ -38,7 +38,7 @@ func findReadAheadAddress(options RestoreOptions, path string) *net.UnixAddr {
 	if unix.Stat(filepath.Dir(path), &directory) != nil {
 		return nil
 	}
-	key := fmt.Appendf(nil, "%d %q %d %d %q %#v", handoverVersion, lines[:postmasterIdentityLineCount], directory.Dev, directory.Ino, options.Cluster, options.Source)
+	key := fmt.Appendf(nil, "%d %q %d %d %q %#v", handoverVersion, lines[:postmasterIdentityLineCount], directory.Dev, directory.Ino, options.ArchiveURL+string(options.Cluster), options.Source)
 	return &net.UnixAddr{Net: handoverNetwork, Name: fmt.Sprintf("@epochlog-read-ahead-%x", sha256.Sum256(key))}
 }
 

@@ -48,7 +48,7 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 	if err != nil {
 		return err
 	}
-	a, err := openDatabaseArchive(ctx, logClient, options.Source, options.DataDirectory)
+	a, err := openDatabaseArchive(ctx, logClient, &options)
 	if err != nil {
 		return err
 	}
@@ -61,10 +61,12 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 	for index := range outputs {
 		outputs[index] = make(chan *os.File)
 		goroutines.Go(func() {
-			workerClient := logClient.Clone() // A client reuses only one connection.
-			defer workerClient.Close()
 			worker := *a
-			worker.log = remoteLog{workerClient}
+			if logClient != nil {
+				workerClient := logClient.Clone() // A client reuses only one connection.
+				defer workerClient.Close()
+				worker.log = remoteLog{workerClient}
+			}
 			worker.fetchSegments(ctx, a.skipSegments(start, index), len(outputs), filepath.Dir(path), outputs[index])
 		})
 	}

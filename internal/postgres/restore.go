@@ -36,7 +36,9 @@ type RestoreOptions struct {
 	SkipPartial bool
 	// DataDirectory, if it holds a database, must be the one that wrote the WAL.
 	DataDirectory string
-	// Cluster is the ID of the cluster that the client reads.
+	// ArchiveURL, if set, is read in place of a cluster, with the settings in ArchiveSettingsPath or the environment.
+	ArchiveURL, ArchiveSettingsPath string
+	// Cluster is the ID of the cluster that is read. It may be empty for an archive.
 	Cluster client.ClusterID
 	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
 	// listener and the arguments of Restore. It must not wait for that process.
@@ -98,7 +100,7 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 		}
 		_ = startReadAhead(address, options.StartReadAhead)
 	}
-	a, err := openDatabaseArchive(ctx, logClient, options.Source, options.DataDirectory)
+	a, err := openDatabaseArchive(ctx, logClient, &options)
 	if err != nil {
 		return err
 	}
@@ -107,6 +109,9 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	}
 	start, err := a.locateSegment(parsed)
 	if err != nil {
+		return err
+	}
+	if err := options.checkArchiveEnd(a, start); err != nil {
 		return err
 	}
 	if !isRecovering(options.DataDirectory) {
@@ -162,13 +167,17 @@ func preferOwnSegment(ownPath, path string, walBytes int64) error {
 	return errOwnSegment
 }
 
-// openDatabaseArchive opens the WAL of the database in directory.
-func openDatabaseArchive(ctx context.Context, logClient *client.Client, source Source, directory string) (*archive, error) {
-	a, err := openArchive(ctx, logClient, source)
+// openDatabaseArchive opens the WAL of the database in options.DataDirectory.
+func openDatabaseArchive(ctx context.Context, logClient *client.Client, options *RestoreOptions) (*archive, error) {
+	log, err := options.openLog(ctx, logClient)
 	if err != nil {
 		return nil, err
 	}
-	return a, a.checkDataDirectory(directory)
+	a, err := openArchiveOf(ctx, log, options.Source)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.checkDataDirectory(options.DataDirectory)
 }
 
 // checkDataDirectory compares system IDs, because PostgreSQL takes another

@@ -68,7 +68,7 @@ func (a *archive) startsAtOrBefore(segment Position) bool {
 }
 
 // extendStart moves the archive's start to that of a node with a longer history
-// window: in the source's site if it has one, and otherwise in any site. The
+// window, or with access to the object store: in the source's site if it has one, and otherwise in any site. The
 // error matches client.ErrReleased if no reachable node has an earlier record.
 func (a *archive) extendStart(ctx context.Context) error {
 	if a.firstOffset == 0 {
@@ -85,7 +85,9 @@ func (a *archive) extendStart(ctx context.Context) error {
 	}
 	holder := extended
 	holder.source.Node, holder.source.Site = node, ""
-	reader := holder.newReader(nil, 1)
+	options := holder.getReadOptions(nil, 1)
+	options.IncludeArchive = true
+	reader := holder.log.NewReader(options)
 	defer reader.Close()
 	record, err := reader.Next(ctx)
 	if err != nil {

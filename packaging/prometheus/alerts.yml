@@ -137,3 +137,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: EpochlogArchiveFailing
+        expr: epochlog_archive_failure{fault!="damaged"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive: {{ $labels.fault }}"
+      - alert: EpochlogArchiveDamaged
+        expr: epochlog_archive_failure{fault="damaged"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged object in the archive; run epochlog verify"
+      - alert: EpochlogArchiveSlow
+        expr: epochlog_archive_lag_seconds > epochlog_archive_lag_limit_seconds
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive is behind, and the nodes hold its log"
+      - alert: EpochlogArchiveSecondUploader
+        expr: epochlog_archive_second_uploader == 1
+        labels: {severity: info}
+        annotations:
+          summary: "Two nodes have uploaded the same segments"
+      - alert: EpochlogArchiveGap
+        expr: time() - (epochlog_archive_gap_timestamp_seconds > 0) < 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive has a new gap; take a base backup"
+      - alert: EpochlogArchiveFork
+        expr: time() - (epochlog_archive_fork_timestamp_seconds > 0) < 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "An override gave up archived log; take a base backup"

@@ -241,3 +241,56 @@ tests:
           - exp_labels: {job: epochlog, instance: main-1, severity: warning}
             exp_annotations:
               summary: "The certificate of main-1 expires within 30 days"
+  - name: the archive fails in every way
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_archive_failure{job="epochlog",instance="main-1",fault="full"}', values: 0 0 1x10}
+      - {series: 'epochlog_archive_failure{job="epochlog",instance="main-1",fault="damaged"}', values: 0 0 1x10}
+      - {series: 'epochlog_archive_lag_seconds{job="epochlog",instance="main-1"}', values: 60 60 200x10}
+      - {series: 'epochlog_archive_lag_limit_seconds{job="epochlog",instance="main-1"}', values: 130x12}
+      - {series: 'epochlog_archive_second_uploader{job="epochlog",instance="main-1"}', values: 0 0 1x10}
+      - {series: 'epochlog_archive_gap_timestamp_seconds{job="epochlog",instance="main-1"}', values: 0 0 120x10}
+      - {series: 'epochlog_archive_fork_timestamp_seconds{job="epochlog",instance="main-1"}', values: 0 0 120x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EpochlogArchiveFailing}
+      - eval_time: 6m
+        alertname: EpochlogArchiveFailing
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, fault: full, severity: warning}
+            exp_annotations:
+              summary: "main-1 cannot use the archive: full"
+      - {eval_time: 1m, alertname: EpochlogArchiveDamaged}
+      - eval_time: 6m
+        alertname: EpochlogArchiveDamaged
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, fault: damaged, severity: critical}
+            exp_annotations:
+              summary: "main-1 found a damaged object in the archive; run epochlog verify"
+      - {eval_time: 1m, alertname: EpochlogArchiveSlow}
+      - eval_time: 6m
+        alertname: EpochlogArchiveSlow
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: warning}
+            exp_annotations:
+              summary: "The archive is behind, and the nodes hold its log"
+      - {eval_time: 1m, alertname: EpochlogArchiveSecondUploader}
+      - eval_time: 6m
+        alertname: EpochlogArchiveSecondUploader
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: info}
+            exp_annotations:
+              summary: "Two nodes have uploaded the same segments"
+      - {eval_time: 1m, alertname: EpochlogArchiveGap}
+      - eval_time: 6m
+        alertname: EpochlogArchiveGap
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: critical}
+            exp_annotations:
+              summary: "The archive has a new gap; take a base backup"
+      - {eval_time: 1m, alertname: EpochlogArchiveFork}
+      - eval_time: 6m
+        alertname: EpochlogArchiveFork
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: warning}
+            exp_annotations:
+              summary: "An override gave up archived log; take a base backup"

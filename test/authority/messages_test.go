@@ -76,6 +76,8 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"RepairRequest":  &wire.RepairRequest{To: point.Position},
 		"RepairData":     &wire.RepairData{},
 		"Holds":          &wire.Holds{},
+		"ArchiveOrder":   &wire.ArchiveOrder{},
+		"ArchiveReport":  &wire.ArchiveReport{},
 		"Holdings":       &wire.Holdings{},
 		"Fetch":          &wire.Fetch{Member: f.current.Primary().Member, To: point.Position},
 		"SegmentData":    wire.Signal(wire.TypeSegmentData),

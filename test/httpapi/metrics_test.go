@@ -26,7 +26,9 @@ var updateReference = flag.Bool("update", false, "rewrite the metrics reference 
 
 func TestMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.NewStableTopology())
+	topology := clustertest.NewStableTopology()
+	topology.Policy.Archive.URL = "file://" + t.TempDir()
+	cluster := clustertest.Start(t, topology)
 	cluster.MustRun("a\n", "append")
 	scrape := func(name string) string { return callProcess(t, cluster, name, http.MethodGet, "/metrics", "").body }
 

@@ -45,6 +45,7 @@ var routeAccess = map[string]access{
 	"GET /v1/records/{offset}": {node: readers},
 	"GET /v1/bounds":           {node: readers},
 	"GET /v1/segments":         {node: admins},
+	"GET /v1/archive/check":    {node: admins},
 	"GET /v1/digests":          {node: admins},
 	"GET /primary":             {node: clients},
 	"GET /standby":             {node: clients},

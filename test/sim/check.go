@@ -22,6 +22,7 @@ const (
 	checkFailover     check = "failover"
 	checkHolds        check = "holds"
 	checkHistory      check = "history"
+	checkArchive      check = "archive"
 	checkNonMembers   check = "non-members"
 	checkAuthority    check = "authority"
 	checkNoHalt       check = "no halt"

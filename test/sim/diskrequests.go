@@ -39,6 +39,8 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	if request.Kind == replication.DiskFlush {
 		n.flush, n.isInsideFlush = request, true
 		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
+	} else if request.Kind == replication.DiskArchive {
+		n.startArchiveRequest(request)
 	} else {
 		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
 	}

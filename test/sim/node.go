@@ -37,6 +37,7 @@ func startNode(p *process) error {
 		return err
 	}
 	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, FS: memory, Directory: dataDirectory}, encoder: replication.Encoder{Log: log}}
+	n.disk.Archive = n.newArchiveAccess()
 	n.core = replication.NewNode(replication.Options{
 		Self:               p.host.Endpoint,
 		Boot:               p.boot,

@@ -29,6 +29,7 @@ type parameters struct {
 
 	localLatency, remoteLatency time.Duration
 	syncLatency, maxWakeupDelay time.Duration
+	maxStoreDelay               time.Duration
 	windowBytes                 int
 	encodesControl              bool
 	// ignoresNetworkDelay disables the network scheduler, to show that a check needs it.

@@ -89,6 +89,7 @@ func (s *simulation) superviseCluster() {
 	}
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
+	s.releaseArchiveHold()
 
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
@@ -160,6 +161,9 @@ func (s *simulation) findUnfinishedWork() string {
 		if problem := s.findUnfinishedMemberWork(&member); problem != "" {
 			return member.Name + " " + problem
 		}
+	}
+	if problem := s.findUnfinishedArchiveWork(); problem != "" {
+		return problem
 	}
 	var sharedStart ids.Position
 	for _, member := range newest.Members {

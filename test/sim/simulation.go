@@ -38,6 +38,7 @@ type simulation struct {
 	// spare is the node that was last added as a replacement.
 	spare         *host
 	frameBuffer   []byte
+	store         *objectStore
 	isLoadEnabled bool
 	isHealed      bool
 
@@ -76,8 +77,10 @@ func newSimulation(seed uint64, output tracer) *simulation {
 }
 
 // runSeed injects random faults, heals the cluster, and requires it to recover.
-func (s *simulation) runSeed() {
-	s.startCluster(drawParameters(&s.scheduler))
+func (s *simulation) runSeed() { s.runWith(drawParameters(&s.scheduler)) }
+
+func (s *simulation) runWith(chosen parameters) {
+	s.startCluster(chosen)
 	s.runActions(s.faults, s.faultGap)
 	s.runActions(s.operatorActions, s.operatorGap)
 	s.runFor(s.faultsEndAt)
@@ -113,6 +116,7 @@ func (s *simulation) catchViolation(run func()) (failure *violation) {
 func (s *simulation) startCluster(chosen parameters) {
 	s.parameters = chosen
 	s.traceParameters()
+	s.startStore()
 	s.hasSmallDisk, s.mayHaveSingleCopy = s.diskBytes != vfs.DefaultMemoryCapacity, s.policy.SyncStandbys == 0
 	var members []topology.Member
 	var witnesses []topology.Witness

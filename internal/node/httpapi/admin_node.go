@@ -35,6 +35,7 @@ func listNodeAdminRoutes(node Node, process *config.Process) []route {
 	return append(newClusterAPI(node, process, api.describeSelf).listRoutes(),
 		route{http.MethodGet, admin.PathSegments, pki.RoleAdmin, api.handleListSegments},
 		route{http.MethodGet, admin.PathDigests, pki.RoleAdmin, api.handleComputeDigests},
+		route{http.MethodGet, admin.PathArchiveCheck, pki.RoleAdmin, api.handleCheckArchive},
 		route{http.MethodGet, admin.PathHistory, pki.RoleMonitor, api.referToWitnesses},
 		route{http.MethodPost, admin.PathChanges, pki.RoleAdmin, api.referToWitnesses},
 		route{http.MethodPost, admin.PathTrim, pki.RoleWriter, api.referToWitnesses},

@@ -11,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node/metrics"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -27,6 +28,7 @@ type Node interface {
 	GetConfiguration() *topology.Configuration
 	GetCredentials() *pki.Credentials
 	GetLog() *wal.Log
+	VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error)
 	GetCollector() prometheus.Collector
 }
 

@@ -106,6 +106,10 @@ paths:
           in: query
           schema: {type: string, enum: [base64, text], default: base64}
           description: With text, a record that is valid UTF-8 has the field text, and any other has base64.
+        - name: since
+          in: query
+          schema: {type: string}
+          description: In place of from, the first record at or after this RFC 3339 time, or this age (90m).
         - name: previous_term
           in: query
           schema: {type: integer, format: int64}
@@ -144,6 +148,7 @@ paths:
           description: The record.
           headers:
             Epochlog-Term: {schema: {type: integer}}
+            Epochlog-Time: {schema: {type: string, format: date-time}}
             Epochlog-Lag-Records: {schema: {type: integer}}
             Epochlog-Lag-Bytes: {schema: {type: integer}}
             Epochlog-Lag-Seconds: {schema: {type: number}, description: Absent if unknown.}
@@ -333,6 +338,32 @@ paths:
               schema: {type: object, properties: {digests: {type: array, items: {$ref: "#/components/schemas/Digest"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/archive/check:
+    get:
+      operationId: checkArchive
+      summary: Reread the archive for about two seconds, as `epochlog verify` does
+      tags: [administration]
+      x-role: admin
+      x-served-by: [node]
+      parameters:
+        - {name: from, in: query, schema: {type: integer, format: int64, default: 0}, description: The end_offset of the previous response.}
+      responses:
+        "200":
+          description: The offsets that were read, and the ranges among them that are damaged or missing.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  first_offset: {$ref: "#/components/schemas/Offset"}
+                  end_offset: {$ref: "#/components/schemas/Offset"}
+                  segments: {type: integer}
+                  read_bytes: {type: integer, format: int64}
+                  finished: {type: boolean}
+                  problems: {type: array, items: {type: object}}
+                  gaps: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+
   /livez:
     get:
       operationId: checkLive
@@ -473,6 +504,7 @@ components:
         type: {type: string, enum: [record]}
         offset: {$ref: "#/components/schemas/Offset"}
         term: {type: integer, format: int64}
+        time: {type: string, format: date-time, description: "The primary's clock when it sequenced the record."}
         text: {type: string}
         base64: {type: string, format: byte}
     ProgressLine:

@@ -102,6 +102,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		Type   string `json:"type"`
 		Offset uint64 `json:"offset"`
 		Term   uint64 `json:"term"`
+		Time   string `json:"time"`
 	}
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/units"
 )
 
 // lagReport is a wire.Lag with its staleness in seconds.
@@ -26,10 +28,16 @@ func newLagReport(lag wire.Lag) lagReport {
 // handleReadStream streams records as JSON lines. The last line has the type
 // "end" or "error".
 func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Request) error {
-	parameters := newQuery(request, "from", "count", "follow", "previous_term", "encoding",
+	parameters := newQuery(request, "from", "since", "count", "follow", "previous_term", "encoding",
 		"min_offset", "max_lag", "allow_unconfirmed")
 	message := parseFreshness(parameters)
 	message.From = getOptionalOffset(parameters, "from")
+	message.Since = parseParameter(parameters, "since", "an RFC 3339 time or an age such as 90m", func(text string) (time.Time, error) {
+		return units.ParseTime(text, time.Now())
+	})
+	if parameters.has("since") && (parameters.has("from") || parameters.has("previous_term")) {
+		parameters.recordError("query parameter since excludes from and previous_term")
+	}
 	message.Follow = parameters.getBool("follow")
 	message.PreviousTerm = ids.Term(parameters.getUint("previous_term"))
 	if message.Count = parameters.getUint("count"); message.Count == 0 && parameters.has("count") {
@@ -92,12 +100,13 @@ type singleRecordSink struct {
 }
 
 func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
-	return visitRecords(data, func(_ ids.Offset, term ids.Term, content []byte) error {
+	return visitRecords(data, func(_ ids.Offset, batch *record.Header, content []byte) error {
 		s.isFound = true
 		header := s.writer.Header()
 		header.Set("Content-Type", mediaTypeRecord)
 		header.Set("Content-Length", strconv.Itoa(len(content)))
-		header.Set("Epochlog-Term", strconv.FormatUint(uint64(term), 10))
+		header.Set("Epochlog-Term", strconv.FormatUint(uint64(batch.Term), 10))
+		header.Set("Epochlog-Time", record.FormatTime(batch.UnixNano))
 		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
 		header.Set("Epochlog-Lag-Bytes", strconv.FormatUint(data.Lag.Bytes, 10))
 		if seconds := data.Lag.GetSeconds(); seconds != nil {
@@ -124,7 +133,7 @@ func getOptionalOffset(parameters *query, name string) *ids.Offset {
 }
 
 // visitRecords calls visit for each record in [data.From, data.To).
-func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte) error) error {
+func visitRecords(data *wire.ReadData, visit func(ids.Offset, *record.Header, []byte) error) error {
 	for batch, err := range record.Batches(data.Batches) {
 		if err == nil {
 			err = batch.Verify() // An HTTP reader gets no checksum with which to do so.
@@ -139,7 +148,7 @@ func visitRecords(data *wire.ReadData, visit func(ids.Offset, ids.Term, []byte) 
 			if offset < data.From {
 				continue
 			}
-			if err := visit(offset, batch.Term, content); err != nil {
+			if err := visit(offset, &batch.Header, content); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -65,8 +67,13 @@ func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 	s.startResponse()
 	buffer := streamBuffers.Get().(*[]byte)
 	defer streamBuffers.Put(buffer)
-	err := visitRecords(data, func(offset ids.Offset, term ids.Term, content []byte) (err error) {
-		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, term, content)
+	var batchFields []byte
+	var batchStart ids.Point
+	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte) (err error) {
+		if batchFields == nil || batch.Start != batchStart {
+			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `,"term":%d,"time":"%s"`, batch.Term, record.FormatTime(batch.UnixNano))
+		}
+		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, batchFields, content)
 		return err
 	})
 	if err != nil {
@@ -98,9 +105,9 @@ func (s *recordStream) writeFinalLine(line finalLine) {
 }
 
 // writeRecord returns buffer, which may have grown.
-func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, term ids.Term, content []byte) ([]byte, error) {
+func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, batchFields, content []byte) ([]byte, error) {
 	buffer = strconv.AppendUint(append(buffer, `{"type":"record","offset":`...), uint64(offset), 10)
-	buffer = strconv.AppendUint(append(buffer, `,"term":`...), uint64(term), 10)
+	buffer = append(buffer, batchFields...)
 	field, appendChunk := `,"base64":"`, appendBase64Chunk
 	if s.prefersText && utf8.Valid(content) {
 		field, appendChunk = `,"text":"`, appendTextChunk

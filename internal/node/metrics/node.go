@@ -92,6 +92,7 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
 		status := node.GetStatus()
 		nodeGauges.collect(output, &status)
+		collectArchive(output, &status, node.GetConfiguration())
 		collectDatabase(output, node, status.Primary != nil)
 		if configuration := node.GetConfiguration(); status.Primary != nil && configuration != nil {
 			collectPrimary(output, status.Primary, configuration)

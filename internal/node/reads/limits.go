@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 const (
@@ -33,6 +34,9 @@ const (
 
 // Limits bounds what readers can cost the node.
 type Limits struct {
+	// ArchiveBudget bounds the archived log that is read ahead.
+	ArchiveBudget *semaphore.Weighted
+
 	ordinary, large *readBudget
 	diskReads       *semaphore.Weighted
 	bandwidth       traffic.Limiters
@@ -49,6 +53,8 @@ type readBudget struct {
 // NewLimits returns the limits of one host.
 func NewLimits(bandwidth traffic.Limiters) *Limits {
 	return &Limits{
+		ArchiveBudget: semaphore.NewWeighted(archive.BudgetBytes),
+
 		bandwidth: bandwidth,
 		ordinary:  &readBudget{bytes: semaphore.NewWeighted(ordinaryReadBudgetBytes), pins: semaphore.NewWeighted(maxPinnedLeases)},
 		large:     &readBudget{bytes: semaphore.NewWeighted(largeReadBudgetBytes), pins: semaphore.NewWeighted(0)},

@@ -55,6 +55,10 @@ func startNode(t *testing.T) *testNode {
 
 func (n *testNode) GetReadView() *replication.ReadView { return n.view.Load() }
 
+func (n *testNode) GetArchiveView() replication.ArchiveView { return replication.ArchiveView{} }
+
+func (n *testNode) ReportArchiveRead(error) {}
+
 func (n *testNode) GetBounds(context.Context) (wire.Bounds, error) { return wire.Bounds{}, nil }
 
 func (n *testNode) appendBatch(kind record.Kind, recordCount int, appendBody func([]byte) []byte) {

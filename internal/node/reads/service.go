@@ -33,6 +33,9 @@ type Replica interface {
 	// withdraws saved log is published before that log changes.
 	GetReadView() *replication.ReadView
 	GetBounds(context.Context) (wire.Bounds, error)
+	GetArchiveView() replication.ArchiveView
+	// ReportArchiveRead takes the result of a read of the archive, for the node's status.
+	ReportArchiveRead(error)
 }
 
 // Metrics counts the reads of a host.
@@ -97,13 +100,13 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	if err != nil {
 		return err
 	}
-	cursor, refusal := replication.NewCursor(s.log, &view, request)
-	if refusal != nil {
-		return refusal
+	cursor, isArchived, err := s.openCursor(ctx, request, &view)
+	if err != nil {
+		return err
 	}
 	scheduled := s.newScheduledSink(ctx, sink)
 	stream := &readStream{service: s, cursor: cursor, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes}
-	return stream.run(ctx, view)
+	return stream.runWithArchive(ctx, view, isArchived)
 }
 
 // awaitReadable returns the view at which a read starts.

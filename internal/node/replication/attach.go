@@ -60,6 +60,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	f.attachStamp, f.sentHolding = attach.Stamp, node.describeHolding()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
+	node.archive.terms, node.archive.order.Assignment = attach.Terms, 0
 	f.primary, f.echoedAt = primary.ID, now
 	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
 	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), Holding: f.sentHolding, LastChecksum: node.log.GetState().LastChecksum})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -30,6 +31,7 @@ type Log interface {
 	Append(batches []byte) error
 	AppendSplit(head, tail []byte) error
 	Release(before ids.Position)
+	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
 	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position
 	FindAgeLimit(cutoff time.Time) ids.Position
@@ -44,6 +46,7 @@ type Disk struct {
 	// FS and Directory hold the identity.
 	FS        vfs.FS
 	Directory string
+	Archive   archive.Access
 }
 
 // DiskRequestKind says what a DiskRequest does, so that a host can schedule it.
@@ -58,6 +61,8 @@ const (
 	DiskRecordSaved
 	DiskAdopt
 	DiskRead
+	// DiskArchive uses the archive's store, and may take minutes.
+	DiskArchive
 )
 
 // DiskRequest is work that waits for a disk. The host calls Execute on any

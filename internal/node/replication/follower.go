@@ -68,6 +68,7 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	order, isOrder := message.(*wire.RelayOrder)
 	holds, isHolds := message.(*wire.Holds)
 	holdings, isHoldings := message.(*wire.Holdings)
+	archiveOrder, isArchiveOrder := message.(*wire.ArchiveOrder)
 	switch isNew := link != f.link && link != f.source; {
 	case isShip && link == f.link:
 		f.handleShip(now, ship)
@@ -82,6 +83,8 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 		f.node.maintainHistory(now)
 	case isHolds && link == f.link:
 		f.node.holds = holds.Holds
+	case isArchiveOrder && link == f.link:
+		f.node.handleArchiveOrder(now, archiveOrder)
 	case isOrder && link == f.link:
 		f.handleRelayOrder(order)
 	default:

@@ -19,6 +19,8 @@ type holdState struct {
 	hold ids.Position
 	// missingFrom is the position from which it counts as lacking the log.
 	missingFrom ids.Position
+	// archiveID is the archive that it has read, in this term or an earlier one.
+	archiveID topology.ArchiveID
 	// publishedHolds is what its current link was last sent.
 	publishedHolds []wire.Hold
 }
@@ -29,8 +31,11 @@ func (p *primary) inheritHold(member *topology.Member) holdState {
 	node := p.node
 	state := holdState{hold: node.minRetainedPosition, missingFrom: p.markerEnd}
 	if published := findHold(node.holds, member.ID); published != nil {
-		state.hold = max(state.hold, published.Position)
+		state.hold, state.archiveID = max(state.hold, published.Position), published.Archive
 		state.missingFrom -= min(state.missingFrom, ids.Position(published.MissingBytes))
+	}
+	if member.ArchiveHold != nil {
+		state.hold = *member.ArchiveHold
 	}
 	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
 	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
@@ -50,14 +55,16 @@ func findHold(holds []wire.Hold, member ids.MemberID) *wire.Hold {
 // receives them, because the next primary comes from it.
 func (p *primary) publishHolds() {
 	node, saved := p.node, p.node.saved.Position
-	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position)}}
-	node.minRetainedPosition = saved
+	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position), Archive: node.archive.report.ID}}
+	node.minRetainedPosition = min(saved, p.findArchiveHold())
 	for _, s := range p.standbys {
 		if s.member.State == topology.StateJoining && !s.attached {
 			s.hold, s.missingFrom = p.findStart().Position, saved // It can start at any checkpoint.
 		}
 		if s.isHeld() {
-			holds = append(holds, wire.Hold{Member: s.member.ID, Position: min(s.getHold(), saved), MissingBytes: s.getMissingBytes()})
+			holds = append(holds, wire.Hold{Member: s.member.ID, Position: min(s.getHold(), saved), MissingBytes: s.getMissingBytes(), Archive: s.archiveID})
+		}
+		if s.isHeld() && !s.isHeldInArchive() {
 			node.minRetainedPosition = min(node.minRetainedPosition, s.getHold())
 		}
 	}
@@ -81,7 +88,7 @@ func (s *standby) getHold() ids.Position { return max(s.hold, s.node.getSharedFi
 
 // getHeldBytes returns the saved log that is kept for the standby.
 func (s *standby) getHeldBytes() int64 {
-	if !s.isHeld() {
+	if !s.isHeld() || s.isHeldInArchive() {
 		return 0
 	}
 	return measureDistance(s.getHold(), s.node.saved.Position)
@@ -97,14 +104,14 @@ func (s *standby) getMissingBytes() int64 {
 func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	node, maxHoldBytes := p.node, p.node.getPolicy().MaxHoldBytes
 	// Dropping a hold frees no log that the window or the commit set still needs.
-	releaseLimit := node.findWindowStart(now, node.saved.Position).Position
+	releaseLimit := min(node.findWindowStart(now, node.saved.Position).Position, p.findArchiveHold())
 	for _, process := range node.GetConfiguration().CommitSet[1:] {
 		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
 	}
 	releaseLimit = node.log.FindSegmentStart(releaseLimit).Position
 	var slowest *standby
 	for _, s := range p.standbys {
-		if s.member.State == topology.StateNeedsResync || node.GetConfiguration().IsInCommitSet(s.member.ID) || p.isCaughtUp(s) {
+		if s.member.State == topology.StateNeedsResync || node.GetConfiguration().IsInCommitSet(s.member.ID) || p.isCaughtUp(s) || s.member.ArchiveHold != nil {
 			continue
 		}
 		if maxHoldBytes > 0 && s.getMissingBytes() > maxHoldBytes {
@@ -115,7 +122,7 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 		}
 	}
 	if slowest != nil && slowest.getHold() < releaseLimit {
-		if name, found := p.findFillingDisk(slowest); found {
+		if name, found := p.findFillingDisk(slowest, slowest.getHold()); found {
 			return slowest, "its hold would fill the disk of " + name
 		}
 	}
@@ -123,14 +130,14 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 }
 
 // findFillingDisk returns a member, other than excluded, that is about to run
-// out of space.
-func (p *primary) findFillingDisk(excluded *standby) (name string, found bool) {
+// out of space while it keeps the log from hold.
+func (p *primary) findFillingDisk(excluded *standby, hold ids.Position) (name string, found bool) {
 	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
 	if p.node.log.GetFreeBytes() < minFreeBytes {
 		return p.node.self.Name, true
 	}
 	for _, s := range p.standbys {
-		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= excluded.getHold() {
+		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= hold {
 			return s.member.Name, true
 		}
 	}

@@ -40,7 +40,7 @@ func newKindFixture(t *testing.T) *kindFixture {
 	log, err := wal.Open(wal.Options{FS: memory, Directory: "/data", CacheBytes: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
-	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{log, memory, "/data"}, configuration: *genesis}
+	f := &kindFixture{t: t, now: time.Unix(1, 0), log: log, disk: Disk{Log: log, FS: memory, Directory: "/data"}, configuration: *genesis}
 	f.startTerm()
 	return f
 }

@@ -33,6 +33,9 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if p.pendingLogKind != topology.LogKindUnknown {
 		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.pendingLogKind}, true
 	}
+	if change, found := p.findArchiveChange(now); found {
+		return change, true
+	}
 	if s, reason := p.findExcessiveHold(now); s != nil {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: reason}, true
 	}
@@ -55,6 +58,7 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 func (p *primary) findStateChange(s *standby) (kind topology.Kind, reason string) {
 	switch state := s.member.State; {
 	case !s.attached, p.awaitsBackfill(s):
+	case s.hasLogGap && (s.member.ArchiveHold != nil || s.mayAwaitArchive()):
 	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
 	case state == topology.StateJoining && p.hasCopiedLog(s):

@@ -19,6 +19,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	}
 	n.identity.Configuration = next
 	n.locations = listLocations(next)
+	n.resetArchive(previous, next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
 		n.forgetHolds(now)

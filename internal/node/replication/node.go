@@ -73,6 +73,7 @@ type Node struct {
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved ids.Point
 	retentionState
+	archive *archiveState
 	// caughtUp is true once saved has reached what was saved at start-up.
 	caughtUp bool
 	// generation counts the times that saved log was discarded.
@@ -110,11 +111,12 @@ func NewNode(options Options, now time.Time) *Node {
 		tickedAt:           now,
 		witnessContacts:    map[string]time.Time{},
 	}
-	node.follower.node = node
+	node.follower.node, node.archive = node, new(archiveState)
 	node.backfill = backfillState{stripeBytes: options.StripeBytes, failures: map[ids.MemberID]sourceFailure{}}
 	node.loadRetention(now)
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.startEpoch = configuration.Epoch
+		node.resetArchive(nil, configuration)
 		node.locations = listLocations(configuration)
 	}
 	return node
@@ -131,6 +133,10 @@ func (n *Node) Tick(now time.Time) {
 	}
 	n.recordSavedPoint(now)
 	if n.member != nil && !n.follower.isDiscarding && n.maintenance.fire(now, maintenanceInterval) {
+		if n.primary != nil {
+			n.primary.leadArchive(now)
+		}
+		n.tendArchive(now)
 		n.maintainHistory(now)
 		n.requestRepair(now)
 		if n.primary != nil {

@@ -22,6 +22,7 @@ type primary struct {
 	commitState
 	swapState
 	refusalState
+	archive    archiveLead
 	samples    batchSamples
 	localMeter delayMeter
 	// failedMember led the previous term, so a replacement for it does not wait until it attaches.
@@ -168,6 +169,8 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		s.unchecked.Ack = *ack
 	} else if own, ok := message.(*wire.Holdings); ok && s.attached && len(own.Holdings) == 1 && own.Holdings[0].Member == s.member.ID {
 		s.holding = own.Holdings[0]
+	} else if report, ok := message.(*wire.ArchiveReport); ok {
+		s.handleArchiveReport(report)
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && s.link != s.uncheckedLink && attached.Process.Member == s.member.ID {
 		p.checkStandbyLog(now, s, attached)
 	} else {

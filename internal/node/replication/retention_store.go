@@ -57,7 +57,7 @@ func (n *Node) updateStoredRetention(now time.Time) {
 	}
 	stored, segmentBytes := n.identity.Retention, n.getPolicy().SegmentBytes
 	isClose := func(stored, current wire.Hold) bool {
-		return stored.Member == current.Member && stored.Position <= current.Position &&
+		return stored.Member == current.Member && stored.Archive == current.Archive && stored.Position <= current.Position &&
 			measureDistance(stored.Position, current.Position) < segmentBytes
 	}
 	if !slices.EqualFunc(stored.Holds, n.holds, isClose) || measureDistance(stored.Saved, n.saved.Position) >= segmentBytes ||

@@ -55,6 +55,7 @@ type standby struct {
 	logCheckState
 	holdState
 	holdingState
+	archivePeer
 	rejoinState
 	shippingState
 	routeState

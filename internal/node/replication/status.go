@@ -32,6 +32,9 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	}
 	if configuration := n.GetConfiguration(); configuration != nil {
 		status.Term = configuration.Term
+		if configuration.Policy.Archive.URL != "" {
+			status.Archive = new(n.archive.report)
+		}
 		if n.member != nil {
 			status.Role, status.Copy = configuration.GetRole(n.member), n.describeCopy(now)
 		}
@@ -47,6 +50,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		Writable:            p.refusal == nil && p.isSavedKnown(),
 		SavedKnown:          p.isSavedKnown(),
 		WriteBytesPerSecond: p.writeRate.bytesPerSecond,
+		Archive:             p.getArchiveStatus(now),
 		Bottleneck:          p.findBottleneck(now),
 	}
 	if p.refusal != nil {

@@ -53,6 +53,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 	})
 	status.addForecasts()
 	status.Database = describeDatabase(status, replies)
+	status.Archive = describeArchive(status)
 	status.Findings = sortFindings(append(diagnoseStatus(status), diagnoseDurability(status, replies)...))
 	return status
 }

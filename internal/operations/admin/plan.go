@@ -104,6 +104,7 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 	case topology.KindTrustDisks, topology.KindAllowDataLoss:
 		plan.describeOverride()
 	}
+	plan.describeArchiveChange()
 	plan.describeHistoryLoss()
 	return plan.Outcome
 }

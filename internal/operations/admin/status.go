@@ -63,6 +63,8 @@ type Status struct {
 	Witnesses       []WitnessStatus `json:"witnesses"`
 	// Database is nil unless the log is for PostgreSQL's WAL.
 	Database *DatabaseStatus `json:"database,omitempty"`
+	// Archive is nil unless archive_url is set.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// Findings lists what the cluster waits for and what needs attention, most
 	// severe first.
 	Findings []Finding `json:"findings"`

@@ -67,6 +67,8 @@ type VerifyReport struct {
 	Complete    bool            `json:"complete"`
 	Replicas    []ReplicaReport `json:"replicas"`
 	Differences []Difference    `json:"differences"`
+	// Archive is for the result of VerifyArchive.
+	Archive *ArchiveVerification `json:"archive,omitempty"`
 }
 
 // ReplicaReport says how much of one member's log was read.

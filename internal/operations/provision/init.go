@@ -58,7 +58,13 @@ func InitWithAuthority(description *config.Topology, directory string, rootsPEM 
 	if err != nil {
 		return nil, err
 	}
-	if directory, err = filepath.Abs(directory); err != nil {
+	return createCluster(description, genesis, nil, directory, rootsPEM)
+}
+
+// createCluster gives every data node firstBatches, which may be empty, as its log.
+func createCluster(description *config.Topology, genesis *topology.Configuration, firstBatches []byte, directory string, rootsPEM []byte) (*Cluster, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
 		return nil, err
 	}
 	paths, err := listNewPaths(description, directory)
@@ -69,7 +75,7 @@ func InitWithAuthority(description *config.Topology, directory string, rootsPEM 
 	if err := errors.Join(vfs.OS.MkdirAll(directory), os.Mkdir(paths[0], 0o700)); err != nil {
 		return nil, err
 	}
-	bundles, err := writeCluster(description, genesis, directory, rootsPEM)
+	bundles, err := writeCluster(description, genesis, firstBatches, directory, rootsPEM)
 	if err != nil {
 		for _, path := range paths {
 			err = errors.Join(err, os.RemoveAll(path))
@@ -120,7 +126,7 @@ func listNewPaths(description *config.Topology, directory string) ([]string, err
 }
 
 // writeCluster writes the context last, so that its presence shows that the rest is complete.
-func writeCluster(description *config.Topology, genesis *topology.Configuration, directory string, rootsPEM []byte) ([]Bundle, error) {
+func writeCluster(description *config.Topology, genesis *topology.Configuration, firstBatches []byte, directory string, rootsPEM []byte) ([]Bundle, error) {
 	context := &config.Context{
 		Cluster: genesis.Cluster, AuthorityDirectory: filepath.Join(directory, authorityDirectoryName),
 		TLS:   getTLSFiles(filepath.Join(directory, AdminName)),
@@ -142,6 +148,8 @@ func writeCluster(description *config.Topology, genesis *topology.Configuration,
 		bundle, err := issuer.AddProcess(role, node, context.Witnesses)
 		if err == nil && role == pki.RoleWitness {
 			err = witness.Bootstrap(vfs.OS, filepath.Join(bundle.Directory, DataDirectoryName), genesis, node.Name)
+		} else if err == nil && len(firstBatches) > 0 {
+			err = writeLog(filepath.Join(bundle.Directory, DataDirectoryName), firstBatches)
 		}
 		if err != nil {
 			return nil, err

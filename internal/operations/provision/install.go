@@ -28,7 +28,7 @@ type Installation struct {
 }
 
 // Install copies the bundle of a node or witness to stateDirectory/NAME. If that process is
-// installed already, it replaces only the tls directory. It never overwrites data.
+// installed already, it replaces only the tls directory and the archive's settings. It never overwrites data.
 func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation, error) {
 	process, err := config.LoadProcess(filepath.Join(bundleDirectory, ConfigFileName))
 	if err != nil {
@@ -56,6 +56,9 @@ func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation,
 			result.Directory, installed.Name, installed.Cluster, installed.Address, process.Cluster, process.Address, ConfigFileName)
 	default:
 		entries, result.Renewed = entries[:1], true
+	}
+	if _, err := os.Stat(process.ArchiveSettingsPath); err == nil {
+		entries = slices.Insert(entries, 0, config.ArchiveSettingsFileName)
 	}
 	if err := errors.Join(os.MkdirAll(result.Directory, 0o700), os.Lchown(result.Directory, owner.UserID, owner.GroupID), syncDirectory(os.Open(stateDirectory))); err != nil {
 		return result, err

@@ -53,6 +53,7 @@ var rules = map[Kind]rule{
 	KindRequestSwitchover: {OriginOperator, requestSwitchover},
 	KindPauseFailover:     {OriginOperator, pauseFailover},
 	KindSetDatabase:       {OriginOperator, setDatabase},
+	KindSkipArchive:       {OriginOperator, skipArchive},
 	KindRevoke:            {OriginOperator, revokeCertificate},
 	KindTrustDisks:        {OriginOperator, appointBestLog},
 	KindAllowDataLoss:     {OriginOperator, appointBestLog},
@@ -62,6 +63,10 @@ var rules = map[Kind]rule{
 	KindDropHold:         {OriginPrimary, dropHold},
 	KindRejoin:           {OriginPrimary, rejoinMember},
 	KindSetLogKind:       {OriginPrimary, setLogKind},
+	KindConfirmArchive:   {OriginPrimary, confirmArchive},
+	KindDropArchiveHold:  {OriginPrimary, skipArchive},
+	KindMoveHold:         {OriginPrimary, moveHold},
+	KindReturnHold:       {OriginPrimary, returnHold},
 	KindSwitchover:       {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover: {OriginPrimary, cancelSwitchover},
 
@@ -86,6 +91,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	if err := current.checkHistoryLoss(change); err != nil {
 		return nil, err
 	}
+	next.clearArchiveHolds()
 	next.Epoch++
 	return next, nil
 }

@@ -36,6 +36,8 @@ const (
 	KindPauseFailover Kind = "pause_failover"
 	// KindSetDatabase replaces the configuration's Database, which may be nil.
 	KindSetDatabase Kind = "set_database"
+	// KindSkipArchive releases the archive's hold on the log before Offset.
+	KindSkipArchive Kind = "skip_archive"
 	// KindRevoke adds Revocation.
 	KindRevoke Kind = "revoke"
 	// KindTrustDisks appoints the best log among the commit set members that
@@ -57,6 +59,14 @@ const (
 	KindRejoin Kind = "rejoin"
 	// KindSetLogKind sets the log's kind to LogKind.
 	KindSetLogKind Kind = "set_log_kind"
+	// KindConfirmArchive makes Value the archive's ID, and Offset its start.
+	KindConfirmArchive Kind = "confirm_archive"
+	// KindDropArchiveHold is KindSkipArchive under archive_on_full = "gap".
+	KindDropArchiveHold Kind = "drop_archive_hold"
+	// KindMoveHold moves the hold of member Name, which is at Position, to the archive.
+	KindMoveHold Kind = "move_hold"
+	// KindReturnHold takes the hold of member Name back from the archive.
+	KindReturnHold Kind = "return_hold"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
 	// KindCancelSwitchover clears a switchover target that is not healthy.
@@ -117,17 +127,18 @@ type Change struct {
 	// ByWriter is set, likewise, if the certificate's role is below admin.
 	ByWriter bool `json:"by_writer,omitempty"`
 
-	Name       string     `json:"name,omitempty"`
-	Member     Member     `json:"member,omitzero"`
-	Witness    Witness    `json:"witness,omitzero"`
-	Key        string     `json:"key,omitempty"`
-	Value      string     `json:"value,omitempty"`
-	Offset     ids.Offset `json:"offset,omitempty"`
-	Until      time.Time  `json:"until,omitzero"`
-	Revocation Revocation `json:"revocation,omitzero"`
-	Proposer   Process    `json:"proposer,omitzero"`
-	CommitSet  []Process  `json:"commit_set,omitempty"`
-	Successor  Process    `json:"successor,omitzero"`
+	Name       string       `json:"name,omitempty"`
+	Member     Member       `json:"member,omitzero"`
+	Witness    Witness      `json:"witness,omitzero"`
+	Key        string       `json:"key,omitempty"`
+	Value      string       `json:"value,omitempty"`
+	Offset     ids.Offset   `json:"offset,omitempty"`
+	Position   ids.Position `json:"position,omitempty"`
+	Until      time.Time    `json:"until,omitzero"`
+	Revocation Revocation   `json:"revocation,omitzero"`
+	Proposer   Process      `json:"proposer,omitzero"`
+	CommitSet  []Process    `json:"commit_set,omitempty"`
+	Successor  Process      `json:"successor,omitzero"`
 	// Database is nil to detach the database.
 	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.

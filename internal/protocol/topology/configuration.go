@@ -26,6 +26,7 @@ type Configuration struct {
 	LogKind    LogKind     `json:"log_kind,omitempty"`
 	// Database, if set, makes the primary the receiver of that database's WAL. It is never modified.
 	Database *Database `json:"database,omitempty"`
+	Archive  Archive   `json:"archive,omitzero"`
 	// TrimOffset is the offset before which the application discarded history.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.
@@ -90,6 +91,8 @@ type Member struct {
 	Retiring bool `json:"retiring,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
+	// ArchiveHold, if set, is the position from which the archive keeps log for this member, in place of the nodes.
+	ArchiveHold *ids.Position `json:"archive_hold,omitempty"`
 }
 
 // Witness is a member of the Raft group.

@@ -107,7 +107,7 @@ func appointBestLog(c *Configuration, change Change) error {
 	appointee.State = StateActive
 	c.completeRemovals()
 	if change.Kind.IsOverride() {
-		c.ForcedTerm = c.Term
+		c.ForcedTerm, c.Archive.StartOffset = c.Term, min(c.Archive.StartOffset, best.End.Offset)
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
 	}
 	return nil

@@ -77,6 +77,14 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("revoked certificate %q", cmp.Or(change.Revocation.Serial, change.Revocation.Name))
 	case KindSetCommitSet:
 		return "set the commit set to " + strings.Join(current.ListCommitSetNames(), ", ")
+	case KindConfirmArchive:
+		return fmt.Sprintf("started the archive at offset %d", current.Archive.StartOffset)
+	case KindSkipArchive, KindDropArchiveHold:
+		return fmt.Sprintf("released the archive's hold before offset %d", change.Offset)
+	case KindMoveHold:
+		return "moved the hold of " + change.Name + " to the archive"
+	case KindReturnHold:
+		return "took the hold of " + change.Name + " back from the archive"
 	case KindFinishJoin:
 		return change.Name + " finished joining"
 	case KindDropHold:

@@ -27,7 +27,8 @@ type Policy struct {
 	// It is off because a relay that hangs makes its whole site about 0.4 s
 	// staler, and a site gets one anyway while the network cannot carry every
 	// copy. Turn it on to save traffic. See journal/relay.md.
-	SiteRelay bool `json:"site_relay,omitempty"`
+	SiteRelay bool          `json:"site_relay,omitempty"`
+	Archive   ArchivePolicy `json:"archive,omitzero"`
 	// ForbidsAutomaticRelay is the negation of the key automatic_relay. It is for
 	// networks in which the standbys of a site cannot reach each other.
 	ForbidsAutomaticRelay bool `json:"forbids_automatic_relay,omitempty"`

@@ -12,7 +12,8 @@ import (
 // PolicyKeys lists the keys that KindSetPolicy accepts.
 var PolicyKeys = []string{
 	"sync_standbys", "sync_timeout", "failure_timeout", "history_bytes", "history_age",
-	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay", "automatic_relay",
+	"history_until_trim", "max_hold_bytes", "max_record_bytes", "segment_bytes", "wan_compression", "site_relay",
+	"archive_url", "archive_interval", "archive_age", "archive_on_full", "automatic_relay",
 }
 
 // Validate checks that every setting is within its range.
@@ -24,6 +25,7 @@ func (p Policy) Validate() error {
 		checkRange("max_hold_bytes", units.Bytes(p.MaxHoldBytes), 0, 1<<60),
 		checkRange("max_record_bytes", units.Bytes(p.MaxRecordBytes), 1, record.MaxRecordBytes),
 		checkRange("segment_bytes", units.Bytes(p.SegmentBytes), 1<<10, 1<<30),
+		p.Archive.validate(),
 	} {
 		if err != nil {
 			return err
@@ -64,7 +66,9 @@ func ParseHistoryWindow(text string) (HistoryWindow, error) {
 
 func setPolicy(c *Configuration, change Change) error {
 	previous := c.Policy
-	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
+	if err := c.Policy.setValue(change.Key, change.Value); err != nil && change.Key == "archive_url" {
+		return err // The value may hold a credential.
+	} else if err != nil {
 		return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, err)
 	}
 	if err := c.Policy.Validate(); err != nil {
@@ -83,6 +87,9 @@ func setPolicy(c *Configuration, change Change) error {
 		return Refuse("the primary is being removed, and needs a synchronous standby to hand over to")
 	}
 	c.clearUnusableSwitchoverTarget()
+	if c.Policy.Archive.URL != previous.Archive.URL {
+		return c.changeArchive()
+	}
 	return nil
 }
 
@@ -121,6 +128,8 @@ func (p *Policy) setValue(key, value string) (err error) {
 		var isOn bool
 		isOn, err = parseSwitch(value)
 		p.ForbidsAutomaticRelay = !isOn
+	case "archive_url", "archive_interval", "archive_age", "archive_on_full":
+		err = p.Archive.SetValue(key, value)
 	default:
 		return Refuse("unknown key; expected one of %s", strings.Join(PolicyKeys, ", "))
 	}
@@ -149,6 +158,7 @@ func (p Policy) FormatValue(key string) string {
 		"site_relay":       strconv.FormatBool(p.SiteRelay),
 		"automatic_relay":  strconv.FormatBool(!p.ForbidsAutomaticRelay),
 	}
+	p.Archive.addValues(values)
 	switch {
 	case p.History.UntilTrim:
 		values["history_until_trim"] = "true"

@@ -67,6 +67,9 @@ const (
 	TypeHoldings
 	TypeFetch
 	TypeSegmentData
+
+	TypeArchiveOrder
+	TypeArchiveReport
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

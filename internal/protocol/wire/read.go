@@ -19,6 +19,10 @@ type ReadRequest struct {
 	Log ids.LogID `json:"log,omitempty"`
 	// From is the first offset to read. Nil means the first retained one.
 	From *ids.Offset `json:"from,omitempty"`
+	// Since, in place of From, starts at the first record of that time or later.
+	Since time.Time `json:"since,omitzero"`
+	// IncludeArchive makes a read without From or Since start at the first archived offset.
+	IncludeArchive bool `json:"include_archive,omitempty"`
 	// Count, if positive, ends the stream after that many records.
 	Count  uint64 `json:"count,omitempty"`
 	Follow bool   `json:"follow,omitempty"`

@@ -267,6 +267,10 @@ func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[Holdings](body)
 	case TypeHolds:
 		return ParseJSON[Holds](body)
+	case TypeArchiveOrder:
+		return ParseJSON[ArchiveOrder](body)
+	case TypeArchiveReport:
+		return ParseJSON[ArchiveReport](body)
 	case TypeRelayOrder:
 		return ParseJSON[RelayOrder](body)
 	case TypeRelayAttach:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Holds gives the wait set the primary's hold for each member, so that a
@@ -25,6 +26,8 @@ type Hold struct {
 	Position ids.Position `json:"position"`
 	// MissingBytes is the saved log that the member is known to lack.
 	MissingBytes int64 `json:"missing_bytes,omitempty"`
+	// Archive is the archive that the member has shown it can read, if any.
+	Archive topology.ArchiveID `json:"archive,omitempty"`
 }
 
 // LogAge says that the log before Position has been saved for at least Age.

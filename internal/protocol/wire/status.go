@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Backfill BackfillStatus `json:"backfill"`
 	// Detached holds the ranges that it stores before a gap in its log.
 	Detached []ids.Range `json:"detached,omitempty"`
+	// Archive is set if the cluster has one.
+	Archive *ArchiveReport `json:"archive,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 }
@@ -48,6 +50,7 @@ type PrimaryStatus struct {
 	SavedKnown          bool            `json:"saved_known"`
 	WriteBytesPerSecond int64           `json:"write_bytes_per_second"`
 	Standbys            []StandbyStatus `json:"standbys"`
+	Archive             *ArchiveStatus  `json:"archive,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }

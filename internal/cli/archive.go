@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+func newArchiveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, or release its hold"}
+	command.AddCommand(newArchiveShowCommand(), newArchiveReleaseCommand())
+	return command
+}
+
+// archiveFlags select an archive that a command reads without a cluster.
+type archiveFlags struct {
+	url, cluster, settingsPath string
+}
+
+func (f *archiveFlags) addTo(flags *pflag.FlagSet) {
+	flags.StringVar(&f.cluster, "archive-cluster", "", "`ID` of the cluster, if the URL has the archives of several")
+	flags.StringVar(&f.settingsPath, "archive-settings", "", "`file` with the S3 endpoint and keys (default: the AWS_ environment variables)")
+}
+
+func (f *archiveFlags) validate() error {
+	if f.url == "" && (f.cluster != "" || f.settingsPath != "") {
+		return newUsageError("--archive-cluster and --archive-settings need an archive's URL")
+	}
+	if _, err := os.Stat(f.settingsPath); f.settingsPath != "" && err != nil {
+		return err
+	}
+	return nil
+}
+
+func (f *archiveFlags) openSnapshot(command *cobra.Command) (*archive.Snapshot, error) {
+	if err := f.validate(); err != nil {
+		return nil, err
+	}
+	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath}, ids.ClusterID(f.cluster))
+}
+
+// archiveReport says which log an archive has.
+type archiveReport struct {
+	Cluster     ids.ClusterID    `json:"cluster"`
+	LogKind     topology.LogKind `json:"log_kind"`
+	FirstOffset ids.Offset       `json:"first_offset"`
+	EndOffset   ids.Offset       `json:"end_offset"`
+	EndTime     time.Time        `json:"end_time"`
+}
+
+func describeSnapshot(snapshot *archive.Snapshot) *archiveReport {
+	return &archiveReport{
+		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind,
+		FirstOffset: snapshot.First, EndOffset: snapshot.Last.End.Offset, EndTime: time.Unix(0, snapshot.Last.UnixNano).UTC(),
+	}
+}
+
+func (r *archiveReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "The archive of cluster %s starts at offset %d and ends at offset %d, as of %s.\nIt lacks any record that was saved after that.\n",
+		sanitizeText(string(r.Cluster)), r.FirstOffset, r.EndOffset, r.EndTime.Format(time.RFC3339))
+}
+
+func newArchiveShowCommand() *cobra.Command {
+	var source archiveFlags
+	command := &cobra.Command{
+		Use:   "show URL",
+		Short: "Say where an archive starts and ends, without a cluster",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source.url = arguments[0]
+			snapshot, err := source.openSnapshot(command)
+			if err != nil {
+				return err
+			}
+			report := describeSnapshot(snapshot)
+			return printReport(command, report, report.writeText)
+		},
+	}
+	source.addTo(command.Flags())
+	addJSONFlag(command)
+	return command
+}
+
+func newArchiveReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release",
+		Short: "Stop holding the saved log for an archive that cannot take it",
+		Long: `Let the nodes release the log that is saved now, although it is not archived. Use it
+when the store is down or full, and the archive's hold is filling the disks.
+
+What the nodes still have when the store returns is uploaded. The rest is recorded as
+a gap, across which nothing can be restored: take a new base backup.`,
+		Args: cobra.NoArgs,
+	}
+	return defineChange(command, func([]string) (change topology.Change, err error) {
+		err = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			status, err := client.GetStatus(command.Context())
+			if err == nil && status.MinSavedOffset == 0 {
+				return errors.New("no reachable node has a saved record")
+			} else if err == nil {
+				change = topology.Change{Kind: topology.KindSkipArchive, Offset: status.MinSavedOffset}
+			}
+			return err
+		})(command, nil)
+		return change, err
+	})
+}
+
+func describeArchive(status *admin.ArchiveStatus) string {
+	text := sanitizeText(status.URL)
+	if status.EndOffset != nil {
+		text += fmt.Sprintf(", offsets %d to %d, %s behind, %s held", *status.FirstOffset, *status.EndOffset,
+			admin.FormatSeconds(*status.LagSeconds), units.FormatBytes(*status.HeldBytes))
+	}
+	if status.Uploader != "" {
+		text += ", uploaded by " + status.Uploader
+	}
+	return text
+}
+
+func writeArchiveCheck(output io.Writer, check *admin.ArchiveVerification) {
+	if check == nil {
+		return
+	}
+	for _, gap := range check.Gaps {
+		fmt.Fprintf(output, "The archive has a recorded gap between offsets %d and %d.\n", gap.First, gap.End)
+	}
+	for _, problem := range check.Problems {
+		fmt.Fprintf(output, "The archive is damaged between offsets %d and %d: %s\n", problem.First, problem.End, sanitizeText(problem.Reason))
+	}
+	if check.Error != "" {
+		fmt.Fprintf(output, "The archive was NOT CHECKED: %s\n", sanitizeText(check.Error))
+	} else if len(check.Problems) == 0 {
+		fmt.Fprintf(output, "The archive is intact from offset %d to %d; %s read %s.\n", check.First, check.End, check.Node, units.FormatBytes(check.ReadBytes))
+	}
+}

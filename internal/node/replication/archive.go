@@ -1,0 +1,225 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+const (
+	// accessCheckInterval is the period at which every node reads the archive's identity.
+	accessCheckInterval = 5 * time.Second
+	// archiveRetryDelay follows a failure of the store.
+	archiveRetryDelay = time.Second
+)
+
+// archiveState is a node's use of the archive: every node proves its access, one
+// uploads, and a standby whose hold is there catches up from it.
+type archiveState struct {
+	// handle is nil until the identity object has been read.
+	handle     *archive.Archive
+	report     wire.ArchiveReport
+	isChecking bool
+	checkAt    time.Time
+
+	// order is the primary's latest, and terms its history. reportedOn was last sent sentReport.
+	order      wire.ArchiveOrder
+	terms      record.TermHistory
+	reportedOn *Link
+	sentReport wire.ArchiveReport
+
+	// uploader belongs to a disk request while isUploading.
+	uploader    *archive.Uploader
+	isUploading bool
+	uploadAt    time.Time
+
+	catchUp catchUpState
+}
+
+// getArchive returns nil unless the node has proved that its store is the cluster's archive.
+func (n *Node) getArchive() *archive.Archive {
+	if a := n.archive; a.handle != nil && n.member != nil && a.handle.ID == n.GetConfiguration().Archive.ID {
+		return a.handle
+	}
+	return nil
+}
+
+// resetArchive follows a new configuration. The positions in an order mean nothing after an override.
+func (n *Node) resetArchive(previous, next *topology.Configuration) {
+	if previous == nil || previous.Archive.Generation != next.Archive.Generation {
+		n.closeReader(&n.archive.catchUp)
+		n.archive = &archiveState{report: wire.ArchiveReport{Generation: next.Archive.Generation}}
+	} else if previous.Term != next.Term {
+		n.archive.order.Assignment, n.archive.terms = 0, nil
+		if previous.ForcedTerm != next.ForcedTerm {
+			n.archive.order.Extent = nil
+		}
+	}
+}
+
+func (n *Node) handleArchiveOrder(now time.Time, order *wire.ArchiveOrder) {
+	if a := n.archive; order.Generation == a.report.Generation {
+		a.order = *order
+		n.startUpload(now)
+	}
+}
+
+// tendArchive starts whatever work is due, and reports its results.
+func (n *Node) tendArchive(now time.Time) {
+	if n.getPolicy().Archive.URL == "" {
+		return
+	}
+	n.checkArchiveAccess(now)
+	n.startUpload(now)
+	n.follower.catchUpFromArchive(now)
+	if a, link := n.archive, n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
+		a.reportedOn, a.sentReport = link, a.report
+		link.send(new(a.report))
+	}
+}
+
+// checkArchiveAccess creates the identity object only until the cluster has agreed on one. After
+// that, a store without it is the wrong one: another machine's directory, or an unmounted volume.
+func (n *Node) checkArchiveAccess(now time.Time) {
+	a, configuration := n.archive, n.GetConfiguration()
+	isStale := a.handle != nil && configuration.Archive.ID != "" && a.handle.ID != configuration.Archive.ID
+	if a.isChecking || now.Before(a.checkAt) && !isStale {
+		return
+	}
+	a.isChecking = true
+	var handle *archive.Archive
+	n.startDiskRequest(&DiskRequest{
+		Kind: DiskArchive,
+		run: func(disk *Disk) (err error) {
+			handle, err = openArchive(&disk.Archive, configuration)
+			return err
+		},
+		complete: func(now time.Time, err error) {
+			failure := describeArchiveFailure(err)
+			if failure.Fault != a.report.Access.Fault && err != nil {
+				n.logger.Warn("cannot use the archive", "url", configuration.Policy.Archive.URL, "error", err)
+			}
+			a.isChecking, a.report.Access, a.checkAt = false, failure, now.Add(archiveRetryDelay)
+			if err == nil {
+				a.handle, a.report.ID, a.checkAt = handle, handle.ID, now.Add(accessCheckInterval)
+			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
+				a.handle, a.report.ID = nil, ""
+			}
+		},
+	})
+}
+
+var errWrongStore = errors.New("this node's store is not the cluster's archive")
+
+func openArchive(access *archive.Access, configuration *topology.Configuration) (*archive.Archive, error) {
+	store, err := access.OpenStore(configuration.Policy.Archive.URL)
+	if err != nil {
+		return nil, err
+	}
+	agreed := &configuration.Archive
+	if agreed.ID == "" {
+		return archive.Create(access.Lifetime, store, configuration.Cluster, agreed.Ancestors)
+	}
+	handle, err := archive.Open(access.Lifetime, store, configuration.Cluster)
+	if errors.Is(err, archive.ErrNotFound) {
+		return nil, fmt.Errorf("%w: %w", errWrongStore, err)
+	} else if err == nil && handle.ID != agreed.ID {
+		return nil, fmt.Errorf("%w: its identity is %s, expected %s", errWrongStore, handle.ID, agreed.ID)
+	}
+	return handle, err
+}
+
+func describeArchiveFailure(err error) wire.ArchiveFailure {
+	fault := wire.ArchiveUnreachable
+	switch {
+	case err == nil:
+		return wire.ArchiveFailure{}
+	case errors.Is(err, errWrongStore), errors.Is(err, archive.ErrNoCredentials):
+		fault = wire.ArchiveNoAccess
+	case errors.Is(err, archive.ErrFull):
+		fault = wire.ArchiveFull
+	case errors.Is(err, archive.ErrDamaged):
+		fault = wire.ArchiveDamaged
+	case errors.Is(err, archive.ErrLogMissing):
+		fault = wire.ArchiveLogMissing
+	}
+	return wire.ArchiveFailure{Fault: fault, Message: fmt.Sprintf("%.*s", topology.MaxTextBytes, err)}
+}
+
+// startUpload goes on without a link to the primary: what is saved stays saved, and a second uploader does no harm.
+func (n *Node) startUpload(now time.Time) {
+	a, handle := n.archive, n.getArchive()
+	if a.isUploading || a.order.Assignment == 0 || handle == nil || len(a.terms) == 0 || n.follower.isDiscarding || n.halted {
+		return
+	}
+	if a.report.Assignment != a.order.Assignment || a.uploader == nil {
+		a.uploader, a.uploadAt = new(archive.Uploader), time.Time{}
+		a.report.Assignment, a.report.Extent, a.report.Upload = a.order.Assignment, nil, wire.ArchiveFailure{}
+	}
+	configuration, uploader := n.GetConfiguration(), a.uploader
+	task := &archive.Task{
+		Log:    ids.DefaultLog,
+		Branch: archive.Branch{Terms: a.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
+		Saved:  n.saved.Position, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
+		MaxAge: configuration.Policy.Archive.Age, KeepFrom: a.order.KeepFrom, Now: now.Round(0),
+	}
+	if now.Before(a.uploadAt) || task.Branch.Kind == topology.LogKindUnknown || !uploader.HasWork(n.log, task) {
+		return
+	}
+	a.isUploading = true
+	n.startDiskRequest(&DiskRequest{
+		Kind: DiskArchive,
+		run: func(disk *Disk) error {
+			return uploader.Advance(disk.Archive.Lifetime, handle, disk.Archive.Source, task)
+		},
+		complete: func(now time.Time, err error) {
+			if a.isUploading = false; a != n.archive || configuration.Term != n.GetConfiguration().Term {
+				a.uploader = nil
+				return
+			}
+			if a.report.Upload = describeArchiveFailure(err); err != nil {
+				n.logger.Warn("cannot extend the archive", "error", err)
+				a.uploadAt = now.Add(archiveRetryDelay)
+			} else {
+				a.report.Extent = new(uploader.Extent)
+			}
+			if n.member != nil {
+				n.tendArchive(now)
+			}
+		},
+	})
+}
+
+// HandleArchiveRead takes the result of a client's read of the archive.
+func (n *Node) HandleArchiveRead(err error) { n.archive.report.Read = describeArchiveFailure(err) }
+
+// ArchiveView is what a node may read of the archive at one moment.
+type ArchiveView struct {
+	archive *archive.Archive
+	terms   record.TermHistory
+	// TrimOffset hides the archived records before it.
+	TrimOffset ids.Offset
+}
+
+// GetArchiveView gives the node's own terms, which reach back to offset 0.
+func (n *Node) GetArchiveView() ArchiveView {
+	handle := n.getArchive()
+	if handle == nil {
+		return ArchiveView{}
+	}
+	return ArchiveView{archive: handle, terms: n.log.GetState().Terms, TrimOffset: n.GetConfiguration().ForcedTrimOffset}
+}
+
+// GetLog returns nil if the node has no access to an archive.
+func (v *ArchiveView) GetLog() *archive.Log {
+	if v.archive == nil {
+		return nil
+	}
+	return v.archive.GetLog(ids.DefaultLog, v.terms)
+}

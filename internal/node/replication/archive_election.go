@@ -1,0 +1,260 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	// electionDelay lets the nodes report before the first choice, and bounds how often a failing store changes it.
+	electionDelay = 500 * time.Millisecond
+	// maxUploaderLag is how far behind the primary an uploader may be, if a better node exists.
+	maxUploaderLag = 2 * time.Second
+	// uploadStallTimeout without progress, while a segment waits, counts as a failure.
+	uploadStallTimeout = time.Minute
+	// uploadFailureMemory is how long a failure ranks a node last.
+	uploadFailureMemory = time.Minute
+	// secondUploaderMemory is how long status reports segments that another process stored first.
+	secondUploaderMemory = 10 * time.Minute
+)
+
+// archiveLead is the primary's part in the archive. Safety never depends on its election:
+// any number of nodes may upload at once.
+type archiveLead struct {
+	generation ids.Epoch
+	startedAt  time.Time
+	// extent is nil while it is unknown. Until isExtentCurrent, it is from an earlier term.
+	extent          *wire.ArchiveExtent
+	isExtentCurrent bool
+	// uploader was elected at electedAt. It is 0 if there is none.
+	uploader     ids.MemberID
+	electedAt    time.Time
+	progressedAt time.Time
+	failure      wire.ArchiveFailure
+	failedAt     map[ids.MemberID]time.Time
+	duplicatedAt time.Time
+	// The last segment, which starts at checkpoint, had no record at emptyAt. visitedAt is when that was last reviewed.
+	checkpoint         ids.Point
+	emptyAt, visitedAt time.Time
+}
+
+// archivePeer is the primary's view of one standby's use of the archive.
+type archivePeer struct {
+	archiveReport wire.ArchiveReport
+	// orderedOn was last sent sentOrder.
+	orderedOn *Link
+	sentOrder wire.ArchiveOrder
+	// returnEpoch is the epoch in which the return of its hold was proposed.
+	returnEpoch ids.Epoch
+}
+
+// uploaderCandidate is a member that can reach a store now.
+type uploaderCandidate struct {
+	member *topology.Member
+	report *wire.ArchiveReport
+	first  ids.Point
+	isLate bool
+}
+
+func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
+	if s.archiveReport = *report; report.ID != "" || report.Access.Fault == wire.ArchiveNoAccess {
+		s.archiveID = report.ID
+	}
+}
+
+// leadArchive runs before the holds are published.
+func (p *primary) leadArchive(now time.Time) {
+	node, configuration := p.node, p.node.GetConfiguration()
+	if p.archive.startedAt.IsZero() || p.archive.generation != configuration.Archive.Generation {
+		p.archive = archiveLead{generation: configuration.Archive.Generation, startedAt: now, extent: node.archive.order.Extent, failedAt: map[ids.MemberID]time.Time{}}
+	}
+	if configuration.Policy.Archive.URL == "" {
+		return
+	}
+	p.finishIdleSegment(now)
+	if p.isSavedKnown() && configuration.Archive.ID != "" {
+		p.observeUploader(now)
+		p.electUploader(now)
+	}
+	node.archive.terms = node.log.GetState().Terms
+	node.handleArchiveOrder(now, new(p.makeArchiveOrder(node.member.ID)))
+	for _, s := range p.standbys {
+		if order := p.makeArchiveOrder(s.member.ID); s.attached && (s.link != s.orderedOn || order != s.sentOrder) {
+			s.orderedOn, s.sentOrder = s.link, order
+			s.link.send(&order)
+		}
+	}
+}
+
+func (p *primary) makeArchiveOrder(member ids.MemberID) wire.ArchiveOrder {
+	a := &p.archive
+	order := wire.ArchiveOrder{Generation: a.generation, Extent: a.extent}
+	if member == a.uploader {
+		order.Assignment, order.KeepFrom = max(1, p.node.getStamp(a.electedAt)), p.findArchiveKeepPosition()
+	}
+	return order
+}
+
+// finishIdleSegment ends a segment whose oldest record would otherwise wait for longer than archive_interval.
+func (p *primary) finishIdleSegment(now time.Time) {
+	node, a := p.node, &p.archive
+	checkpoint := node.log.GetState().LastCheckpoint
+	if checkpoint != a.checkpoint {
+		a.emptyAt = a.visitedAt
+	}
+	if a.checkpoint, a.visitedAt = checkpoint, now; checkpoint.Offset == p.sequencer.end.Offset {
+		a.emptyAt = now
+		return
+	}
+	if now.Sub(a.emptyAt) < node.getPolicy().Archive.GetInterval()-2*maintenanceInterval || p.refusal != nil || p.sequencer.producers == nil {
+		return
+	}
+	if p.sealBatch(now); node.halted || node.log.GetState().LastCheckpoint != checkpoint {
+		return
+	}
+	if err := p.sequencer.writeCheckpoint(now); err != nil {
+		node.halt(now, fmt.Errorf("append a checkpoint: %w", err))
+		return
+	}
+	a.emptyAt = now
+	node.requestFlush()
+	p.wakeWaitSet()
+}
+
+func (p *primary) listUploaderCandidates() (candidates []uploaderCandidate) {
+	node := p.node
+	add := func(candidate uploaderCandidate) {
+		if report := candidate.report; report.Generation == p.archive.generation && report.ID != "" && report.Access.Fault == "" {
+			candidates = append(candidates, candidate)
+		}
+	}
+	add(uploaderCandidate{member: node.member, report: &node.archive.report, first: node.log.GetState().First})
+	for _, s := range p.standbys {
+		if s.attached && s.isShippable() && s.ack.Received != s.ack.First {
+			add(uploaderCandidate{member: s.member, report: &s.archiveReport, first: s.ack.First, isLate: s.ack.Staleness > maxUploaderLag})
+		}
+	}
+	return candidates
+}
+
+// observeUploader takes the uploader's results. A failure ends its assignment.
+func (p *primary) observeUploader(now time.Time) {
+	a, report := &p.archive, &p.node.archive.report
+	if s := p.findStandby(a.uploader); s != nil {
+		report = &s.archiveReport
+	}
+	if a.uploader == 0 {
+		return
+	}
+	isCurrent := report.Generation == a.generation && report.Assignment == p.makeArchiveOrder(a.uploader).Assignment
+	if extent := report.Extent; isCurrent && extent != nil && extent != a.extent {
+		if a.isExtentCurrent && extent.DuplicateCount > a.extent.DuplicateCount {
+			a.duplicatedAt = now
+		}
+		if a.extent == nil || extent.End != a.extent.End || p.node.log.FindSegmentStart(p.node.saved.Position-1).Position <= extent.End.Position {
+			a.progressedAt, a.failure = now, wire.ArchiveFailure{}
+		}
+		a.extent, a.isExtentCurrent = extent, true
+	}
+	if a.isExtentCurrent && p.node.log.FindSegmentStart(p.node.saved.Position-1).Position <= p.findArchiveHold() {
+		a.progressedAt = now
+	}
+	switch {
+	case isCurrent && report.Upload.Fault != "":
+		a.failure = report.Upload
+	case now.Sub(a.progressedAt) < uploadStallTimeout || len(p.listUploaderCandidates()) < 2:
+		return
+	}
+	a.failedAt[a.uploader], a.uploader = now, 0
+}
+
+// electUploader prefers a node that has the log, has not failed lately, and delays no commit.
+func (p *primary) electUploader(now time.Time) {
+	a, configuration := &p.archive, p.node.GetConfiguration()
+	candidates := slices.DeleteFunc(p.listUploaderCandidates(), func(c uploaderCandidate) bool { return c.report.ID != configuration.Archive.ID })
+	if !slices.ContainsFunc(candidates, func(c uploaderCandidate) bool { return c.member.ID == a.uploader }) {
+		a.uploader = 0
+	}
+	if len(candidates) == 0 || now.Sub(a.electedAt) < electionDelay {
+		return
+	}
+	needed := max(p.node.log.FindSegmentStart(p.findArchiveHold()).Offset, configuration.Archive.StartOffset)
+	rank := func(c uploaderCandidate) []int64 {
+		return []int64{
+			countIf(c.first.Offset > needed),
+			int64(max(0, uploadFailureMemory-now.Sub(a.failedAt[c.member.ID]))) * countIf(c.member.ID != a.uploader),
+			countIf(c.isLate),
+			countIf(c.member == p.node.member) + countIf(configuration.IsInCommitSet(c.member.ID)),
+			countIf(c.member.ID != a.uploader),
+			countIf(c.member.Site != p.node.member.Site),
+		}
+	}
+	best := slices.MinFunc(candidates, func(left, right uploaderCandidate) int { return slices.Compare(rank(left), rank(right)) })
+	if best.member.ID != a.uploader {
+		p.node.logger.Info("elected the archive's uploader", "node", best.member.Name)
+		a.uploader, a.electedAt, a.progressedAt = best.member.ID, now, now
+	}
+}
+
+func countIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// findArchiveConfirmation chooses the store that the most nodes reach. The archive begins with
+// the oldest log that the primary and one of them still have.
+func (p *primary) findArchiveConfirmation(now time.Time) (topology.Change, bool) {
+	configuration, candidates := p.node.GetConfiguration(), p.listUploaderCandidates()
+	isEarly := len(candidates) < len(configuration.Members) && now.Sub(p.archive.startedAt) < electionDelay
+	if configuration.Policy.Archive.URL == "" || configuration.Archive.ID != "" || len(candidates) == 0 || isEarly {
+		return topology.Change{}, false
+	}
+	counts := map[topology.ArchiveID]int{}
+	for _, candidate := range candidates {
+		counts[candidate.report.ID]++
+	}
+	best := slices.MinFunc(candidates, func(left, right uploaderCandidate) int {
+		return cmp.Or(cmp.Compare(counts[right.report.ID], counts[left.report.ID]), cmp.Compare(left.first.Offset, right.first.Offset))
+	})
+	return topology.Change{
+		Kind: topology.KindConfirmArchive, Value: string(best.report.ID), Offset: max(best.first.Offset, p.node.log.GetState().First.Offset),
+		Reason: fmt.Sprintf("%d of %d nodes reach it", counts[best.report.ID], len(configuration.Members)),
+	}, true
+}
+
+func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {
+	node, a := p.node, &p.archive
+	if node.getPolicy().Archive.URL == "" || a.generation != node.GetConfiguration().Archive.Generation {
+		return nil
+	}
+	hold := p.findArchiveHold()
+	status := &wire.ArchiveStatus{
+		Extent: a.extent, HeldBytes: measureDistance(hold, node.saved.Position), Failure: a.failure,
+		HasSecondUploader: !a.duplicatedAt.IsZero() && now.Sub(a.duplicatedAt) < secondUploaderMemory,
+	}
+	if start := node.log.FindSegmentStart(hold); start.Offset < node.saved.Offset {
+		status.Lag = now.Sub(a.emptyAt)
+		if next, isFinished := node.log.FindSegmentAfter(start.Position); isFinished || a.emptyAt.IsZero() {
+			status.Lag = node.ages.measureAge(now, max(next.Position, 1)-1)
+		}
+	}
+	if uploader := node.GetConfiguration().FindMember(a.uploader); uploader != nil {
+		status.Uploader = uploader.Name
+	} else if len(p.listUploaderCandidates()) == 0 {
+		status.Failure = cmp.Or(node.archive.report.Access, status.Failure)
+		for _, s := range p.standbys {
+			if access := s.archiveReport.Access; status.Failure.Fault == wire.ArchiveNoAccess && access.Fault != "" {
+				status.Failure = access
+			}
+		}
+	}
+	return status
+}

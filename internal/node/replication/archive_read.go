@@ -1,0 +1,19 @@
+package replication
+
+import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// GetRange returns the offsets that the cursor has yet to deliver.
+func (c *Cursor) GetRange() (next, end ids.Offset) { return c.next, c.end }
+
+// Deliver is Read for verified batches from outside the local log.
+func (c *Cursor) Deliver(view *ReadView, batches []byte) (wire.ReadData, *wire.Error) {
+	data, refusal := c.MakeHeartbeat(view)
+	if refusal == nil {
+		refusal = c.advance(&data, view, batches)
+	}
+	c.isPositioned = false
+	return data, refusal
+}

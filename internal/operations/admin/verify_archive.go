@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+const (
+	// PathArchiveCheck makes a node reread the archive from the offset "from", for about ArchiveCheckDuration.
+	PathArchiveCheck     = "/v1/archive/check"
+	ArchiveCheckDuration = 2 * time.Second
+)
+
+// ArchiveVerification is the result of rereading the whole archive through one node.
+type ArchiveVerification struct {
+	Node string `json:"node,omitempty"`
+	wire.ArchiveCheck
+	// Error says why the archive was not read to its end.
+	Error string `json:"error,omitempty"`
+}
+
+// VerifyArchive returns nil if the cluster has no archive. The operator needs no credentials of the store.
+func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, first, end ids.Offset)) (*ArchiveVerification, error) {
+	status, err := c.GetStatus(ctx)
+	if err != nil || status.Archive == nil {
+		return nil, err
+	}
+	result := &ArchiveVerification{Error: "no reachable node has access to it"}
+	var expected wire.ArchiveExtent
+	if view := status.getArchiveView(); view != nil && view.Extent != nil {
+		expected = *view.Extent
+	}
+	// The asynchronous standbys come last in a status, and no commit waits for them.
+	for _, member := range slices.Backward(status.Members) {
+		if member.node == nil || !member.Readable || member.node.Archive == nil || member.node.Archive.ID != status.Configuration.Archive.ID || member.node.Report.LastTerm != status.Term {
+			continue
+		}
+		for result.Node, result.Error = member.Name, ""; result.Error == "" && !result.IsFinished; {
+			var step wire.ArchiveCheck
+			if err := c.callEndpoint(ctx, digestTimeout, member.Address, fmt.Sprintf("%s?from=%d", PathArchiveCheck, result.End), nil, &step); err != nil {
+				result.Error = err.Error()
+			} else {
+				result.addStep(&step)
+				reportProgress(result.End, result.First, max(result.End, expected.End.Offset))
+			}
+		}
+		if result.IsFinished {
+			result.compareExtent(&expected, status.Configuration.Policy.Archive.Age > 0)
+			break
+		}
+	}
+	return result, ctx.Err()
+}
+
+func (v *ArchiveVerification) addStep(step *wire.ArchiveCheck) {
+	if v.SegmentCount == 0 {
+		v.First = step.First
+	}
+	v.End, v.IsFinished = max(v.End, step.End), step.IsFinished
+	v.SegmentCount, v.ReadBytes = v.SegmentCount+step.SegmentCount, v.ReadBytes+step.ReadBytes
+	v.Problems, v.Gaps = append(v.Problems, step.Problems...), append(v.Gaps, step.Gaps...)
+}
+
+// compareExtent finds objects that have vanished from either end, which leaves no hole.
+func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent, mayExpire bool) {
+	const reason = "the objects were uploaded, and are missing"
+	if v.First > expected.First.Offset && expected.End.Position > 0 && !mayExpire {
+		v.Problems = append(v.Problems, wire.ArchiveProblem{First: expected.First.Offset, End: v.First, Reason: reason})
+	}
+	if v.End < expected.End.Offset {
+		v.Problems = append(v.Problems, wire.ArchiveProblem{First: v.End, End: expected.End.Offset, Reason: reason})
+	}
+}

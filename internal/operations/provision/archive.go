@@ -1,0 +1,57 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// InitFromArchive is InitWithAuthority for a cluster that continues the log of snapshot, which is at url.
+// Every node starts with the last segment, and reads earlier log from the archive. The new cluster
+// archives under its own ID, so it does no harm to an old one that is alive after all.
+func InitFromArchive(ctx context.Context, description *config.Topology, directory string, rootsPEM []byte, url string, snapshot *archive.Snapshot) (*Cluster, error) {
+	described := *description
+	policy := &described.Policy
+	if err := policy.Archive.SetValue("archive_url", url); err != nil {
+		return nil, err
+	}
+	if own := description.Policy.Archive.URL; own != "" && own != policy.Archive.URL {
+		return nil, topology.Refuse("the topology has archive_url %s, but the cluster must continue the archive at %s", own, url)
+	}
+	if snapshot.Branch.Kind == topology.LogKindPostgres {
+		policy.History = topology.HistoryWindow{UntilTrim: true}
+	}
+	genesis, err := buildGenesis(&described)
+	if err != nil {
+		return nil, err
+	}
+	continuation, err := snapshot.Continue(ctx, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
+	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
+	genesis.Archive.Ancestors = continuation.Ancestors
+	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
+}
+
+// writeLog stores batches as the saved log of a new data directory.
+func writeLog(dataDirectory string, batches []byte) error {
+	log, err := wal.Open(wal.Options{Directory: dataDirectory})
+	if err != nil {
+		return err
+	}
+	if err = log.Append(batches); err == nil {
+		err = log.Flush()
+	}
+	if err == nil {
+		err = log.RecordSaved(log.GetState().End)
+	}
+	return errors.Join(err, log.Close())
+}

@@ -1,0 +1,191 @@
+package topology
+
+import (
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/units"
+)
+
+// DefaultArchiveInterval is the archive_interval of a policy that sets none.
+const DefaultArchiveInterval = time.Minute
+
+// ArchivePolicy is the part of a Policy that concerns the archive. Its zero value has none.
+type ArchivePolicy struct {
+	URL string `json:"url,omitempty"`
+	// Interval is how long a segment that has records stays open at most, or 0 for the default.
+	Interval time.Duration `json:"interval_ns,omitempty"`
+	// Age, if positive, is the archive's history window.
+	Age time.Duration `json:"age_ns,omitempty"`
+	// AllowsGap gives the archive's hold up before it fills a disk.
+	AllowsGap bool `json:"allows_gap,omitempty"`
+}
+
+// ArchiveID is the random content of an archive's identity object.
+type ArchiveID string
+
+// Archive is what the cluster has agreed on about its archive.
+type Archive struct {
+	// Generation is the epoch that last set archive_url.
+	Generation ids.Epoch `json:"generation,omitempty"`
+	// ID is empty until a node has reached the store. Only a node that reads it there uses the store.
+	ID ArchiveID `json:"id,omitempty"`
+	// StartOffset is the offset before which no log is held for the archive.
+	StartOffset ids.Offset `json:"start_offset,omitempty"`
+	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
+	Ancestors []Ancestor `json:"ancestors,omitempty"`
+}
+
+// Ancestor is a cluster whose archived log, up to End, is the start of another's.
+type Ancestor struct {
+	Cluster ids.ClusterID `json:"cluster"`
+	End     ids.Point     `json:"end"`
+}
+
+var bucketPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+
+// ValidateArchiveURL refuses anything that could hold a credential, without repeating it.
+func ValidateArchiveURL(text string) error {
+	parsed, err := url.Parse(text)
+	if err == nil && parsed.User == nil && !strings.ContainsAny(text, "?#") && len(text) <= MaxTextBytes {
+		directory := strings.TrimSuffix(parsed.Path, "/")
+		isClean := path.IsAbs(directory) && path.Clean(directory) == directory && !strings.ContainsFunc(directory, func(r rune) bool { return r < ' ' })
+		if parsed.Scheme == "file" && parsed.Host == "" && isClean || parsed.Scheme == "s3" && bucketPattern.MatchString(parsed.Host) && (isClean || directory == "") {
+			return nil
+		}
+	}
+	return Refuse("an archive URL must have the form s3://BUCKET/PREFIX or file:///DIRECTORY; credentials and the endpoint belong on the nodes")
+}
+
+// GetInterval returns archive_interval.
+func (p ArchivePolicy) GetInterval() time.Duration {
+	if p.Interval == 0 {
+		return DefaultArchiveInterval
+	}
+	return p.Interval
+}
+
+// GetLagLimit returns the lag from which the archive counts as slow.
+func (p ArchivePolicy) GetLagLimit() time.Duration { return 2*p.GetInterval() + 10*time.Second }
+
+func (p ArchivePolicy) validate() error {
+	if p.URL != "" {
+		if err := ValidateArchiveURL(p.URL); err != nil {
+			return err
+		}
+	}
+	if err := checkRange("archive_age", p.Age, 0, 100*365*24*time.Hour); err != nil {
+		return err
+	}
+	return checkRange("archive_interval", p.GetInterval(), 100*time.Millisecond, 24*time.Hour)
+}
+
+// SetValue sets one of the keys that start with "archive_".
+func (p *ArchivePolicy) SetValue(key, value string) (err error) {
+	switch key {
+	case "archive_url":
+		if p.URL = ""; value != "none" {
+			p.URL, err = strings.TrimSuffix(value, "/"), ValidateArchiveURL(value)
+		}
+	case "archive_interval":
+		if p.Interval, err = units.ParseDuration(value); err == nil && p.Interval <= 0 {
+			return Refuse("expected a positive duration")
+		} else if p.Interval == DefaultArchiveInterval {
+			p.Interval = 0
+		}
+	case "archive_age":
+		if p.Age = 0; value != "forever" {
+			if p.Age, err = units.ParseDuration(value); err != nil || p.Age <= 0 {
+				return Refuse("expected a positive duration with its unit (30d) or forever")
+			}
+		}
+	case "archive_on_full":
+		if p.AllowsGap = value == "gap"; !p.AllowsGap && value != "refuse" {
+			return Refuse("expected refuse or gap")
+		}
+	}
+	return err
+}
+
+func (p ArchivePolicy) addValues(values map[string]string) {
+	values["archive_url"], values["archive_age"], values["archive_on_full"] = "none", "forever", "refuse"
+	values["archive_interval"] = units.Duration(p.GetInterval()).String()
+	if p.URL != "" {
+		values["archive_url"] = p.URL
+	}
+	if p.Age > 0 {
+		values["archive_age"] = units.Duration(p.Age).String()
+	}
+	if p.AllowsGap {
+		values["archive_on_full"] = "gap"
+	}
+}
+
+// changeArchive follows a change of archive_url.
+func (c *Configuration) changeArchive() error {
+	if index := slices.IndexFunc(c.Members, func(member Member) bool { return member.ArchiveHold != nil }); index >= 0 {
+		return Refuse("archive_url cannot change while the hold of %s is in the archive; wait until it has caught up, or run `epochlog standby resync %[1]s` or `epochlog standby remove %[1]s`",
+			c.Members[index].Name)
+	}
+	c.Archive = Archive{Generation: c.Epoch + 1}
+	return nil
+}
+
+func confirmArchive(c *Configuration, change Change) error {
+	if c.Policy.Archive.URL == "" || c.Archive.ID != "" || change.Value == "" {
+		return Refuse("no archive awaits its identity")
+	}
+	c.Archive.ID, c.Archive.StartOffset = ArchiveID(change.Value), max(c.Archive.StartOffset, change.Offset)
+	return nil
+}
+
+// skipArchive may leave a gap, across which no standby can catch up, so it drops the holds in the archive too.
+func skipArchive(c *Configuration, change Change) error {
+	switch {
+	case c.Policy.Archive.URL == "":
+		return Refuse("the cluster has no archive: archive_url is not set")
+	case change.Kind == KindDropArchiveHold && !c.Policy.Archive.AllowsGap:
+		return Refuse("archive_on_full is refuse, so only an operator may release the archive's hold")
+	case change.Offset <= c.Archive.StartOffset:
+		return ErrAlreadyDone
+	}
+	c.Archive.StartOffset = change.Offset
+	for index := range c.Members {
+		if member := &c.Members[index]; member.ArchiveHold != nil {
+			member.State = StateNeedsResync
+		}
+	}
+	return nil
+}
+
+func moveHold(c *Configuration, change Change) error {
+	member := c.FindMemberByName(change.Name)
+	if member == nil || member.State != StateActive || c.IsInCommitSet(member.ID) || member.ArchiveHold != nil || c.Archive.ID == "" {
+		return Refuse("%q is not an active asynchronous standby whose hold can move to the archive", change.Name)
+	}
+	member.ArchiveHold = new(change.Position)
+	return nil
+}
+
+func returnHold(c *Configuration, change Change) error {
+	member := c.FindMemberByName(change.Name)
+	if member == nil || member.ArchiveHold == nil {
+		return Refuse("the hold of %q is not in the archive", change.Name)
+	}
+	member.ArchiveHold = nil
+	return nil
+}
+
+// clearArchiveHolds follows every change: only an active asynchronous standby has such a hold.
+func (c *Configuration) clearArchiveHolds() {
+	for index := range c.Members {
+		if member := &c.Members[index]; member.State != StateActive || c.IsInCommitSet(member.ID) {
+			member.ArchiveHold = nil
+		}
+	}
+}

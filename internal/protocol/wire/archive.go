@@ -1,0 +1,135 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// ArchiveExtent is what an uploader found in the archive, or has added to it.
+type ArchiveExtent struct {
+	// First and End are zero while the archive has no segment.
+	First   ids.Point `json:"first"`
+	End     ids.Point `json:"end"`
+	EndTime time.Time `json:"end_time,omitzero"`
+	// Gap is the latest log that was released without being archived. If it begins
+	// at position 0, that log precedes the archive.
+	Gap *ArchiveRange `json:"gap,omitempty"`
+	// Fork is archived log that the latest override gave up.
+	Fork *ArchiveRange `json:"fork,omitempty"`
+	// DuplicateCount is how many of its segments the uploader found stored already.
+	DuplicateCount int `json:"duplicate_count,omitempty"`
+}
+
+// ArchiveRange is a range of log, and the time of the event that concerns it. It is immutable.
+type ArchiveRange struct {
+	First ids.Point `json:"first"`
+	End   ids.Point `json:"end"`
+	Time  time.Time `json:"time"`
+}
+
+// GetContiguousStart returns the position from which the archive has all log up to End.
+func (e *ArchiveExtent) GetContiguousStart() ids.Position {
+	if e.Gap != nil {
+		return max(e.First.Position, e.Gap.End.Position)
+	}
+	return e.First.Position
+}
+
+// ArchiveFault classifies a failure to use the archive.
+type ArchiveFault string
+
+// The values of ArchiveFault.
+const (
+	// ArchiveNoAccess: the node has no credentials, or its store is not the cluster's archive.
+	ArchiveNoAccess    ArchiveFault = "no_access"
+	ArchiveUnreachable ArchiveFault = "unreachable"
+	ArchiveFull        ArchiveFault = "full"
+	ArchiveDamaged     ArchiveFault = "damaged"
+	// ArchiveLogMissing: the node lacks the log that the archive needs next.
+	ArchiveLogMissing ArchiveFault = "log_missing"
+)
+
+// ArchiveFailure is the zero value if the last attempt succeeded.
+type ArchiveFailure struct {
+	Fault   ArchiveFault `json:"fault,omitempty"`
+	Message string       `json:"message,omitempty"`
+}
+
+// ArchiveOrder is the primary's view of the archive. It goes to every standby when it changes.
+type ArchiveOrder struct {
+	Log ids.LogID `json:"log,omitempty"`
+	// Generation is that of the topology.Archive that the order concerns.
+	Generation ids.Epoch `json:"generation"`
+	// Extent is nil until an uploader has reported one.
+	Extent *ArchiveExtent `json:"extent,omitempty"`
+	// Assignment is not 0 if the receiver is the uploader.
+	Assignment Stamp `json:"assignment,omitempty"`
+	// KeepFrom is the position from which the uploader must not expire log.
+	KeepFrom ids.Position `json:"keep_from,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (o *ArchiveOrder) AppendFrame(buffer []byte) []byte {
+	return appendJSONFrame(buffer, TypeArchiveOrder, o)
+}
+
+func (o *ArchiveOrder) getLog() ids.LogID { return o.Log }
+
+// ArchiveReport is a node's experience of the archive. It goes to the primary when it changes.
+type ArchiveReport struct {
+	Log        ids.LogID `json:"log,omitempty"`
+	Generation ids.Epoch `json:"generation"`
+	// ID is from the identity object, if the node has ever read it. Access is the result of the last try.
+	ID     topology.ArchiveID `json:"id,omitempty"`
+	Access ArchiveFailure     `json:"access,omitzero"`
+	// Extent and Upload are the results of its work under Assignment.
+	Assignment Stamp          `json:"assignment,omitempty"`
+	Extent     *ArchiveExtent `json:"extent,omitempty"`
+	Upload     ArchiveFailure `json:"upload,omitzero"`
+	// Read is the result of its last read, for a client or to catch up.
+	Read ArchiveFailure `json:"read,omitzero"`
+}
+
+// AppendFrame implements Message.
+func (r *ArchiveReport) AppendFrame(buffer []byte) []byte {
+	return appendJSONFrame(buffer, TypeArchiveReport, r)
+}
+
+func (r *ArchiveReport) getLog() ids.LogID { return r.Log }
+
+// ArchiveStatus is the primary's account of the archive.
+type ArchiveStatus struct {
+	// Uploader is empty while no node can upload.
+	Uploader string         `json:"uploader,omitempty"`
+	Extent   *ArchiveExtent `json:"extent,omitempty"`
+	// HeldBytes is the saved log that every node keeps because it is not archived.
+	HeldBytes int64 `json:"held_bytes"`
+	// Lag is for how long the oldest record that is not archived has been saved.
+	Lag time.Duration `json:"lag_ns"`
+	// Failure is the latest failure of an upload, until one succeeds, or why no node can upload.
+	Failure ArchiveFailure `json:"failure,omitzero"`
+	// HasSecondUploader is true if segments were lately found stored by another process.
+	HasSecondUploader bool `json:"has_second_uploader,omitempty"`
+}
+
+// ArchiveCheck is the result of rereading the archived offsets from First up to End.
+type ArchiveCheck struct {
+	First        ids.Offset `json:"first_offset"`
+	End          ids.Offset `json:"end_offset"`
+	SegmentCount int        `json:"segments"`
+	ReadBytes    int64      `json:"read_bytes"`
+	// IsFinished is true if End is the archive's end.
+	IsFinished bool `json:"finished"`
+	// Problems holds what is damaged or missing, and Gaps what was given up.
+	Problems []ArchiveProblem `json:"problems,omitempty"`
+	Gaps     []ArchiveProblem `json:"gaps,omitempty"`
+}
+
+// ArchiveProblem is a range of offsets that cannot be read from the archive.
+type ArchiveProblem struct {
+	First  ids.Offset `json:"first_offset"`
+	End    ids.Offset `json:"end_offset"`
+	Reason string     `json:"reason"`
+}

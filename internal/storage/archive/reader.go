@@ -1,0 +1,232 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"math/bits"
+	"sort"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// A Reader asks for a quarter of its window in one request, up to maxChunkBytes.
+	maxChunkBytes  = 4 << 20
+	maxWindowBytes = 64 << 20
+	// BudgetBytes is a size for a Reader's budget: it lets two read at full speed.
+	BudgetBytes = 2*maxWindowBytes + reservedBytes
+	// reservedBytes of a budget are never used to read ahead, so slow readers cannot stop others.
+	reservedBytes = 32 << 20
+)
+
+// chunkBuffers holds buffers by the logarithm of their capacity.
+var chunkBuffers [bits.UintSize]sync.Pool
+
+// Reader streams verified batches. It reads ahead in parallel, in a window that doubles
+// whenever Next has to wait, so a short or slow read takes little memory. It is not safe
+// for concurrent use.
+type Reader struct {
+	log    *Log
+	budget *semaphore.Weighted
+	ctx    context.Context //nolint:containedctx // It is the lifetime of the read-ahead.
+	cancel context.CancelFunc
+
+	// next is the first offset that no chunk has, and the read ends at end.
+	next, end ids.Offset
+	// index and entry locate the next chunk. upcoming loads the index of the segment after that.
+	index       *segmentIndex
+	entry       int
+	upcoming    func() (*segmentIndex, error)
+	pullSegment func() (Segment, error, bool)
+	stopListing func()
+	// failure ends the read after the queue.
+	failure error
+
+	queue                    []*chunk
+	queuedBytes, windowBytes int
+	// current is the last result of Next.
+	current *chunk
+	last    *chain
+}
+
+// chunk is one request. Its result is set before done is closed.
+type chunk struct {
+	segment *Segment
+	start   ids.Point
+	buffer  *[]byte
+	done    chan struct{}
+	chain   chain
+	err     error
+}
+
+// NewReader returns a Reader of the records from the offset from up to end. Readers that
+// share budget, which may be nil, take at most that many bytes. The caller must close it.
+func (l *Log) NewReader(ctx context.Context, from, end ids.Offset, budget *semaphore.Weighted) *Reader {
+	r := &Reader{log: l, budget: budget, next: from, end: end, windowBytes: indexInterval}
+	if r.ctx, r.cancel = context.WithCancel(ctx); budget == nil {
+		r.budget = semaphore.NewWeighted(BudgetBytes)
+	}
+	return r
+}
+
+// NewReaderAt returns a Reader of all log from start on, which may begin with earlier batches.
+func (l *Log) NewReaderAt(ctx context.Context, start ids.Point, budget *semaphore.Weighted) (*Reader, error) {
+	// Batches without records may follow start in the segment of the record before it.
+	from := max(start.Offset, 1) - 1
+	segment, err := l.FindNext(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	if segment == nil || segment.Start.Offset > from || segment.End.Position <= start.Position {
+		from = start.Offset
+	}
+	return l.NewReader(ctx, from, topology.UnboundedOffset, budget), nil
+}
+
+// Next returns whole batches, which may begin before the first offset and go beyond the last.
+// They are valid until the next call. It returns io.EOF after the last offset, and
+// ErrNotFound at a gap or at the archive's end. Any error is final.
+func (r *Reader) Next() ([]byte, error) {
+	r.releaseChunk(r.current)
+	r.current = nil
+	if r.fillQueue(); len(r.queue) == 0 {
+		return nil, r.failure
+	}
+	c := r.queue[0]
+	select {
+	case <-c.done:
+	default:
+		r.windowBytes = min(2*r.windowBytes, maxWindowBytes)
+		<-c.done
+	}
+	if c.err == nil && r.last != nil && (r.last.end != c.start || r.last.last != c.chain.previous) {
+		c.err = fmt.Errorf("%w %s: the batch at offset %d does not continue the log before it", ErrDamaged, c.segment.Key, c.start.Offset)
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	r.queue, r.queuedBytes, r.current, r.last = r.queue[1:], r.queuedBytes-len(*c.buffer), c, &c.chain
+	return *c.buffer, nil
+}
+
+// fillQueue waits for memory only with none in hand, so readers cannot deadlock.
+func (r *Reader) fillQueue() {
+	for r.failure == nil && r.queuedBytes < r.windowBytes {
+		if r.next >= r.end {
+			r.failure = io.EOF
+			return
+		}
+		if r.index == nil || r.entry == len(r.index.entries)-1 {
+			r.failure = r.advanceSegment()
+			continue
+		}
+		entries, count := r.index.entries[r.entry:], 1
+		measure := func(count int) int { return int(entries[count].Position - entries[0].Position) }
+		for count+1 < len(entries) && entries[count].Offset < r.end && measure(count+1) <= min(r.windowBytes/4, maxChunkBytes) {
+			count++
+		}
+		sizeClass := bits.Len(uint(measure(count) - 1))
+		if len(r.queue) == 0 {
+			r.failure = r.budget.Acquire(r.ctx, 1<<sizeClass)
+		} else if r.budget.TryAcquire(1<<sizeClass + reservedBytes) {
+			r.budget.Release(reservedBytes)
+		} else {
+			return
+		}
+		if r.failure == nil {
+			r.startChunk(entries[0].Point, measure(count), sizeClass)
+			r.entry, r.next = r.entry+count, max(r.next, entries[count].Offset)
+		}
+	}
+}
+
+func (r *Reader) startChunk(start ids.Point, byteCount, sizeClass int) {
+	c := &chunk{segment: &r.index.Segment, start: start, done: make(chan struct{})}
+	if c.buffer, _ = chunkBuffers[sizeClass].Get().(*[]byte); c.buffer == nil {
+		c.buffer = new(make([]byte, 1<<sizeClass))
+	}
+	*c.buffer = (*c.buffer)[:byteCount]
+	r.queue, r.queuedBytes = append(r.queue, c), r.queuedBytes+byteCount
+	go func() {
+		defer close(c.done)
+		c.chain, c.err = r.log.archive.readBatches(r.ctx, c.segment, start, *c.buffer)
+	}()
+}
+
+func (r *Reader) releaseChunk(c *chunk) {
+	if c != nil {
+		<-c.done
+		r.budget.Release(int64(cap(*c.buffer)))
+		chunkBuffers[bits.Len(uint(cap(*c.buffer)-1))].Put(c.buffer)
+	}
+}
+
+// advanceSegment moves to the segment that holds next, and starts on the one after it.
+func (r *Reader) advanceSegment() error {
+	isFirst := r.index == nil
+	if isFirst {
+		r.upcoming = func() (*segmentIndex, error) {
+			segment, err := r.log.FindNext(r.ctx, r.next)
+			return r.loadIndex(segment, r.next, err)
+		}
+	}
+	x, err := r.upcoming()
+	if err != nil {
+		return err
+	}
+	if r.index, r.entry = x, 0; isFirst {
+		r.entry = sort.Search(len(x.entries), func(index int) bool { return x.entries[index].Offset > r.next }) - 1
+		if x.Start.Offset == r.next {
+			r.entry = 0 // With the checkpoint, however long that is.
+		}
+		r.pullSegment, r.stopListing = iter.Pull2(r.log.ListSegments(r.ctx, x.End.Offset))
+	}
+	r.upcoming = sync.OnceValues(func() (*segmentIndex, error) {
+		if segment, err, isFound := r.pullSegment(); isFound {
+			return r.loadIndex(&segment, x.End.Offset, err)
+		}
+		return r.loadIndex(nil, x.End.Offset, nil)
+	})
+	if x.End.Offset < r.end {
+		go r.upcoming() //nolint:errcheck // The next call gets the result.
+	}
+	return nil
+}
+
+// loadIndex takes the result of a search for the segment that holds offset.
+func (r *Reader) loadIndex(segment *Segment, offset ids.Offset, err error) (*segmentIndex, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case segment == nil:
+		return nil, fmt.Errorf("offset %d is %w, which ends before it", offset, ErrNotFound)
+	case segment.Start.Offset > offset:
+		return nil, fmt.Errorf("offset %d is %w, whose next offset is %d", offset, ErrNotFound, segment.Start.Offset)
+	default:
+		return r.log.archive.loadIndex(r.ctx, *segment)
+	}
+}
+
+// Interrupt makes Next fail. Unlike the other methods, it may overlap a call.
+func (r *Reader) Interrupt() { r.cancel() }
+
+// Close waits for the requests in progress.
+func (r *Reader) Close() {
+	r.cancel()
+	for _, c := range append(r.queue, r.current) {
+		r.releaseChunk(c)
+	}
+	if r.index != nil && r.index.End.Offset < r.end {
+		_, _ = r.upcoming() // It must not use the listing after this.
+	}
+	if r.stopListing != nil {
+		r.stopListing()
+	}
+	r.queue, r.current, r.index, r.failure = nil, nil, nil, context.Canceled
+}

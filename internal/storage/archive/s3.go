@@ -1,0 +1,191 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+const (
+	// silenceTimeout ends a request that makes no progress. No request has a
+	// limit on its duration, since uploads yield to commits.
+	silenceTimeout = 20 * time.Second
+	// The library retries throttling, server errors and lost connections, with jittered backoff.
+	maxRequestAttempts = 4
+	maxRequestBackoff  = 2 * time.Second
+	maxIdleConnections = 64
+)
+
+// s3Transport is shared by every store, so that opening one again reuses its connections.
+var s3Transport = &http.Transport{
+	DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &watchedConn{conn}, nil
+	},
+	MaxIdleConnsPerHost: maxIdleConnections,
+	IdleConnTimeout:     silenceTimeout / 2,
+	DisableCompression:  true,
+}
+
+// watchedConn fails after silenceTimeout without a read or a write.
+type watchedConn struct{ net.Conn }
+
+func (c *watchedConn) Read(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(silenceTimeout)) // Read reports a closed connection.
+	return c.Conn.Read(buffer)
+}
+
+func (c *watchedConn) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(silenceTimeout))
+	return c.Conn.Write(data)
+}
+
+// s3Store is a prefix of a bucket.
+type s3Store struct {
+	client *s3.Client
+	bucket *string
+	// prefix is empty or ends with a slash.
+	prefix string
+	// partSlots bounds the parts in flight, across uploads.
+	partSlots chan struct{}
+}
+
+// s3Sender sends each request to the configured endpoint only: it follows no redirect.
+type s3Sender struct {
+	limit func(context.Context, io.Reader) io.Reader
+}
+
+func (s s3Sender) Do(request *http.Request) (*http.Response, error) {
+	if s.limit != nil && request.Method == http.MethodPut && request.ContentLength > 0 {
+		request.Body = struct {
+			io.Reader
+			io.Closer
+		}{s.limit(request.Context(), request.Body), request.Body}
+	}
+	return s3Transport.RoundTrip(request)
+}
+
+func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) {
+	settings, err := loadSettings(options.SettingsPath)
+	if err != nil {
+		return nil, err
+	}
+	client := s3.New(s3.Options{
+		BaseEndpoint: &settings.Endpoint, Region: settings.Region, UsePathStyle: true, DisableS3ExpressSessionAuth: new(true),
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey, SessionToken: settings.SessionToken}, nil
+		}),
+		HTTPClient: s3Sender{options.LimitNetwork},
+		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
+			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxRequestAttempts, maxRequestBackoff, ratelimit.None
+		}),
+		// Each body has a signed Content-MD5, so it need not be hashed twice.
+		APIOptions:                   []func(*middleware.Stack) error{v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware},
+		RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
+		ContinueHeaderThresholdBytes: -1,
+	})
+	return &s3Store{client: client, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"), partSlots: make(chan struct{}, maxConcurrentParts)}, nil
+}
+
+// classifyS3Error adds the sentinel that err stands for. A 409, for a conflicting
+// write in progress, has none: the upload is repeated, and then finds the object.
+func classifyS3Error(key string, err error) error {
+	var code string
+	var status int
+	if failure, found := errors.AsType[smithy.APIError](err); found {
+		code = failure.ErrorCode()
+	}
+	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found {
+		status = failure.HTTPStatusCode()
+	}
+	switch {
+	case err == nil:
+		return nil
+	case code == "NoSuchKey":
+		return fmt.Errorf("%s is %w", key, ErrNotFound)
+	case status == http.StatusPreconditionFailed || code == "PreconditionFailed":
+		return fmt.Errorf("%w: %s", ErrExists, key)
+	case status == http.StatusInsufficientStorage || strings.Contains(code, "QuotaExceeded"):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	default:
+		return err
+	}
+}
+
+func (s *s3Store) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	response, err := s.client.GetObject(ctx, &s3.GetObjectInput{
+		Bucket: s.bucket, Key: new(s.prefix + key), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)),
+	})
+	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && failure.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
+		return 0, nil
+	} else if err != nil {
+		return 0, classifyS3Error(key, err)
+	}
+	defer response.Body.Close()
+	length := aws.ToInt64(response.ContentLength)
+	if length <= 0 || length > int64(len(buffer)) {
+		return 0, fmt.Errorf("the store answered a read of %d bytes of %s with a length of %d", len(buffer), key, length)
+	}
+	return io.ReadFull(response.Body, buffer[:length])
+}
+
+// List continues after a short page, which a server may return at any time.
+func (s *s3Store) List(ctx context.Context, directory, after string, limit int) (entries []Entry, err error) {
+	input := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: new(s.prefix + directory + "/"), MaxKeys: new(int32(limit))}
+	if after != "" {
+		input.StartAfter = new(s.prefix + after)
+	}
+	for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages() && len(entries) < limit; {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, classifyS3Error(directory, err)
+		}
+		for _, object := range page.Contents {
+			key := strings.TrimPrefix(aws.ToString(object.Key), s.prefix)
+			if key <= after {
+				return nil, fmt.Errorf("the store listed %s after %s, expected ascending keys", key, after)
+			}
+			if after = key; !strings.HasSuffix(key, "/") {
+				entries = append(entries, Entry{Key: key, StoredAt: aws.ToTime(object.LastModified)})
+			}
+		}
+	}
+	return entries[:min(limit, len(entries))], nil
+}
+
+func (s *s3Store) Delete(ctx context.Context, key string) error {
+	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: new(s.prefix + key)})
+	return classifyS3Error(key, err)
+}
+
+func (s *s3Store) AbortUploads(ctx context.Context, directory string, cutoff time.Time) error {
+	page, err := s.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: s.bucket, Prefix: new(s.prefix + directory + "/")})
+	if err != nil {
+		return err
+	}
+	for _, upload := range page.Uploads {
+		if upload.Initiated != nil && upload.Initiated.Before(cutoff) {
+			_, abortError := s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: s.bucket, Key: upload.Key, UploadId: upload.UploadId})
+			err = errors.Join(err, abortError)
+		}
+	}
+	return err
+}

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Settings say how to reach an S3 server. Nothing has a default host, and
+// nothing is discovered: no profile, no proxy and no instance metadata.
+type Settings struct {
+	Version int `toml:"version"`
+	// Endpoint is the server's URL. Buckets are addressed by path.
+	Endpoint        string `toml:"endpoint"`
+	Region          string `toml:"region"`
+	AccessKeyID     string `toml:"access_key_id"`
+	SecretAccessKey string `toml:"secret_access_key"`
+	SessionToken    string `toml:"session_token"`
+}
+
+// loadSettings reads the file at path or, without one, the environment.
+func loadSettings(path string) (Settings, error) {
+	var settings Settings
+	switch content, err := os.ReadFile(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		settings = Settings{
+			Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
+			AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+		}
+	case err != nil:
+		return Settings{}, err
+	case toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&settings) != nil || settings.Version != FormatVersion:
+		// The parser's message could quote a secret.
+		return Settings{}, fmt.Errorf("%s is invalid: expected version = %d, and the strings endpoint, region, access_key_id, secret_access_key and session_token",
+			path, FormatVersion)
+	}
+	if settings.Endpoint == "" || settings.AccessKeyID == "" || settings.SecretAccessKey == "" {
+		return Settings{}, fmt.Errorf("%w: set endpoint, access_key_id and secret_access_key in %s, or AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+			ErrNoCredentials, cmp.Or(path, "a settings file"))
+	}
+	if endpoint, err := url.Parse(settings.Endpoint); err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
+		return Settings{}, errors.New("the S3 endpoint must have the form https://HOST[:PORT] or http://HOST[:PORT]")
+	}
+	settings.Region = cmp.Or(settings.Region, "us-east-1") // It only enters the signature.
+	return settings, nil
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+var (
+	// ErrNotFound reports a missing object, or log that the archive does not have.
+	ErrNotFound = errors.New("not in the archive")
+	// ErrExists reports a conditional write to a key that has an object.
+	ErrExists = errors.New("the object exists")
+	// ErrFull reports a store that has no space or quota left.
+	ErrFull = errors.New("the store is full")
+	// ErrDamaged reports an object that fails its checksums or contradicts its name.
+	ErrDamaged = errors.New("damaged object")
+	// ErrNoCredentials reports an s3:// URL without an endpoint or keys.
+	ErrNoCredentials = errors.New("no S3 endpoint or credentials")
+)
+
+// Store holds immutable objects under keys of the form "a/b/c". It is safe for
+// concurrent use, and every call sees the effects of those that have returned.
+type Store interface {
+	// Create starts an object, which stays invisible until Commit.
+	Create(ctx context.Context, key string) Upload
+	// Read fills buffer from the byte at offset. It returns less only at the object's end.
+	Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error)
+	// List returns, in order, the keys that are under directory and sort after the key
+	// after. It returns fewer than limit only if there are no more.
+	List(ctx context.Context, directory, after string, limit int) ([]Entry, error)
+	// Delete succeeds if the object is missing.
+	Delete(ctx context.Context, key string) error
+	// AbortUploads removes what unfinished uploads under directory have left, if they began before cutoff.
+	AbortUploads(ctx context.Context, directory string, cutoff time.Time) error
+}
+
+// Upload is an object in the making. It must be committed or aborted.
+type Upload interface {
+	// Write may return before the store has the data.
+	io.Writer
+	// Commit durably creates the object, or returns ErrExists and changes nothing.
+	Commit() error
+	// Abort has no effect after Commit.
+	Abort()
+}
+
+// Entry is one result of List.
+type Entry struct {
+	Key string
+	// StoredAt is by the store's clock.
+	StoredAt time.Time
+}
+
+// StoreOptions configures OpenStore.
+type StoreOptions struct {
+	// SettingsPath names a file with the Settings of an s3:// URL. If it is empty or
+	// does not exist, they come from the environment.
+	SettingsPath string
+	// LimitDisk and LimitNetwork, if set, wrap what is written to a directory or sent to a server.
+	LimitDisk    func(context.Context, io.Writer) io.Writer
+	LimitNetwork func(context.Context, io.Reader) io.Reader
+}
+
+// OpenStore returns the store at an archive URL. It contacts nothing.
+func OpenStore(location string, options StoreOptions) (Store, error) {
+	if err := topology.ValidateArchiveURL(location); err != nil {
+		return nil, err
+	}
+	parsed, err := url.Parse(location)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Scheme == "file" {
+		return &fileStore{root: parsed.Path, limit: options.LimitDisk}, nil
+	}
+	return openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options)
+}
+
+func createObject(ctx context.Context, store Store, key string, content []byte) error {
+	upload := store.Create(ctx, key)
+	defer upload.Abort()
+	if _, err := upload.Write(content); err != nil {
+		return err
+	}
+	return upload.Commit()
+}

@@ -1,0 +1,61 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+)
+
+// SeekTime returns the offset of the first record whose time is at least unixNano, or End.Offset.
+// It returns ErrReleased if that may be before First. It bisects the segments' names and
+// then one index, so where a clock was set back it finds one of the places where the times pass unixNano.
+func (l *Log) SeekTime(unixNano int64) (found ids.Offset, err error) {
+	err = l.retryIfStale(func(view *snapshot) (err error) {
+		count := sort.Search(len(view.segments), func(index int) bool { return view.segments[index].previousUnixNano >= unixNano })
+		if found = view.First.Offset; count > 0 {
+			found, err = l.seekTimeInSegment(view, view.getExtent(count-1), unixNano)
+		} else if found > 0 {
+			err = fmt.Errorf("%w: the records up to %s are before offset %d", ErrReleased, record.FormatTime(view.segments[0].previousUnixNano), found)
+		}
+		return err
+	})
+	return found, err
+}
+
+func (l *Log) seekTimeInSegment(view *snapshot, owner extent, unixNano int64) (ids.Offset, error) {
+	sparse, err := l.loadIndex(view, owner)
+	if err != nil {
+		return 0, err
+	}
+	after := sort.Search(len(sparse.points), func(index int) bool {
+		batch, readError := l.readBatch(view, sparse.points[index].Position)
+		err = errors.Join(err, readError)
+		return readError != nil || batch.UnixNano >= unixNano
+	})
+	if err != nil || after == 0 {
+		return owner.start.Offset, err
+	}
+	points := append(sparse.points, owner.end) //nolint:gocritic // The index is a private copy.
+	var buffer []byte
+	for span := (Range{points[after-1].Position, points[after].Position}); span.From < span.To; span.From += ids.Position(len(buffer)) {
+		if buffer, err = l.readBatches(view, buffer[:0], span, newReadLimit(indexInterval), view.cacheStart); err != nil {
+			return 0, err
+		}
+		if offset, isFound := record.FindTime(buffer, unixNano); isFound {
+			return offset, nil
+		}
+	}
+	return points[after].Offset, nil
+}
+
+// FindSegmentAfter returns the lowest segment start that is above position. It does no I/O.
+func (l *Log) FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool) {
+	segments := l.getSnapshot().segments
+	if index := countSegmentsBefore(segments, position+1); index < len(segments) {
+		return segments[index].start, true
+	}
+	return ids.Point{}, false
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/crc32"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+const archiveURL = "s3://simulated"
+
+// objectStore is the archive's store, and what the checks know of it. A disk request
+// uses it in one step, after a delay that lets a second uploader overtake the first.
+type objectStore struct {
+	archive.MemoryStore
+	// user is the host whose request is running.
+	user *host
+	// Until faultyUntil, each operation fails with fault if its key's checksum has the bits of faultMask clear.
+	fault       error
+	faultMask   uint32
+	faultyUntil time.Duration
+	// unreachable holds the hosts that are cut off from the store, and maxDelay bounds the wait of a request.
+	unreachable map[*host]bool
+	maxDelay    time.Duration
+
+	// segments holds the keys that exist, and archived the last batch of each that ever has.
+	segments map[string]archive.Segment
+	archived map[*batch]bool
+}
+
+var archiveFaultActions = []action{
+	{"store outage", func(s *simulation) { s.failStore(errors.New("connection refused"), s.drawFaultDuration()) }},
+	{"full store", func(s *simulation) { s.failStore(archive.ErrFull, s.drawFaultDuration()) }},
+	{"node loses the store", func(s *simulation) {
+		target := s.drawNode()
+		s.store.unreachable[target] = true
+		s.scheduleUndo(func() { delete(s.store.unreachable, target) })
+	}},
+	{"long absence", func(s *simulation) { s.crashHost(s.drawNode(), (*host).cutPower) }},
+}
+
+// drawArchive adds an archive to the parameters of a seed.
+func (p *parameters) drawArchive(s *scheduler) {
+	p.policy.Archive = topology.ArchivePolicy{
+		URL: archiveURL, Interval: drawElement(s.random, 200*time.Millisecond, time.Second, 3*time.Second),
+		Age: drawElement(s.random, 0, 0, time.Second), AllowsGap: s.drawChance(0.3),
+	}
+	p.faults = slices.Concat(p.faults, drawSubset(s, archiveFaultActions))
+	p.maxStoreDelay = drawElement(s.random, time.Millisecond, 50*time.Millisecond, time.Second)
+}
+
+func (s *simulation) startStore() {
+	store := &objectStore{unreachable: map[*host]bool{}, segments: map[string]archive.Segment{}, archived: map[*batch]bool{}, maxDelay: s.maxStoreDelay}
+	store.ReadClock = func() time.Time { return time.Unix(0, 0).Add(s.now) }
+	// Other goroutines call it while the simulation waits, so it only reads.
+	store.Intercept = func(operation, key string) error {
+		switch {
+		case store.user == nil || s.isHealed:
+		case store.unreachable[store.user]:
+			return errors.New("no route to the store")
+		case s.now < store.faultyUntil && crc32.ChecksumIEEE([]byte(operation+key))&store.faultMask == 0 && (operation == "commit" || !errors.Is(store.fault, archive.ErrFull)):
+			return store.fault
+		}
+		return nil
+	}
+	s.store = store
+}
+
+func (s *simulation) failStore(fault error, duration time.Duration) {
+	s.store.fault, s.store.faultyUntil, s.store.faultMask = fault, s.now+duration, drawElement[uint32](s.random, 0, 0, 3)
+}
+
+func (n *nodeShell) newArchiveAccess() archive.Access {
+	return archive.Access{
+		Lifetime: context.Background(), Source: n.log, IsSynchronous: true,
+		OpenStore: func(string) (archive.Store, error) { return &n.sim.store.MemoryStore, nil },
+	}
+}
+
+func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest) {
+	s := n.sim
+	drawDelay := func() time.Duration {
+		return s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay))
+	}
+	n.schedule(drawDelay(), func() {
+		s.store.user = n.host
+		request.Execute(&n.disk)
+		s.store.user = nil
+		s.checkStore(n)
+		n.schedule(drawDelay(), func() { n.core.HandleDiskCompletion(n.readClock(), request) })
+	})
+}
+
+// checkStore examines what the request of n has added and deleted.
+func (s *simulation) checkStore(n *nodeShell) {
+	entries, _ := s.store.List(context.Background(), string(clusterID)+"/log-0/segments", "", 1<<30) // It fails only for a host.
+	previous := s.store.segments
+	s.store.segments = map[string]archive.Segment{}
+	for _, entry := range entries {
+		segment, isKnown := previous[entry.Key]
+		if delete(previous, entry.Key); !isKnown {
+			segment = s.checkNewSegment(n, entry)
+		}
+		s.store.segments[entry.Key] = segment
+	}
+	for _, deleted := range previous {
+		s.count("archived segment expired")
+		for _, member := range s.getNewest().Members {
+			if durable := s.getMemberHost(member.ID).disk.durable; s.isProtected(&member) && len(s.timelines) == 1 && durable != nil && durable.End().Position < deleted.End.Position {
+				s.fail(checkArchive, "%s expired %s, but %s has flushed only up to %+v", n.boot, path.Base(deleted.Key), member.Name, durable.End())
+			}
+		}
+	}
+}
+
+// checkNewSegment requires saved log, which follows its predecessor unless the configuration permits a gap.
+func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.Segment {
+	segment, err := archive.ParseSegment(string(clusterID)+"/log-0", entry)
+	last := s.batches[batchKey{segment.End.Position, segment.Checksum}]
+	if err != nil || last == nil || last.Term != segment.Term || !s.isSaved(last) {
+		s.fail(checkArchive, "%s archived %s, which is not saved log (%v)", n.boot, entry.Key, err)
+	}
+	if before := last.findPrefix(segment.Start.Position); before != nil && !s.store.archived[before] {
+		if s.count("archive has a gap"); segment.Start.Offset > s.findHighestStartOffset() {
+			s.fail(checkArchive, "%s archived the log from %+v without the segment before it", n.boot, segment.Start)
+		}
+	}
+	if s.count("segment was archived"); n.configuration.Term != s.getNewest().Term {
+		s.count("uploader of an earlier term archived a segment")
+	}
+	s.store.archived[last] = true
+	return segment
+}
+
+func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
+	for _, e := range s.epochs {
+		highest = max(highest, e.configuration.Archive.StartOffset)
+	}
+	return highest
+}
+
+// checkArchiveHold runs when the node has released the log up to last.
+func (n *nodeShell) checkArchiveHold(last *batch) {
+	if s := n.sim; s.policy.Archive.URL != "" && !s.store.archived[last] && last.getEnd().Offset > s.findHighestStartOffset() {
+		s.fail(checkArchive, "%s released log up to %+v, which is not archived", n.boot, last.End())
+	}
+}
+
+// isHeldInArchive reports whether member can get the log from its durable end up to last from the archive.
+func (s *simulation) isHeldInArchive(member *topology.Member, durable ids.Position, last *batch) bool {
+	if member.ArchiveHold == nil {
+		return false
+	}
+	for last.getEnd().Position > durable {
+		var covering *archive.Segment
+		for _, segment := range s.store.segments {
+			if segment.End == last.End() && segment.Checksum == last.Checksum {
+				covering = &segment
+			}
+		}
+		if covering == nil {
+			return false
+		}
+		last = last.findPrefix(covering.Start.Position)
+	}
+	s.count("log was released for a hold in the archive")
+	return true
+}
+
+// releaseArchiveHold follows the runbook for log that the archive needs and no node has any more.
+func (s *simulation) releaseArchiveHold() {
+	n := s.getPrimaryHost().getNode()
+	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" || !s.hasLostDisk && len(s.timelines) == 1 {
+		return
+	}
+	if status := n.getStatus().Primary.Archive; status != nil && (status.Failure.Fault == wire.ArchiveLogMissing || strings.Contains(status.Failure.Message, "log is damaged")) {
+		s.count("operator released the archive's hold")
+		s.submitChange(s.drawRunningWitness(), topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
+	}
+}
+
+// findUnfinishedArchiveWork requires that a reader without a cluster gets the saved log, to its last record.
+func (s *simulation) findUnfinishedArchiveWork() string {
+	if s.policy.Archive.URL == "" {
+		return ""
+	}
+	if slices.ContainsFunc(s.getNewest().Members, func(member topology.Member) bool { return member.ArchiveHold != nil }) {
+		return "a hold is still in the archive"
+	}
+	ctx, t := context.Background(), s.getNewestTimeline()
+	snapshot, err := archive.ReadSnapshot(ctx, &s.store.MemoryStore, clusterID)
+	if err != nil {
+		return err.Error()
+	}
+	if snapshot.Last.End.Offset != t.getSavedOffset() || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
+		return "the archive ends at " + path.Base(snapshot.Last.Key)
+	}
+	reader := snapshot.NewReader(ctx, snapshot.First, snapshot.Last.End.Offset, nil)
+	defer reader.Close()
+	for next := snapshot.First; next < snapshot.Last.End.Offset; {
+		batches, err := reader.Next()
+		if err != nil {
+			s.fail(checkArchive, "cannot read offset %d of the archive: %v", next, err)
+		}
+		next = s.checkArchivedBatches(t, batches)
+	}
+	return ""
+}
+
+func (s *simulation) checkArchivedBatches(t *timeline, batches []byte) (end ids.Offset) {
+	for read := range record.Batches(batches) {
+		if known := s.batches[batchKey{read.End().Position, read.Checksum}]; known == nil || !t.contains(known) || !bytes.Equal(known.Bytes, read.Bytes) {
+			s.fail(checkArchive, "the archive's batch at %+v is not in the saved log", read.Start)
+		}
+		end = read.End().Offset
+	}
+	return end
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+var archiveSeedCountFlag = flag.Uint64("archive-seeds", 60, "number of seeds of TestRandomFaultsWithAnArchive")
+
+func TestRandomFaultsWithAnArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("short mode is for the race detector")
+	}
+	const workerCount = 8
+	for worker := range uint64(workerCount) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeedFlag + worker; seed < *firstSeedFlag+*archiveSeedCountFlag; seed += workerCount {
+				s := newSimulation(seed, newFlagTracer())
+				if failure := s.catchViolation(func() {
+					chosen := drawParameters(&s.scheduler)
+					chosen.drawArchive(&s.scheduler)
+					s.runWith(chosen)
+				}); failure != nil {
+					t.Errorf("seed %d: %v", seed, failure)
+				}
+			}
+		})
+	}
+}
+
+// useArchive gives each node a disk of 64 KiB above its reserve.
+func useArchive(p *parameters) {
+	p.policy.Archive = topology.ArchivePolicy{URL: archiveURL, Interval: time.Second, Age: time.Second}
+	p.diskBytes, p.maxStoreDelay = p.reserveBytes+128<<10, 20*time.Millisecond
+}
+
+func (c *scenario) getArchiveStatus() *wire.ArchiveStatus {
+	return c.getPrimaryHost().getNode().getStatus().Primary.Archive
+}
+
+func (c *scenario) getUploader() *host {
+	return c.getMemberHost(c.getNewest().FindMemberByName(c.getArchiveStatus().Uploader).ID)
+}
+
+func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.maxRecordBytes = 2000
+		c.n6.cutPower()
+		for round := range 20 {
+			c.saveBytes(64 << 10)
+			if round == 10 {
+				c.switchOver()
+			}
+		}
+		c.require(c.findStandbyStatus(c.n6).HeldBytes == 0, "the primary holds log for n6")
+		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})
+		c.waitFor("the change of archive_url is refused", refused.isDenied)
+		c.n6.startProcess()
+		c.waitForCatchUp(c.n6)
+		c.waitFor("expiry resumes", func() bool { return c.counts["archived segment expired"] > 100 })
+		c.requireCount("epoch: drop_hold", 0)
+		c.requireCount("log was emptied", 0)
+	})
+}
+
+func TestStoreOutageStopsWritesInsteadOfLeavingAGap(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.maxRecordBytes = 2000
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, time.Hour
+		c.waitFor("the disk is full", func() bool { return c.n1.getNode().log.GetFreeBytes() <= 0 })
+		c.require(c.getArchiveStatus().Failure.Fault == wire.ArchiveFull, "the archive's status is %+v", c.getArchiveStatus())
+		c.runFor(2 * time.Second)
+		c.store.faultyUntil = 0
+		c.waitForWrites()
+		c.saveBytes(256 << 10)
+		c.requireCount("archive has a gap", 0)
+	})
+}
+
+func TestArchiveOnFullRecordsAGap(t *testing.T) {
+	configure := func(p *parameters) { useArchive(p); p.policy.Archive.AllowsGap, p.policy.Archive.Age = true, 0 }
+	runScenario(t, configure, func(c *scenario) {
+		c.maxRecordBytes = 1000
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.saveBytes(128 << 10)
+		c.saveBytes(128 << 10)
+		c.store.faultyUntil = 0
+		c.waitFor("the gap is recorded", func() bool {
+			extent := c.getArchiveStatus().Extent
+			return extent.Gap != nil && extent.End.Offset > extent.Gap.End.Offset
+		})
+	})
+}
+
+func TestUploaderThatIsCutOffIsReplaced(t *testing.T) {
+	for name, cutOff := range map[string]func(*scenario, *host){
+		"paused":            func(_ *scenario, h *host) { h.pauseProcess() },
+		"without the store": func(c *scenario, h *host) { c.store.unreachable[h] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useArchive, func(c *scenario) {
+				first := c.getUploader()
+				c.require(!c.getNewest().IsInCommitSet(c.findMember(first).ID), "%s of the commit set uploads", first)
+				cutOff(c, first)
+				saved := c.getNewestTimeline().getSavedOffset()
+				c.waitFor("another node has uploaded", func() bool { return c.getArchiveStatus().Extent.End.Offset > saved+20 })
+				c.require(c.getUploader() != first, "%s still uploads", first)
+				first.resumeProcess()
+				c.runFor(2 * time.Second)
+			})
+		})
+	}
+}
+
+func TestIdleLogIsArchivedWithinTheInterval(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.stopLoad()
+		c.runFor(3 * time.Second)
+		segmentCount := c.counts["segment was archived"]
+		c.runFor(3 * time.Second)
+		c.requireCount("segment was archived", segmentCount)
+		saved := c.getNewestTimeline().getSavedOffset()
+		c.submitProbeCall()
+		c.runFor(c.policy.Archive.Interval + 200*time.Millisecond) // A tick of the uploader, and one upload.
+		c.require(c.getNewestTimeline().getSavedOffset() > saved && c.findUnfinishedArchiveWork() == "", "%s", c.findUnfinishedArchiveWork())
+		c.isLoadEnabled = true
+	})
+}
