@@ -1,0 +1,59 @@
+# Replacing a slow synchronous standby
+
+## Problem
+
+A write needs every synchronous standby. In `c337096ee795` a frozen one stopped writes for 530 ms, a standby with a sick disk or link was
+never replaced, each flap of a flapping one stalled writes, and a 16 MiB record on a slow link counted as a stall (48 swaps in 40 s).
+The targets were 60 ms for a freeze with a local spare and 100 ms without, 1 s for a slow member, at most one needless swap in
+30 minutes on a busy machine, and no cost to the healthy case.
+
+## Options
+
+1. **A shorter `sync_timeout`.** Not built. It cannot see a member that is 20 ms slower, and it swaps when all are slow.
+2. **A candidate that is always warm.** The first design, and not built. Every batch would cost one more send, acknowledgement and flush. In
+   Birchmoor's topology the candidate is remote, so it would also lose compression, and could not be held back on a full interface.
+3. **A candidate that is warm on demand.** Chosen. An async standby is only 5 ms and one flush behind, so it is warm one round trip after
+   the order. That overlaps the time for which a stall has to be watched anyway. The healthy case pays for one timestamp in 10 ms.
+
+All members are timed on the same batches, so the latency of any set is the maximum of its members' delays, and two sets are compared on
+the same load. Bursts and large records cancel out.
+
+Contact with the witnesses is a flag on the probes that they send anyway. A linearizable poll would have put a round trip before each swap.
+
+## What went wrong on the way
+
+| Seen in | Fault | Fix |
+|---|---|---|
+| Simulator, all disks 20 ms slower | Equal disks flush out of phase, so one is steadily a flush behind: 40 ms against 20. | The gap must exceed one flush. |
+| Simulator, all standbys' disks or the primary's link 400 ms slower | `sync_timeout` rotated equally slow members, 6 times in 8 s. | A member that answers stays unless a candidate reports a third of its delay. |
+| Simulator, every process paused for up to 80 ms at random | 2 to 7 swaps in the first seconds, before two periods of jitter were known. None later. | The primary checks each swap afterwards, and a needless one raises the threshold. |
+| The same | A second swap came while the first was still being checked. | The higher threshold also applies for that second. |
+| Separate machines | A freeze cost 218 and 317 ms. Probably the frozen peer's last sample still said "queue", which forbade a trial. | A stall of 25 ms overrides that sign. |
+| Separate machines | Both spares were being held back, so neither was a candidate: 824 and 1,046 ms. | A stall warms a lagging standby too. |
+| Fault tests | Whichever local standbys attached first entered the first commit set. | A new primary waits for the configured members. |
+
+The threshold for one stall is twice the longest delay of the *other* members: among the current samples, or reached in two separate
+4 s periods of the last two minutes. A plain maximum would let one failover slow detection for minutes. The laggard's own delays are left
+out, or a lossy link would excuse itself. The price: where commits take 40 ms now and then, a freeze costs 120 ms, not 60.
+
+The probation grows fourfold, not twofold: with 2, 4 and 8 s, a standby that flaps every 20 s would stall writes five times.
+
+Removing any one of the stall rule, the gap rule, the jitter, the check of needless swaps, the contact with the witnesses, the growth of the
+probation, the reports of arriving frames or the idle links fails a scenario of `test/sim/slowmember_test.go`.
+
+## A killed primary
+
+Idle links on the successor brought a kill at 2,000 records/s from 50 connections to 83 ms, but left 3,000 connections at 256 ms. The logs showed
+why: no peer noticed anything for 71 to 117 ms. Linux frees a killed process's memory before it closes its sockets, and closes those from the
+highest descriptor down, so the listener came last. From `SIGKILL` until the peer of the oldest socket sees it close, three runs each:
+
+| Process | ms |
+|---|---|
+| Empty | 0.4 to 2.5 |
+| 270 MiB | 34 to 38 |
+| 3,000 sockets | 31 to 39 |
+| Both | 62 to 65 |
+| Both, with that socket duplicated to a high descriptor | 33 to 37 |
+
+So the listener and the witnesses' connections are duplicated to high descriptors. The memory's share remains. Only a second process that owned
+the listener could avoid it, which was not built. The witnesses already dialed again at once when a connection closed.
