@@ -168,7 +168,9 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 	} else if ok && s.link == s.uncheckedLink {
 		s.unchecked.Ack = *ack
 	} else if own, ok := message.(*wire.Holdings); ok && s.attached && len(own.Holdings) == 1 && own.Holdings[0].Member == s.member.ID {
-		s.holding = own.Holdings[0]
+		if s.holding = own.Holdings[0]; !s.holding.NeedsHoldings {
+			s.sentHoldings = nil // It has dropped them.
+		}
 	} else if report, ok := message.(*wire.ArchiveReport); ok {
 		s.handleArchiveReport(report)
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && s.link != s.uncheckedLink && attached.Process.Member == s.member.ID {
