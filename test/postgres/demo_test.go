@@ -11,6 +11,9 @@ import (
 )
 
 func TestPostgresDemoFindsEveryCommitAndCleansUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts ten processes and three servers")
+	}
 	t.Parallel()
 	directory := newInstallation(t).directory
 	result := clustertest.RunBinary(t, directory, "", "postgres", "demo", "--json", "--directory", ".", "--phase", "100ms")

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki"
 )
 
 // connect opens a replication connection. Later keywords in options replace earlier ones.
@@ -77,6 +79,19 @@ func TestPostgresServeRefusesBadClientsAndCommands(t *testing.T) {
 		_, err := served.connect(test.bundle, test.options)
 		require.ErrorContains(t, err, test.expected)
 	}
+	// A certificate without a host serves only clients that do not verify it.
+	unnamed := f.startFeed(f.getPath("reader", "context.toml"), "127.0.0.1:0")
+	unnamed.awaitOutput("the certificate names no host")
+	_, err = unnamed.connect("reader", "")
+	require.ErrorContains(t, err, "failed to verify certificate")
+	_, err = unnamed.connect("reader", "sslmode=require sslrootcert=''")
+	require.NoError(t, err)
+	// One with a host still cannot act as a node.
+	credentials, err := pki.Load(pki.Files{Authority: f.getPath("reader/tls/authority.pem"), Certificate: f.getPath("reader/tls/certificate.pem"), Key: f.getPath("reader/tls/key.pem")})
+	require.NoError(t, err)
+	_, err = tls.Dial("tcp", served.address, credentials.NewClientTLS(""))
+	require.ErrorContains(t, err, "has role reader, expected node or witness")
+
 	socket, err := net.Dial("tcp", served.address)
 	require.NoError(t, err)
 	defer socket.Close()
@@ -148,6 +163,9 @@ func TestPostgresServeRefusesBadClientsAndCommands(t *testing.T) {
 }
 
 func TestPostgresServeSendsOnlySavedWAL(t *testing.T) {
+	if testing.Short() {
+		t.Skip("outwaits the replica's timeout")
+	}
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())
 	primary := f.startAttachedPrimary()

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,10 +14,16 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
+var runsSlowServeTests = flag.Bool("serve-slow", false, "also run the slow tests of postgres serve")
+
 func TestPostgresServeKeepsAReplicaStreamingThroughFailuresOfTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for several failovers under load")
+	}
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())
 	primary := f.startAttachedPrimary()
@@ -117,6 +124,9 @@ func TestPostgresServeFeedsAPromotionAndTheReplicasThatFollowIt(t *testing.T) {
 }
 
 func TestPostgresServeResumesFromHistoryAndLetsAReportFinish(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes a dozen segments")
+	}
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary := f.startAttachedPrimary("max_wal_size=4MB", "min_wal_size=2MB")
@@ -153,7 +163,37 @@ func TestPostgresServeResumesFromHistoryAndLetsAReportFinish(t *testing.T) {
 	replica.awaitCondition("count(*) = 1 FROM commits")
 }
 
+func TestPostgresServeLeavesASilentOrStalledNode(t *testing.T) {
+	if !*runsSlowServeTests {
+		t.Skip("waits for several timeouts: pass -serve-slow to run it")
+	}
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	primary := f.startAttachedPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	served := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", "east")
+	replica := served.startReplica("backup", "replica")
+	receiverID := replica.getWALReceiverID()
+	served.awaitOutput("node=east-1")
+
+	// The node still answers reads, but gets no new log.
+	f.cluster.Must(f.cluster.AddPartition(linkemulator.Partition{From: linkemulator.Selector{"east-1"}}))
+	primary.execute("INSERT INTO commits VALUES (2)")
+	replica.awaitCondition("count(*) = 2 FROM commits")
+	f.cluster.Heal()
+	served.awaitOutput("to=east-1")
+
+	f.cluster.Must(f.cluster.Pause("east-1"))
+	primary.execute("INSERT INTO commits VALUES (3)")
+	replica.awaitCondition("count(*) = 3 FROM commits")
+	require.Equal(t, "the process ID of the walreceiver", replica.getWALReceiverID(), receiverID)
+}
+
 func TestPostgresServeFeedsAPromotionAfterTheMainSiteIsLost(t *testing.T) {
+	if !*runsSlowServeTests {
+		t.Skip("starts nine processes and three servers: pass -serve-slow to run it")
+	}
 	t.Parallel()
 	f := newFixture(t, devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 1}, {Name: "east", NodeCount: 3, WitnessCount: 2}}))
 	primary := f.startAttachedPrimary()

@@ -1,0 +1,44 @@
+package postgres
+
+import (
+	"flag"
+	"os"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/pginstall"
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/postgres-walkthrough.md, which need the ports 5440 to 5443")
+
+// walkthroughPreamble stops at the first failure, and then ends whatever the page has started.
+const walkthroughPreamble = `set -e
+trap 'set +e; for name in primary replica backup; do pg_ctl stop -D $name -m immediate; done; kill $(jobs -p); epochlog dev down' EXIT
+trap exit TERM
+`
+
+func TestPostgresWalkthroughFindsEveryCommit(t *testing.T) {
+	if !*runsWalkthrough {
+		t.Skip("uses fixed ports: pass -walkthrough to run it")
+	}
+	page, err := os.ReadFile("../../docs/postgres-walkthrough.md")
+	require.NoError(t, err)
+	script := walkthroughPreamble
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		script += block[1]
+	}
+	i := newInstallation(t)
+	binary, err := os.ReadFile(clustertest.GetBinary(t))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(i.getPath("epochlog"), binary, 0o755))
+	command := pginstall.Installation{BinaryDirectory: "/bin", Directory: i.directory}.NewCommand("bash", "-c", script)
+	command.Env = append(command.Env, "HOME="+i.directory, "PATH="+i.directory+":"+i.binaryDirectory+":/usr/bin:/bin")
+	shell := startProcess(t, command, syscall.SIGTERM)
+	shell.awaitExit()
+	require.Equal(t, "the exit status", shell.command.ProcessState.ExitCode(), 0)
+	results := regexp.MustCompile(`(?m)^port \d+: 0 of \d{2,} commits are missing$`).FindAllString(shell.readLog(), -1)
+	require.Equal(t, "the number of servers with every commit", len(results), 2)
+}
