@@ -83,7 +83,8 @@ func (f *follower) readRange(ctx context.Context, span recordRange) error {
 		if isDue {
 			f.visit(offset, received.Data)
 		} else if early.add(received.Data); reader.Buffered() == 0 {
-			mustWait := offset+1 == end || byteCount > 2*rangeBytes
+			// A reader that has every saved record could block in Next with its backlog.
+			mustWait := offset+1 >= min(end, uint64(reader.GetSavedOffset())) || byteCount > 2*rangeBytes
 			if isDue = isClosed(ctx, span.isDue, mustWait); isDue {
 				early.drain(f.visit)
 			}

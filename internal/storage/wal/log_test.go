@@ -181,7 +181,7 @@ func (fixedThrottle) ObserveWrite(int, time.Duration) {}
 func TestThrottleLimitsTheWritesOfAFlush(t *testing.T) {
 	t.Parallel()
 	// One write is to the doublewrite file.
-	for throttle, expectedWriteCount := range map[Throttle]int{fixedThrottle(256 << 10): 22, fixedThrottle(256<<10 + 100): 22, nil: 7} {
+	for throttle, expectedWriteCount := range map[Throttle]int{fixedThrottle(256 << 10): 22, fixedThrottle(256<<10 + 100): 22, nil: 4} {
 		log := newTestLog(t, 1, 1, 10)
 		require.NoError(t, log.Append(log.addRecords(5<<20)))
 		calls := countCalls(log.memory, func() { require.NoError(t, log.FlushThrottled(throttle)) })

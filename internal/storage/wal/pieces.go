@@ -14,7 +14,7 @@ import (
 // progress, so that the device works while others are copied. See journal/bulk-throughput.md.
 const (
 	maxConcurrentWrites     = 4
-	maxConcurrentWriteBytes = 1 << 20
+	maxConcurrentWriteBytes = 2 << 20
 )
 
 // RunConcurrently is the Options.RunTasks of a log that need not be deterministic.
