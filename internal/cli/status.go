@@ -106,6 +106,9 @@ func writeStatus(output io.Writer, status *admin.Status) {
 		epoch += ", not confirmed by a witness majority"
 	}
 	summary := [][]string{{"Writes:", writes}, {"Saved offset:", saved}, {"Epoch:", epoch}}
+	if status.Writable && status.Bottleneck != nil {
+		summary = append(summary, []string{"Latency:", status.Bottleneck.String()})
+	}
 	if status.Archive != nil {
 		summary = append(summary, []string{"Archive:", describeArchive(status.Archive)})
 	}

@@ -126,6 +126,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 commit latency is above 200 ms"
+      - alert: EpochlogSlowMember
+        expr: epochlog_primary_bottleneck_outlier == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.resource }} of {{ $labels.member }} sets the commit latency; `epochlog status` has the command that helps"
       - alert: EpochlogLogDamaged
         expr: epochlog_node_damaged == 1
         for: 5m

@@ -294,3 +294,16 @@ tests:
           - exp_labels: {job: epochlog, instance: main-1, severity: warning}
             exp_annotations:
               summary: "An override gave up archived log; take a base backup"
+
+  - name: one member makes commits slow
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_primary_bottleneck_outlier{job="epochlog",instance="main-1",member="main-1",resource="disk"}', values: 0 0 1x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EpochlogSlowMember}
+      - eval_time: 8m
+        alertname: EpochlogSlowMember
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, member: main-1, resource: disk, severity: warning}
+            exp_annotations:
+              summary: "The disk of main-1 sets the commit latency; `epochlog status` has the command that helps"

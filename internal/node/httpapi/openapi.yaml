@@ -651,6 +651,14 @@ components:
         saved_offset: {$ref: "#/components/schemas/OptionalInteger"}
         min_saved_offset: {$ref: "#/components/schemas/Offset"}
         write_bytes_per_second: {$ref: "#/components/schemas/OptionalInteger"}
+        bottleneck:
+          type: [object, "null"]
+          description: What sets the commit latency. Null unless the log was written to lately.
+          properties:
+            name: {type: string}
+            resource: {type: string, enum: [disk, link]}
+            seconds: {type: number, description: Median time until a batch is durable there.}
+            next_seconds: {type: number, description: The same for the next slowest member.}
         witness_majority: {type: boolean}
         database: {$ref: "#/components/schemas/DatabaseStatus"}
         members: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,13 @@ var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 		func(s *wire.PrimaryStatus) float64 { return float64(s.WriteBytesPerSecond) }},
 })
 
+var bottleneckGauges = newGaugeGroup([]string{"member", "resource"}, []gauge[*wire.Bottleneck]{
+	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest. resource is disk or link. The labels are empty on an idle log.",
+		func(b *wire.Bottleneck) float64 { return b.Delay.Seconds() }},
+	{"primary_bottleneck_outlier", "1 if that member alone at least doubles the commit latency, and adds 10 ms.",
+		func(b *wire.Bottleneck) float64 { return convertBool(b.IsOutlier()) }},
+})
+
 var memberGauges = newGaugeGroup([]string{"member", "site", "role"}, []gauge[*topology.Member]{
 	{"member_info", "Always 1. One series for each member of the primary's configuration.",
 		func(*topology.Member) float64 { return 1 }},
@@ -78,6 +86,12 @@ var standbyGauges = newGaugeGroup([]string{"member"}, []gauge[*wire.StandbyStatu
 		func(s *wire.StandbyStatus) float64 { return convertStaleness(s.Lag) }},
 	{"standby_receive_bytes_per_second", "Recent progress of the standby.",
 		func(s *wire.StandbyStatus) float64 { return float64(s.ReceiveBytesPerSecond) }},
+	{"standby_flush_seconds", "Duration of the standby's latest flushes.",
+		func(s *wire.StandbyStatus) float64 { return s.FlushTime.Seconds() }},
+	{"standby_warm", "1 while the standby is on trial as the replacement of a slow one.",
+		func(s *wire.StandbyStatus) float64 { return convertBool(s.IsWarm) }},
+	{"standby_probation_seconds", "How much longer a replaced standby must stay healthy before it may return to the commit set.",
+		func(s *wire.StandbyStatus) float64 { return s.RemainingProbation.Seconds() }},
 	{"standby_round_trip_seconds", "Round-trip time from the primary to the standby.",
 		func(s *wire.StandbyStatus) float64 { return s.RoundTrip.Seconds() }},
 })
@@ -102,6 +116,8 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 
 func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.Configuration) {
 	primaryGauges.collect(output, primary)
+	bottleneck := cmp.Or(primary.Bottleneck, &wire.Bottleneck{})
+	bottleneckGauges.collect(output, bottleneck, bottleneck.Name, string(bottleneck.Resource))
 	for _, member := range configuration.Members {
 		memberGauges.collect(output, &member, member.Name, member.Site, string(configuration.GetRole(&member)))
 	}

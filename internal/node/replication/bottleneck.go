@@ -6,12 +6,15 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// maxBottleneckAge is how long after the last write its bottleneck is still reported.
-const maxBottleneckAge = 10 * time.Second
+// A bottleneck is reported from minBottleneckSamples within maxBottleneckAge. Fewer could be chance.
+const (
+	minBottleneckSamples = 16
+	maxBottleneckAge     = 30 * time.Second
+)
 
 // findBottleneck returns the member that recent commits waited for longest, or nil on an idle log.
 func (p *primary) findBottleneck(now time.Time) *wire.Bottleneck {
-	if p.samples.count == 0 || p.samples.getAge(now, p.samples.count-1) > maxBottleneckAge {
+	if p.samples.count < minBottleneckSamples || p.samples.getAge(now, p.samples.count-minBottleneckSamples) > maxBottleneckAge {
 		return nil
 	}
 	localDelay := p.measureMedianDelay(now, &p.localMeter, sampleCount)

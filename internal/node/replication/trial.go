@@ -140,8 +140,8 @@ func (p *primary) warmCandidates(now time.Time, incumbents []*standby) (laggards
 		}
 		// A queue at the primary's own interface delays the candidate too, and a trial would add to
 		// it. So would a candidate's backlog. Neither matters while no write is saved anyway.
-		stall := laggards[index].measureBlocking(now) - (s.linkDelay - s.roundTrip)
-		isPromising := stall >= minGain || getLag(laggards[index]) >= s.linkDelay+s.ack.FlushTime+minGain
+		stall := laggards[index].measureBlocking(now)
+		isPromising := stall >= minGain+s.linkDelay-s.roundTrip || getLag(laggards[index]) >= s.linkDelay+s.ack.FlushTime+minGain
 		if stall >= minStall || isPromising && s.rank != rankLagging && !p.hasOwnQueue(now) {
 			s.warmUp(now)
 		} else if !s.isWarm {

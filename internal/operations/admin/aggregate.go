@@ -111,6 +111,7 @@ func (s *Status) addPrimary(replies replySet) {
 	}
 	s.primary = process.Node
 	s.WriteBytesPerSecond = new(s.primary.Primary.WriteBytesPerSecond)
+	s.Bottleneck = newBottleneck(s.primary.Primary.Bottleneck)
 	if process.Bounds != nil {
 		s.SavedOffset, s.MinSavedOffset = new(process.Bounds.SavedOffset), process.Bounds.SavedOffset
 	}

@@ -58,6 +58,9 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	report := CheckReport{Severity: SeverityOK, Findings: sortFindings(findings)}
 	report.Summary = fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
 		status.Primary, status.Epoch, len(status.Members), len(status.Witnesses))
+	if status.Bottleneck != nil {
+		report.Summary += "; the commit latency is " + status.Bottleneck.String()
+	}
 	if len(findings) > 0 && findings[0].Severity != SeverityOK {
 		report.Severity, report.Summary = findings[0].Severity, findings[0].Message
 	}

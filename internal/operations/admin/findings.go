@@ -58,6 +58,7 @@ func diagnoseStatus(status *Status) []Finding {
 	findings.diagnoseWitnesses(status)
 	findings.diagnoseIntents(status)
 	findings.diagnoseMembers(status)
+	findings.diagnoseLatency(status)
 	findings.diagnoseArchive(status)
 	return findings
 }

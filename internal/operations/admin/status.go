@@ -56,6 +56,8 @@ type Status struct {
 	// MinSavedOffset is the highest saved offset that a reachable member knows.
 	MinSavedOffset      ids.Offset `json:"min_saved_offset"`
 	WriteBytesPerSecond *int64     `json:"write_bytes_per_second"`
+	// Bottleneck is nil unless the primary answered, and was written to lately.
+	Bottleneck *Bottleneck `json:"bottleneck"`
 	// WitnessMajority is true if a majority of the witnesses answered and have
 	// a leader, so that changes and failover are possible.
 	WitnessMajority bool            `json:"witness_majority"`
