@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,6 +53,10 @@ During a recovery, a background process reads the following segments ahead.`,
 			return abort(cobra.ExactArgs(2)(command, arguments))
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			// An immediate shutdown sends SIGQUIT, for which Go would print every stack to the server's log.
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGQUIT)
+			defer stop()
+			command.SetContext(ctx)
 			if isReadAhead {
 				// Nobody reads this process's result, except a postmaster that is PID 1,
 				// which takes any status above 1 for the crash of a backend.

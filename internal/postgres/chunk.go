@@ -1,5 +1,6 @@
 // Package postgres stores a PostgreSQL database's WAL in an epochlog log, and
-// rebuilds WAL files from it. It reaches the log only through the public client.
+// rebuilds WAL files from it. It reaches the log through the public client, except
+// for the receiver that runs in the log's primary; see [RunEmbedded].
 //
 // The log holds one database's WAL, ordered by timeline and LSN.
 // A section is the part of one WAL segment that was written on one

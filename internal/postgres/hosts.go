@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,9 @@ import (
 
 // hostHeadStart is how long a host may stay silent before the next one is dialed too.
 const hostHeadStart = 25 * time.Millisecond
+
+// connectNoisePattern matches what pgconn repeats for each host, and a refusal of TLS that another attempt follows.
+var connectNoisePattern = regexp.MustCompile("failed to connect to `[^`]*`:|.*server refused TLS connection\n|ValidateConnect failed:")
 
 // splitHosts returns a configuration for each host of a DSN, in order. pgconn lists
 // a host twice if it may try it with and without TLS.
@@ -38,7 +42,7 @@ type hostErrors []error
 func (e hostErrors) Error() string {
 	messages := make([]string, len(e))
 	for index, err := range e {
-		messages[index] = strings.Join(strings.Fields(err.Error()), " ")
+		messages[index] = strings.Join(strings.Fields(connectNoisePattern.ReplaceAllString(err.Error(), "")), " ")
 	}
 	return strings.Join(messages, "; ")
 }

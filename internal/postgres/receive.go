@@ -193,6 +193,9 @@ func isPermanent(err error) bool {
 	if failures, ok := errors.AsType[hostErrors](err); ok {
 		return !slices.ContainsFunc(failures, func(failure error) bool { return !isPermanent(failure) })
 	}
+	if errors.Is(err, errStandbyServer) || errors.Is(err, errReadOnlyServer) {
+		return false // With sslmode=prefer, a refused login without TLS may have followed.
+	}
 	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
 		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) || errors.Is(err, client.ErrTooLarge)
 }

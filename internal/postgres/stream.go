@@ -80,7 +80,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	s.nextOffset.Store(uint64(s.offset))
 	var watchers sync.WaitGroup
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
-	watchers.Go(func() { s.watchLogEnd(ctx, r.log) })
+	watchers.Go(func() { s.watchLogEnd(ctx, r.log, r.stallTimeout) })
 	err = s.receive(hijacked.Frontend)
 	isDrained := errors.Is(err, errDrained)
 	if !isDrained {
@@ -215,15 +215,29 @@ func (s *stream) reportPeriodically(ctx context.Context, stallTimeout time.Durat
 
 // watchLogEnd closes the connection if the log grows while the server sends no WAL.
 // An idle primary that was fenced would otherwise keep the receiver from the promoted one.
-func (s *stream) watchLogEnd(ctx context.Context, log logReader) {
-	for {
+// It ends the stream if the log's end is not confirmed for stallTimeout, since a receiver that is
+// cut off from the log would keep the slot from its successor.
+func (s *stream) watchLogEnd(ctx context.Context, log logReader, stallTimeout time.Duration) {
+	for confirmedAt := time.Now(); ; {
 		previousOffset := s.nextOffset.Load()
 		if wait.Sleep(ctx, idleCheckInterval); ctx.Err() != nil {
 			return
 		} else if s.nextOffset.Load() != previousOffset {
-			continue // An append finds any other record, as a conflict.
+			confirmedAt = time.Now() // An append finds any other record, as a conflict.
+			continue
 		}
-		if bounds, err := log.GetBounds(ctx); err == nil && uint64(bounds.SavedOffset) > s.nextOffset.Load() {
+		callCtx, cancel := context.WithTimeout(ctx, stallTimeout)
+		bounds, err := log.GetBounds(callCtx)
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil && time.Since(confirmedAt) >= stallTimeout:
+			s.endStream(fmt.Errorf("the log has not confirmed its end for %s: %w", stallTimeout, err))
+		case err != nil:
+		case uint64(bounds.SavedOffset) <= s.nextOffset.Load():
+			confirmedAt = time.Now()
+		default:
 			s.endStream(fmt.Errorf("a fence or another receiver has extended the log to offset %d", bounds.SavedOffset))
 			s.conn.Close() // A server that is being replaced may never answer.
 			return

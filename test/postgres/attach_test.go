@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -107,6 +109,12 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 	primary.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
 	f.run("pgbench", "--initialize", "--quiet", primary.dsn)
 	primary.takeBackup("backup")
+
+	// A primary that reaches the database and nothing else gives up the slot, even without WAL to append.
+	isolated := f.cluster.GetStatus().Primary
+	f.cluster.Must(f.cluster.AddPartition(linkemulator.Partition{From: linkemulator.Selector{isolated}}))
+	f.awaitDatabase("another node streams", func(database *admin.DatabaseStatus) bool { return database.Attached && database.Receiver != isolated })
+	f.cluster.Heal()
 	transactions := startLoad(primary, 4)
 	transactions.awaitProgress()
 
@@ -210,10 +218,11 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
 			var primary *server
+			receiver := &process{t: t, command: new(exec.Cmd), logPath: f.cluster.GetLogPath("main-1")}
 			if mode == "attach" {
 				primary = f.startAttachedPrimary()
 			} else {
-				primary, _ = f.startPrimary()
+				primary, receiver = f.startPrimary()
 			}
 			primary.takeBackup("backup")
 			primary.execute("INSERT INTO commits VALUES (1)")
@@ -221,7 +230,7 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			commit := primary.startCommit("INSERT INTO commits VALUES (2)")
 			require.NoError(t, primary.command.Process.Signal(syscall.SIGTERM))
 			primary.awaitOutput("received smart shutdown request")
-			f.awaitDatabase("the receiver ends its stream", func(database *admin.DatabaseStatus) bool { return strings.Contains(database.Detail, "reports:") })
+			receiver.awaitOutput("the log has saved no WAL")
 
 			f.cluster.Must(f.cluster.Resume("main-2", "main-3"))
 			primary.awaitExit()
