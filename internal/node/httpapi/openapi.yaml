@@ -652,7 +652,8 @@ components:
         min_saved_offset: {$ref: "#/components/schemas/Offset"}
         write_bytes_per_second: {$ref: "#/components/schemas/OptionalInteger"}
         bottleneck:
-          type: [object, "null"]
+          type: object
+          nullable: true
           description: What sets the commit latency. Null unless the log was written to lately.
           properties:
             name: {type: string}
