@@ -84,8 +84,21 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 	stores := func(member *topology.Member, b *batch) bool {
 		return survey.stored[s.hostsByAddress[member.Address]].log.contains(b)
 	}
+	isGuarded := func(b *batch) bool {
+		if subject.History != nil && s.isInWindow(b, *subject.History, survey.moment, getOwnTrimOffset(configuration, subject)) {
+			return true
+		}
+		// A silent member is not assumed to have log that its peers released under an earlier policy. One of
+		// the commit set stays until the others have the log that is held for them.
+		return s.isCovered(configuration, subject, b, survey.moment) &&
+			!slices.ContainsFunc(s.epochs, func(e *epoch) bool { return e.configuration.Policy.History != configuration.Policy.History }) &&
+			!(configuration.IsInCommitSet(subject.ID) && slices.ContainsFunc(configuration.Members, func(other topology.Member) bool {
+				stored := survey.stored[s.hostsByAddress[other.Address]].log
+				return len(stored) > 0 && stored[len(stored)-1].End.Position > 0 && stored[len(stored)-1].End.Position <= b.Start.Position
+			}))
+	}
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isCovered(configuration, subject, b, survey.moment) &&
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}

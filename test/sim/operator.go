@@ -125,7 +125,7 @@ func (s *simulation) attachCopies(change topology.Change) topology.Change {
 				copies = append(copies, n.getStatus().Copy)
 			}
 		}
-		_, change.Copies = newest.AssessCopies(subject, copies)
+		change.Copies = newest.SelectEvidence(subject, copies)
 	}
 	return change
 }

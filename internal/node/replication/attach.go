@@ -79,7 +79,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	damageStart, _, isDamaged := node.log.GetDamageAfter(f.primaryFirst)
 	switch {
 	case state.End.Position == 0:
-		f.reconcileDetached(attach)
+		f.reconcileDetached(attach.Terms, attach.Start.Position)
 	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.diverged = false
 		f.discardLog(ids.Point{}, "checksum-mismatch")
@@ -104,10 +104,10 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 
 // reconcileDetached starts a discard, unless the detached ranges are part of the primary's log and
 // end before the empty log will start. What it deletes for the second reason, the primary has.
-func (f *follower) reconcileDetached(attach *wire.Attach) {
-	if hasDiverged, exceedsStart := f.node.log.CheckDetached(attach.Terms, attach.Start.Position); hasDiverged || exceedsStart {
+func (f *follower) reconcileDetached(terms record.TermHistory, start ids.Position) {
+	if hasDiverged, exceedsStart := f.node.log.CheckDetached(terms, start); hasDiverged || exceedsStart {
 		f.withdrawLog()
-		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(attach.Terms, attach.Start.Position) })
+		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(terms, start) })
 	}
 }
 
@@ -171,14 +171,18 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 		return
 	case errors.Is(err, wal.ErrNoSpace), errors.Is(err, wal.ErrTooManyRanges):
 		node.logger.Error("cannot follow the primary until there is room to keep the old log", "error", err)
-		pending.link.close()
+		if pending.link != nil {
+			pending.link.close()
+		}
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
 	}
 	f.pending = pendingAttach{}
 	node.dropForeignAges()
 	node.assumeRole(now) // An appointment waits for the discard.
-	node.HandleMessage(now, pending.link, pending.attach)
+	if pending.link != nil {
+		node.HandleMessage(now, pending.link, pending.attach)
+	}
 }
 
 // fence detaches from a primary that the configuration no longer names. This

@@ -90,7 +90,7 @@ func (starts requiredStarts) findFloor(end ids.Point) (floor ids.Position, isReq
 // reviewBackfill runs after each release of log, and whenever a part of the backfill ends.
 func (n *Node) reviewBackfill(now time.Time) {
 	b, state := &n.backfill, n.log.GetState()
-	if n.member == nil || !n.caughtUp || n.follower.isDiscarding || state.Durable == state.First {
+	if n.member == nil || !n.caughtUp && n.primary == nil || n.follower.isDiscarding || state.Durable == state.First {
 		n.stopBackfill()
 		return
 	}

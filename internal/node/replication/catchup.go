@@ -18,6 +18,11 @@ const minFeedBytes = 4 << 20
 // getEnd returns the position from which the standby needs log.
 func (s *standby) getEnd() ids.Position { return max(s.ack.Received.Position, s.start.Position) }
 
+// awaitsFeeder is true for the moment that a feeder may take to connect. The primary ships no log meanwhile.
+func (s *standby) awaitsFeeder(now time.Time) bool {
+	return s.feeder != nil && s.relayLink != nil && !s.isFedAtOnce() && !s.isOverdue(now, s.node.getStampTime(s.assignment))
+}
+
 // reviewFeeder keeps, elects or drops the feeder of s.
 func (p *primary) reviewFeeder(now time.Time, s *standby) {
 	isEmpty := s.ack.Received.Position == 0

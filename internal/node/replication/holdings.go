@@ -109,12 +109,29 @@ func (p *primary) selectHoldings(all *wire.Holdings, recipient *topology.Member,
 		}
 		if holder := p.node.GetConfiguration().FindMember(holding.Member); holder != nil && holder.Site == recipient.Site {
 			entry.Backfill, entry.IsImporting = holding.Backfill, holding.IsImporting
+			if arriving := p.findArrivingRange(&holding, first); entry.Backfill == (ids.Range{}) && arriving != (ids.Range{}) {
+				entry.Backfill, entry.IsImporting = arriving, true
+			}
 		}
 		if entry.Member != recipient.ID && (len(entry.Ranges) > 0 || entry.Backfill != ids.Range{}) {
 			selected.Holdings = append(selected.Holdings, entry)
 		}
 	}
 	return selected
+}
+
+// findArrivingRange returns the log before end that a standby which follows the end is about to
+// flush and report, or zero. It is worth waiting for, rather than loading the WAN or the primary.
+func (p *primary) findArrivingRange(holding *wire.Holding, end ids.Point) ids.Range {
+	arriving := ids.Range{First: holding.First, End: end}
+	if count := len(holding.Ranges); count > 0 && holding.Ranges[count-1].End.Position > arriving.First.Position {
+		arriving.First = holding.Ranges[count-1].End
+	}
+	if s := p.findStandby(holding.Member); s == nil || s.ack.Impaired || !p.isCaughtUp(s) || holding.First.Position < s.start.Position && holding.Ranges == nil ||
+		arriving.First.Position >= end.Position || !p.isSavedKnown() {
+		return ids.Range{}
+	}
+	return arriving
 }
 
 // describeCopy returns the standby's last report. An Ack has no room for detached ranges.
@@ -144,10 +161,12 @@ func (n *Node) getSharedFirst() ids.Point {
 	return n.log.GetState().First
 }
 
-// awaitsBackfill reports whether this primary may yet get the log that s lacks.
-func (p *primary) awaitsBackfill(s *standby) bool {
+// awaitsBackfill reports whether this primary may yet get the log that s lacks. Blocked
+// writes wait for that no longer than for a holder, since a resync of s may unblock them.
+func (p *primary) awaitsBackfill(now time.Time, s *standby) bool {
 	received := s.ack.Received.Position
-	return p.node.getSharedFirst().Position <= received && received < p.node.log.GetState().First.Position && !p.node.backfill.isComplete
+	return s.hasLogGap && p.node.getSharedFirst().Position <= received && received < p.node.log.GetState().First.Position &&
+		!p.node.backfill.isComplete && (p.refusal == nil || now.Sub(p.blockedSince) < holderTimeout)
 }
 
 // resumeShipping ends the gaps that this primary's backfill has closed.

@@ -21,6 +21,8 @@ type holdState struct {
 	missingFrom ids.Position
 	// archiveID is the archive that it has read, in this term or an earlier one.
 	archiveID topology.ArchiveID
+	// isFinishProposed is true if it may have become active in the next epoch.
+	isFinishProposed bool
 	// publishedHolds is what its current link was last sent.
 	publishedHolds []wire.Hold
 }
@@ -58,7 +60,8 @@ func (p *primary) publishHolds() {
 	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position), Archive: node.archive.report.ID}}
 	node.minRetainedPosition = min(saved, p.findArchiveHold())
 	for _, s := range p.standbys {
-		if s.member.State == topology.StateJoining && !s.attached {
+		s.hold = s.getHold() // A backfill must not move it back.
+		if s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed {
 			s.hold, s.missingFrom = p.findStart().Position, saved // It can start at any checkpoint.
 		}
 		if s.isHeld() {

@@ -47,7 +47,7 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 			if change, found := p.findRejoinChange(now, s); found {
 				return change, true
 			}
-		} else if kind, reason := p.findStateChange(s); kind != "" {
+		} else if kind, reason := p.findStateChange(now, s); kind != "" {
 			return topology.Change{Kind: kind, Name: s.member.Name, Reason: reason}, true
 		}
 	}
@@ -55,13 +55,14 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 }
 
 // findStateChange returns the next step in the life cycle of a standby, if any.
-func (p *primary) findStateChange(s *standby) (kind topology.Kind, reason string) {
+func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind, reason string) {
 	switch state := s.member.State; {
-	case !s.attached, p.awaitsBackfill(s):
+	case !s.attached, p.awaitsBackfill(now, s):
 	case s.hasLogGap && (s.member.ArchiveHold != nil || s.mayAwaitArchive()):
 	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
 		return topology.KindDropHold, "its log ends before the first retained offset"
 	case state == topology.StateJoining && p.hasCopiedLog(s):
+		s.isFinishProposed = true
 		return topology.KindFinishJoin, "it follows the end of the log"
 	}
 	return "", ""

@@ -44,7 +44,11 @@ func (n *Node) assumeRole(now time.Time) {
 	switch {
 	case n.primary != nil:
 		n.primary.handleConfiguration(now)
-	case leads && !n.follower.isDiscarding:
+	case !leads || n.follower.isDiscarding:
+	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
+		// An empty log that leads starts at position 0, so its detached ranges have diverged.
+		n.follower.reconcileDetached(nil, 0)
+	default:
 		n.startTerm(now, wasAwaited)
 	}
 }

@@ -28,6 +28,7 @@ type ReadView struct {
 	earlier       *earlierLog
 	configuration *topology.Configuration
 	member        ids.MemberID
+	isMember      bool
 	// refusal is why the node serves no ordinary read, or nil.
 	refusal *wire.Error
 }
@@ -40,6 +41,7 @@ func (n *Node) GetReadView(now time.Time) ReadView {
 		earlier:       n.backfill.earlier,
 		configuration: n.GetConfiguration(),
 		member:        n.identity.Member,
+		isMember:      n.member != nil,
 		Saved:         n.saved,
 		IsPrimary:     n.primary != nil,
 		takenAt:       now,

@@ -96,7 +96,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 		frame.compressionTerm = p.term
 	}
 	switch {
-	case !s.isShippable(), s.isRelayed():
+	case !s.isShippable(), s.isRelayed(), s.awaitsFeeder(now):
 	case s.isFedAtOnce():
 		frame.limit = p.sequencer.end.Position
 	default:

@@ -195,7 +195,7 @@ func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (b
 	if best == nil || best.distance > maxDistance {
 		return nil, err
 	}
-	if importer := n.findImporter(to); !best.isLocal && importer != "" {
+	if importer := n.findImporter(to); best.distance > distanceArchive && importer != "" {
 		return nil, fmt.Errorf("%w, %s", errAwaitsImporter, importer)
 	}
 	return best, nil

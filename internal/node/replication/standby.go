@@ -74,7 +74,7 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 
 func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 	previous := s.member
-	s.member = member
+	s.member, s.isFinishProposed = member, false
 	s.observeCommitSet(now)
 	if member.State != previous.State {
 		s.resetRejoin(now, previous.State)
@@ -146,7 +146,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	if s.ack.Received.Position == 0 {
 		s.start = start
 	}
-	s.holdState = holdState{hold: max(s.ack.Durable.Position, s.start.Position)}
+	s.holdState = holdState{hold: max(s.ack.Durable.Position, s.start.Position), isFinishProposed: s.isFinishProposed}
 	if isJoining || s.ack.Received.Position == 0 {
 		s.missingFrom = s.node.saved.Position // It is not at fault for what it lacks at first.
 	}

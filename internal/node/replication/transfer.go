@@ -91,8 +91,9 @@ func NewSegmentCursor(log *wal.Log, view *ReadView, peerName string, request wir
 }
 
 // CheckPeer returns why the node peerName, which claims to be member, may not have history, or nil.
+// A source need not have caught up: it may be needed for that, and its peer verifies the log.
 func (v *ReadView) CheckPeer(peerName string, member ids.MemberID) *wire.Error {
-	if v.refusal != nil {
+	if !v.isMember {
 		return v.refusal
 	}
 	if found := v.configuration.FindMember(member); found == nil || found.Name != peerName {

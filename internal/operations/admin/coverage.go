@@ -32,7 +32,7 @@ func (s *Status) listCopies(subject *topology.Member) []topology.Copy {
 func attachCopies(status *Status, configuration *topology.Configuration, change topology.Change) topology.Change {
 	change.Copies = nil
 	if subject := configuration.FindHistorySubject(change); subject != nil {
-		_, change.Copies = configuration.AssessCopies(subject, status.listCopies(subject))
+		change.Copies = configuration.SelectEvidence(subject, status.listCopies(subject))
 	}
 	return change
 }

@@ -72,9 +72,33 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 	return !isTrimmed && c.Policy.History.Includes(*window) || own != nil && own.Includes(*window) && (!isTrimmed || !own.UntilTrim)
 }
 
+// SelectEvidence returns the part of the reachable members' reports that a change of subject must carry.
+//
+// A subject without a report may have the only copy of some of the policy's window, unless every
+// report is of a member that has finished its backfill. The evidence then assumes that it has.
+func (c *Configuration) SelectEvidence(subject *Member, reports []Copy) []Copy {
+	if findCopy(reports, subject.ID) == nil && subject.History == nil {
+		assumed, completeCount, backfillingCount := Copy{Member: subject.ID, Epoch: c.Epoch, OffsetRange: OffsetRange{End: UnboundedOffset}}, 0, 0
+		for _, report := range reports {
+			if holder := c.FindMember(report.Member); holder != nil && report.IsBackfilling {
+				backfillingCount++
+			} else if holder != nil && !holder.Retiring {
+				if completeCount++; completeCount == 1 || report.First < assumed.First {
+					assumed.First = report.First
+				}
+			}
+		}
+		if completeCount == 0 || backfillingCount > 0 {
+			reports = append(slices.Clip(reports), assumed)
+		}
+	}
+	_, evidence := c.AssessCopies(subject, reports)
+	return evidence
+}
+
 // AssessCopies returns the ranges of which subject has the only copy, and the
 // entries of copies that lead to that result. A member without an entry is no
-// copy. If subject has none, it is assumed to store all that its windows cover.
+// copy. If subject has none, it is assumed to store all that its own window covers.
 func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies []OffsetRange, evidence []Copy) {
 	holders := slices.DeleteFunc(slices.Clone(copies), func(entry Copy) bool {
 		holder := c.FindMember(entry.Member)
@@ -88,10 +112,6 @@ func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies
 		}
 	} else if subject.History != nil {
 		stored = []OffsetRange{{End: UnboundedOffset}} // Even if the policy's window is as long: that may be recent.
-	} else if len(holders) > 0 && !slices.ContainsFunc(holders, func(entry Copy) bool { return !entry.IsBackfilling }) {
-		// Only a member that has finished its backfill stands for all of the policy's window.
-		oldest := slices.MinFunc(holders, func(left, right Copy) int { return cmp.Compare(left.First, right.First) })
-		stored, evidence = []OffsetRange{{End: cmp.Or(oldest.First, UnboundedOffset)}}, []Copy{oldest}
 	}
 	if lastCopies, evidence = c.subtractCopies(subject, stored, holders, evidence, false); len(lastCopies) > 0 || subject.History == nil {
 		return lastCopies, evidence

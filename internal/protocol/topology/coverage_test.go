@@ -159,7 +159,7 @@ func TestUnreachableMemberNeedsAPeerThatHasFinishedItsBackfill(t *testing.T) {
 	current, peer := newHistoryConfiguration(t), makeCopy(1, 900, 1000, false)
 	for isBackfilling, expected := range map[bool][]OffsetRange{true: {{0, 900}}, false: nil} {
 		peer.IsBackfilling = isBackfilling
-		if actual, _ := current.AssessCopies(&current.Members[2], []Copy{peer}); !slices.Equal(actual, expected) {
+		if actual, _ := current.AssessCopies(&current.Members[2], current.SelectEvidence(&current.Members[2], []Copy{peer})); !slices.Equal(actual, expected) {
 			t.Errorf("with IsBackfilling %t, the removal loses %v, expected %v", isBackfilling, actual, expected)
 		}
 	}

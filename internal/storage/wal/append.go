@@ -87,6 +87,9 @@ func (l *Log) checkAppend(batches []byte) (State, error) {
 		if err == nil && isEmpty {
 			state, err = newInitialState(batch)
 			isEmpty = false
+			if count := len(l.detached); err == nil && count > 0 && batch.Start.Position < l.detached[count-1].end.Position {
+				err = fmt.Errorf("%w: it starts at position %d, before the end of the detached range %+v", ErrDiscontinuous, batch.Start.Position, l.detached[count-1].getRange())
+			}
 		}
 		if err == nil {
 			err = state.checkSuccessor(batch.Header)
