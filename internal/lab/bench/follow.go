@@ -78,7 +78,8 @@ func (f *follower) readRange(ctx context.Context, span recordRange) error {
 		byteCount += uint64(len(received.Data)) + headerBytes
 		if !hasNext && reader.Buffered() == 0 && uint64(reader.GetSavedOffset()) >= end {
 			hasNext = true
-			f.startRange(ctx, end, rangeBytes*(offset+1-span.from)/byteCount+1, span.isDone)
+			// The count grows slowly, because the next records may be much larger than these.
+			f.startRange(ctx, end, min(rangeBytes*(offset+1-span.from)/byteCount+1, 2*span.count), span.isDone)
 		}
 		if isDue {
 			f.visit(offset, received.Data)
