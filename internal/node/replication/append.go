@@ -105,7 +105,8 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 			Payload:         request.Payload,
 		}, request.Checksum)
 		p.awaitSaved(request, nextOffset)
-		if p.sequencer.isBatchFull() {
+		// PostgreSQL has grouped its commits already, so WAL does not wait for the local flush in progress.
+		if p.sequencer.isBatchFull() || request.LogKind == topology.LogKindPostgres {
 			p.sealBatch(now)
 		}
 	}
