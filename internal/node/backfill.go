@@ -66,6 +66,17 @@ func (h *Host) fetchSegments(ctx context.Context, transfer *replication.Transfer
 	})
 }
 
+// FetchRecords implements reads.Replica.
+func (r *replica) FetchRecords(ctx context.Context, forward replication.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
+	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, wire.TypeReadData, func(body []byte) error {
+		data, err := wire.ParseReadData(body)
+		if err != nil {
+			return err
+		}
+		return handle(&data)
+	})
+}
+
 // fetchFrames sends request to a member, and passes the body of each frame of its answer to handle.
 func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, expected wire.Type, handle func(body []byte) error) error {
 	conn, err := h.dialer.Dial(ctx, peer, wire.ServiceHistory)
@@ -119,7 +130,14 @@ func (h *Host) answerFetch(ctx context.Context, conn *transport.Conn) error {
 	if refusal != nil {
 		return refusal
 	}
-	return r.sendSegments(ctx, conn, request)
+	if request.Read == nil {
+		return r.sendSegments(ctx, conn, request)
+	}
+	if refusal := r.GetReadView().CheckPeer(conn.Peer.Name, request.Member); refusal != nil {
+		return refusal
+	}
+	request.Read.Follow = false // Membership is checked only now.
+	return r.reader.ServeForwarded(ctx, conn, *request.Read)
 }
 
 func (r *replica) sendSegments(ctx context.Context, conn *transport.Conn, request *wire.Fetch) error {

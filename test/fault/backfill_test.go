@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -72,7 +73,17 @@ func TestLongWindowIsHandedToAReplacement(t *testing.T) {
 	if result := c.Run("", "standby", "remove", "east-1", "--yes"); result.Status != 3 || !strings.Contains(result.Stderr, "last copy of offsets 0 to ") {
 		t.Fatalf("%v after the addition, expected a refusal that names the range, actual %v", time.Since(startedAt), result)
 	}
+	// east-2 passes these reads on, since the oldest records are the last that it copies.
+	oldest, _, _ := strings.Cut(expected, "\n")
+	var record struct{ Time string }
+	c.Must(json.Unmarshal([]byte(oldest), &record))
+	for _, start := range [][]string{nil, {"--from", "0"}, {"--since", record.Time}} {
+		actual := c.MustRun("", append([]string{"read", "--node", "east-2", "--count", "1", "--json"}, start...)...)
+		expectEqual(t, fmt.Sprint("the read with ", start, " returns the oldest record"), actual == oldest+"\n", true)
+	}
+	c.AwaitFullStatus("east-2 still lacks that record", func(status *admin.Status) bool { return *status.FindMember("east-2").FirstOffset > 0 })
 	c.ResetLinks()
+	expectEqual(t, "a read that starts on east-1 and ends on east-2 is whole", c.MustRun("", "read", "--node", "east-2", "--json") == expected, true)
 	c.AwaitHealthy()
 	c.MustRun("", "standby", "remove", "east-1", "--yes")
 	c.Must(c.Kill("east-1"))

@@ -34,6 +34,9 @@ const (
 
 // Limits bounds what readers can cost the node.
 type Limits struct {
+	// forwardCount counts the reads that are passed on to other members.
+	forwardCount atomic.Int64
+
 	// ArchiveBudget bounds the archived log that is read ahead.
 	ArchiveBudget *semaphore.Weighted
 

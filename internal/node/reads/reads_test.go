@@ -55,6 +55,10 @@ func startNode(t *testing.T) *testNode {
 
 func (n *testNode) GetReadView() *replication.ReadView { return n.view.Load() }
 
+func (n *testNode) FetchRecords(context.Context, replication.Forward, wire.ReadRequest, func(*wire.ReadData) error) error {
+	return errors.ErrUnsupported // The node has no peer.
+}
+
 func (n *testNode) GetArchiveView() replication.ArchiveView { return replication.ArchiveView{} }
 
 func (n *testNode) ReportArchiveRead(error) {}

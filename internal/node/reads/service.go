@@ -33,6 +33,8 @@ type Replica interface {
 	// withdraws saved log is published before that log changes.
 	GetReadView() *replication.ReadView
 	GetBounds(context.Context) (wire.Bounds, error)
+	// FetchRecords passes the answer of another member to handle, until that fails.
+	FetchRecords(ctx context.Context, forward replication.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
 	GetArchiveView() replication.ArchiveView
 	// ReportArchiveRead takes the result of a read of the archive, for the node's status.
 	ReportArchiveRead(error)
@@ -100,11 +102,15 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	if err != nil {
 		return err
 	}
+	scheduled := s.newScheduledSink(ctx, sink)
+	if isFinished, err := s.forwardRead(ctx, &request, &view, scheduled); isFinished || err != nil {
+		return err
+	}
 	cursor, isArchived, err := s.openCursor(ctx, request, &view)
 	if err != nil {
 		return err
 	}
-	scheduled := s.newScheduledSink(ctx, sink)
+
 	stream := &readStream{service: s, cursor: cursor, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes}
 	return stream.runWithArchive(ctx, view, isArchived)
 }

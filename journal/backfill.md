@@ -1,0 +1,60 @@
+# Joining at the newest checkpoint, and backfill
+
+A new standby copied the whole history from the primary, oldest first, and served nothing until it was done: 147 s for 2 GB under load, with a
+peer in the same rack that had every byte. A standby with `history 30d` could not hand its log to a replacement, and one that lost its hold had to
+choose between its last copy and following the primary. All three came from one rule: a log grows only at its end.
+
+## The log on disk
+
+| Option | Why not |
+|---|---|
+| A second `wal.Log` for each older range | Reads come for free, but joining two logs moves files between directories, with no single commit point. |
+| A list of ranges in its own file | It and the manifest must change together. A crash between them makes released files, or a gap, part of the log. |
+| Fill a hole through `Repair` | 512 KiB at a time, through the doublewrite file, under the flush mutex. |
+| **Ranges in the manifest, files in the same directory** | Chosen. Detaching is "empty the log, but keep these files", and adopting is renames and then one write of the manifest. |
+
+A detached range is read through a snapshot that looks like a whole log, so seeking and reading did not change. The manifest has room for 48 ranges, of
+which backfill may start 24. A detached range is neither scrubbed nor repaired; a segment that fails a read is no longer offered to peers.
+
+An operation to make a detached range the live log again was planned and not needed. An empty log starts at the primary's newest saved checkpoint, and
+whatever is detached beyond that point the primary has, so it is simply cut.
+
+## Who copies what
+
+The replica decides and the host moves the bytes: a `Transfer` is a source and a range, and returns finished files. Passing history through the
+replica, as repairs do, would have put a copy of every byte on the goroutine that acknowledges commits.
+
+- **Stripes by position, not lists of segments.** A request for "the segments that end in (from, to]" needs no knowledge of their bounds, so four run at once without a round trip for a listing.
+- **Verify, then adopt.** Adopting each segment as it arrives, as a detached range, needs no queue, but would serve it before its checksum chain is known. Segments now wait until they chain to the log. A forged last batch is caught only by that.
+- **The primary publishes who has what**, cut to what the recipient lacks. Asking each member in turn was simpler, but gave no way to agree on who crosses the WAN. The table is empty, and so not sent, in a cluster in which nobody lacks anything.
+- **One importer for each site.** Whoever has begun goes on, and otherwise the lowest ID begins. With the lowest ID alone, a later node would take over and fetch the stripes in flight again.
+- **Catching up stays forward.** A paused standby could jump to the end and backfill, with no further mechanism. But its readers would meet a gap, and its hold would protect nothing. It is fed by a peer through the existing relay order instead, from one peer and not several.
+
+Ages were a surprise in the other direction. A replacement for a 30-day window needs the age of log that the primary released long ago. The index
+is logarithmic, so keeping its samples of released log costs a few hundred entries, and no source has to send any.
+
+## What the guards count
+
+A resync no longer needs a guard, because it detaches. `MayDiscardHistory` and the evidence in a rejoin were deleted. Three rules were added:
+
+- A report lists its detached ranges.
+- If a member is to take over a long window, a holder with a shorter one does not count. It may expire the range a moment after the removal.
+- A silent member was assumed to have nothing that its peers lack. With incomplete peers that is wrong, so the evidence assumes that it has everything unless a complete member reports and no incomplete one.
+
+Log that is kept only for a hold is not guarded. If every complete member is removed or destroyed while a standby is paused, that standby needs a resync.
+
+## What the simulator found
+
+The first 300 seeds passed. 100,000 did not:
+
+| Seeds | Fault |
+|---|---|
+| 2 | An override appointed a node between its detach and its first batch. Its new log started at position 0, inside the detached range. |
+| 25 | A standby dropped the table and needed it again between two reports, so the primary never sent it again. |
+| 25 | A silent member was removed with no report at all. Some were the check's fault: a member of the commit set stays until its tail is copied. |
+| 6 | Writes never resumed. A primary that knew no saved offset waited for its own backfill, and the only source waited to catch up. |
+| 2 | A hold was clamped to the primary's first position, and so moved back as the primary backfilled. Every node would then have copied its long window. |
+| 1 | The hold of a disconnected joiner moved on while the end of its join was being committed. |
+
+A wrong guess: that a peer in the site always has the segment before the newest. It flushes lazily and reports every 100 ms, so one run in six fetched
+that segment across the WAN. A peer that follows the end now counts as importing it.
