@@ -36,6 +36,7 @@ const (
 func newPostgresRestoreCommand() *cobra.Command {
 	options := postgres.RestoreOptions{DataDirectory: ".", Source: postgres.Source{Timeout: 30 * time.Second}}
 	var isReadAhead bool
+	var source archiveFlags
 	abort := func(err error) error { return withExitStatus(exitAbortRecovery, err) }
 	command := &cobra.Command{
 		Use:   "restore-wal FILE PATH",
@@ -47,6 +48,9 @@ segment and the server's own copy has all of its WAL. Every other failure gives
 status 200, on which PostgreSQL aborts recovery instead of opening the database
 without the remaining commits.
 
+With --archive it needs no cluster and no context. The archive's end is not the
+log's, so recovery aborts there unless --allow-stale is given.
+
 During a recovery, a background process reads the following segments ahead.`,
 		Example: `  restore_command = 'epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -57,6 +61,10 @@ During a recovery, a background process reads the following segments ahead.`,
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGQUIT)
 			defer stop()
 			command.SetContext(ctx)
+			options.ArchiveURL, options.ArchiveSettingsPath, options.Cluster = source.url, source.settingsPath, client.ClusterID(source.cluster)
+			if err := source.validate(); err != nil && !isReadAhead {
+				return abort(err)
+			}
 			if isReadAhead {
 				// Nobody reads this process's result, except a postmaster that is PID 1,
 				// which takes any status above 1 for the crash of a backend.
@@ -75,7 +83,9 @@ During a recovery, a background process reads the following segments ahead.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
 	flags.StringVar(&options.Site, "site", "", "read from any node of the site with this `name`")
-	flags.BoolVar(&options.AllowStale, "allow-stale", false, "end where --node's copy ends, without a primary to confirm it; commits that it lacks are lost")
+	flags.BoolVar(&options.AllowStale, "allow-stale", false, "end where the copy of --node or --archive ends, without a primary to confirm it; commits that it lacks are lost")
+	flags.StringVar(&source.url, "archive", "", "read the archive at this `URL`, without a cluster")
+	source.addTo(flags)
 	flags.BoolVar(&options.SkipPartial, "skip-partial", false, "serve only complete segments; ignored in a recovery, which needs every commit")
 	flags.Var((*units.Duration)(&options.Timeout), "timeout", "abort when the cluster does not answer for this long")
 	flags.BoolVar(&isReadAhead, readAheadFlag, false, "")
@@ -86,8 +96,13 @@ During a recovery, a background process reads the following segments ahead.`,
 type restoreFunction func(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error
 
 func runRestore(command *cobra.Command, options postgres.RestoreOptions, arguments []string, restore restoreFunction) error {
+	if options.ArchiveURL != "" && options.Node+options.Site != "" {
+		return errors.New("--archive excludes --node and --site")
+	} else if options.ArchiveURL != "" {
+		return restore(command.Context(), nil, options, arguments[0], arguments[1])
+	}
 	if options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "" {
-		return errors.New("--allow-stale needs --node, and --node excludes --site")
+		return errors.New("--allow-stale needs --node or --archive, and --node excludes --site")
 	}
 	clientOptions, err := client.LoadOptions(findContextPath(command))
 	if err != nil {

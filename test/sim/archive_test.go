@@ -133,3 +133,18 @@ func TestIdleLogIsArchivedWithinTheInterval(t *testing.T) {
 		c.isLoadEnabled = true
 	})
 }
+
+func TestArchiveIsSetAndReplacedWhileRunning(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		for _, url := range []string{archiveURL, "none", archiveURL} {
+			c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: url})
+			saved := c.getNewestTimeline().getSavedOffset()
+			c.saveBytes(32 << 10)
+			c.waitFor("the log is archived", func() bool {
+				status := c.getArchiveStatus()
+				return url == "none" || status.Extent != nil && status.Extent.End.Offset > saved
+			})
+		}
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})
+	})
+}

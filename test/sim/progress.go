@@ -22,7 +22,7 @@ const progressTimeout = 45 * time.Second
 func (s *simulation) healCluster() {
 	s.trace(nil, "faults end")
 	s.isHealed, s.control, s.diskBytes = true, controlFaults{}, vfs.DefaultMemoryCapacity
-	s.truncationCrashRate, s.delayControl = 0, nil
+	s.truncationCrashRate, s.delayControl, s.store.maxDelay = 0, nil, min(s.store.maxDelay, 20*time.Millisecond)
 	for _, h := range s.listServers() {
 		h.disk.hungUntil, h.disk.extraSyncLatency = 0, 0
 		delete(s.linkFaults, h)

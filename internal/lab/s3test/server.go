@@ -69,7 +69,7 @@ func Start(t testing.TB) *Server {
 	}
 	var output strings.Builder
 	server := exec.CommandContext(t.Context(), program, arguments...)
-	server.Dir, server.Env, server.Stdout, server.Stderr = directory, []string{"HOME=" + directory}, &output, &output
+	server.Dir, server.Env, server.Stdout, server.Stderr = directory, []string{"HOME=" + directory, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1"}, &output, &output
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := server.Start(); err != nil {
 		t.Fatal(err)

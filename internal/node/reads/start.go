@@ -28,11 +28,11 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 	if err != nil {
 		return nil, false, err
 	}
-	widened := *view
+	start := view
 	if isArchived = request.From != nil && *request.From < view.FirstOffset && s.findArchive(&request) != nil; isArchived {
-		widened.FirstOffset = 0
+		start = view.IncludeArchive()
 	}
-	cursor, refusal := replication.NewCursor(s.log, &widened, request)
+	cursor, refusal := replication.NewCursor(s.log, start, request)
 	if refusal != nil {
 		return nil, false, refusal
 	}

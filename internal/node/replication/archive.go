@@ -54,8 +54,9 @@ func (n *Node) getArchive() *archive.Archive {
 func (n *Node) resetArchive(previous, next *topology.Configuration) {
 	if previous == nil || previous.Archive.Generation != next.Archive.Generation {
 		n.closeReader(&n.archive.catchUp)
-		n.archive = &archiveState{report: wire.ArchiveReport{Generation: next.Archive.Generation}}
-	} else if previous.Term != next.Term {
+		n.archive = &archiveState{report: wire.ArchiveReport{Generation: next.Archive.Generation}, terms: n.archive.terms}
+	}
+	if previous != nil && previous.Term != next.Term {
 		n.archive.order.Assignment, n.archive.terms = 0, nil
 		if previous.ForcedTerm != next.ForcedTerm {
 			n.archive.order.Extent = nil

@@ -17,3 +17,10 @@ func (c *Cursor) Deliver(view *ReadView, batches []byte) (wire.ReadData, *wire.E
 	c.isPositioned = false
 	return data, refusal
 }
+
+// IncludeArchive returns a view at which a cursor may start at any earlier offset.
+func (v *ReadView) IncludeArchive() *ReadView {
+	widened := *v
+	widened.FirstOffset, widened.storedFirst = 0, 0
+	return &widened
+}
