@@ -10,6 +10,7 @@ import os
 import re
 import resource
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -74,7 +75,7 @@ class Cluster:
         wait_until(lambda: self.get_member("east-1")["held_bytes"] == 0)
 
     def start_load(self) -> subprocess.Popen[bytes]:
-        load = self.spawn(f"bench --json --timeline --warmup 2s --duration {2 * self.arguments.seconds}s {LOAD}")
+        load = self.spawn(f"bench --json --timeline --warmup 2s --duration 0 {LOAD}")
         assert load.stderr is not None
         load.stderr.readline()
         time.sleep(2 + self.arguments.seconds)
@@ -82,8 +83,9 @@ class Cluster:
 
     def compare_latency(self, load: subprocess.Popen[bytes], busy_seconds: float) -> str:
         """Compare the mean of the p99s of each 100 ms, before the event and during it."""
-        periods = [period["p99_ms"] for period in json.loads(self.finish(load))["timeline"]]
-        before, during = periods[: len(periods) // 2], periods[len(periods) // 2 :][: max(1, int(10 * busy_seconds))]
+        load.send_signal(signal.SIGINT)
+        periods = [period["p99_ms"] for period in json.loads(load.communicate(timeout=600)[0])["timeline"]]
+        before, during = periods[: 10 * self.arguments.seconds], periods[10 * self.arguments.seconds :][: max(1, int(10 * busy_seconds))]
         return f"p99 {sum(before) / len(before):.2f} -> {sum(during) / len(during):.2f} ms"
 
     def add_standbys(self, names: list[str], site: str) -> tuple[float, float]:
@@ -175,7 +177,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--gigabytes", type=float, default=2, help="the history before the event")
     parser.add_argument("--segments", type=int, default=163840)
-    parser.add_argument("--seconds", type=int, default=8, help="of load before the event, and again after it")
+    parser.add_argument("--seconds", type=int, default=8, help="of load before the event")
     parser.add_argument("--directory", help="on the disk to measure")
     arguments = parser.parse_args()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
