@@ -94,8 +94,11 @@ func TestBackfillSurvivesItsSourcesAndThePrimary(t *testing.T) {
 		"paused sources": func(c *scenario) {
 			c.n4.pauseProcess()
 			c.n5.pauseProcess()
-			c.scheduleUndoAfter(8*time.Second, c.n4.resumeProcess)
-			c.scheduleUndoAfter(8*time.Second, c.n5.resumeProcess)
+			c.schedule(8*time.Second, c.n4.resumeProcess)
+			c.schedule(8*time.Second, c.n5.resumeProcess)
+		},
+		"sources that only the primary reaches": func(c *scenario) {
+			c.schedule(25*time.Second, c.partitionHosts([]*host{c.findHost("n7")}, []*host{c.n4, c.n5}))
 		},
 		"removed sources": func(c *scenario) { c.removeStandby(c.n4); c.removeStandby(c.n5) },
 		"damaged sources": func(c *scenario) {
@@ -155,6 +158,7 @@ func TestLastCopySurvivesAResyncAndGoesToAReplacement(t *testing.T) {
 		kept := c.n6.getNode().log.ListDetached()
 		c.require(len(kept) == 1 && kept[0].First == ids.Point{} && c.n6.getNode().countQuarantines() == 0, "n6 keeps %+v", kept)
 		c.requireRecord(c.n6, 0)
+		c.require(!c.tryRemoval(c.n6), "n6 was removed with the last copy of its detached range")
 
 		replacement := c.addHost(kindNode, "n7", 2)
 		member := replacement.describeMember(true)

@@ -18,11 +18,11 @@ func (n *nodeShell) observeStoredLog(state wal.State) {
 	last := len(previous) - 1
 	if previous[last].First == state.First && slices.Equal(previous[:last], detached) {
 		if previous[last].End != state.End {
-			n.stored = append(detached, ids.Range{First: state.First, End: state.End}) // A survey may share previous.
+			n.stored = slices.Concat(detached, []ids.Range{{First: state.First, End: state.End}}) // A survey may share previous.
 		}
 		return
 	}
-	n.stored = append(detached, ids.Range{First: state.First, End: state.End})
+	n.stored = slices.Concat(detached, []ids.Range{{First: state.First, End: state.End}})
 	n.host.disk.detached = detached
 	if previous[last].End.Position == 0 || n.tip == nil {
 		return
@@ -51,7 +51,7 @@ func (n *nodeShell) checkBackfilled(expected *batch) {
 	var actual []byte
 	var err error
 	n.host.disk.inspect(func() { actual, err = n.log.Read(nil, expected.Start.Position, expected.End().Position, 0) })
-	if !bytes.Equal(actual, expected.Bytes) && !(errors.Is(err, wal.ErrDamaged) && n.sim.hasLostDisk) {
+	if !bytes.Equal(actual, expected.Bytes) && (!errors.Is(err, wal.ErrDamaged) || !n.sim.hasLostDisk) {
 		n.sim.fail(checkSavedLog, "%s backfilled other bytes than the saved batch at %+v: %v", n.boot, expected.Start, err)
 	}
 }

@@ -107,7 +107,10 @@ func (s *simulation) corruptSegmentData(data wire.SegmentData) *wire.SegmentData
 	}
 	data.Batches = slices.Clone(data.Batches)
 	var last record.Batch
-	for last = range record.Batches(data.Batches) {
+	for sent, err := range record.Batches(data.Batches) {
+		if err == nil {
+			last = sent
+		}
 	}
 	last.Bytes[len(last.Bytes)-1] ^= 1
 	record.Seal(last.Bytes, last.Header)

@@ -67,7 +67,7 @@ func (s *Service) forwardRead(ctx context.Context, request *wire.ReadRequest, vi
 				next, request.PreviousTerm = data.To, 0
 			}
 			request.From = new(next)
-			return sinkError != nil || isFinished || len(view.ListForwards(next)) == 0, nil
+			return sinkError != nil || isFinished || len(view.ListForwards(next)) == 0, sinkError
 		})
 		if err = cmp.Or(sinkError, err); err != nil {
 			return false, err
@@ -116,7 +116,7 @@ func (s *Service) findTimeAtHolder(ctx context.Context, since time.Time, view *r
 	return found, err
 }
 
-// askHolders reads from the first holder that answers, until handle returns isLast. An error of handle counts against the holder.
+// askHolders reads from the first holder that answers, until handle returns isLast. Any earlier error of handle counts against the holder.
 func (s *Service) askHolders(ctx context.Context, forwards []replication.Forward, makeRequest func(replication.Forward) wire.ReadRequest,
 	handle func(*wire.ReadData) (isLast bool, err error),
 ) (err error) {

@@ -214,23 +214,10 @@ func (l *Log) planAdoption(view *snapshot, imports []*Import, mayDetach bool) (d
 	if view.Durable == view.First || added.end.Position > view.First.Position || !added.isPartOf(view.Terms) {
 		return nil, nil, fmt.Errorf("%w: %+v of term %d does not precede the log, which starts at %+v", ErrDiscontinuous, added.getRange(), added.lastTerm, view.First)
 	}
-	var before, after []segmentRun
-	for _, run := range view.detached {
-		switch last := run.segments[len(run.segments)-1]; {
-		case run.segments[0].start.Position >= added.end.Position:
-			after = append(after, run)
-		case run.end.Position <= oldest.segment.start.Position:
-			before = append(before, run)
-		case last.start != oldest.segment.start || run.end.Position > oldest.chain.End.Position:
-			return nil, nil, fmt.Errorf("%w: %+v overlaps the detached range %+v", ErrDiscontinuous, added.getRange(), run.getRange())
-		default:
-			oldest.segment, added.segments[0] = last, last // With the same name, one rename replaces it.
-			if len(run.segments) > 1 {
-				before = append(before, segmentRun{segments: run.segments[:len(run.segments)-1], end: last.start})
-			}
-		}
+	before, after, err := view.splitAround(oldest, added)
+	if err != nil {
+		return nil, nil, err
 	}
-
 	successor := view.First
 	if len(after) > 0 {
 		successor = after[0].segments[0].start
@@ -270,6 +257,27 @@ func (l *Log) planAdoption(view *snapshot, imports []*Import, mayDetach bool) (d
 	default:
 		return slices.Concat(before, []segmentRun{added}, after), nil, nil
 	}
+}
+
+// splitAround returns the detached ranges before and after added, whose first segment is oldest. If that
+// replaces a shorter one, it takes its name, so that one rename does it.
+func (s *snapshot) splitAround(oldest *Import, added segmentRun) (before, after []segmentRun, err error) {
+	for _, run := range s.detached {
+		switch last := run.segments[len(run.segments)-1]; {
+		case run.segments[0].start.Position >= added.end.Position:
+			after = append(after, run)
+		case run.end.Position <= oldest.segment.start.Position:
+			before = append(before, run)
+		case last.start != oldest.segment.start || run.end.Position > oldest.chain.End.Position:
+			return nil, nil, fmt.Errorf("%w: %+v overlaps the detached range %+v", ErrDiscontinuous, added.getRange(), run.getRange())
+		default:
+			oldest.segment, added.segments[0] = last, last
+			if len(run.segments) > 1 {
+				before = append(before, segmentRun{segments: run.segments[:len(run.segments)-1], end: last.start})
+			}
+		}
+	}
+	return before, after, nil
 }
 
 // getCheckpoint returns the fields of the first header that chain it to its predecessor.
