@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 var runsSlowServeTests = flag.Bool("serve-slow", false, "also run the slow tests of postgres serve")
@@ -212,4 +214,28 @@ func TestPostgresServeFeedsAPromotionAfterTheMainSiteIsLost(t *testing.T) {
 	f.cluster.MustRun("", "postgres", "attach", "--host", replica.getAddress(), "--user", "postgres", "--yes", "--wait")
 	replica.execute("INSERT INTO commits VALUES (2)")
 	follower.awaitCondition("count(*) = 2 FROM commits")
+}
+
+func TestPostgresServeResumesFromTheArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes a dozen segments")
+	}
+	t.Parallel()
+	description := devcluster.NewSmallTopology()
+	description.Policy.SegmentBytes, description.Policy.Archive.URL = clustertest.SegmentBytes, "file://"+t.TempDir()
+	f := newFixture(t, description)
+	primary := f.startAttachedPrimary()
+	primary.takeBackup("old")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(false, '', repeat('x', 12 << 20))")
+	primary.takeBackup("new")
+	primary.execute("INSERT INTO commits VALUES (2)")
+	f.cluster.MustRun("", "postgres", "trim", f.getPath("new"))
+	f.cluster.AwaitFullStatus("every node has released the old backup's WAL", func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member admin.MemberStatus) bool { return !member.Reachable || *member.RetainedBytes > 8<<20 })
+	})
+
+	replica := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", "east").startReplica("old", "replica")
+	replica.awaitCondition("count(*) = 2 FROM commits")
+	primary.execute("INSERT INTO commits VALUES (3)")
+	replica.awaitCondition("count(*) = 3 FROM commits")
 }
