@@ -5,6 +5,7 @@ package reads
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	// than the 5 ms at which an asynchronous standby is fed, which it would add to.
 	wakeupCost        = 20 * time.Microsecond
 	maxWakeupInterval = 3 * time.Millisecond
+	// Many readers are woken in groups, each once the last has processors. Woken at once,
+	// they would fill the run queues ahead of every goroutine of a commit.
+	wakeupGroupCount = 64
 )
 
 // Replica is the source of a Service's views.
@@ -56,7 +60,9 @@ type Service struct {
 	credit      readCredit
 	sharedGrant sharedGrant
 	streamCount atomic.Int64
-	viewChanged wait.Broadcast
+	// Streams take the elements of viewChanged in turn, by startedCount.
+	viewChanged  [wakeupGroupCount]wait.Broadcast
+	startedCount atomic.Uint64
 	// announced is the view at the last broadcast.
 	announced      atomic.Pointer[replication.ReadView]
 	isBroadcasting atomic.Bool
@@ -77,7 +83,11 @@ func (s *Service) WakeReaders() {
 	}
 	go func() {
 		s.announced.Store(s.replica.GetReadView())
-		s.viewChanged.WakeAll()
+		for index := range s.viewChanged {
+			if s.viewChanged[index].WakeAll(); s.streamCount.Load() > wakeupGroupCount {
+				runtime.Gosched()
+			}
+		}
 		time.Sleep(min(time.Duration(s.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
 		s.isBroadcasting.Store(false)
 		s.WakeReaders()
@@ -125,7 +135,7 @@ func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) 
 	ctx, cancel := context.WithTimeout(ctx, minOffsetTimeout)
 	defer cancel()
 	for {
-		changed := s.viewChanged.Subscribe()
+		changed := s.viewChanged[0].Subscribe()
 		view := s.getView()
 		refusal := view.CheckRequest(request)
 		if refusal == nil {

@@ -30,9 +30,10 @@ type readStream struct {
 func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
 	defer heartbeat.Stop()
+	viewChanged := &r.service.viewChanged[r.service.startedCount.Add(1)%wakeupGroupCount]
 	err := r.sendHeartbeat(&view)
 	for err == nil && !r.cursor.IsFinished() {
-		changed := r.service.viewChanged.Subscribe()
+		changed := viewChanged.Subscribe()
 		if latest := r.service.replica.GetReadView(); r.cursor.HasRecords(latest) {
 			err = r.sendRecords(ctx, latest)
 			continue
