@@ -169,7 +169,10 @@ func findStripeFloor(holders []holder, source *holder, to ids.Position) ids.Posi
 	return floor
 }
 
-var errAwaitsImporter = errors.New("it waits for a member of its site that copies the range")
+var (
+	errAwaitsImporter = errors.New("it waits for a member of its site that copies the range")
+	errSilentSource   = errors.New("nothing arrived")
+)
 
 // selectSource returns the nearest and least busy holder of the log that ends at to.
 func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (best *holder, err error) {
@@ -185,8 +188,8 @@ func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (b
 			continue
 		}
 		if failure := b.failures[candidate.member]; now.Before(failure.retryAt) {
-			if err = fmt.Errorf("the copy from %s failed: %w", candidate.endpoint.Name, failure.cause); failure.count == 1 {
-				maxDistance = min(maxDistance, candidate.distance) // One failure does not justify a farther source.
+			if err = fmt.Errorf("the copy from %s failed: %w", candidate.endpoint.Name, failure.cause); failure.count == 1 && !errors.Is(failure.cause, errSilentSource) {
+				maxDistance = min(maxDistance, candidate.distance) // One refusal does not justify a farther source.
 			}
 		} else if best == nil || cmp.Or(cmp.Compare(candidate.distance, best.distance), cmp.Compare(countTransfers(candidate), countTransfers(best))) < 0 {
 			best = candidate
@@ -243,7 +246,7 @@ func (n *Node) retireTransfers(now time.Time) {
 		case !slices.ContainsFunc(holders, func(h holder) bool { return h.member == transfer.source }):
 		case !transfer.isLocal && n.findImporter(min(to, end)) != "":
 		case now.Sub(transfer.progressedAt) > timeout:
-			err = fmt.Errorf("nothing arrived for %v", timeout)
+			err = fmt.Errorf("%w for %v", errSilentSource, timeout)
 		default:
 			return false
 		}
@@ -280,7 +283,11 @@ func (n *Node) recordOutcome(now time.Time, source ids.MemberID, err error) {
 		}
 	} else if !now.Before(failure.retryAt) {
 		n.logger.Warn("a copy of history failed", "source_member_id", source, "error", err)
-		n.backfill.failures[source] = sourceFailure{failure.count + 1, now.Add(sourceRetryDelay << min(failure.count, maxFailureDoublings)), err}
+		delay := sourceRetryDelay
+		if errors.Is(err, errSilentSource) {
+			delay = 2 * transferTimeout // Otherwise silent sources would take turns, and keep the others from the newest stripe.
+		}
+		n.backfill.failures[source] = sourceFailure{failure.count + 1, now.Add(delay << min(failure.count, maxFailureDoublings)), err}
 	}
 }
 
