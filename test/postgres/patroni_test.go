@@ -349,4 +349,3 @@ func (r *patroniRun) killServer(leader *patroniMember) (repair func()) {
 	r.killServerOf(leader)
 	return func() {}
 }
-

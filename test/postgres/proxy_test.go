@@ -23,7 +23,8 @@ func startProxy(t testing.TB, target string) *proxy {
 	t.Cleanup(func() { listener.Close() })
 	p := &proxy{address: listener.Addr().String()}
 	awaitUnblocked := func() bool {
-		for p.isBlocked.Load() && wait.Sleep(t.Context(), 10*time.Millisecond) == nil {
+		for p.isBlocked.Load() && t.Context().Err() == nil {
+			wait.Sleep(t.Context(), 10*time.Millisecond)
 		}
 		return t.Context().Err() == nil
 	}
