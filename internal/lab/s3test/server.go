@@ -65,6 +65,12 @@ func Start(t testing.TB) *Server {
 			t.Fatal(err)
 		}
 		_, port, _ := net.SplitHostPort(address)
+		t.Cleanup(func() {
+			sockets, _ := filepath.Glob("/tmp/seaweedfs-*-" + port + ".sock") // A killed server leaves them.
+			for _, socket := range sockets {
+				_ = os.Remove(socket)
+			}
+		})
 		arguments, s.DirectEndpoint = append(arguments, "-"+flag+"="+port), "http://"+address
 	}
 	var output strings.Builder

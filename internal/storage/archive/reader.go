@@ -28,7 +28,7 @@ const (
 // chunkBuffers holds buffers by the logarithm of their capacity.
 var chunkBuffers [bits.UintSize]sync.Pool
 
-// Reader streams verified batches. It reads ahead in parallel, in a window that doubles
+// Reader streams verified batches. It reads ahead in parallel, in a window that grows
 // whenever Next has to wait, so a short or slow read takes little memory. It is not safe
 // for concurrent use.
 type Reader struct {
@@ -102,7 +102,7 @@ func (r *Reader) Next() ([]byte, error) {
 	select {
 	case <-c.done:
 	default:
-		r.windowBytes = min(2*r.windowBytes, maxWindowBytes)
+		r.windowBytes = min(4*r.windowBytes, maxWindowBytes)
 		<-c.done
 	}
 	if c.err == nil && r.last != nil && (r.last.end != c.start || r.last.last != c.chain.previous) {
