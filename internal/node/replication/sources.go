@@ -18,6 +18,8 @@ const (
 	maxTransferCount = 4
 	// maxStripesAhead bounds what is fetched beyond a slow stripe, and lost in a restart.
 	maxStripesAhead = 2 * maxTransferCount
+	// maxStripeSegments bounds the fetched segments that each review goes through.
+	maxStripeSegments = 64
 	// spareSegmentCount segments of free space are left for the end of the log.
 	spareSegmentCount = 4
 	// A transfer may receive nothing for transferTimeout, and a source that failed rests for sourceRetryDelay.
@@ -102,7 +104,7 @@ func (n *Node) startTransfers(now time.Time) {
 		return
 	}
 	holders, segmentBytes := n.listHolders(), n.getPolicy().SegmentBytes
-	stripe := ids.Position(max(b.stripeBytes, segmentBytes))
+	stripe := ids.Position(max(min(b.stripeBytes, maxStripeSegments*segmentBytes), segmentBytes))
 	for {
 		runningCount, requestedBytes := b.measureRunning(func(*Transfer) bool { return true })
 		from, to := b.findUncovered(frontier)
