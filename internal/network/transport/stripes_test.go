@@ -83,7 +83,9 @@ func TestOneBrokenStripeFailsBothEnds(t *testing.T) {
 	for err == nil {
 		_, err = writer.Write(make([]byte, 1000))
 	}
-	<-failures
+	if failure := <-failures; failure == nil {
+		t.Error("the failure of a stripe was reported without its cause")
+	}
 }
 
 func TestSilentStripeTimesOut(t *testing.T) {
