@@ -59,3 +59,22 @@ Accepting a slot and ignoring it would promise a retention that nobody provides,
 Forwarding `hot_standby_feedback` through the receiver was the alternative to a longer `max_standby_streaming_delay`. It would let one forgotten report in a remote
 site bloat the primary, which is the cost that these replicas exist to avoid. It would need a path from readers to the log's primary, and leases for replicas
 that vanish. And it would not be reliable: feedback arrives after the vacuum that it should have held back whenever the replica lags.
+
+## Delay
+
+`TestVisibilityComparison -visibility 8s`, PostgreSQL 15.18, 32 quiet cores and one disk with a flush of 0.11 to 0.17 ms, alternating two and six replicas. The p50 / p99 in ms
+from a `COMMIT`'s return to a query on the worst replica of each site:
+
+| Replicas | WAL, MB/s | Native, no link | 5 ms one way | 20 ms one way |
+|---|---|---|---|---|
+| 2 and 6, all runs | idle | 0.0 / 0.6 | 15.2 / 20.9 | 29.8 / 36.6 |
+| 2 | 39.3 | 0.0 / 13.4 | 14.3 / 31.5 | 27.9 / 47.1 |
+| 2 | 39.0 | 0.0 / 13.1 | 14.3 / 34.0 | 28.0 / 45.1 |
+| 2 | 30.9 | 0.0 / 79.9 | 16.8 / 90.2 | 31.0 / 108.0 |
+| 6 | 36.4 | 0.0 / 24.4 | 14.1 / 61.4 | 28.3 / 66.3 |
+| 6 | 35.4 | 0.0 / 69.3 | 15.1 / 94.1 | 28.9 / 100.2 |
+| 6 | 30.6 | 0.0 / 100.5 | 16.5 / 109.9 | 30.6 / 118.8 |
+
+The median is 8 to 10 ms above the link's delay. By reading, that is the primary's shipping: a remote standby is fed in slots of 5 ms (or ticks of 10 ms without
+acknowledgements), and compressed log only up to the start of the period. The tail under load follows the native standby's, which uses neither the link nor the log.
+So I take it for the one disk, which five nodes and four to eight databases write at once.
