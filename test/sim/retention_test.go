@@ -49,6 +49,9 @@ func TestEachHoldSurvivesAChangeOfPrimary(t *testing.T) {
 				c.n4.cutPower()
 				c.saveBytes(maxHoldBytes / 2)
 				c.saveBytes(maxHoldBytes / 2)
+				c.waitFor("n5 has acknowledged every flush", func() bool {
+					return !c.n5.getNode().isWriting && c.findStandbyStatus(c.n5).Durable == c.n5.disk.durable.End()
+				})
 				c.n5.pauseProcess()
 				c.runFor(200 * time.Millisecond)
 				changePrimary(c)
