@@ -42,7 +42,11 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	} else if request.Kind == replication.DiskArchive {
 		n.startArchiveRequest(request)
 	} else {
-		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
+		delay := n.drawSyncDuration()
+		if request.Kind == replication.DiskRecordSaved && n.sim.drawChance(0.2) {
+			delay += n.sim.drawDuration(0, time.Second) // No write waits for it, so other requests may overtake it.
+		}
+		n.schedule(delay, func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
 	}
 }
 

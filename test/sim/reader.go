@@ -92,6 +92,7 @@ func (r *reader) checkData(data *wire.ReadData) {
 			s.fail(checkReads, "%s delivered bytes at %+v that no primary wrote", n.boot, delivered.Start)
 		case !s.isSaved(known):
 			s.fail(checkReads, "%s delivered the batch at %+v, which is not saved", n.boot, delivered.Start)
+		case known.RecordCount == 0 && r.last.hasPrefix(known): // A seek may stop at a marker before the record.
 		case known.Start.Offset > r.next || !known.hasPrefix(r.last):
 			s.fail(checkReads, "%s delivered the batch at %+v, which does not continue the read at offset %d", n.boot, delivered.Start, r.next)
 		case known.End().Offset > r.next:
