@@ -214,3 +214,72 @@ at once on 12 cores, in memory. None violated a promise. The long soak, the upgr
    The command now watches the session. The test failed before and passed after the change in such a session.
 5. Two single reports from other work did not recur: a `dev add` that hung (480 additions under load), and a failure of `go test -race ./client` (12 runs).
    Not fixed: `dev add` does not notice if its process exits, and then waits for the join forever, which would look the same. That is from reading the code.
+
+# The third check
+
+It followed the fixes for the faults that users found in `c337096ee795`, and was made by someone who wrote none of them. Other features were landing meanwhile,
+so each result names its commit. The machine's load average was 20 to 50.
+
+## What was run against each promise
+
+"By hand" means the real binary on a development cluster, at `8b673f9`, with the reported steps and a variant.
+
+| Promise | What was run | Result |
+|---|---|---|
+| 1, 2: a saved write survives | By hand: the segment's last block zeroed on three disks, 2 s after the last append; a deleted data directory, doublewrite file and witness directory; all witness disks emptied. | The log was whole, or the cluster waited. Each process stopped. `--trust-disks` recovered. |
+| The same | The block of the *last completed* flush zeroed on all three disks, within a second. | That record was lost silently. Every copy was destroyed, which is outside the fault model. |
+| 1, 7: only this cluster's log | Another cluster's `log/` without `owner.json`: shorter, longer, and on the node that a recovery appoints. | Accepted until then. **Fixed** by [comparing checksums](lost-storage.md). |
+| 3: no false failover | 8,000 native writers, and a primary moved to one core, twice. | No failover, and no refusal. |
+| 5, 9: exact holds | By hand: a dead and a paused standby across two kills of the primary. | No resync, and the log was released. |
+| 7: nothing stale | By hand: `read --after` an override, before and after the offsets were reused, also following. | Refused as diverged. |
+| 11: faults cost only time | 100,000 seeds, twice. | See below. |
+| 12: the caller's bytes | 160 appends of up to 5 MiB beside `GetBounds`. | None corrupt; 53 and 55 with the released commit. |
+| 14: the last copy | By hand: removal, resync and a shorter window, also of a dead member after a longer policy. Windows without a unit. `trim`. | Refused, or named who keeps the records. The simulator found **three ways past the guard, now fixed**. |
+| A `COMMIT` is restorable | By hand: stray appends, windows, plain trims, damaged backups, `--skip-partial` and a promotion, two hosts in the DSN, a fast stop while the log is frozen. | All refused, 101 of 101 rows, and a stop in 6 s. |
+| `postgres trim` proves its backup | A standby of a diverged copy, with a restartpoint from before the divergence. | **Fixed** by [comparing its WAL](postgres-trim.md). |
+| Input and secrets | Five ambiguous JSON bodies, 200 million empty lines, eight malformed DSNs with a password, a key that everyone can read. | All refused, within 159 MB, and no password shown. |
+| Timeouts count progress | A read beside the same client's slow upload. | It timed out. **Fixed.** |
+
+Only the authors' tests were run for slow uploads and links, a full buffer during a failover, unreadable sectors, a hung flush, clock steps, a suspend, silent nameservers,
+removed certificates, the dashboard and the upgrade.
+
+A shorter window in `policy set` needs only `--yes`. That stays: the command names the new window and says that records go, so nothing that a window *still* covers is lost,
+and it is the remedy for a full disk.
+
+## Overload
+
+`BenchmarkOverload` and `BenchmarkGoroutinesOnOneClient` at `e17d466`, two runs each. The machine had 32 cores, nothing else to do and a flush of 0.26 to 0.41 ms, but its
+host took away 60 to 260 core-seconds in each run of 30 to 50 s. Three nodes and the load shared it.
+
+| Load | Best rate with less load | At ten times the budget | Share | A small append afterwards |
+|---|---|---|---|---|
+| Native, 128 KiB | 525, 614 MB/s | 558, 416 MB/s | 106%, **68%** | 65, 142 ms |
+| Native, 1 MiB | 699, 701 MB/s | 541, 597 MB/s | **77%**, 85% | 76, 124 ms |
+| HTTP, 127 KiB | 447, 543 MB/s | 701, 610 MB/s | 157%, 112% | 29, 51 ms |
+| HTTP, 1,000 KiB | 651, 650 MB/s | 748, 744 MB/s | 115%, 115% | 45, 70 ms |
+| One client, 4 KiB | 91,450, 90,669/s | 74,687, 84,589/s | 82%, 93% | |
+
+Nothing was refused, and every record of the node's runs was read back. The target of 80% is **missed in two of four native runs**, and the cause was not profiled.
+In the worst, the load's process ran out of file descriptors with its 14,080 clients.
+
+## The seeds
+
+At `1ca5d40`, 11 of 100,000 failed.
+
+| Seeds | Cause |
+|---|---|
+| 47527, 53181, 81885, 97363 | An unreachable member was assumed to have no last copy, because the policy's window had become as long as its own. |
+| 8110, 81356 | A member that was cut off, or had restarted, measured a window from too early an end. |
+| 42652 | A member's report dated from before its window grew. |
+| 54252 | A resync counted on a member whose shorter window expired at that moment. |
+| 25522, 71596 | A late report of an empty disk demoted a witness that had caught up, just after another lost its disk. No majority was left. |
+| 59988 | The fault model destroyed the disk of a witness whose removal the others had not applied, and then gave no override. |
+
+At `65b326c`, just after members began to copy history from each other, 69 failed: 37 on progress, 25 on history, 5 on holds, 1 on a halt and 1 on a wrong check.
+`b73aad8` addresses those of that feature, partly by narrowing two checks: the last copy under the policy's window is checked only while that window has never changed, and a hold
+may be dropped after writes were blocked for 9 s. In seed 59845, a failed sync in the background left a node that neither wrote nor exited. The sweep was not repeated after that.
+
+## The tests that changed
+
+Every test function and simulator check that differed from `c337096ee795` was compared at `4ddd379`. Four had become weaker, and are restored: the aging of a read view, the bound on a session's
+requests, flipped bits in the current witness format, and the calls at which a truncation crashes. [Three checks of the simulator](simulator-mutations.md#the-third-round-after-the-replica-lost-its-io) could not fail.

@@ -46,7 +46,9 @@ The log `default` has ID 0, so stored data and JSON bodies need no new field for
 The embedded frame is five bytes, `00 00 00 00 09`, which sparse binary data contains all the time. But it can lie only where a piece
 ended: at a multiple of 1 MiB of the write, which began with up to 256 KiB of the same producer's preceding appends. The log has their
 sizes. `inspect --find-embedded-frames` tries only those indexes. On the log above, whose records were mostly zeros, it listed all 12 appends, and
-one more that the writer had not recorded as wrong.
+one more that the writer had not recorded as wrong. That log is gone, so the cause is unknown. Sparse data can match by chance, with a byte of 9 after
+four zeros, or with zeros that end the payload within four bytes of a piece's end. In two later runs that compared every stored record with what was sent, one random and one
+mostly zeros, it listed exactly the 55 and 53 corrupt appends of 160.
 
 ## The upgrade
 

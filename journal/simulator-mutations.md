@@ -183,4 +183,4 @@ The table is at `f093c20`, except that the mutants of the rules that changed las
 Two mutants remain uncaught. After an override the simulator counts every disk as regressed, and so checks no hold. A configuration from a node is used only by halted
 witnesses, and no seed forges one at that moment.
 
-A mutant can be "caught" by a failure of the unmodified code: ten of them failed seed 1607, and so did the original. Compare with the original before counting one.
+A mutant can be "caught" by a failure of the unmodified code: ten unrelated ones failed seed 1607, through a fault in the check of truncations. None of those is counted.
