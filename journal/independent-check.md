@@ -277,7 +277,7 @@ At `1ca5d40`, 11 of 100,000 failed.
 
 At `65b326c`, just after members began to copy history from each other, 69 failed: 37 on progress, 25 on history, 5 on holds, 1 on a halt and 1 on a wrong check.
 `b73aad8` addresses those of that feature, partly by narrowing two checks: the last copy under the policy's window is checked only while that window has never changed, and a hold
-may be dropped after writes were blocked for 9 s. In seed 59845, a failed sync in the background left a node that neither wrote nor exited. The sweep was not repeated after that.
+may be dropped after writes were blocked for 9 s. In seed 59845, a failed sync in the background left a node that neither wrote nor exited; it now exits. The sweep was not repeated after that.
 
 ## The tests that changed
 

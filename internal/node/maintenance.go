@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/traffic"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -42,7 +42,7 @@ func (r *replica) runLogMaintenance() {
 		startedAt := time.Now()
 		more, err := r.disk.Log.Maintain()
 		switch {
-		case errors.Is(err, vfs.ErrDetached):
+		case errors.Is(err, wal.ErrFailed):
 			r.host.stop(err)
 		case err != nil:
 			r.host.logger.Error("log maintenance failed", "error", err)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -145,6 +146,9 @@ func (n *nodeShell) maintainLog() {
 	pause := 100 * time.Millisecond
 	if more {
 		pause = 10 * time.Millisecond
+	}
+	if errors.Is(err, wal.ErrFailed) {
+		n.exitOnError(err)
 	}
 	n.schedule(pause, n.maintainLog)
 	n.checkBackgroundError(err)

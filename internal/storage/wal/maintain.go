@@ -17,13 +17,22 @@ const (
 	recentSegmentCount = 4
 )
 
+// ErrFailed marks an error of Maintain after which no write succeeds. The process should exit:
+// it may attempt no flush that would tell it so.
+var ErrFailed = errors.New("the log has failed")
+
 // Maintain does one bounded step of background work: it recycles or deletes
 // released segments, prepares the next segment's file, and refreshes the free
 // space. It reports whether more work is waiting. A full volume is no error.
-// vfs.ErrDetached is final, as an error of Flush is.
+// ErrFailed is final, as an error of Flush is.
 func (l *Log) Maintain() (more bool, err error) {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
+	defer func() {
+		if failure := l.getSnapshot().failure; err != nil && failure != nil && !errors.Is(failure, ErrClosed) {
+			err = fmt.Errorf("%w: %w", ErrFailed, err)
+		}
+	}()
 	view := l.getSnapshot()
 	if view.failure != nil {
 		return false, view.failure
