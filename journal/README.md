@@ -9,14 +9,17 @@ has the current figures.
 |---|---|
 | **Replication** | |
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine under one mutex? |
+| [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
 | [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
+| [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How do seeding and cold reads stay out of the way of writes? |
+| [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
 | [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |
@@ -48,6 +51,7 @@ has the current figures.
 | [postgres-kind-and-fence](postgres-kind-and-fence.md) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
+| [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
 | [status-and-guards](status-and-guards.md) | How does `status` work without a majority, and which changes are refused? |
 | [monitoring](monitoring.md) | Why do the probes, gauges and dashboard work as they do? |
