@@ -81,6 +81,9 @@ func (f *forger) listFrames() map[string]wire.Message {
 		"Holdings":       &wire.Holdings{},
 		"Fetch":          &wire.Fetch{Member: f.current.Primary().Member, To: point.Position},
 		"SegmentData":    wire.Signal(wire.TypeSegmentData),
+		"Striped":        wire.Signal(wire.TypeStriped),
+		"StripeJoin":     &wire.StripeJoin{Connection: make([]byte, 16)},
+		"StripePiece":    wire.Signal(wire.TypeStripePiece),
 		"RelayOrder":     &wire.RelayOrder{Target: f.current.Primary().Member, Assignment: 1},
 		"RelayAttach":    &wire.RelayAttach{Term: f.current.Term, RelayOrder: wire.RelayOrder{Target: f.current.CommitSet[len(f.current.CommitSet)-1].Member, Assignment: 1}},
 	}

@@ -66,6 +66,7 @@ var routeAccess = map[string]access{
 var serviceAccess = map[wire.Service]access{
 	wire.ServiceControl:     {servers, servers},
 	wire.ServiceReplication: {node: []pki.Role{pki.RoleNode}},
+	wire.ServiceStripe:      {node: []pki.Role{pki.RoleNode}},
 	wire.ServiceClient:      {node: readers},
 	wire.ServiceRead:        {node: readers},
 }
