@@ -32,7 +32,7 @@ type WriteThrottle struct {
 	class    Class
 	// yieldTime adds up the waits for grants.
 	yieldTime *time.Duration
-	// previousDelay is that of the last write. One slow write alone is jitter.
+	// previousDelay is that of the last write. One slow write alone is jitter, unless it is a stall.
 	previousDelay time.Duration
 }
 
@@ -56,7 +56,11 @@ func (t *WriteThrottle) ObserveWrite(byteCount int, duration time.Duration) {
 	disk := t.limiters.Disk
 	disk.update(func(now time.Time) {
 		signal := t.limiters.writes.observe(now, byteCount, duration)
-		signal.QueueDelay, t.previousDelay = min(signal.QueueDelay, t.previousDelay), signal.QueueDelay
+		delay := signal.QueueDelay
+		if delay < minStall {
+			signal.QueueDelay = min(delay, t.previousDelay)
+		}
+		t.previousDelay = delay
 		disk.scheduler.ObserveLowerClass(now, signal)
 	})
 }

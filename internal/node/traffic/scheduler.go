@@ -52,6 +52,7 @@ type Scheduler struct {
 	hasQueue    bool
 	jitter      jitterFilter
 	queueDelays peakMeter
+	stalls      stallLimit
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -171,6 +172,7 @@ func (s *Scheduler) HasCommits(now time.Time) bool { return now.Sub(s.committedA
 // Charge counts bytes that were used without a grant. A negative byteCount returns an unused part of one.
 func (s *Scheduler) Charge(now time.Time, byteCount int) {
 	if !s.HasCommits(now) {
+		s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(s.stalls.charge(now, byteCount))
 		return
 	}
 	if now.Sub(s.interval.startedAt) >= rateInterval {
@@ -204,12 +206,20 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
 		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
 	}
-	s.ObserveLowerClass(now, signal)
+	s.pause(now, signal)
 }
 
 // ObserveLowerClass takes the delay of a granted operation. It is all that shows the commits
 // of another process on the same device.
 func (s *Scheduler) ObserveLowerClass(now time.Time, signal Signal) {
+	if signal.QueueDelay >= minStall && s.stalls.byteCount > 0 {
+		s.stalls.observeStall(now)
+		signal.QueueDelay = s.profile.minTolerance // A long pause as well would waste the next budget.
+	}
+	s.pause(now, signal)
+}
+
+func (s *Scheduler) pause(now time.Time, signal Signal) {
 	if signal.QueueDelay > 0 {
 		s.pausedUntil, s.interval.hasPause = now.Add(min(pauseFactor*signal.QueueDelay, maxPause)), true
 	}

@@ -182,3 +182,35 @@ func TestJitterDoesNotStarveLowerClasses(t *testing.T) {
 	m.runFor(8 * time.Second)
 	m.requireSteadyState(t, time.Second, 3*time.Millisecond, 0.42)
 }
+
+// measureThrottledDiskShare returns the share of a disk's budget that a backlogged lower class
+// takes. The budget is renewed every 100 ms, and another process takes otherBytes of it in each millisecond.
+func measureThrottledDiskShare(otherBytes int) float64 {
+	const budgetBytes, period, periodCount, writeBytes = 20 << 20, 100 * time.Millisecond, 200, 256 << 10
+	scheduler, now, writtenBytes := NewScheduler(Disk), time.Unix(1, 0), 0
+	var baselines diskBaselines
+	var writeStartedAt time.Time
+	scheduler.Submit(now, &Request{Class: ClassStandby, ByteCount: writeBytes})
+	for range periodCount {
+		remainingBytes := budgetBytes
+		for end := now.Add(period); now.Before(end); now = now.Add(time.Millisecond / 4) {
+			if remainingBytes -= otherBytes / 4; remainingBytes > 0 && !writeStartedAt.IsZero() {
+				remainingBytes, writtenBytes = remainingBytes-writeBytes, writtenBytes+writeBytes
+				scheduler.ObserveLowerClass(now, baselines.observe(now, writeBytes, now.Sub(writeStartedAt)))
+				scheduler.Submit(now, &Request{Class: ClassStandby, ByteCount: writeBytes})
+				writeStartedAt = time.Time{}
+			}
+			if request, _ := scheduler.TakeGrant(now); request != nil {
+				writeStartedAt = now
+			}
+		}
+	}
+	return float64(writtenBytes) / (periodCount * budgetBytes)
+}
+
+func TestLowerClassYieldsAThrottledDiskOnlyToAnotherProcess(t *testing.T) {
+	alone, shared := measureThrottledDiskShare(0), measureThrottledDiskShare(1<<20)
+	if alone < 0.8 || shared > 0.03 {
+		t.Fatalf("the share is %.2f alone and %.2f beside a burst, expected at least 0.8 and at most 0.03", alone, shared)
+	}
+}
