@@ -30,6 +30,10 @@ A replica asks for bandwidth through its `Ready`, and builds a frame after the g
    - The price is latency on a noisy, full link. Forgetting the jitter faster there (0.7 an interval) gave 0.22 in the model and 507 to 554 Mbit/s. Dropped.
 6. **Standbys did not yield a throttled disk.** With nine nodes on 200 MiB/s, a closed loop got 19,000 to 21,000 records/s, as before, against 49,000 with three. Such a disk is fast until its budget is spent. A stall now cuts the standby's rate.
    In the model its share beside a burst fell from 0.17 to 0.02, and alone rose from 0.34 to 0.86.
+7. **The limit returned to 16 MiB/s between pauses**, above the capacity of a slow link. It now does so only after 2 s without a queue. `TestWarmCandidateDoesNotFloodAFullInterface`, in which commits alone
+   take two thirds of 10 MB/s, then passes six of eight seeds instead of three; the others reach 28 and 34 ms against its 25. Discounting the rate by the queue's growth made that four. Dropped.
+
+A synchronous standby gets no delay samples for its network, so nothing limits what it sends to its own readers. Passing it the link's delay in each `Ship` was tried, and not kept for lack of measurements.
 
 With no disk limit, on 8 cores, a closed loop got 170,000 and 159,000 records/s with three nodes, and 85,000 and 93,000 with nine (before: 174,000 and 226,000; 74,000 and 87,000), with no lag. Processor time, the likely limit there, is not scheduled.
 

@@ -36,6 +36,8 @@ type interval struct {
 	totalBytes, grantedBytes int
 	// hasPause is set by a queue, and hasClearSample by a commit that met none.
 	hasPause, hasClearSample bool
+	// isContended is true if there was a queue shortly before.
+	isContended bool
 }
 
 func newRateLimit() rateLimit {
@@ -52,7 +54,10 @@ func (r *rateLimit) update(profile *Profile, now time.Time, ended interval, queu
 		rate = min(rate, r.highestRate) // Nothing shows that the device passed more.
 	}
 	if !ended.hasPause {
-		rate = max(rate, unusedRateDecay*r.highestRate, min(initialBytesPerSecond, r.getBytesPerSecond()))
+		rate = max(rate, unusedRateDecay*r.highestRate)
+	}
+	if !ended.isContended {
+		rate = max(rate, initialBytesPerSecond)
 	}
 	r.rateIndex = (r.rateIndex + 1) % rateIntervalCount
 	r.rates[r.rateIndex] = rate

@@ -193,7 +193,7 @@ func (s *Scheduler) endInterval(now time.Time) {
 	}
 	s.limit.update(s.profile, now, s.interval, queueDelay)
 	s.jitter.decay()
-	s.interval = interval{startedAt: now, hasPause: now.Before(s.pausedUntil)}
+	s.interval = interval{startedAt: now, hasPause: now.Before(s.pausedUntil), isContended: s.isContended(now)}
 }
 
 // ObserveCommit takes the delay of an operation that writes wait for.
