@@ -108,14 +108,21 @@ func (r coveredRange) String() string {
 func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
 	var held []coveredRange
 	bounds := []ids.Offset{first, end}
+	addHolder := func(name string, stored topology.OffsetRange) {
+		held = append(held, coveredRange{stored, []string{name}})
+		bounds = append(bounds, min(max(stored.First, first), end), min(max(stored.End, first), end))
+	}
 	for _, entry := range s.listCopies(nil) {
 		name := s.Configuration.FindMember(entry.Member).Name
 		if entry.End = max(entry.End, entry.StoredEnd); entry.IsCurrent {
 			entry.End = end
 		}
 		for _, stored := range append(slices.Clone(entry.Detached), entry.OffsetRange) {
-			held, bounds = append(held, coveredRange{stored, []string{name}}), append(bounds, min(max(stored.First, first), end), min(max(stored.End, first), end))
+			addHolder(name, stored)
 		}
+	}
+	if archive := s.Archive; archive != nil && archive.FirstOffset != nil && archive.EndOffset != nil {
+		addHolder("the archive", topology.OffsetRange{First: *archive.FirstOffset, End: *archive.EndOffset})
 	}
 	slices.Sort(bounds)
 	bounds = slices.Compact(bounds)

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// newCoverageStatus has a commit set of east-1, which is incomplete, and east-2, which keeps a detached range.
+func newCoverageStatus() *Status {
+	status := &Status{MinSavedOffset: 1000, Configuration: &topology.Configuration{
+		CommitSet: []topology.Process{{Member: 1}, {Member: 2}}, Policy: topology.Policy{SyncStandbys: 1},
+	}}
+	for index, stored := range []topology.Copy{
+		{Member: 1, OffsetRange: topology.OffsetRange{First: 900, End: 1000}, IsBackfilling: true},
+		{Member: 2, OffsetRange: topology.OffsetRange{First: 600, End: 1000}, PolicyFirst: 600, Detached: []topology.OffsetRange{{First: 100, End: 300}}},
+	} {
+		member := topology.Member{ID: stored.Member, Name: []string{"east-1", "east-2"}[index]}
+		status.Configuration.Members = append(status.Configuration.Members, member)
+		status.Members = append(status.Members, MemberStatus{ID: member.ID, Name: member.Name, Reachable: true, Readable: true, node: &wire.NodeStatus{Copy: stored}})
+	}
+	return status
+}
+
+func TestOverrideShowsRangesAndGaps(t *testing.T) {
+	plan := planner{Outcome: &Outcome{}, status: newCoverageStatus()}
+	plan.status.Archive = &ArchiveStatus{FirstOffset: new(ids.Offset(100)), EndOffset: new(ids.Offset(400))}
+	plan.describeSurvivingHistory(1000)
+	expectEqual(t, "notes", "kept: offsets 100 to 299 (east-2, the archive); kept: offsets 300 to 399 (the archive); "+
+		"kept: offsets 600 to 899 (east-2); kept: offsets 900 to 999 (east-1, east-2)", strings.Join(plan.Notes, "; "))
+	if len(plan.Risks) != 1 || !strings.HasPrefix(plan.Risks[0], "no reachable node has offsets 400 to 599;") {
+		t.Errorf("the risks are %q, expected the gap", plan.Risks)
+	}
+}
+
+func TestStatusNamesTheRangesWithTooFewCopies(t *testing.T) {
+	var findings findingList
+	findings.diagnoseHistory(newCoverageStatus())
+	if len(findings) != 1 || !strings.HasSuffix(findings[0].Message, "fewer than 2 reachable nodes have offsets 600 to 899 (east-2)") {
+		t.Errorf("the findings are %+v", findings)
+	}
+}
