@@ -21,12 +21,6 @@ const (
 	fetchTimeout = 10 * time.Minute
 )
 
-// segmentSource is a holder of history.
-type segmentSource interface {
-	// fetchSegments passes the answer to transfer.Request to write, which waits for the disk.
-	fetchSegments(ctx context.Context, transfer *replication.Transfer, write func(*wire.SegmentData) error) error
-}
-
 // runTransfer copies one stripe of history to the disk.
 func (r *replica) runTransfer(transfer *replication.Transfer) {
 	ctx, cancel := context.WithCancel(r.host.lifetime)
@@ -42,11 +36,7 @@ func (r *replica) runTransfer(transfer *replication.Transfer) {
 		r.post(func(now time.Time) { r.core.HandleSegment(now, transfer, segment) })
 	}}
 	defer sink.Close()
-	var source segmentSource = r.host
-	if transfer.IsArchive {
-		source = r.archiveSource
-	}
-	err := source.fetchSegments(ctx, transfer, func(data *wire.SegmentData) error {
+	err := r.host.fetchSegments(ctx, transfer, func(data *wire.SegmentData) error {
 		if err := r.host.bandwidth.Disk.Acquire(ctx, traffic.ClassBackfill, len(data.Batches)); err != nil {
 			return err
 		}
@@ -55,8 +45,11 @@ func (r *replica) runTransfer(transfer *replication.Transfer) {
 	r.post(func(now time.Time) { r.core.HandleTransferEnd(now, transfer, err) })
 }
 
-// fetchSegments implements segmentSource for any member.
+// fetchSegments passes the answer to transfer.Request to write, which waits for the disk.
 func (h *Host) fetchSegments(ctx context.Context, transfer *replication.Transfer, write func(*wire.SegmentData) error) error {
+	if transfer.Archive != nil {
+		return transfer.Archive.SendSegments(ctx, &transfer.Request, h.readLimits.ArchiveBudget, write)
+	}
 	return h.fetchFrames(ctx, transfer.Source, &transfer.Request, wire.TypeSegmentData, func(body []byte) error {
 		data, err := wire.ParseSegmentData(body)
 		if err != nil {

@@ -45,8 +45,6 @@ type replica struct {
 	disk    replication.Disk
 	encoder replication.Encoder
 	reader  *reads.Service
-	// archiveSource answers the transfers that name the archive.
-	archiveSource segmentSource
 
 	// mutex guards queue and isOwned.
 	mutex   sync.Mutex

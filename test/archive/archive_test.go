@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -61,19 +63,23 @@ func TestEveryNodeServesArchivedLogByOffsetAndTime(t *testing.T) {
 	f.requireRead(20, "--include-archive")
 }
 
-func (f *fixture) readFirstOverHTTP(query string) (first timedRecord) {
-	request, err := http.NewRequestWithContext(f.NewContext(), http.MethodGet, "https://"+f.FindProcess("main-2").Address+"/v1/records?count=1&"+query, nil)
+func (f *fixture) get(name, path string) io.Reader {
+	request, err := http.NewRequestWithContext(f.NewContext(), http.MethodGet, "https://"+f.FindProcess(name).Address+path, nil)
 	f.Must(err)
 	response, err := f.GetAdmin().GetHTTPClient().Do(request)
 	f.Must(err)
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+	f.t.Cleanup(func() { _ = response.Body.Close() })
+	return response.Body
+}
+
+func (f *fixture) readFirstOverHTTP(query string) (first timedRecord) {
+	for lines := bufio.NewScanner(f.get("main-2", "/v1/records?count=1&"+query)); lines.Scan(); {
 		if strings.Contains(lines.Text(), `"type":"record"`) {
 			f.Must(json.Unmarshal(lines.Bytes(), &first))
 			return first
 		}
 	}
-	f.t.Fatalf("the response to %s has status %s and no record", query, response.Status)
+	f.t.Fatalf("the response to %s has no record", query)
 	return first
 }
 
@@ -115,6 +121,26 @@ func TestAbsentStandbyReturnsWithoutAResync(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestNewSiteBackfillsFromTheArchive(t *testing.T) {
+	description := newTopology()
+	description.Policy.History.Bytes *= 8
+	f := startWithDirectory(t, description)
+	for range 12 {
+		f.appendRecords(windowRecords / 4)
+	}
+	f.awaitArchived()
+	_, err := f.AddProcess("west-1", "west", false)
+	f.Must(err)
+	f.MustRun("", "standby", "add", "west-1", "--site", "west", "--address", f.FindProcess("west-1").Address, "--wait")
+	f.requireRead(0, "--node", "west-1")
+	served := regexp.MustCompile(`(?m)^epochlog_backfill_sent_bytes_total (\S+)$`)
+	for _, name := range nodeNames {
+		body, err := io.ReadAll(f.get(name, "/metrics"))
+		f.Must(err)
+		require.Equal(t, "history that "+name+" served", string(served.FindSubmatch(body)[1]), "0")
+	}
 }
 
 func TestDamagedObjectIsFoundAndNeverServed(t *testing.T) {

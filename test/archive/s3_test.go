@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -79,7 +80,14 @@ func TestS3FaultsLeaveNoGap(t *testing.T) {
 		f.awaitArchived()
 	}
 	f.awaitReleased(4*windowRecords, nodeNames...)
-	f.requireRead(0, "--from", "0")
+	server.SetFault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		s3test.WriteError(writer, http.StatusForbidden, "AccessDenied")
+	})
+	f.Must(errors.Join(f.Kill("east-1"), f.Start("east-1")))
+	f.requireRead(f.end-1, "--node", "east-1", "--from", strconv.Itoa(f.end-1))
+	f.requireResult(3, "has not reached the archive", "read", "--node", "east-1", "--from", "0", "--timeout", "300ms")
+	server.SetFault(nil)
+	f.requireRead(0, "--node", "east-1", "--from", "0")
 	f.requireResult(0, "The archive is intact from offset 0", "verify")
 	f.requireResult(0, "starts at offset 0 and ends at offset "+strconv.Itoa(f.end), "archive", "show", f.url, "--archive-settings", settings)
 }

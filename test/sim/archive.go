@@ -102,6 +102,27 @@ func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest) {
 	})
 }
 
+// startArchiveTransfer copies a whole stripe in one step.
+func (n *nodeShell) startArchiveTransfer(sink *replication.SegmentSink) {
+	s, transfer := n.sim, sink.Transfer
+	n.schedule(s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay)), func() {
+		n.awaitDisk(func() {
+			select {
+			case <-transfer.Canceled:
+				return
+			default:
+			}
+			s.store.user = n.host
+			err := transfer.Archive.SendSegments(context.Background(), &transfer.Request, nil, sink.Write)
+			if s.store.user = nil; err == nil {
+				s.count("history was backfilled from the archive")
+			}
+			sink.Close()
+			n.core.HandleTransferEnd(n.readClock(), transfer, err)
+		})
+	})
+}
+
 // checkStore examines what the request of n has added and deleted.
 func (s *simulation) checkStore(n *nodeShell) {
 	entries, _ := s.store.List(context.Background(), string(clusterID)+"/log-0/segments", "", 1<<30) // It fails only for a host.

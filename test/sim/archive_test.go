@@ -35,7 +35,7 @@ func TestRandomFaultsWithAnArchive(t *testing.T) {
 	}
 }
 
-// useArchive gives each node a disk of 64 KiB above its reserve.
+// useArchive gives each node a disk of 128 KiB above its reserve.
 func useArchive(p *parameters) {
 	p.policy.Archive = topology.ArchivePolicy{URL: archiveURL, Interval: time.Second, Age: time.Second}
 	p.diskBytes, p.maxStoreDelay = p.reserveBytes+128<<10, 20*time.Millisecond
@@ -146,5 +146,21 @@ func TestArchiveIsSetAndReplacedWhileRunning(t *testing.T) {
 			})
 		}
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})
+	})
+}
+
+func TestNewSiteBackfillsFromTheArchive(t *testing.T) {
+	configure := func(p *parameters) {
+		useArchive(p)
+		p.policy.Archive.Age, p.policy.History.Bytes, p.diskBytes = 0, 64<<10, 16<<20
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.saveBytes(96 << 10)
+		c.removeStandby(c.n6)
+		added := c.addHost(kindNode, "n7", 2)
+		added.startProcess()
+		c.addStandby(added)
+		c.waitFor("n7 is complete", func() bool { return added.getNode().getStatus().Backfill.IsComplete })
+		c.require(c.counts["history was backfilled from the archive"] > 0 && added.getNode().first > 0, "n7 starts at %d, and copied %v from members", added.getNode().first, added.fetchedBytes)
 	})
 }

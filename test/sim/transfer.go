@@ -36,6 +36,10 @@ func (n *nodeShell) startTransfer(transfer *replication.Transfer) {
 	f := &fetcher{node: n, sink: replication.SegmentSink{Log: n.log, Transfer: transfer, Deliver: func(segment *wal.Import) {
 		n.core.HandleSegment(n.readClock(), transfer, segment)
 	}}}
+	if transfer.Archive != nil {
+		n.startArchiveTransfer(&f.sink)
+		return
+	}
 	if member := n.configuration.FindMemberByName(transfer.Source.Name); member == nil || member.Address != transfer.Source.Address {
 		n.sim.fail(checkNonMembers, "%s fetches history from %s, which is not a member in its epoch", n.boot, transfer.Source.Name)
 	}

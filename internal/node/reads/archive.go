@@ -1,33 +1,36 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
-// findArchive returns nil unless the node can read an archive, and it does not hide the record at from.
-func (s *Service) findArchive(request *wire.ReadRequest) *archive.Log {
-	if view := s.replica.GetArchiveView(); request.From == nil || *request.From >= view.TrimOffset {
-		return view.GetLog()
+// findArchive returns the archive, and the first offset that it may serve. Without an error, nil
+// means that the node has none, so that log which it lacks counts as released.
+func (s *Service) findArchive() (log *archive.Log, minOffset ids.Offset, err error) {
+	view := s.replica.GetArchiveView()
+	if view.Refusal != nil {
+		return nil, 0, view.Refusal
 	}
-	return nil
+	return view.GetLog(), view.TrimOffset, nil
 }
 
 // findFirstArchived makes a read start at the archive's first record, if that precedes the node's.
 func (s *Service) findFirstArchived(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
-	archiveView := s.replica.GetArchiveView()
-	log := archiveView.GetLog()
+	log, minOffset, err := s.findArchive()
 	if log == nil {
-		return nil
+		return err
 	}
-	first, err := log.FindFirstOffset(ctx, archiveView.TrimOffset)
+	first, err := log.FindFirstOffset(ctx, minOffset)
 	if errors.Is(err, archive.ErrNotFound) {
 		return nil
 	} else if err == nil && first < view.FirstOffset {
@@ -60,11 +63,9 @@ func (r *readStream) runWithArchive(ctx context.Context, view replication.ReadVi
 	var refusal error
 	for isInArchive := startsInArchive; ; isInArchive = true {
 		if next, end := r.cursor.GetRange(); isInArchive {
-			log := r.service.findArchive(&wire.ReadRequest{From: &next})
-			if log == nil && refusal == nil {
-				return wire.NewError(wire.CodeUnavailable, "the node has lost its access to the archive")
-			} else if log == nil || next >= view.FirstOffset {
-				return refusal
+			log, minOffset, err := r.service.findArchive()
+			if log == nil || next < minOffset || next >= view.FirstOffset {
+				return cmp.Or(err, refusal, error(wire.NewError(wire.CodeUnavailable, "the node has lost its access to offset %d of the archive", next)))
 			}
 			if err := r.sendArchived(ctx, log.NewReader(ctx, next, min(end, view.FirstOffset), r.service.limits.ArchiveBudget), refusal != nil); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -29,8 +30,14 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 		return nil, false, err
 	}
 	start := view
-	if isArchived = request.From != nil && *request.From < view.FirstOffset && s.findArchive(&request) != nil; isArchived {
-		start = view.IncludeArchive()
+	if request.From != nil && *request.From < view.FirstOffset {
+		log, minOffset, err := s.findArchive()
+		if err != nil {
+			return nil, false, err
+		}
+		if isArchived = log != nil && *request.From >= minOffset; isArchived {
+			start = view.IncludeArchive()
+		}
 	}
 	cursor, refusal := replication.NewCursor(s.log, start, request)
 	if refusal != nil {
@@ -75,9 +82,9 @@ func (s *Service) seekTime(ctx context.Context, since time.Time, view *replicati
 	case !errors.Is(err, wal.ErrReleased):
 		return 0, wire.NewError(wire.CodeInternal, "cannot search the log by time: %v", err)
 	}
-	log := s.findArchive(new(wire.ReadRequest))
+	log, _, refusal := s.findArchive()
 	if log == nil {
-		return 0, wire.NewError(wire.CodeReleased, "%v", err)
+		return 0, cmp.Or(refusal, error(wire.NewError(wire.CodeReleased, "%v", err)))
 	}
 	offset, err = log.FindTime(ctx, unixNano)
 	return offset, s.explainArchiveFailure(ctx, err, view)

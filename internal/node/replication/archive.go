@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -206,12 +207,16 @@ type ArchiveView struct {
 	terms   record.TermHistory
 	// TrimOffset hides the archived records before it.
 	TrimOffset ids.Offset
+	// Refusal is set while the node has not reached an archive that it may have access to.
+	Refusal *wire.Error
 }
 
 // GetArchiveView gives the node's own terms, which reach back to offset 0.
 func (n *Node) GetArchiveView() ArchiveView {
 	handle := n.getArchive()
-	if handle == nil {
+	if access := n.archive.report.Access; handle == nil && access.Fault != wire.ArchiveNoAccess {
+		return ArchiveView{Refusal: wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", n.self.Name, cmp.Or(access.Message, "it is trying"))}
+	} else if handle == nil {
 		return ArchiveView{}
 	}
 	return ArchiveView{archive: handle, terms: n.log.GetState().Terms, TrimOffset: n.GetConfiguration().ForcedTrimOffset}

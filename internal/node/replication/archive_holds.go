@@ -52,7 +52,7 @@ func (p *primary) findArchivedEnd(s *standby) ids.Position {
 	}
 	if !p.archive.isExtentCurrent || p.archive.generation != configuration.Archive.Generation || s.archiveID != configuration.Archive.ID ||
 		extent.End.Offset < configuration.Archive.StartOffset || // A gap may yet open before that.
-		s.attached && from == 0 || from < extent.GetContiguousStart() || from >= extent.End.Position {
+		s.attached && from == 0 || from < extent.GetContiguousStart().Position || from >= extent.End.Position {
 		return 0
 	}
 	return extent.End.Position
@@ -111,7 +111,7 @@ func (p *primary) findHoldChange(s *standby, windowStart ids.Position) (topology
 		s.returnEpoch = p.node.getEpoch()
 		return topology.Change{Kind: topology.KindReturnHold, Name: s.member.Name, Reason: "it has caught up with the archive"}, true
 	}
-	if received := s.ack.Received.Position; s.hasLogGap && (received == 0 || received < p.archive.extent.GetContiguousStart()) {
+	if received := s.ack.Received.Position; s.hasLogGap && (received == 0 || received < p.archive.extent.GetContiguousStart().Position) {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: "the archive lacks the log after its end"}, true
 	}
 	return topology.Change{}, false

@@ -41,8 +41,6 @@ type backfillState struct {
 	// adopting is the range of the disk request in progress, or zero.
 	adopting ids.Range
 	failures map[ids.MemberID]sourceFailure
-	// archived is what the archive has.
-	archived ids.Range
 
 	// copiedBytes counts what transfers have received, up to the last review.
 	copiedBytes int64
@@ -207,9 +205,6 @@ func (b *backfillState) dropFetched(isDropped func(fetchedSegment) bool) {
 		return true
 	})
 }
-
-// SetArchivedRange makes the archive a holder of archived, whose bounds are those of segments.
-func (n *Node) SetArchivedRange(archived ids.Range) { n.backfill.archived = archived }
 
 func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	b := &n.backfill

@@ -81,8 +81,8 @@ func (n *Node) listHolders() (holders []holder) {
 		}
 		holders = append(holders, entry)
 	}
-	if b.archived != (ids.Range{}) {
-		holders = append(holders, holder{archiveMember, wire.Endpoint{Name: "archive"}, distanceArchive, false, []ids.Range{b.archived}})
+	if archived := n.findArchivedRanges(holders); len(archived) > 0 {
+		holders = append(holders, holder{archiveMember, wire.Endpoint{Name: "archive"}, distanceArchive, false, archived})
 	}
 	return holders
 }
@@ -125,9 +125,12 @@ func (n *Node) startTransfers(now time.Time) {
 			return
 		}
 		transfer := &Transfer{
-			Source: source.endpoint, IsArchive: source.member == archiveMember, Canceled: make(chan struct{}),
+			Source: source.endpoint, Canceled: make(chan struct{}),
 			Request: wire.Fetch{Member: n.member.ID, From: from, To: to, IsCompressed: !source.isLocal && n.getPolicy().WANCompression},
 			source:  source.member, isLocal: source.isLocal, progressedAt: now,
+		}
+		if source.member == archiveMember {
+			transfer.Archive = n.getArchive().GetLog(ids.DefaultLog, n.archive.terms)
 		}
 		b.transfers, n.ready.Transfers = append(b.transfers, transfer), append(n.ready.Transfers, transfer)
 	}

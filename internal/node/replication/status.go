@@ -33,7 +33,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	if configuration := n.GetConfiguration(); configuration != nil {
 		status.Term = configuration.Term
 		if configuration.Policy.Archive.URL != "" {
-			status.Archive = new(n.archive.report)
+			status.Archive, status.ArchiveExtent = new(n.archive.report), n.archive.order.Extent
 		}
 		if n.member != nil {
 			status.Role, status.Copy = configuration.GetRole(n.member), n.describeCopy(now)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -16,9 +17,9 @@ import (
 // SegmentSink, so no history goes through the replica. It ends with HandleTransferEnd.
 type Transfer struct {
 	Source wire.Endpoint
-	// IsArchive is true if the source is the archive, and no member.
-	IsArchive bool
-	Request   wire.Fetch
+	// Source is a member, unless Archive is set.
+	Archive *archive.Log
+	Request wire.Fetch
 	// Canceled is closed once the replica has no use for the transfer.
 	Canceled chan struct{}
 

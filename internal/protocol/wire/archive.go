@@ -29,12 +29,12 @@ type ArchiveRange struct {
 	Time  time.Time `json:"time"`
 }
 
-// GetContiguousStart returns the position from which the archive has all log up to End.
-func (e *ArchiveExtent) GetContiguousStart() ids.Position {
-	if e.Gap != nil {
-		return max(e.First.Position, e.Gap.End.Position)
+// GetContiguousStart returns the point from which the archive has all log up to End.
+func (e *ArchiveExtent) GetContiguousStart() ids.Point {
+	if e.Gap != nil && e.Gap.End.Position > e.First.Position {
+		return e.Gap.End
 	}
-	return e.First.Position
+	return e.First
 }
 
 // ArchiveFault classifies a failure to use the archive.

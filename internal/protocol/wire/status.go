@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Detached []ids.Range `json:"detached,omitempty"`
 	// Archive is set if the cluster has one.
 	Archive *ArchiveReport `json:"archive,omitempty"`
+	// ArchiveExtent is what it last heard from a primary, or nil.
+	ArchiveExtent *ArchiveExtent `json:"archive_extent,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/bits"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -388,4 +389,18 @@ func (f *fixture) readRaw(workerCount int) {
 		})
 	}
 	require.NoError(f.t, workers.Wait())
+}
+
+func TestVersion1FixtureIsRead(t *testing.T) {
+	directory, err := filepath.Abs("testdata/v1")
+	require.NoError(t, err)
+	snapshot, err := OpenSnapshot(t.Context(), "file://"+directory, StoreOptions{}, "")
+	require.NoError(t, err)
+	check, err := snapshot.Verify(t.Context(), openLog(t), 0, func() bool { return false })
+	require.NoError(t, err)
+	require.Equal(t, "segments, gaps and problems", [3]int{check.SegmentCount, len(check.Gaps), len(check.Problems)}, [3]int{2, 1, 0})
+	require.Equal(t, "bounds", [2]ids.Offset{snapshot.First, snapshot.Last.End.Offset}, [2]ids.Offset{6, 8})
+	offset, err := snapshot.FindTime(t.Context(), 8e9)
+	require.NoError(t, err)
+	require.Equal(t, "offset of the time", offset, 7)
 }
