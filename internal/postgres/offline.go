@@ -88,7 +88,7 @@ func (r *offlineReader) listRecords(ctx context.Context) iter.Seq2[client.Record
 			if errors.Is(err, io.EOF) || err != nil && !yield(client.Record{}, err) {
 				return
 			}
-			for batch := range record.Batches(batches) {
+			for batch := range record.CheckedBatches(batches) {
 				for offset, data := range batch.Records() {
 					if offset >= r.next && offset < r.end && !yield(client.Record{Offset: offset, Term: batch.Term, Time: time.Unix(0, batch.UnixNano), Data: data}, nil) {
 						return

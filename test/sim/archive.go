@@ -26,6 +26,9 @@ type objectStore struct {
 	archive.MemoryStore
 	// user is the host whose request is running.
 	user *host
+	// stalled is a host whose requests wait, or nil. All wait while the store has maxSegmentCount, unless that is 0.
+	stalled         *host
+	maxSegmentCount int
 	// Until faultyUntil, each operation fails with fault if its key's checksum has the bits of faultMask clear.
 	fault       error
 	faultMask   uint32
@@ -94,6 +97,10 @@ func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest) {
 		return s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay))
 	}
 	n.schedule(drawDelay(), func() {
+		if s.store.stalled == n.host || s.store.maxSegmentCount > 0 && len(s.store.segments) >= s.store.maxSegmentCount {
+			n.startArchiveRequest(request)
+			return
+		}
 		s.store.user = n.host
 		request.Execute(&n.disk)
 		s.store.user = nil
@@ -240,7 +247,7 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 }
 
 func (s *simulation) checkArchivedBatches(t *timeline, batches []byte) (end ids.Offset) {
-	for read := range record.Batches(batches) {
+	for read := range record.CheckedBatches(batches) {
 		if known := s.batches[batchKey{read.End().Position, read.Checksum}]; known == nil || !t.contains(known) || !bytes.Equal(known.Bytes, read.Bytes) {
 			s.fail(checkArchive, "the archive's batch at %+v is not in the saved log", read.Start)
 		}

@@ -164,3 +164,22 @@ func TestNewSiteBackfillsFromTheArchive(t *testing.T) {
 		c.require(c.counts["history was backfilled from the archive"] > 0 && added.getNode().first > 0, "n7 starts at %d, and copied %v from members", added.getNode().first, added.fetchedBytes)
 	})
 }
+
+func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
+	configure := func(p *parameters) { useArchive(p); p.diskBytes, p.policy.Archive.Age = 16<<20, 0 }
+	runScenario(t, configure, func(c *scenario) {
+		first := c.getUploader()
+		c.maxRecordBytes, c.store.stalled = 2000, first
+		c.saveBytes(256 << 10)
+		c.stopLoad()
+		c.store.maxSegmentCount = len(c.store.segments) + 1 // The successor stalls after its first request.
+		heal := c.partitionHosts([]*host{first}, c.listOthers(first))
+		c.waitFor("another node uploads", func() bool { return len(c.store.segments) >= c.store.maxSegmentCount })
+		c.store.stalled, c.store.maxSegmentCount = c.getUploader(), 0
+		c.runFor(time.Second)
+		c.store.stalled = nil
+		c.waitFor("the second uploader is reported", func() bool { return c.getArchiveStatus().HasSecondUploader })
+		heal()
+		c.isLoadEnabled = true
+	})
+}

@@ -36,12 +36,13 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 		n.sim.fail(checkDurable, "%s discards log while it records its saved point", n.boot)
 	}
 	n.isRecordingSaved = n.isRecordingSaved || request.Kind == replication.DiskRecordSaved
-	if request.Kind == replication.DiskFlush {
+	switch request.Kind {
+	case replication.DiskFlush:
 		n.flush, n.isInsideFlush = request, true
 		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
-	} else if request.Kind == replication.DiskArchive {
+	case replication.DiskArchive:
 		n.startArchiveRequest(request)
-	} else {
+	default:
 		delay := n.drawSyncDuration()
 		if request.Kind == replication.DiskRecordSaved && n.sim.drawChance(0.2) {
 			delay += n.sim.drawDuration(0, time.Second) // No write waits for it, so other requests may overtake it.

@@ -134,7 +134,7 @@ func (r *readStream) sendArchived(ctx context.Context, reader *archive.Reader, h
 // sendBatches sends the batches that have records of the read, in messages of about readChunkBytes.
 func (r *readStream) sendBatches(batches []byte) error {
 	start, end := 0, 0
-	for batch := range record.Batches(batches) {
+	for batch := range record.CheckedBatches(batches) {
 		next, _ := r.cursor.GetRange()
 		if end += batch.Length; r.cursor.IsFinished() || batch.End().Offset <= next && end-start == batch.Length {
 			start = end

@@ -38,8 +38,10 @@ func (s *Service) forwardRead(ctx context.Context, request *wire.ReadRequest, vi
 			return false, err
 		}
 		request.From = &next
-	case request.IncludeArchive && s.findArchive(request) != nil:
-		return false, nil
+	case request.IncludeArchive:
+		if log, _, err := s.findArchive(); log != nil || err != nil {
+			return false, err
+		}
 	}
 	output, start := readOutput{sink: sink}, *view
 	for forwards := view.ListForwards(next); len(forwards) > 0 && !isFinished; forwards = view.ListForwards(next) {

@@ -90,7 +90,7 @@ func readBatchesFrom(reader *archive.Reader, start ids.Point) ([]byte, error) {
 			return nil, err
 		}
 		skippedBytes := 0
-		for batch := range record.Batches(batches) {
+		for batch := range record.CheckedBatches(batches) {
 			if batch.Start.Position >= start.Position {
 				return batches[skippedBytes:], nil
 			}

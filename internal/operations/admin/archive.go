@@ -35,6 +35,16 @@ func (s *Status) getArchiveView() *wire.ArchiveStatus {
 	return s.primary.Primary.Archive
 }
 
+// findArchivedRange returns the offsets that a reachable member knows to be archived, without a gap.
+func (s *Status) findArchivedRange() (archived topology.OffsetRange) {
+	for _, member := range s.Members {
+		if node := member.node; node != nil && node.ArchiveExtent != nil && node.ArchiveExtent.End.Offset > archived.End {
+			archived = topology.OffsetRange{First: node.ArchiveExtent.GetContiguousStart().Offset, End: node.ArchiveExtent.End.Offset}
+		}
+	}
+	return archived
+}
+
 func describeArchive(status *Status) *ArchiveStatus {
 	described := &ArchiveStatus{URL: status.Configuration.Policy.Archive.URL}
 	if described.URL == "" {
@@ -87,11 +97,11 @@ func (l *findingList) diagnoseArchive(status *Status) {
 
 // diagnoseArchiveAccess leaves out a failure that diagnoseUploads reports for the whole cluster.
 func (l *findingList) diagnoseArchiveAccess(name string, report *wire.ArchiveReport, view *wire.ArchiveStatus) {
-	switch failure := cmp.Or(report.Access, report.Read); {
-	case failure.Fault == "" || failure.Fault == view.Failure.Fault:
-	case failure.Fault == wire.ArchiveDamaged:
+	switch failure := cmp.Or(report.Access, report.Read); failure.Fault {
+	case "", view.Failure.Fault:
+	case wire.ArchiveDamaged:
 		l.add(SeverityCritical, "archive_damaged", "epochlog verify", "%s read from the archive: %s", name, failure.Message)
-	case failure.Fault == wire.ArchiveNoAccess:
+	case wire.ArchiveNoAccess:
 		l.add(SeverityWarning, "archive_no_access", "", "%s serves no archived log, and its hold cannot move to the archive: %s", name, failure.Message)
 	default:
 		l.add(SeverityWarning, "archive_unreachable", "", "%s cannot read the archive: %s", name, failure.Message)
@@ -139,7 +149,7 @@ func (p planner) describeArchiveChange() {
 			}
 		}
 	case p.change.Kind.IsOverride() && previous.URL != "":
-		p.addNote("the archive may have saved records that the new primary lacks; 'epochlog archive show %s' says where it ends, and 'epochlog init --from-archive' keeps them", previous.URL)
+		p.addNote("the archive may reach further than any node knows; 'epochlog archive show %s' says where it ends", previous.URL)
 	case previous.URL != next.URL && previous.URL != "":
 		p.addRisk("the log at %s is no longer read, extended or expired; its objects stay", previous.URL)
 	case previous.URL != next.URL:

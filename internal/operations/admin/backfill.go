@@ -145,10 +145,16 @@ func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
 // describeSurvivingHistory says which records before end the reachable members have after an override.
 func (p planner) describeSurvivingHistory(end ids.Offset) {
 	mayLackEarlier := !slices.ContainsFunc(p.status.listCopies(nil), func(entry topology.Copy) bool { return !entry.IsBackfilling })
+	archived := p.status.findArchivedRange()
+	if archived.End > end {
+		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archived.End, end)
+	}
 	for index, part := range p.status.listCoverage(0, end) {
 		switch {
 		case len(part.holders) > 0:
 			p.addNote("kept: %s", part)
+		case archived.First <= part.First && part.End <= archived.End:
+			p.addNote("kept: %s", coveredRange{part.OffsetRange, []string{"the archive"}})
 		case index > 0 || mayLackEarlier:
 			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",
 				topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))

@@ -12,7 +12,8 @@ import (
 
 const (
 	// PathArchiveCheck makes a node reread the archive from the offset "from", for about ArchiveCheckDuration.
-	PathArchiveCheck     = "/v1/archive/check"
+	PathArchiveCheck = "/v1/archive/check"
+	// ArchiveCheckDuration sets the granularity of progress.
 	ArchiveCheckDuration = 2 * time.Second
 )
 

@@ -198,3 +198,14 @@ func Batches(data []byte) iter.Seq2[Batch, error] {
 		}
 	}
 }
+
+// CheckedBatches is Batches for data that is known to parse.
+func CheckedBatches(data []byte) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		for batch, err := range Batches(data) {
+			if err != nil || !yield(batch) {
+				return
+			}
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (f *fixture) read(log *Log, from, end ids.Offset) (ids.Offset, error) {
 		if err != nil {
 			return from, err
 		}
-		for batch := range record.Batches(batches) {
+		for batch := range record.CheckedBatches(batches) {
 			expected, err = f.log.Read(expected[:0], batch.Start.Position, batch.End().Position, 0)
 			if err != nil || !bytes.Equal(batch.Bytes, expected) || batch.Start.Offset > from {
 				f.t.Fatalf("the archive's batch at %+v is not the log's at offset %d (%v)", batch.Start, from, err)

@@ -132,11 +132,12 @@ func (r *Reader) fillQueue() {
 			count++
 		}
 		sizeClass := bits.Len(uint(measure(count) - 1))
-		if len(r.queue) == 0 {
+		switch {
+		case len(r.queue) == 0:
 			r.failure = r.budget.Acquire(r.ctx, 1<<sizeClass)
-		} else if r.budget.TryAcquire(1<<sizeClass + reservedBytes) {
+		case r.budget.TryAcquire(1<<sizeClass + reservedBytes):
 			r.budget.Release(reservedBytes)
-		} else {
+		default:
 			return
 		}
 		if r.failure == nil {

@@ -3,7 +3,6 @@ package wal
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -31,7 +30,7 @@ func (l *Log) Append(batches []byte) error {
 	if len(l.segments) == 0 {
 		l.cache.reset(state.First.Position)
 	}
-	for batch := range iterateChecked(batches) {
+	for batch := range record.CheckedBatches(batches) {
 		if batch.Kind == record.KindCheckpoint {
 			l.startSegment(batch.Header)
 		}
@@ -67,17 +66,6 @@ func (l *Log) storeAppended(state State, parts ...[]byte) {
 	l.cache.append(parts...)
 	l.cache.evict(state.Durable.Position)
 	l.state = state
-}
-
-// iterateChecked iterates over batches that are known to parse.
-func iterateChecked(batches []byte) iter.Seq[record.Batch] {
-	return func(yield func(record.Batch) bool) {
-		for batch, err := range record.Batches(batches) {
-			if err != nil || !yield(batch) {
-				return
-			}
-		}
-	}
 }
 
 // checkAppend returns the state that follows from appending batches.

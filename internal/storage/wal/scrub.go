@@ -148,7 +148,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 		if err != nil {
 			return 0, err
 		}
-		for batch := range iterateChecked(buffer) {
+		for batch := range record.CheckedBatches(buffer) {
 			if batch.Start.Position != from {
 				if err := chain.checkSuccessor(batch.Header); err != nil {
 					return 0, fmt.Errorf("%w: %w", ErrDamaged, err)

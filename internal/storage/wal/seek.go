@@ -66,7 +66,7 @@ func (l *Log) findBatch(view *snapshot, owner extent, isAfter func(ids.Point) bo
 		if err != nil {
 			return start, end, err
 		}
-		for batch := range iterateChecked(buffer) {
+		for batch := range record.CheckedBatches(buffer) {
 			if isAfter(batch.End()) {
 				return batch.Start, batch.End(), nil
 			}
