@@ -32,6 +32,9 @@ A replica asks for bandwidth through its `Ready`, and builds a frame after the g
    In the model its share beside a burst fell from 0.17 to 0.02, and alone rose from 0.34 to 0.86.
 7. **The limit returned to 16 MiB/s between pauses**, above the capacity of a slow link. It now does so only after 2 s without a queue. `TestWarmCandidateDoesNotFloodAFullInterface`, in which commits alone
    take two thirds of 10 MB/s, then passes six of eight seeds instead of three; the others reach 28 and 34 ms against its 25. Discounting the rate by the queue's growth made that four. Dropped.
+8. **Rare commits missed every pause**, so their jitter was never measured, and standbys crawled after a few large records. A tenth of the gap between samples is now tolerated: 0.07 of the capacity to 0.65 in the model.
+
+Items 6 to 8 came after the runs below, and were checked only in the model and the simulator.
 
 A synchronous standby gets no delay samples for its network, so nothing limits what it sends to its own readers. Passing it the link's delay in each `Ship` was tried, and not kept for lack of measurements.
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// delayReportPeriod is how long after the last write the commit links' delay is still reported.
-	delayReportPeriod = 10 * time.Second
+	delayReportPeriod = 2 * time.Second
 	// maxSignalAge is the age up to which one link's delay sample speaks for its site.
 	maxSignalAge = 2 * heartbeatInterval
 )

@@ -6,6 +6,7 @@ const (
 	// maxJitterTolerance bounds the queue that can pass for jitter.
 	maxJitterTolerance = 12 * time.Millisecond
 	jitterFactor       = 3
+	sampleGapDivisor   = 10
 	// jitterDecay applies at each rateInterval, so that pauses recur and measure the jitter anew.
 	jitterDecay = 0.99
 	// stallRecovery is the time within which the samples that a stall held up have all arrived.
@@ -15,7 +16,8 @@ const (
 // jitterFilter hides the delay that commits have without the lower classes. During a pause
 // our own queue can only shrink, so it measures by how much the delay rises then.
 type jitterFilter struct {
-	jitter time.Duration
+	jitter    time.Duration
+	sampledAt time.Time
 	// pausedAt is the time of the sample that began the current pause.
 	pausedAt time.Time
 	// lowestDelay is the minimum among the operations that began after pausedAt, or 0.
@@ -34,7 +36,10 @@ func (f *jitterFilter) observe(now time.Time, signal Signal, isPaused bool) (isQ
 	case now.Sub(f.pausedAt) > signal.Duration:
 		f.lowestDelay = delay
 	}
-	return delay > min(jitterFactor*f.jitter, maxJitterTolerance)
+	// Rare samples miss the pauses, and the queue can grow by more than this between two of them anyway.
+	tolerance := max(jitterFactor*f.jitter, now.Sub(f.sampledAt)/sampleGapDivisor)
+	f.sampledAt = now
+	return delay > min(tolerance, maxJitterTolerance)
 }
 
 func (f *jitterFilter) decay() { f.jitter = time.Duration(jitterDecay * float64(f.jitter)) }

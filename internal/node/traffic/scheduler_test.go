@@ -214,3 +214,20 @@ func TestLowerClassYieldsAThrottledDiskOnlyToAnotherProcess(t *testing.T) {
 		t.Fatalf("the share is %.2f alone and %.2f beside a burst, expected at least 0.8 and at most 0.03", alone, shared)
 	}
 }
+
+// No sample falls within a pause, so the jitter cannot be measured.
+func TestJitterOfRareCommitsDoesNotStarveLowerClasses(t *testing.T) {
+	m := newInterfaceModel(ClassStandby)
+	m.commitInterval, m.commitBytes = 50*time.Millisecond, 100
+	var share float64
+	for step := range 100 {
+		if m.peerDelay = 5 * time.Millisecond; step%16 == 0 {
+			m.peerDelay = 300 * time.Microsecond
+		}
+		_, shares := m.runFor(m.commitInterval)
+		share += shares[ClassStandby] / 100
+	}
+	if share < 0.6 {
+		t.Fatalf("the share is %.2f, expected at least 0.6", share)
+	}
+}
