@@ -75,6 +75,9 @@ directory that works wherever it is copied. Each role includes those below it:
 		if err != nil || role.IsServer() {
 			return newUsageError("--role is %q, expected admin, writer, reader or monitor; `standby add` and `witness add` issue the certificates of servers", roleName)
 		}
+		if len(hosts) > 0 && role != pki.RoleReader {
+			return newUsageError("--role is %s, but --host is only for the reader certificate of `postgres serve`", role)
+		}
 		if err := topology.ValidateName("NAME", arguments[0]); err != nil {
 			return withExitStatus(exitUsage, err)
 		}

@@ -81,7 +81,7 @@ func loadServeCredentials(command *cobra.Command, host string, logger *slog.Logg
 	}
 	issuer, err := provision.OpenIssuer(clientContext)
 	if err != nil || !issuer.CanSign() {
-		logger.Warn("the certificate names no host, so replicas that verify this server refuse it; run `epochlog cert renew --host HOST`", "certificate", own.Name)
+		logger.Warn("the certificate names no host, so replicas that verify this server refuse it; use a bundle from `epochlog cert issue --role reader --host HOST`", "certificate", own.Name)
 		return credentials, nil //nolint:nilerr // A client's context has no authority.
 	}
 	hosts := []string{host}

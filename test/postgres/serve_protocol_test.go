@@ -68,6 +68,7 @@ func TestPostgresServeRefusesBadClientsAndCommands(t *testing.T) {
 
 	monitorContext := f.issueBundle("monitor", "monitor")
 	f.expectStatus(3, "expected reader", "", "--context", monitorContext, "postgres", "serve", "--listen", "127.0.0.1:0")
+	f.expectStatus(2, "only for the reader", "", "cert", "issue", "--role", "admin", "--host", "127.0.0.1", "other")
 	f.expectStatus(2, "expected HOST:PORT", "", "postgres", "serve", "--listen", "5433")
 	f.expectStatus(1, "address already in use", "", "postgres", "serve", "--listen", served.address)
 	for _, test := range []struct{ bundle, options, expected string }{

@@ -50,7 +50,7 @@ type Request struct {
 	Role Role
 	Name string
 	// Hosts lists the DNS names and IP addresses by which HTTP and PostgreSQL clients
-	// verify a server. A client role has them only for `postgres serve`.
+	// verify a server. Of the client roles, only a reader gets them, for `postgres serve`.
 	Hosts []string
 	// Validity is DefaultValidity if zero.
 	Validity time.Duration
@@ -94,7 +94,7 @@ func (a *Authority) Encode() (certificatePEM, keyPEM []byte, err error) {
 	return a.certificatePEM, keyPEM, err
 }
 
-// Issue creates a key and its certificate. Only a server role or a request with hosts gets
+// Issue creates a key and its certificate. Only a server role or a reader with hosts gets
 // the serverAuth usage, so no TLS library accepts any other certificate from a server.
 func (a *Authority) Issue(request Request) (Bundle, error) {
 	template, key, err := request.buildTemplate(a.cluster)
@@ -146,7 +146,7 @@ func (r *Request) buildTemplate(cluster ids.ClusterID) (*x509.Certificate, *ecds
 	if r.Role.IsServer() {
 		hosts = append(hosts, r.Name)
 	}
-	if len(hosts) > 0 {
+	if r.Role.IsServer() || r.Role == RoleReader && len(hosts) > 0 {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		addHosts(template, hosts)
 	}
