@@ -93,7 +93,7 @@ class Cluster:
         started_at, additions = time.monotonic(), [self.spawn(f"dev add {name} --site {site}") for name in names]
         wait_until(lambda: bool(self.find_address(names[0])))
         address = self.find_address(names[0])
-        wait_until(lambda: self.get_metric(address, "node_readable") == 1)
+        wait_until(lambda: self.get_metric(address, "node_readable") == 1 or additions[0].poll() is not None)
         current_seconds = time.monotonic() - started_at
         for addition in additions:
             self.finish(addition)

@@ -52,13 +52,15 @@ func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Rol
 }
 
 func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provision.Issuer, role pki.Role, node config.Node) error {
-	issuer.KeepsCertificates, issuer.Revocations = report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
+	// A process that is starting could read the new key with the old certificate.
+	isRunning := command.Context().Value(runningProcessKey{}) != nil
+	issuer.KeepsCertificates, issuer.Revocations = isRunning || report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
 	bundle, err := issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
 	if err != nil {
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)
 	}
 	report.Bundle = &bundle
-	if command.Context().Value(runningProcessKey{}) != nil {
+	if isRunning {
 		return nil
 	}
 	return printText(command, func(output io.Writer) { writeBundleInstructions(output, bundle) })
