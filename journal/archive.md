@@ -57,5 +57,10 @@ The tests add what a server may also do: 503 SlowDown, an error inside a 200, a 
 - Bodies first had a CRC32C header, which is nearly free. A test that flips a bit in transit showed that SeaweedFS 4.18 stores the body anyway. Content-MD5 is checked, and costs most of a core at 400 MB/s.
 - A catch-up read from the record before the standby's end, to get batches without records too. The simulator found a standby whose last segment had no records, and whose previous one had rightly expired.
 - Setting `archive_url` reset a standby's whole archive state, including the primary's terms, which arrive only with Attach. The simulator had set the URL from the start; the test against S3 hung. A scenario now sets it later.
+- A hold returned from the archive when the primary's record of it reached the archive's end. That record is raised to the primary's first position, so a lagging standby lost its protection, in 3 of 2,000 seeds. Only its acknowledgement counts now.
 - The read-ahead window first doubled at each wait. Over 512 MiB from SeaweedFS that reached 77% of 16 bare parallel reads; growing fourfold reached 93% (one run each, on a busy machine).
 - SeaweedFS answers two seconds after its start, but the tests' first writes take about 15 s more. The cause was not found.
+
+## The checks can fail
+
+Each of these changes fails the simulator's `archive` check within its default seeds: leaving the archive's hold out of release, expiring past a moved hold, committing a segment after its predecessor failed, and uploading unsaved log.

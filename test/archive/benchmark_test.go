@@ -29,7 +29,7 @@ type benchmarkCluster struct {
 
 // startBenchmarkCluster keeps the store of "s3" in memory, where it stands for other machines' disks.
 func startBenchmarkCluster(b *testing.B, store string) *benchmarkCluster {
-	directory, err := os.MkdirTemp("", "archive-benchmark")
+	directory, err := os.MkdirTemp("", "archive-benchmark") //nolint:usetesting // The store's b.TempDir must be on another volume.
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = os.RemoveAll(directory) })
 	description := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 4, WitnessCount: 3}})

@@ -183,3 +183,15 @@ func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
 		c.isLoadEnabled = true
 	})
 }
+
+func TestHoldOfAConnectedStandbyStaysInTheArchiveWhileItLags(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.maxRecordBytes, c.n6.disk.hungUntil = 2000, time.Hour
+		c.waitFor("the hold of n6 moves", func() bool { return c.findMember(c.n6).ArchiveHold != nil })
+		c.stopLoad()
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
+		c.runFor(3 * time.Second)
+		c.requireCount("epoch: return_hold", 0)
+		c.n6.disk.hungUntil, c.isLoadEnabled = 0, true
+	})
+}

@@ -36,8 +36,8 @@ func (p *primary) findArchiveKeepPosition() ids.Position {
 	for _, s := range p.standbys {
 		if hold := s.member.ArchiveHold; hold != nil {
 			position = min(position, *hold)
-		} else if s.member.State == topology.StateActive && s.attached {
-			position = min(position, s.hold)
+		} else if s.member.State == topology.StateActive && s.attached && s.ack.Durable.Position > 0 {
+			position = min(position, s.ack.Durable.Position)
 		}
 	}
 	return position
@@ -107,7 +107,7 @@ func (p *primary) findHoldChange(s *standby, windowStart ids.Position) (topology
 		return topology.Change{}, false
 	}
 	// No node has released log beyond the archive's hold, so every node has what it still lacks.
-	if !s.hasLogGap && s.hold >= p.findArchiveHold() {
+	if !s.hasLogGap && s.ack.Durable.Position >= p.findArchiveHold() {
 		s.returnEpoch = p.node.getEpoch()
 		return topology.Change{Kind: topology.KindReturnHold, Name: s.member.Name, Reason: "it has caught up with the archive"}, true
 	}
