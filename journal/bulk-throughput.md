@@ -61,6 +61,9 @@ Only allocation (about 15%) and stripes (about 10%) stand out from the noise, be
 Pinning saves about half a core on the primary, and no time. On the shared guest, pieces of 2 MiB (kept) gave 610 and 755, pieces of 1 MiB 434 and 487,
 two of 4 MiB 444 and 501, and one write at a time 596 and 612.
 
+With pieces of 2 MiB and the fixes below, the shared guest gave 581, 846, 818 and 791 in runs of 2 s. In three later rounds it gave 636, 606 and 563, while the release
+gave 591 once and failed its read-back twice. That build has not run on the quiet guest. `dev add` with 939 MiB to copy took 1.85 and 1.52 s, against 2.04 and 1.89.
+
 ## A reader beside saturating writers
 
 Such writers always show a queue, so the network scheduler paused every reader of the primary, and the read-back lost its log.
