@@ -57,3 +57,18 @@ highest descriptor down, so the listener came last. From `SIGKILL` until the pee
 
 So the listener and the witnesses' connections are duplicated to high descriptors. The memory's share remains. Only a second process that owned
 the listener could avoid it, which was not built. The witnesses already dialed again at once when a connection closed.
+
+## Measurements
+
+[Performance](../docs/performance.md#time-to-recover) has the figures of `e17d466`. Beside them, at 40,000 records/s from 3,000 connections:
+
+- At `4ddd379` a frozen standby with a local spare cost 49 / 54 ms (6 trials), against 58 / 73 (20 trials) at `e17d466`. The cause was not found.
+- The high descriptors, with going on at the candidate's acknowledgement, took a kill from 256 / 293 to 216 / 232 ms. Other work lies between those commits too.
+- A switchover took 84 / 103 ms, against 25 / 44 at `912dc14`. The cause was not found. One trace showed the old primary attaching only 1 ms before a remote
+  standby, because it first truncates its tail, so a successor now waits for a primary that it has just heard from. That was not measured.
+- The healthy case, without and with the sampling and the trials, alternating: p50 2.69, 1.89, 1.95 against 2.33, 1.95, 2.11 ms, and for one
+  client 0.665, 0.585, 0.605 against 0.709, 0.564, 0.634 ms. The runs differ by more than the 5% that was to be shown.
+
+On separate machines (8,000 records/s, p99 about 20 ms, a local spare; one run, before the two fixes in the table), a cut-off standby cost 90 ms, a frozen one
+121 and 122 ms where those faults did not strike, a disk at 100 operations/s 111 ms, and a killed primary 202 ms. A link 20 ms slower was replaced in 0.5 s.
+One that lost 5% was replaced after 2.3 s, at its first long stall; until then fast retransmission had kept the p99 normal.

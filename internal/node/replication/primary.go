@@ -65,7 +65,10 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	p.markerEnd = sequencer.end.Position
 	p.preferLocalUntil = now.Add(recoveryGrace)
 	if wasAwaited {
-		p.preferLocalUntil, p.failedMember = now.Add(failoverGrace), n.follower.primary
+		p.preferLocalUntil = now.Add(failoverGrace)
+	}
+	if wasAwaited && now.Sub(n.follower.echoedAt) > failoverGrace { // After a switchover it is running, and about to attach.
+		p.failedMember = n.follower.primary
 	}
 	n.primary = p
 	n.requestFlush()
