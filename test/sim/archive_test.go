@@ -186,11 +186,17 @@ func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
 
 func TestHoldOfAConnectedStandbyStaysInTheArchiveWhileItLags(t *testing.T) {
 	runScenario(t, useArchive, func(c *scenario) {
-		c.maxRecordBytes, c.n6.disk.hungUntil = 2000, time.Hour
-		c.waitFor("the hold of n6 moves", func() bool { return c.findMember(c.n6).ArchiveHold != nil })
+		c.delayProposals(topology.KindMoveHold, c.now+5*time.Second)
+		c.maxRecordBytes = 2000
+		c.n6.cutPower()
+		c.saveBytes(64 << 10)
 		c.stopLoad()
-		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
-		c.runFor(3 * time.Second)
+		c.runFor(time.Second)
+		c.n6.startProcess()
+		c.waitFor("n6 is connected", func() bool { return c.findStandbyStatus(c.n6).Connected })
+		c.n6.disk.hungUntil = time.Hour
+		c.waitFor("the hold of n6 moves", func() bool { return c.counts["epoch: move_hold"] > 0 })
+		c.runFor(2 * time.Second)
 		c.requireCount("epoch: return_hold", 0)
 		c.n6.disk.hungUntil, c.isLoadEnabled = 0, true
 	})
