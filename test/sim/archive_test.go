@@ -196,6 +196,7 @@ func TestHoldOfAConnectedStandbyStaysInTheArchiveWhileItLags(t *testing.T) {
 		c.waitFor("n6 is connected", func() bool { return c.findStandbyStatus(c.n6).Connected })
 		c.n6.disk.hungUntil = time.Hour
 		c.waitFor("the hold of n6 moves", func() bool { return c.counts["epoch: move_hold"] > 0 })
+		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
 		c.runFor(2 * time.Second)
 		c.requireCount("epoch: return_hold", 0)
 		c.n6.disk.hungUntil, c.isLoadEnabled = 0, true
