@@ -1,0 +1,81 @@
+# The receiver in the log's primary
+
+## Problem
+
+Every commit depended on one process that nothing watched: `check` said OK when it was dead, or was no synchronous standby. A spare retried once a second.
+And a commit took four more messages than with native standbys; see [postgres-bridge](postgres-bridge.md).
+
+## Design
+
+**One receiver, two logs.** The receiver needs the log's end, a few records, a pipeline and a place for its reports. A client provides those, and so does
+the node. The command that starts a node connects the two, so the node imports nothing of PostgreSQL. Reading through a client on loopback would have
+been less code, but a node's certificate would have had to become a reader's, and a removed node must not read.
+
+**Conditional appends are not enough.** If a fence takes the offset of one pipelined append, the condition of the next one holds. So the embedded pipeline
+has a producer's sequence numbers, though it never retries. Without them the test fails: WAL lands after the fence, which then reads as lifted.
+
+**No DSN in the configuration.** Redacting one had failed before ([postgres-receiver](postgres-receiver.md)). The configuration has five validated fields, and none can hold a secret.
+A node reads its password file at each connection. The price is a node that lacks it, which would show only at a failover, so each synchronous standby
+tests its login. pgconn looks up only the first host's password, so each host gets a DSN of its own.
+
+**A frozen primary keeps the slot.** `pg_terminate_backend` would need an SQL connection, and a rule for who may end whom. Instead the receiver sets its own
+`wal_sender_timeout` to `failure_timeout`, so the slot is free when the witnesses have voted. A primary that reaches only the database leaves after the same time without
+a saved append or a confirmed end.
+
+**Reports are not log records,** which would make an idle log grow. They go to the primary on a connection of their own, and end with it. A spare's report is answered when the
+streaming receiver's connection closes. Polling the slot instead would write an error to PostgreSQL's log each time.
+
+**A stall ends the stream, not the connection.** The receiver used to disconnect after 5 s, for a fast shutdown's sake, and a smart shutdown then never let it back.
+After `CopyDone` the walsender is idle: it has freed the slot, exits at a fast shutdown, and can stream again.
+
+**Hosts are dialed 25 ms apart.** In turn, a lost first host cost every failover of the log its `connect_timeout` of 5 s.
+
+## The pause
+
+`TestCommitPause -pause-trials 5` with PostgreSQL 18.6 on 32 quiet cores, four data nodes, no password or TLS to the database. The longest COMMIT, in ms:
+
+| Fault | `receive` | `attach` |
+|---|---|---|
+| The receiver killed, with a spare | 24 to 26 | |
+| The log's primary killed | 17 to 23 | 30 to 35 |
+| The log's primary frozen | | 2,036 to 2,066 |
+| Switchover | | 18 to 24 |
+
+## Speed
+
+The first comparison had seven databases on one disk, three rounds of 2 s, and a flush of 0.12 to 0.20 ms. The host was disturbed. Transactions/s:
+
+| Variant | 1 client | 16 clients | 64 clients |
+|---|---|---|---|
+| Two native standbys | 420, 417, 400 | 4,173, 3,715, 4,257 | 6,550, 6,749, 3,608 |
+| `receive` | 310, 374, 314 | 2,394, 862, 2,967 | 5,583, 5,569, 4,203 |
+| `attach` | 399, 404, 387 | 2,957, 1,449, 3,093 | 6,304, 6,714, 6,763 |
+| and the receiver's goroutine runs the flush | 432, 335, 349 | 2,032, 2,126, 2,468 | 3,734, 4,210, 3,389 |
+| or links busy-poll for 3 ms | 334, 429, 389 | 2,726, 2,674, 3,288 | 6,177, 5,234, 3,547 |
+| and the receiver busy-polls too | 421, 408, 440 | 2,538, 3,595, 3,227 | 6,391, 5,717, 3,527 |
+
+I expected the thread wake-ups to matter most. Busy-polling gained perhaps 5% for one client, for several cores of the database's host: rejected. An inline flush keeps the next
+WAL from the standbys: rejected.
+
+The nodes' histograms showed the real cost, at 16 clients: a commit of the log took 2.3 to 3.2 times its mean flush. WAL waited for the primary's flush to end before it was sealed, then
+for the standby's, and then for its own. PostgreSQL has grouped the commits already, so each message is now sealed at once, and the ratio was 1.7 to 2.2 (on a busy disk, four runs each).
+
+## Result on one machine: still missed
+
+At `ddf2fec`, PostgreSQL 18.6, 32 quiet cores, one disk with a flush of 0.13 to 0.18 ms, `-pgbench 2s -pgbench-clients 32,1,16,64`. The first row is the cold
+start, in which most of the WAL is page images. Transactions/s in each round:
+
+| Clients | Native | `attach` | `receive` | Native, six replicas | `attach`, six replicas |
+|---|---|---|---|---|---|
+| 32, cold | 6,018, 6,570, 6,355 | 3,400, 5,524, 4,735 | 2,952, 4,276, 4,485 | 3,474, 3,428, 3,740 | 1,646, 1,675, 2,525 |
+| 1 | 555, 576, 459 | 488, 564, 495 | 438, 471, 473 | 335, 402, 379 | 275, 315, 346 |
+| 16 | 4,485, 4,492, 4,267 | 4,171, 3,948, 3,665 | 3,633, 3,492, 3,481 | 3,268, 3,400, 3,759 | 2,779, 3,232, 3,309 |
+| 64 | 7,161, 6,486, 7,588 | 6,239, 6,215, 6,219 | 5,536, 5,551, 5,291 | 6,560, 5,946, 6,088 | 5,672, 5,804, 6,140 |
+
+`attach` beats `receive` in 11 of 12 rounds, so it is the documented way. `receive` stays for networks in which the nodes must not reach the database.
+
+A COMMIT still takes 0.2 to 0.5 ms longer than with native standbys. It has two more messages, and waits for three flushes instead of two, here all on PostgreSQL's own disk.
+The cold row is the worst, at 75%, and 48% with replicas. My guess is the zeros that each node writes ahead of a growing log, where PostgreSQL reuses segments; that is not measured.
+
+With six replicas the database's host sends 8.0 bytes for each byte of WAL natively, 2.4 to 2.6 with the log's primary on it, and 1.0 without. The two synchronous copies alone are a
+quarter, so on that host the target needs both their compression and remote sites that a standby feeds. Neither is built.
