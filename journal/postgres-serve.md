@@ -77,4 +77,18 @@ from a `COMMIT`'s return to a query on the worst replica of each site:
 
 The median is 8 to 10 ms above the link's delay. By reading, that is the primary's shipping: a remote standby is fed in slots of 5 ms (or ticks of 10 ms without
 acknowledgements), and compressed log only up to the start of the period. The tail under load follows the native standby's, which uses neither the link nor the log.
-So I take it for the one disk, which five nodes and four to eight databases write at once.
+I took it for the one disk, which five nodes and four to eight databases write at once.
+
+Separate machines did not confirm that. At `f45ee86` with `postgres attach` and PostgreSQL 18.6, each node and database had a virtual machine of 4 cores (8 for the primary) with a flush of 0.2 ms, joined
+by tunnels. A further machine ran the same load and probes, with three runs of each row. Every replica's table had the primary's checksum. The p99 in ms:
+
+| Replicas | WAL, MB/s (40 offered) | Native, 5 ms one way | 5 ms one way | 20 ms one way |
+|---|---|---|---|---|
+| 6 | idle | 5 to 6 | 21 to 27 | 35 to 41 |
+| 6 | 25 to 26 | 84 to 101 | 196 to 7,758 | 252 to 614 |
+| 2 | 22 to 23 | 70 to 97 | 148 to 534 | 176 to 197 |
+
+**The target is missed under load, and the cause is not established.** With three readers on one standby, their connections inside the site showed round trips of 60 to 120 ms,
+retransmissions and unsent bytes, while the replica that I sampled had no replay backlog and idle cores. So the network was short there. But the tail with one reader is still
+about twice the native standby's, and the database never reached 40 MB/s. Next: time each hop under this load, and check whether the primary's scheduler holds back the remote standbys.
+Replicas of one server also read the WAL once each, and could share one reader.
