@@ -68,9 +68,11 @@ func (c *benchmarkCluster) run(arguments ...string) string {
 	return result.Stdout
 }
 
+// awaitArchived also waits for the node that is read from, since a read ends where that node's log does.
 func (c *benchmarkCluster) awaitArchived() *admin.Status {
 	status, err := c.GetAdmin().WaitUntil(c.b.Context(), func(status *admin.Status) bool {
-		return status.SavedOffset != nil && status.Archive != nil && status.Archive.EndOffset != nil && *status.Archive.EndOffset == *status.SavedOffset
+		return status.SavedOffset != nil && status.Archive != nil && status.Archive.EndOffset != nil && *status.Archive.EndOffset == *status.SavedOffset &&
+			status.FindMember("main-4").LagBytes != nil && *status.FindMember("main-4").LagBytes == 0
 	})
 	require.NoError(c.b, err)
 	return status
