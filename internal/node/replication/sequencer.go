@@ -143,7 +143,7 @@ func (s *sequencer) writeBatch(now time.Time, kind record.Kind) error {
 
 // verifyPayloads compares a sealed batch with its writers' checksums. It runs after the batch's
 // own checksum is computed, so that one of the two covers each payload at every moment.
-// A tail needs no comparison: the batch's checksum is derived from its writer's.
+// A tail needs no comparison: the batch's checksum is derived from its writer's, and the flush verifies it.
 func verifyPayloads(batch record.Batch, checksums []record.Checksum) error {
 	entryCount := 0
 	for entry, err := range batch.Entries() {

@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 func TestPayloadThatChangesAfterItsCheckNeverReachesTheLog(t *testing.T) {
@@ -43,6 +44,7 @@ func (l *appendLog) AppendSplit(head, tail []byte) error {
 func TestWritersChecksumCoversALargePayloadInItsBatch(t *testing.T) {
 	for _, isDamaged := range []bool{false, true} {
 		s := startTestSequencer(t)
+		stored, _ := s.log.(*wal.Log)
 		log := &appendLog{Log: s.log}
 		s.log = log
 		for _, recordBytes := range []int{100, minTailBytes} {
@@ -58,5 +60,7 @@ func TestWritersChecksumCoversALargePayloadInItsBatch(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "end of the log", log.GetState().End, batch.End())
 		require.Equal(t, "failure of Verify", batch.Verify() != nil, isDamaged)
+		require.Equal(t, "ErrCorrupt from Flush", errors.Is(stored.Flush(), record.ErrCorrupt), isDamaged)
+		require.Equal(t, "durability of the batch", stored.GetState().Durable == batch.End(), !isDamaged)
 	}
 }

@@ -41,7 +41,8 @@ func (l *Log) Append(batches []byte) error {
 }
 
 // AppendSplit is Append for one batch of records that is in two parts, the first
-// of which holds the header. It spares the caller a copy of a large payload.
+// of which holds the header. It spares the caller a copy of a large payload, and
+// the verification: Flush does that, and fails if the checksum does not match.
 func (l *Log) AppendSplit(head, tail []byte) error {
 	header, err := record.ParseHeader(head)
 	l.mutex.Lock()
@@ -57,6 +58,7 @@ func (l *Log) AppendSplit(head, tail []byte) error {
 	state.advance(header)
 	l.indexes[len(l.indexes)-1].add(header)
 	l.storeAppended(state, head, tail)
+	l.unverifiedEnd = state.End.Position
 	return nil
 }
 

@@ -58,17 +58,23 @@ func (v *cacheView) getChunkIndex(position ids.Position) int {
 // copyTo fills destination with the log bytes at position. It returns errStale
 // if they are not cached, or no longer.
 func (v *cacheView) copyTo(destination []byte, position ids.Position) error {
-	if position < v.start || position+ids.Position(len(destination)) > v.end {
+	return v.visit(position, len(destination), func(piece []byte) { destination = destination[copy(destination, piece):] })
+}
+
+// visit passes the byteCount bytes at position to consume, in pieces that it must not keep.
+func (v *cacheView) visit(position ids.Position, byteCount int, consume func(piece []byte)) error {
+	if position < v.start || position+ids.Position(byteCount) > v.end {
 		return errStale
 	}
-	for len(destination) > 0 {
+	for byteCount > 0 {
 		source := v.chunks[v.getChunkIndex(position)]
 		if !source.retain() {
 			return errStale
 		}
-		count := copy(destination, source.data[position%chunkSize:])
+		count := min(byteCount, int(chunkSize-position%chunkSize))
+		consume(source.data[position%chunkSize:][:count])
 		source.release()
-		destination, position = destination[count:], position+ids.Position(count)
+		byteCount, position = byteCount-count, position+ids.Position(count)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
 // Flush makes everything durable that was appended before the call. After
@@ -35,6 +36,9 @@ func (l *Log) flushLocked() error {
 	if view.failure != nil {
 		return view.failure
 	}
+	if err := l.verifyUnflushed(view.Durable.Position, view.End.Position); err != nil {
+		return l.recordFailure(fmt.Errorf("log is damaged in memory: %w", err))
+	}
 	for durable := view.Durable; durable != view.End; {
 		target := view.findExtent(durable.Position)
 		if err := l.flushSegment(target, target.end != view.End); err != nil {
@@ -47,6 +51,32 @@ func (l *Log) flushLocked() error {
 			return err
 		}
 		durable = target.end
+	}
+	return nil
+}
+
+// verifyUnflushed verifies the batches in [position, end), up to the last one from AppendSplit.
+func (l *Log) verifyUnflushed(position, end ids.Position) error {
+	l.mutex.Lock()
+	cached, end := l.cache.cacheView, min(end, l.unverifiedEnd)
+	l.mutex.Unlock()
+	for position < end {
+		var encoded [record.HeaderSize]byte
+		if err := cached.copyTo(encoded[:], position); err != nil {
+			return err
+		}
+		header, err := record.ParseHeader(encoded[:])
+		if err != nil {
+			return err
+		}
+		var digest record.Digest
+		if err := cached.visit(position, header.Length, digest.Add); err != nil {
+			return err
+		}
+		if actual := digest.GetChecksum(); actual != header.Checksum {
+			return fmt.Errorf("%w: checksum at position %d is %08x, expected %08x", record.ErrCorrupt, position, actual, header.Checksum)
+		}
+		position += ids.Position(header.Length)
 	}
 	return nil
 }

@@ -124,6 +124,8 @@ type Log struct {
 	state State
 	saved ids.Point
 	cache cache
+	// unverifiedEnd is the end of the last batch from AppendSplit.
+	unverifiedEnd ids.Position
 	// segments is never modified in place, so a copy of it is a snapshot.
 	segments []segment
 	// detached holds the ranges before First, in order, and is never modified in place.

@@ -88,6 +88,21 @@ func TestAppendSplitTakesOnlyOneWholeBatch(t *testing.T) {
 	requireContent(t, log.Log, log.history)
 }
 
+func TestSplitBatchThatIsDamagedInMemoryFailsTheLog(t *testing.T) {
+	for _, index := range []int{0, 200, chunkSize, 3 * chunkSize} {
+		log := newTestLog(t, 1, 1, 100)
+		durable := log.GetState().Durable
+		require.NoError(t, log.Append(log.addRecords(10)))
+		batch := slices.Clone(log.addRecords(3 * chunkSize))
+		require.NoError(t, log.AppendSplit(batch[:100], batch[100:]))
+		position := log.getEnd().Position - ids.Position(len(batch)-index)
+		log.cache.chunks[log.cache.getChunkIndex(position)].data[position%chunkSize] ^= 1
+		require.ErrorIs(t, log.Flush(), record.ErrCorrupt)
+		require.ErrorIs(t, log.Append(log.addRecords(10)), record.ErrCorrupt)
+		require.Equal(t, "durable end", log.GetState().Durable, durable)
+	}
+}
+
 func TestCachedReadDoesNotWaitForTheMutex(t *testing.T) {
 	log := newTestLog(t, 1, 1, 100)
 	start := log.getEnd().Position
