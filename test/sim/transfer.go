@@ -136,6 +136,11 @@ func (u *supplier) handleWritable() {
 	if u.cursor == nil || !u.socket.isWritable() {
 		return
 	}
+	if !n.sim.isHealed && n.sim.isEnabled("broken connection") && n.sim.drawChance(0.1) {
+		u.cursor = nil
+		u.socket.breakConnection(n.sim.drawChance(0.8)) // A transfer is too short for faults at random times.
+		return
+	}
 	view := n.core.GetReadView(n.readClock())
 	frame, err := u.cursor.Next(nil, &view, drawElement(n.sim.random, 1, 2000, 512<<10))
 	if err == nil {

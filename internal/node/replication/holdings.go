@@ -34,6 +34,7 @@ func (n *Node) describeHolding() wire.Holding {
 	holding := wire.Holding{
 		Member: n.member.ID, First: n.log.GetState().First, LacksSharedHistory: n.sharedFirst != nil,
 		NeedsHoldings: b.needsHoldings, IsImporting: b.isImporting(),
+		IsProvisional: !n.caughtUp && n.follower.catchUpTarget == 0 && n.saved.Position < n.log.GetState().LastCheckpoint.Position,
 	}
 	if !n.predatesOverride() {
 		holding.Ranges = n.log.ListIntactRanges(n.saved.Position)
@@ -101,7 +102,10 @@ func (p *primary) publishHoldings(now time.Time) {
 func (p *primary) selectHoldings(all *wire.Holdings, recipient *topology.Member, first ids.Point) *wire.Holdings {
 	selected := &wire.Holdings{IsSettled: all.IsSettled, IsExhaustive: all.IsExhaustive}
 	for _, holding := range all.Holdings {
-		entry := wire.Holding{Member: holding.Member}
+		entry, arriving := wire.Holding{Member: holding.Member}, p.findArrivingRange(&holding, first)
+		if holding.Member != recipient.ID && (holding.IsProvisional || arriving != ids.Range{}) {
+			selected.IsSettled, selected.IsExhaustive = false, false // It is about to report more.
+		}
 		for _, stored := range holding.Ranges {
 			if stored.First.Position < first.Position {
 				entry.Ranges = append(entry.Ranges, ids.Range{First: stored.First, End: findEarliestPoint(stored.End, first)})
@@ -109,7 +113,7 @@ func (p *primary) selectHoldings(all *wire.Holdings, recipient *topology.Member,
 		}
 		if holder := p.node.GetConfiguration().FindMember(holding.Member); holder != nil && holder.Site == recipient.Site {
 			entry.Backfill, entry.IsImporting = holding.Backfill, holding.IsImporting
-			if arriving := p.findArrivingRange(&holding, first); entry.Backfill == (ids.Range{}) && arriving != (ids.Range{}) {
+			if entry.Backfill == (ids.Range{}) && arriving != (ids.Range{}) {
 				entry.Backfill, entry.IsImporting = arriving, true
 			}
 		}

@@ -11,6 +11,8 @@ type Holding struct {
 	First ids.Point `json:"first"`
 	// Ranges holds the intact and saved segments that a peer can copy, in order.
 	Ranges []ids.Range `json:"ranges,omitempty"`
+	// IsProvisional is true if it has further segments, and has yet to hear whether they are saved.
+	IsProvisional bool `json:"is_provisional,omitempty"`
 	// LacksSharedHistory is true until the member has the log that every member should keep.
 	LacksSharedHistory bool `json:"lacks_shared_history,omitempty"`
 	// NeedsHoldings is true if its windows or the holds reach before First.
