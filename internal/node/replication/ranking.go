@@ -15,6 +15,9 @@ const (
 	// stabilizationPeriod is how long a standby must stay healthy before it displaces a
 	// healthy remote one, or is preferred again after it stalled as a candidate.
 	stabilizationPeriod = 2 * time.Second
+	// flushTimeLifetime is how long after the last batch a slow flush keeps a local standby
+	// out. An idle log causes no newer flush that could show its recovery.
+	flushTimeLifetime = 10 * time.Second
 	// A new primary gives its own site time to connect before it uses
 	// another. After a recovery those nodes are themselves just starting.
 	failoverGrace = 20 * time.Millisecond
@@ -161,7 +164,11 @@ func (p *primary) mayDisplaceRemote(now time.Time, s *standby) bool {
 			commitDelay = max(commitDelay, incumbent.roundTrip+2*incumbent.ack.FlushTime, p.measureMedianDelay(now, &incumbent.meter, sampleCount))
 		}
 	}
-	return commitDelay == 0 || s.isAwaited || s.estimateDelay(now) <= max(commitDelay, 2*p.node.getFlushTime(now))+minGain/2 && p.hasWitnessContact(now)
+	delay := s.estimateDelay(now)
+	if b := &p.samples; b.count == 0 || b.getAge(now, b.count-1) >= flushTimeLifetime {
+		delay -= 2 * s.ack.FlushTime
+	}
+	return commitDelay == 0 || s.isAwaited || delay <= max(commitDelay, 2*p.node.getFlushTime(now))+minGain/2 && p.hasWitnessContact(now)
 }
 
 func compareStandbys(left, right *standby) int {
