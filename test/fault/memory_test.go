@@ -32,14 +32,14 @@ func TestLargeRecordsCostThePrimaryNoMemoryForEachStandbyOrReader(t *testing.T) 
 	}
 	var readers errgroup.Group
 	for index := range readerCount {
-		node := "main-1"
-		if index == 0 {
-			node = "east-6"
+		node, expected, selection := "main-1", data, []string{"--from", "3", "--min-offset", "3"}
+		if index == 0 { // An async standby may lag for longer than --min-offset waits.
+			node, expected, selection = "east-6", bytes.Repeat(data, recordCount), []string{"--from", "0", "--follow", "--count", "4"}
 		}
 		readers.Go(func() error {
-			result := c.Run("", "read", "--node", node, "--from", "3", "--min-offset", "3", "--format", "raw", "--timeout", "80s")
-			if !bytes.Equal([]byte(result.Stdout), data) {
-				return fmt.Errorf("%s returned %d bytes that are not the record: %s", node, len(result.Stdout), result.Stderr)
+			result := c.Run("", append([]string{"read", "--node", node, "--format", "raw", "--timeout", "80s"}, selection...)...)
+			if !bytes.Equal([]byte(result.Stdout), expected) {
+				return fmt.Errorf("%s returned %d bytes that are not the appended ones: %s", node, len(result.Stdout), result.Stderr)
 			}
 			return nil
 		})
