@@ -27,7 +27,8 @@ func (s *standby) awaitsFeeder(now time.Time) bool {
 func (p *primary) reviewFeeder(now time.Time, s *standby) {
 	isEmpty := s.ack.Received.Position == 0
 	isForbidden := p.node.getPolicy().ForbidsAutomaticRelay && !p.node.getPolicy().SiteRelay
-	if isForbidden || !p.isSavedKnown() || !s.attached || s.isFedAtOnce() || !s.isShippable() || now.Before(s.directUntil) || s.feeder == nil && !isEmpty && p.isCaughtUp(s) {
+	isSilent := !s.attached || s.isOverdue(now, s.ackedAt) // An order would expire before it returns.
+	if isForbidden || !p.isSavedKnown() || isSilent || s.isFedAtOnce() || !s.isShippable() || now.Before(s.directUntil) || s.feeder == nil && !isEmpty && p.isCaughtUp(s) {
 		s.feeder = nil
 		return
 	}
