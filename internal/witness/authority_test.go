@@ -47,6 +47,27 @@ func TestRemovedWitnessLearnsOfItsRemoval(t *testing.T) {
 	c.waitUntil("w5 knows that it is no member", time.Second, func() bool { return c.hosts["w5"].core.GetStatus().State == StateNotMember })
 }
 
+func TestHaltedWitnessesAdoptOnlyTheConfigurationOfAMember(t *testing.T) {
+	for sender, isMember := range map[string]bool{"east-1": true, "west-1": false} {
+		c := newHealthyCluster(t, 1)
+		_, err := c.submitRequest("w1", Request{Change: topology.Change{Kind: topology.KindRemoveStandby, Name: "west-1"}})
+		require.NoError(t, err)
+		offered := *c.newest
+		offered.Epoch += 10
+		leader := c.hosts[c.findLeader()]
+		c.deliverControl(c.hosts["east-1"], leader, encodeJSON(&wire.Control{Poll: &wire.Poll{Epoch: offered.Epoch}}))
+		c.waitUntil("the witnesses halt", time.Second, func() bool { return leader.core.GetStatus().Halted })
+
+		isAnswered := false
+		c.startRequest(leader.Name, Request{Change: topology.Change{Kind: topology.KindTrustDisks}}, func(Result, error) { isAnswered = true })
+		c.waitUntil("the override is answered", 2*submitTimeout, func() bool {
+			c.deliverControl(c.hosts[sender], leader, encodeJSON(&wire.Control{Announce: &wire.Announce{Configuration: &offered}}))
+			return isAnswered
+		})
+		require.Equal(t, "adoption of the configuration of "+sender, leader.core.GetConfiguration().Epoch > offered.Epoch, isMember)
+	}
+}
+
 // w4 and w5 are cut off, with intact disks and the Raft log of the former group.
 func TestRestoredWitnessesReplaceTheLogOfOneThatReturns(t *testing.T) {
 	c := newHealthyCluster(t, 1)

@@ -71,6 +71,22 @@ func TestLogOfAnotherClusterWithoutAnOwnerIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestLogOfAnotherClusterWithOtherTermsStopsTheNode(t *testing.T) {
+	t.Parallel()
+	c, other := clustertest.Start(t, newTopology(newSite("main", 4, 3))), clustertest.Start(t, newTopology(newSite("main", 3, 3)))
+	c.AllowCrashes = true // The node exits with an error.
+	c.MustRun("own\n", "append")
+	c.MustRun("", "standby", "set", "main-4", "sync_eligible", "false")
+	c.MustRun("", "switchover", "--yes", "--wait")
+	c.Must(c.Kill("main-4"))
+	other.MustRun(strings.Repeat("longer", 1000)+"\n", "append")
+	copyLogWithoutOwner(other, c, "main-4")
+	result := c.Run("", "node", "--config", filepath.Join(filepath.Dir(c.GetDataDirectory("main-4")), "config.toml"))
+	if result.Status == 0 || !strings.Contains(result.Stderr, "copied from another cluster") {
+		t.Fatalf("the node gave %v, expected an error that names the cause", result)
+	}
+}
+
 func TestPrimaryWithTheLogOfAnotherClusterReplacesNoOtherLog(t *testing.T) {
 	t.Parallel()
 	c, other := clustertest.Start(t, newTopology(newSite("main", 4, 3))), clustertest.Start(t, newTopology(newSite("main", 3, 3)))

@@ -181,3 +181,27 @@ func TestStandbyThatIsCutOffMeasuresNoWindowInBytes(t *testing.T) {
 		heal()
 	})
 }
+
+// An override reuses positions, so an earlier hold would claim log that its member lacks.
+func TestOverrideEndsTheStoredHolds(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		lost := c.listSite(0)
+		heal := c.partitionHosts(lost, []*host{c.n4, c.n5, c.n6})
+		fork := c.n1.getNode().tip.End().Position
+		isAfterFork := func(hold wire.Hold) bool { return hold.Position > fork }
+		hasStaleHold := func() bool {
+			return slices.ContainsFunc(c.n1.getNode().core.GetIdentity().Retention.Holds, isAfterFork)
+		}
+		c.waitFor("n1 stores a hold that no remote log reaches", hasStaleHold)
+		c.runFor(100 * time.Millisecond)
+		applyToEach(lost, (*host).cutPower)
+		heal()
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.waitForWrites()
+		c.n1.startProcess()
+		c.require(hasStaleHold(), "n1 has not loaded its holds")
+		c.waitFor("n1 knows of the override", func() bool { return c.n1.getNode().configuration.ForcedTerm > 0 })
+		c.require(!hasStaleHold(), "n1 keeps the holds %+v after a fork at position %d", c.n1.getNode().core.GetIdentity().Retention.Holds, fork)
+	})
+}

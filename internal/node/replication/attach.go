@@ -14,6 +14,8 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
+const foreignLogHint = "check whether the log directory of this node or of the primary was copied from another cluster"
+
 // pendingAttach is an Attach whose link is not answered yet. Its zero value is none.
 type pendingAttach struct {
 	link   *Link
@@ -89,7 +91,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 		f.discardLog(common, "diverged")
 	case common.Position < node.saved.Position:
 		node.halt(now, fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
-			"halting rather than truncating them", attach.Configuration.Term, common.Offset, node.saved.Offset))
+			"halting rather than truncating them; %s", attach.Configuration.Term, common.Offset, node.saved.Offset, foreignLogHint))
 	case isDamaged && node.member.State == topology.StateJoining:
 		f.discardLog(node.log.FindSegmentStart(damageStart), "damaged")
 	case common != state.End:
@@ -174,6 +176,8 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 		if pending.link != nil {
 			pending.link.close()
 		}
+	case errors.Is(err, wal.ErrOutOfRange): // The primary's log may be the foreign one, so this one stays.
+		node.halt(now, fmt.Errorf("a term of the primary starts at offset %d, where this log has no batch; %s: %w", f.discardedFrom.Offset, foreignLogHint, err))
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
 	}
