@@ -1,8 +1,10 @@
 package fault
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +12,10 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 func TestNodeStopsWhenItsLogIsDeletedAndRefusesAForeignOne(t *testing.T) {
@@ -87,20 +91,43 @@ func TestLogOfAnotherClusterWithOtherTermsStopsTheNode(t *testing.T) {
 	}
 }
 
+// A node stores its saved point some time after an append, so a foreign log may come with or without it.
 func TestPrimaryWithTheLogOfAnotherClusterReplacesNoOtherLog(t *testing.T) {
 	t.Parallel()
+	for name, hasSavedPoint := range map[string]bool{"without a saved point": false, "with a saved point": true} {
+		t.Run(name, func(t *testing.T) { testPrimaryWithForeignLog(t, hasSavedPoint) })
+	}
+}
+
+func testPrimaryWithForeignLog(t *testing.T, hasSavedPoint bool) {
+	const foreignCount = 100
 	c, other := clustertest.Start(t, newTopology(newSite("main", 4, 3))), clustertest.Start(t, newTopology(newSite("main", 3, 3)))
 	c.MustRun("own\n", "append")
 	c.MustRun("", "read", "--node", "main-4", "--min-offset", "0")
-	other.MustRun(strings.Repeat("longer\n", 100), "append")
+	source := other.GetStatus().Primary
+	sourceDirectory := filepath.Join(other.GetDataDirectory(source), "log")
+	earlierManifest, err := os.ReadFile(filepath.Join(sourceDirectory, "hint"))
+	c.Must(err)
+	other.MustRun(strings.Repeat("longer\n", foreignCount), "append")
+	other.Must(other.Terminate(source)) // This stores the saved point.
+	if !hasSavedPoint {
+		c.Must(os.WriteFile(filepath.Join(sourceDirectory, "hint"), earlierManifest, 0o600))
+	}
 	names := []string{"main-1", "main-2", "main-3", "main-4"}
 	c.Must(errors.Join(c.Pause(names...), c.Kill(names...)))
-	copyLogWithoutOwner(other, c, "main-2")
+	c.Must(copyLog(sourceDirectory, filepath.Join(c.GetDataDirectory("main-2"), "log")))
 	c.Must(c.Start(names...))
 	c.AwaitStatus("the longest log leads, and is refused", func(status *admin.Status) bool {
 		return status.Primary == "main-2" && strings.Contains(status.Reason, "has a log that differs")
 	})
+	if hasSavedPoint {
+		awaitRecordedSavedOffset(t, c, foreignCount)
+	}
 	c.Must(errors.Join(c.Kill("main-2"), os.RemoveAll(filepath.Join(c.GetDataDirectory("main-2"), "log")), c.Start("main-2")))
+	if hasSavedPoint { // The witnesses cannot tell that offset from saved log that is lost, so an operator must decide.
+		awaitFinding(c, "no_primary", "--allow-data-loss")
+		c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
+	}
 	c.AwaitHealthy()
 	if actual := c.MustRun("", "read"); actual != "own\n" {
 		t.Fatalf("the log is %q, expected the cluster's own record", actual)
@@ -111,7 +138,33 @@ func TestPrimaryWithTheLogOfAnotherClusterReplacesNoOtherLog(t *testing.T) {
 func copyLogWithoutOwner(source, target *clustertest.Cluster, name string) {
 	primary, directory := source.GetStatus().Primary, filepath.Join(target.GetDataDirectory(name), "log")
 	source.Must(source.Pause(primary))
-	target.Must(errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(filepath.Join(source.GetDataDirectory(primary), "log"))),
-		os.Remove(filepath.Join(directory, "owner.json"))))
+	target.Must(copyLog(filepath.Join(source.GetDataDirectory(primary), "log"), directory))
 	source.Must(source.Resume(primary))
+}
+
+// copyLog replaces targetDirectory with sourceDirectory, less its owner.json.
+func copyLog(sourceDirectory, targetDirectory string) error {
+	return errors.Join(os.RemoveAll(targetDirectory), os.CopyFS(targetDirectory, os.DirFS(sourceDirectory)), os.Remove(filepath.Join(targetDirectory, "owner.json")))
+}
+
+// awaitRecordedSavedOffset waits until the witnesses have committed expected as the saved offset.
+func awaitRecordedSavedOffset(t *testing.T, c *clustertest.Cluster, expected ids.Offset) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.GetStatus().Witnesses[0].Address+admin.PathProcess, nil)
+	c.Must(err)
+	clustertest.WaitUntil(t, func() error {
+		response, err := c.GetAdmin().GetHTTPClient().Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		var process struct{ Witness witness.Status }
+		if err := json.NewDecoder(response.Body).Decode(&process); err != nil {
+			return err
+		}
+		if actual := process.Witness.RecordedSavedOffset; actual != expected {
+			return fmt.Errorf("the recorded saved offset is %d, expected %d", actual, expected)
+		}
+		return nil
+	})
 }
