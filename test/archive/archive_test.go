@@ -175,6 +175,10 @@ func TestReadersFollowTheBranchOfAnOverride(t *testing.T) {
 	f.appendRecords(100)
 	f.awaitArchived()
 	f.requireRead(0, "--node", "main-2", "--min-offset", "99")
+	f.AwaitFullStatus("main-2 has flushed the log", func(status *admin.Status) bool { // An async standby serves it sooner.
+		heldBytes := status.FindMember("main-2").HeldBytes
+		return heldBytes != nil && *heldBytes == 0
+	})
 	f.Must(f.Terminate("main-2"))
 	f.label = "lost"
 	f.appendRecords(200)
