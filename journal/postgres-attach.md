@@ -79,3 +79,8 @@ The cold row is the worst, at 75%, and 48% with replicas. My guess is the zeros 
 
 With six replicas the database's host sends 8.0 bytes for each byte of WAL natively, 2.4 to 2.6 with the log's primary on it, and 1.0 without. The two synchronous copies alone are a
 quarter, so on that host the target needs both their compression and remote sites that a standby feeds. Neither is built.
+
+## Separate machines: no result
+
+On six machines, both receivers attached and showed as synchronous. The script that then alternated pgbench among the databases timed out twice, and it had buffered all of its output.
+It began with the native database, whose `pg_stat_replication` had been empty after the set-up, so that one's commits probably waited forever. The cause was not established, and a hang of the log is not ruled out.
