@@ -58,3 +58,29 @@ The first 300 seeds passed. 100,000 did not:
 
 A wrong guess: that a peer in the site always has the segment before the newest. It flushes lazily and reports every 100 ms, so one run in six fetched
 that segment across the WAN. A peer that follows the end now counts as importing it.
+
+Later sweeps of 20,000 seeds found one more. A restarted holder reports only what it knows to be saved, and a new primary took that for all there was. A
+scenario found that two silent sources took turns at the newest stripe for ever, since each rested for 100 ms after a wait of 5 s.
+
+Thirteen rules were removed one at a time, and a scenario fails without each. Two did not at first: nothing tried to remove a member with only a detached
+range, and the faults of two scenarios were undone at once.
+
+## Measurements
+
+`benchmarks/join.py`, on one disk and a busy machine (load average 30 to 90 on 32 cores), so the latencies say little. `dd` wrote 703 MB/s and copied 531.
+
+| Scenario | History | Current | Complete | Rate | Crossings, or p99 before and during | Flush |
+|---|---|---|---|---|---|---|
+| quiet | 0.90 GB | 0.43 s | 2.96 s | 305 MB/s | | 2.6 ms |
+| peer | 1.15 GB | 0.30 s | 2.91 s | 396 MB/s | 3.15 and 11.56 ms | 0.7 ms |
+| peer | 0.74 GB | 0.31 s | 1.62 s | 461 MB/s | 13.52 and 4.65 ms | 0.9 ms |
+| peer, c337096ee795 | at least 0.5 GB | | not within about 90 s | | | |
+| site40 | 0.99 GB | 1.87 s | 12.12 s | 82% | 1.10 | 3.6 ms |
+| site150 | 0.72 GB | 1.56 s | 9.62 s | 75% | 1.07 | 11.5 ms |
+| site150 | 1.00 GB | 1.67 s | 13.37 s | 75% | 1.05 | 3.7 ms |
+| paused | 0.94 GB | | 3.27 s | 287 MB/s | 10.42 and 10.49 ms | 0.7 ms |
+| segments | 2,606 | 0.26 s | 5.23 s | | | 2.8 ms |
+
+The first runs started while the peer still lagged, and so showed 268 MB from the main site and 1.70 crossings. The script now waits for it.
+At 150 ms, the time after the first node is current gives 85 and 89% of the link. A pacer in the copying nodes cannot see commits on a disk that it shares with
+other processes, so the p99 needs separate machines.
