@@ -1,24 +1,27 @@
 # Journal
 
 Each entry records one design decision: the problem, the options, their numbers and the wrong guesses. An entry
-describes the code as it was then, and many of its figures come from a machine under background load, so compare
+describes the code, with its paths and test names, as it was then, and many of its figures come from a machine under background load, so compare
 them only within a table. [docs/](../docs) describes the current product, and [performance](../docs/performance.md)
 has the current figures.
 
 | Entry | Question |
 |---|---|
 | **Replication** | |
-| [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine under one mutex? |
+| [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
 | [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
+| [pollers](pollers.md) | How do the node and the Go client serve many connections with few wake-ups? |
+| [bulk-throughput](bulk-throughput.md) | What bounds batched appends, large records and fast links? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
 | [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
-| [catch-up-pacing](catch-up-pacing.md) | How do seeding and cold reads stay out of the way of writes? |
+| [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
+| [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |
 | [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
@@ -29,6 +32,7 @@ has the current figures.
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
 | [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
+| [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
@@ -47,9 +51,12 @@ has the current figures.
 | [client-session](client-session.md) | How does a shared client keep one writer, and its rate with a full buffer? |
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
 | [http-overload](http-overload.md) | How does HTTP degrade under overload? |
+| **PostgreSQL** | |
 | [postgres-bridge](postgres-bridge.md) | How is PostgreSQL's WAL stored and restored, and at what cost? |
 | [postgres-kind-and-fence](postgres-kind-and-fence.md) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
+| [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
+| [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |
@@ -64,7 +71,7 @@ has the current figures.
 | [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |
 | [dev-limit](dev-limit.md) | How are slow disks and full interfaces emulated? |
-| [baseline](baseline.md) | What did the released commit measure? |
+| [baseline](baseline.md) | What did the first version measure? |
 | [load-generator](load-generator.md) | How does `bench` keep its schedule and check every record? |
 | [peers](peers.md) | How are PostgreSQL, NATS and etcd driven for a fair comparison? |
 | [separate-machines](separate-machines.md) | What do separate machines and real power losses show? |

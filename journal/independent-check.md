@@ -2,7 +2,7 @@
 
 ## Problem
 
-The authors' tests check what the authors thought of. This check started from the requirements and the docs instead: list
+A feature's own tests check what its design anticipated. This check started from the requirements and the docs instead: list
 every promise ([guarantees](../docs/guarantees.md)), record what clients send and get back under faults, and compare.
 
 The machine had 32 cores and a load average of 25 to 300 from other work. The fault runs kept their data in memory unless
@@ -193,7 +193,7 @@ unrelated files written by `dd` showed no wait over 28 ms in three tries, so the
 
 ## The last commit
 
-Four commits followed 9e9af9f, chiefly one that reads a busy connection again without epoll. So three short runs were repeated on 912dc14 plus findings 3 and 4,
+Four commits followed 9e9af9f, chiefly one that reads a busy connection again without epoll. So three short runs were repeated on 912dc14 plus the fixes to the soak's report and to `TestReadAhead`,
 at once on 12 cores, in memory. None violated a promise. The long soak, the upgrades and the power losses were not repeated.
 
 | Run | Saved | Records read | Faults | Failovers |
@@ -212,12 +212,12 @@ at once on 12 cores, in memory. None violated a promise. The long soak, the upgr
 3. **The soak could not say when its worst wait happened.** It now reports the longest wait during and after each replacement.
 4. **`TestReadAhead` failed whenever the tests ran detached from a closed shell.** `ServeReadAhead` stopped once its session's leader was gone, which is right only under PostgreSQL.
    The command now watches the session. The test failed before and passed after the change in such a session.
-5. Two single reports from other work did not recur: a `dev add` that hung (480 additions under load), and a failure of `go test -race ./client` (12 runs).
+5. Two single failures that were seen earlier did not recur: a `dev add` that hung (480 additions under load), and a failure of `go test -race ./client` (12 runs).
    Not fixed: `dev add` does not notice if its process exits, and then waits for the join forever, which would look the same. That is from reading the code.
 
 # The third check
 
-It followed the fixes for the faults that users found in `c337096ee795`, and was made by someone who wrote none of them. Other features were landing meanwhile,
+It followed the fixes for the faults that users found in `c337096ee795`, and was made independently of them. The code kept changing meanwhile,
 so each result names its commit. The machine's load average was 20 to 50.
 
 ## What was run against each promise
@@ -240,7 +240,7 @@ so each result names its commit. The machine's load average was 20 to 50.
 | Input and secrets | Five ambiguous JSON bodies, 200 million empty lines, eight malformed DSNs with a password, a key that everyone can read. | All refused, within 159 MB, and no password shown. |
 | Timeouts count progress | A read beside the same client's slow upload. | It timed out. **Fixed.** |
 
-Only the authors' tests were run for slow uploads and links, a full buffer during a failover, unreadable sectors, a hung flush, clock steps, a suspend, silent nameservers,
+Only the features' own tests were run for slow uploads and links, a full buffer during a failover, unreadable sectors, a hung flush, clock steps, a suspend, silent nameservers,
 removed certificates, the dashboard and the upgrade.
 
 A shorter window in `policy set` needs only `--yes`. That stays: the command names the new window and says that records go, so nothing that a window *still* covers is lost,
