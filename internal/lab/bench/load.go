@@ -118,7 +118,7 @@ func (r *run) runOpenLoop() {
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() {
-			usePreciseSleep()
+			defer usePreciseSleep()()
 			for index := first; ; index += schedulerCount {
 				due := r.options.Bursts.getDueTime(time.Duration(float64(index) * float64(time.Second) / appendRate))
 				now, isDue := r.waitUntil(due)
@@ -137,11 +137,16 @@ func (r *run) runOpenLoop() {
 	schedulers.Wait()
 }
 
-// usePreciseSleep gives the goroutine a thread, which ends with it, whose
-// sleeps the kernel does not round up by the default 50 µs.
-func usePreciseSleep() {
+// usePreciseSleep gives the goroutine a thread whose sleeps the kernel does not round up by
+// the default 50 µs. The caller must release it: a thread that ends with its goroutine
+// sends Pdeathsig to every process that it had started for other goroutines.
+func usePreciseSleep() (releaseThread func()) {
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // A failure shows in Report.ScheduleDelay.
+	return func() {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 restores the default.
+		runtime.UnlockOSThread()
+	}
 }
 
 // waitUntil sleeps until due, and returns false if the run is over first. It
