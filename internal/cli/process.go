@@ -118,7 +118,7 @@ func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
 		logger.Error("stopped by an error", "error", err)
 		return withExitStatus(exitError, errReported)
 	}
-	logger.Info("stopped")
+	logger.Info("stopped", "cause", context.Cause(command.Context()))
 	return nil
 }
 
