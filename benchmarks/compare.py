@@ -24,6 +24,10 @@ class Scenario:
     topology: str
     bench_flags: str
     replaces_standby: bool = False
+    # Added to each flush of the main site's nodes. It needs a version that has `dev limit`.
+    flush_delay: str = ""
+    # If set, each node of the main site runs on that many cores of its own.
+    core_count: int = 0
 
 
 SCENARIOS = {
@@ -34,11 +38,15 @@ SCENARIOS = {
     "wal": Scenario("birchmoor", LOAD + " --size wal --skew 1", replaces_standby=True),
     "bursty": Scenario("birchmoor", LOAD + " --size wal --skew 1 --bursty"),
     "shared": Scenario("birchmoor", LOAD + " --clients 8"),
+    "two-cores": Scenario("birchmoor", LOAD, core_count=2),
+    "flush-1ms": Scenario("birchmoor", LOAD, flush_delay="1ms"),
+    "flush-5ms": Scenario("birchmoor", LOAD, flush_delay="5ms"),
     "concurrent": Scenario("three", "--connections 3000"),
     "batched": Scenario("three", "--connections 16 --depth 8 --batch 128"),
     "large": Scenario("three", "--connections 64 --size 16MiB"),
     "mixed": Scenario("three", "--rate 1000 --connections 10 --size 100 --large-writers 64"),
 }
+MAIN_NODES = ["main-1", "main-2", "main-3"]
 COLUMNS = ["records/s", "p50", "p99", "p99.9", "max", "primary", "standby", "client"]
 
 
@@ -65,12 +73,16 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def pin_process(pid: int, cores: list[int]) -> None:
+    subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(pid)], check=True, stdout=subprocess.DEVNULL)
+
+
 def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory: Path) -> list[float]:
     """Return the figures of COLUMNS: times in ms, and CPU time in cores."""
 
-    def start_command(arguments: str) -> subprocess.Popen[bytes]:
+    def start_command(arguments: str, **variables: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
-            [candidate.binary, *arguments.split()], cwd=directory, env=candidate.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            [candidate.binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
 
     def finish_command(process: subprocess.Popen[bytes]) -> bytes:
@@ -80,9 +92,14 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
         return output
 
     write_three_node_topology(directory / "three")
-    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB --topology {scenario.topology}"))
+    variables = {"GOMAXPROCS": str(scenario.core_count)} if scenario.core_count else {}
+    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB --topology {scenario.topology}", **variables))
     try:
         pids = {process["name"]: process["pid"] for process in json.loads(started)["processes"]}
+        if scenario.flush_delay:
+            finish_command(start_command(f"dev limit {' '.join(MAIN_NODES)} --flush-delay {scenario.flush_delay}"))
+        for index, name in enumerate(MAIN_NODES if scenario.core_count else []):
+            pin_process(pids[name], sorted(os.sched_getaffinity(0))[index * scenario.core_count :][: scenario.core_count])
         bench = start_command(f"bench --json --warmup 5s --duration {seconds}s {scenario.bench_flags}")
         assert bench.stderr is not None
         bench.stderr.readline()
