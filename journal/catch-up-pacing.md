@@ -1,5 +1,7 @@
 # Pacing a standby or reader that catches up
 
+The schedulers of [traffic-classes](traffic-classes.md) later replaced these pacers.
+
 ## Problem
 
 Under load, seeding or a cold read may raise the p99 of writes by 25%. The first pacer ([scale.md](scale.md)) missed that on a capped link. On one
