@@ -32,7 +32,10 @@ func (d driver) OpenLink(link *session.Link) {
 	go opened.run(ctx)
 }
 
-func (driver) SendMessage(link *session.Link, message wire.Message) {
+func (d driver) SendMessage(link *session.Link, message wire.Message) {
+	if locate, isLocate := message.(*wire.Locate); isLocate && locate.MinTerm > 0 {
+		d.cluster.readers.expectBurst(2 * wire.MaxLocateWait) // A new term reaches all clones at once.
+	}
 	getConnection(link).queueMessage(message)
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -68,6 +69,15 @@ func (g *readerGroup) acquire() *poller.Group {
 	}
 	g.polledCount++
 	return g.pollers
+}
+
+// expectBurst prepares for input on every connection at once, within duration.
+func (g *readerGroup) expectBurst(duration time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.pollers != nil {
+		g.pollers.Expand(duration)
+	}
 }
 
 func (g *readerGroup) release(count *int) {

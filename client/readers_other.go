@@ -2,7 +2,11 @@
 
 package client
 
-import "github.com/epochlog/epochlog/internal/network/transport"
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/network/transport"
+)
 
 // readerGroup gives each connection a goroutine; see readers_linux.go.
 type readerGroup struct{}
@@ -10,3 +14,5 @@ type readerGroup struct{}
 func (*readerGroup) add(_ *transport.Conn, read func() (isOpen bool)) (start func()) {
 	return func() { read() }
 }
+
+func (*readerGroup) expectBurst(time.Duration) {}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -48,10 +49,22 @@ func (r *replica) runLocationUpdates() {
 			r.host.listener.SetRevocations(configuration.Revocations)
 		}
 		location := r.GetLocation()
+		r.host.preparePollers(&previous, &location)
 		r.host.announceLocation(&previous, &location)
 		if previous = location; !wait.Receive(r.host.lifetime, changed) {
 			return
 		}
+	}
+}
+
+// preparePollers keeps the sessions spread over all pollers until a change of primary is over,
+// because it makes all of them ready at once. A standby's are idle, so that costs nothing.
+func (h *Host) preparePollers(previous, location *wire.Location) {
+	isSettled := func(l *wire.Location) bool { return l.IsPrimary && l.SwitchoverTarget == "" }
+	if !isSettled(location) {
+		h.pollers.Expand(math.MaxInt64)
+	} else if !isSettled(previous) {
+		h.pollers.Expand(0)
 	}
 }
 

@@ -40,6 +40,8 @@ type Group struct {
 	mutex                  sync.Mutex
 	busyTime               time.Duration
 	measuredSince, grownAt time.Time
+	// expandedUntil is the time before which the Group does not shrink.
+	expandedUntil time.Time
 }
 
 // NewGroup returns a Group without sockets. Its descriptors are released when Run returns.
@@ -86,6 +88,20 @@ func (g *Group) Stop() {
 // if that poller is blocked.
 func (g *Group) Wake(pollerIndex int) { g.pollers[pollerIndex].wake() }
 
+// Expand uses every poller for duration, which replaces that of an earlier call. It prepares for
+// a burst on all sockets, which would be over before the Group had grown by itself.
+func (g *Group) Expand(duration time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now, pollerCount := time.Now(), int64(len(g.pollers))
+	g.busyTime, g.measuredSince, g.expandedUntil = 0, now, now.Add(duration)
+	if g.activeCount.Swap(pollerCount) != pollerCount {
+		for _, p := range g.pollers {
+			p.post(p.scheduleMisplaced)
+		}
+	}
+}
+
 // recordLoad reports that one poller was busy for busyTime of elapsed.
 func (g *Group) recordLoad(now time.Time, busyTime, elapsed time.Duration) {
 	g.mutex.Lock()
@@ -93,6 +109,7 @@ func (g *Group) recordLoad(now time.Time, busyTime, elapsed time.Duration) {
 	g.busyTime += busyTime
 	activeCount := g.activeCount.Load()
 	switch period := now.Sub(g.measuredSince); {
+	case now.Before(g.expandedUntil):
 	case busyTime.Seconds() > saturatedShare*elapsed.Seconds() && now.Sub(g.grownAt) > loadInterval:
 		g.activeCount.Store(min(activeCount+(activeCount+1)/2, int64(len(g.pollers))))
 		g.grownAt = now

@@ -128,6 +128,15 @@ func (p *poller) run() {
 	}
 }
 
+// scheduleMisplaced moves the sockets that belong to another poller, without waiting for their input.
+func (p *poller) scheduleMisplaced() {
+	for _, socket := range p.sockets {
+		if p.group.selectPoller(socket.index) != p {
+			socket.Schedule()
+		}
+	}
+}
+
 // moveSockets follows FinishRound, which may still use them.
 func (p *poller) moveSockets() {
 	for _, socket := range p.leaving {

@@ -413,3 +413,25 @@ func TestGroupGrowsWhenSaturatedAndShrinksToItsLoad(t *testing.T) {
 	require.Equal(t, "the pollers for 1.5 cores", offerLoad(1.5), 3)
 	require.Equal(t, "the pollers for 0.1 cores", offerLoad(0.1), 1)
 }
+
+func TestExpandSpreadsIdleSocketsUntilItsDurationEnds(t *testing.T) {
+	server := startPolledServer(t)
+	group := server.group
+	var sockets []*Socket
+	for range 4 * len(group.pollers) {
+		_, polled := server.connectPair(t)
+		sockets = append(sockets, polled.socket)
+	}
+	group.Expand(time.Hour)
+	require.WaitUntil(t, testTimeout, "each poller has a socket", func() bool {
+		used := map[int]bool{}
+		for _, socket := range sockets {
+			used[socket.GetPollerIndex()] = true
+		}
+		return len(used) == len(group.pollers)
+	})
+	group.recordLoad(time.Now().Add(time.Minute), 0, loadInterval)
+	require.Equal(t, "the pollers within the duration", group.activeCount.Load(), 4)
+	group.recordLoad(time.Now().Add(2*time.Hour), 0, loadInterval)
+	require.Equal(t, "the pollers after the duration", group.activeCount.Load(), 1)
+}
