@@ -14,7 +14,7 @@ const (
 	// A Session opens its spare after minSpareDelay plus a random share of
 	// spareSpread, so a short program never does, and many never do at once.
 	minSpareDelay = time.Second
-	spareSpread   = 5 * time.Second
+	spareSpread   = 2 * time.Second
 	// watcherLifetime is about how long any other link outlives a search, so
 	// that repeated stalls cost no handshakes.
 	watcherLifetime = time.Minute
