@@ -254,3 +254,23 @@ func TestEmptyStandbyDoesNotLeadAfterASitePowerCut(t *testing.T) {
 		c.require(appointee != c.sync1 && c.getPrimaryHost() != c.sync1, "a standby was appointed with an empty disk")
 	})
 }
+
+func TestNewPrimaryReplicatesAppendsWhileItsCommitSetIsProposed(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.delayProposals(topology.KindSetCommitSet, c.now+3*time.Second)
+		c.n1.pauseProcess()
+		c.waitForNewTerm()
+		savedOffset, inheritedEnd := c.getNewestTimeline().getSavedOffset(), c.sync1.getNode().tip.End().Offset
+		c.writers[0].submitCall(false)
+		c.runFor(300 * time.Millisecond)
+		earlyEnd := c.sync1.getNode().tip.End().Offset
+		c.require(c.sync2.getNode().durable.End().Offset > inheritedEnd, "no append was replicated after offset %d", inheritedEnd)
+
+		c.writers[1].submitCall(false)
+		c.runFor(300 * time.Millisecond)
+		c.require(c.sync1.getNode().tip.End().Offset == earlyEnd, "appends are still sequenced after offset %d", earlyEnd)
+		c.require(c.getNewestTimeline().getSavedOffset() == savedOffset, "records were saved before the commit set was committed")
+		c.n1.resumeProcess()
+		c.waitForWrites()
+	})
+}

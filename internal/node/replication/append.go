@@ -63,7 +63,7 @@ func (n *Node) Submit(now time.Time, request *Request) {
 	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes:
 		n.refuseAppend(request, wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
 			request.largestRecordBytes, n.getPolicy().MaxRecordBytes))
-	case p.refusal == nil:
+	case p.maySequence:
 		p.sequenceAppend(now, request)
 	case now.Sub(p.blockedSince) < maxDeferral:
 		deferred := *request

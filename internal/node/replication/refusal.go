@@ -13,11 +13,16 @@ import (
 // at once instead of after a client's backoff.
 const maxDeferral = time.Second
 
+// maxEarlySequencing is the age of a term up to which its appointment shows that the witnesses can commit.
+const maxEarlySequencing = 200 * time.Millisecond
+
 // refusalState says whether the primary is blocked.
 type refusalState struct {
 	// refusal is why appends cannot be sequenced, or nil.
 	refusal      *wire.Error
 	blockedSince time.Time
+	// maySequence is true without a refusal, and also while isFinishingFailover.
+	maySequence bool
 	// deferred holds the appends that wait for the block to end.
 	deferred []Request
 }
@@ -27,20 +32,32 @@ type refusalState struct {
 func (p *primary) updateRefusal(now time.Time) {
 	previous := p.refusal
 	p.refusal = p.findRefusal(now)
+	p.maySequence = p.refusal == nil || p.isFinishingFailover(now)
 	switch {
 	case p.refusal == nil && previous != nil:
 		p.node.logger.Info("accepting writes", "blocked_for", now.Sub(p.blockedSince))
-		deferred := p.deferred
-		p.deferred = nil
-		for index := range deferred {
-			p.node.Submit(now, &deferred[index])
-		}
 	case p.refusal != nil && previous == nil:
 		p.node.logger.Warn("not accepting writes", "reason", p.refusal.Message)
 		p.blockedSince = now
 	case p.refusal != nil && now.Sub(p.blockedSince) >= maxDeferral:
 		p.refuseDeferred(p.refusal)
 	}
+	if p.maySequence {
+		deferred := p.deferred
+		p.deferred = nil
+		for index := range deferred {
+			p.node.Submit(now, &deferred[index])
+		}
+	}
+}
+
+// isFinishingFailover reports whether a new primary lacks only the witnesses' answer to its
+// first commit set. They have just appointed it, so appends are replicated meanwhile, and
+// are saved as soon as the answer arrives. If none does, they wait like any append in flight.
+func (p *primary) isFinishingFailover(now time.Time) bool {
+	return p.proposal != nil && p.failedMember != 0 && !p.isSavedKnown() && now.Sub(p.startedAt) < maxEarlySequencing &&
+		p.checkSpace() == nil && p.checkLoading() == nil &&
+		!slices.ContainsFunc(p.selected, func(process topology.Process) bool { return !p.findStandby(process.Member).isServing(now, process) })
 }
 
 func (p *primary) refuseDeferred(refusal *wire.Error) {
@@ -62,6 +79,11 @@ func (p *primary) checkReplication(now time.Time) *wire.Error {
 	if refusal := p.checkWaitSet(now); refusal != nil {
 		return refusal
 	}
+	return p.checkLoading()
+}
+
+// checkLoading returns a refusal until the primary has read what it needs from its own log.
+func (p *primary) checkLoading() *wire.Error {
 	if p.isClassifying {
 		return wire.NewError(wire.CodeUnavailable, "the primary is reading its first record, to learn the kind of its log")
 	}
