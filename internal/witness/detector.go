@@ -34,6 +34,8 @@ type detector struct {
 	wasSuspected bool
 
 	savedOffset ids.Offset
+	// isSaving is true if the latest reply raised savedOffset.
+	isSaving bool
 	timedCount  uint64
 	timedAt     time.Time
 	roundTrip   time.Duration
@@ -77,10 +79,14 @@ func (c *Core) retargetDetector() {
 	c.detector.timeout = current.Policy.FailureTimeout
 }
 
-// GetDetectorDelay reports whether the primary's silence reaches the failure
-// timeout before the next tick, and after what delay. Jitter alone makes that
-// so in half of all failures. The caller should then call TickDetector.
+// GetDetectorDelay reports whether the caller should call TickDetector before the
+// next tick, and after what delay. That is so if the primary's silence reaches the
+// failure timeout by then. Silence counts from the first unanswered probe, so a
+// primary that has writers is also probed between ticks.
 func (c *Core) GetDetectorDelay() (delay time.Duration, isBeforeTick bool) {
+	if c.detector.isSaving && c.detector.silence == 0 {
+		return TickInterval / 2, true
+	}
 	delay = c.detector.timeout - c.detector.silence
 	return delay, delay > 0 && delay < TickInterval
 }
@@ -134,6 +140,7 @@ func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
 	} else {
 		d.silence, d.awaiting, d.refusalCount, d.unhealthy = 0, false, 0, !report.Healthy
 		if report.Epoch >= ids.Epoch(d.term) {
+			d.isSaving = report.Saved.Offset > d.savedOffset
 			d.savedOffset = max(d.savedOffset, report.Saved.Offset)
 		}
 		if reply.Nonce.Count == d.timedCount {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // The clock is simulated, so these bounds count round trips and timeouts, and
@@ -80,5 +82,19 @@ func TestDetectorNeedNotWaitForTheNextTick(t *testing.T) {
 	require.NoError(t, core.TickDetector(core.now.Add(delay)))
 	if core.detector.getUnreachableReason() == "" || core.now.Sub(start) > remaining {
 		t.Errorf("the verdict after %v is %q, expected one after %v", core.now.Sub(start), core.detector.getUnreachableReason(), remaining)
+	}
+}
+
+func TestOnlyAPrimaryWithWritersIsProbedBetweenTicks(t *testing.T) {
+	t.Parallel()
+	c := newHealthyCluster(t, 1)
+	c.runFor(time.Second)
+	core := c.hosts["w1"].core
+	report := topology.Report{Process: core.detector.primary, Epoch: core.getConfiguration().Epoch, Healthy: true}
+	report.Saved.Offset = core.detector.savedOffset + 1
+	for _, expected := range []bool{true, false} { // The second reply repeats the saved offset.
+		core.handlePrimaryReply(&wire.ProbeReply{Nonce: core.newNonce(), Report: report})
+		_, isBeforeTick := core.GetDetectorDelay()
+		require.Equal(t, "a probe before the next tick", isBeforeTick, expected)
 	}
 }

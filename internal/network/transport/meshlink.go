@@ -99,6 +99,7 @@ func (l *link) run(ctx context.Context) {
 		wasAnswered, err := l.runConnection(ctx)
 		if wasAnswered {
 			delay, lastFailure = 0, ""
+			l.mesh.goroutines.Go(func() { l.probeListener(ctx) })
 		}
 		if _, isRefusal := errors.AsType[*wire.Error](err); (isRefusal || IsAlert(err)) && err.Error() != lastFailure {
 			lastFailure = err.Error()
@@ -116,6 +117,28 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
+// probeListener makes the second dial after a lost connection without waiting for the result of
+// the first. A remote witness then has its two refusals after one round trip instead of two.
+func (l *link) probeListener(ctx context.Context) {
+	if l.mesh.handlers.Refused == nil || wait.Sleep(ctx, minRedialDelay) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeInterval)
+	defer cancel()
+	dialedAt := time.Now()
+	if connection, err := l.mesh.dialer.dialTCP(ctx, l.endpoint.Address); err == nil {
+		_ = connection.Close()
+	} else {
+		l.reportRefusal(err, dialedAt)
+	}
+}
+
+func (l *link) reportRefusal(err error, dialedAt time.Time) {
+	if errors.Is(err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
+		l.mesh.handlers.Refused(l.endpoint, dialedAt)
+	}
+}
+
 // runConnection dials, and sends until the connection fails. It reports whether the peer
 // answered a keepalive.
 func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) {
@@ -125,9 +148,7 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 		for range staleCount {
 			dropFrame(l.queue)
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) && l.mesh.handlers.Refused != nil {
-			l.mesh.handlers.Refused(l.endpoint, dialedAt)
-		}
+		l.reportRefusal(err, dialedAt)
 		return false, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
