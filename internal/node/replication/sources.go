@@ -23,7 +23,7 @@ const (
 	// spareSegmentCount segments of free space are left for the end of the log.
 	spareSegmentCount = 4
 	// A transfer may receive nothing for transferTimeout, and a source that failed rests for sourceRetryDelay.
-	// Both double with each failure of the source, up to maxFailureDoublings times.
+	// The first doubles with each timeout of the source and the second with each failure, up to maxFailureDoublings times.
 	transferTimeout     = 5 * time.Second
 	sourceRetryDelay    = 100 * time.Millisecond
 	maxFailureDoublings = 6
@@ -54,9 +54,11 @@ type holder struct {
 
 // sourceFailure describes the consecutive failures of one source.
 type sourceFailure struct {
-	count   int
-	retryAt time.Time
-	cause   error
+	count int
+	// silenceCount is the part of count that was timeouts.
+	silenceCount int
+	retryAt      time.Time
+	cause        error
 }
 
 // listHolders leaves out any that is no longer a member.
@@ -242,7 +244,7 @@ func (n *Node) retireTransfers(now time.Time) {
 		}
 		from, to := transfer.Request.From, transfer.Request.To
 		var err error
-		switch timeout := transferTimeout << min(b.failures[transfer.source].count, maxFailureDoublings); {
+		switch timeout := transferTimeout << min(b.failures[transfer.source].silenceCount, maxFailureDoublings); {
 		case !found || from >= end || to <= frontier.floor:
 		case transfer.hasEnded && (to < end || hasNextSegment):
 			return false
@@ -288,11 +290,13 @@ func (n *Node) recordOutcome(now time.Time, source ids.MemberID, err error) {
 		}
 	} else if !now.Before(failure.retryAt) {
 		n.logger.Warn("a copy of history failed", "source_member_id", source, "error", err)
-		delay := sourceRetryDelay
+		delay := sourceRetryDelay << min(failure.count, maxFailureDoublings)
 		if errors.Is(err, errSilentSource) {
-			delay = 2 * transferTimeout // Otherwise silent sources would take turns, and keep the others from the newest stripe.
+			// Otherwise silent sources would take turns, and keep the others from the newest stripe.
+			delay = 2 * transferTimeout << min(failure.silenceCount, maxFailureDoublings)
+			failure.silenceCount++
 		}
-		n.backfill.failures[source] = sourceFailure{failure.count + 1, now.Add(delay << min(failure.count, maxFailureDoublings)), err}
+		n.backfill.failures[source] = sourceFailure{failure.count + 1, failure.silenceCount, now.Add(delay), err}
 	}
 }
 
