@@ -64,3 +64,20 @@ The tests add what a server may also do: 503 SlowDown, an error inside a 200, a 
 ## The checks can fail
 
 Each of these changes fails the simulator's `archive` check within its default seeds: leaving the archive's hold out of release, expiring past a moved hold, committing a segment after its predecessor failed, and uploading unsaved log.
+
+## Rates
+
+At `efce778`, with four nodes on one disk and SeaweedFS in memory on the same 32 cores. The machine's host was contended in the first two rounds; a 64 KiB flush took 0.35, 0.41 and 0.23 ms.
+
+| Measure | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Upload from memory, MB/s | 123 | 380 | 471 |
+| Read, and 16 bare parallel reads, MB/s | 1,069 of 1,467 | 1,954 of 2,458 | 4,800 of 4,841 |
+| Commit p50 and p99 at 40 MB/s without an archive, ms | 69, 610 | 3.8, 160 | 1.83, 3.7 |
+| The same with one | stopped after 80 s | 4.7, 299 | 1.90, 8.8 |
+| Not archived after 6 s at 400 MB/s, MB | | 1,799 | 1,464 |
+| Read through a node, MB/s | | 924 | 1,031 |
+
+At 400 MB/s the archive falls behind here. It yields to commits, which keep the shared disk busy, and a finished segment's start leaves the 96 MiB cache within 80 ms, so it must be read from that disk.
+A cache of 3 GiB, on a far busier machine, still left 1,060 MB. Not tried: a disk for each node, and sending a segment's parts before it is finished, which needs a key that is known at its start.
+The cause of the higher p99 was not profiled; a segment's upload is a burst of hashing and copying on cores that the server shares.
