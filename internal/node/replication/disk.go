@@ -182,6 +182,7 @@ func (n *Node) finishFlush(now time.Time, err error) {
 	}
 	if n.primary != nil {
 		n.primary.advanceSaved(now)
+		n.primary.scheduleShipping(now)
 	} else {
 		n.follower.acknowledge()
 	}

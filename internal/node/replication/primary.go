@@ -31,8 +31,8 @@ type primary struct {
 	// relays holds the relay of each site that has one.
 	relays    map[string]*standby
 	shortages map[string]*siteShortage
-	// period numbers the current shipInterval, and savedAtPeriod is the saved
-	// position at its start.
+	// period numbers the latest shipInterval with newly saved log, and savedAtPeriod is the saved
+	// position when that was first seen.
 	period        int64
 	savedAtPeriod ids.Position
 
@@ -143,6 +143,7 @@ func (p *primary) tick(now time.Time) {
 		s.receiveRate.observe(now, s.ack.Received.Position)
 		p.reviewThrottle(now, s)
 	}
+	p.chooseNextCandidate(now)
 	p.scheduleShipping(now)
 	p.reviewCommitSet(now)
 	p.expireBarriers(now)

@@ -44,34 +44,36 @@ func (p *primary) wakeWaitSet() {
 }
 
 // scheduleShipping gives each standby one time slot in every shipInterval. It runs on
-// ticks and on the wait set's acknowledgements, so under load the slots are spread
+// ticks and whenever the saved position may have advanced, so under load the slots are spread
 // out. Simultaneous slots would queue a burst ahead of the next synchronous batch.
+// A period or a slot stays open until there is log for it, so a commit after a pause is shipped at once.
 func (p *primary) scheduleShipping(now time.Time) {
 	elapsed, spacing := time.Duration(p.node.getStamp(now)), shipInterval/time.Duration(max(1, len(p.standbys)))
-	if period := int64(elapsed / shipInterval); period != p.period {
+	if period := int64(elapsed / shipInterval); period != p.period && p.savedAtPeriod < p.node.saved.Position {
 		p.period, p.savedAtPeriod = period, p.node.saved.Position
-		p.chooseNextCandidate(now)
 	}
 	for index, s := range p.standbys {
-		if slot := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && slot != s.lastSlot {
+		if slot := int64((elapsed + time.Duration(index)*spacing) / shipInterval); s.attached && slot != s.lastSlot && p.useSlot(now, s) {
 			s.lastSlot = slot
-			p.startSlot(now, s)
 		}
 	}
 }
 
-func (p *primary) startSlot(now time.Time, s *standby) {
+// useSlot returns false if s is fed in slots and has nothing to be sent.
+func (p *primary) useSlot(now time.Time, s *standby) (isUsed bool) {
 	saved := p.node.saved.Position
 	if p.isCompressedFor(s) {
 		saved = p.savedAtPeriod // Senders share a chunk only if they stop at the same positions.
 	}
 	s.limit = saved
-	silence := now.Sub(s.shippedAt)
-	if silence >= heartbeatInterval || (s.announcedSaved < saved && silence >= shipInterval/2) {
+	silence, hasLog := now.Sub(s.shippedAt), s.isFedInSlots() && s.shipped < saved
+	// A frame with log announces the saved position too.
+	if silence >= heartbeatInterval || (!hasLog && s.announcedSaved < saved && silence >= shipInterval/2) {
 		s.link.markDue()
-	} else if s.isFedInSlots() && s.shipped < saved || s.linkTest != nil {
+	} else if hasLog || s.linkTest != nil {
 		s.link.wake()
 	}
+	return hasLog || !s.isFedInSlots() || s.linkTest != nil
 }
 
 func (s *standby) isFedInSlots() bool { return !s.isFedAtOnce() && s.isShippable() && !s.isRelayed() }
