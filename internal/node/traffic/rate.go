@@ -46,6 +46,10 @@ func newRateLimit() rateLimit {
 
 func (r *rateLimit) getBytesPerSecond() float64 { return r.gain * r.highestRate }
 
+func (r *rateLimit) getDuration(byteCount int) time.Duration {
+	return time.Duration(float64(byteCount) / r.getBytesPerSecond() * float64(time.Second))
+}
+
 // update ends an interval. queueDelay is its longest, or 0 if the queue has gone.
 func (r *rateLimit) update(profile *Profile, now time.Time, ended interval, queueDelay time.Duration) {
 	seconds := now.Sub(ended.startedAt).Seconds()

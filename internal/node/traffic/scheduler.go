@@ -49,7 +49,9 @@ type Scheduler struct {
 	// pausedUntil is set by a queue, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
 	// hasQueue is true if the latest commit met one.
-	hasQueue    bool
+	hasQueue bool
+	// grantedTime is how long the granted bytes that may still be queued take at the limit.
+	grantedTime time.Duration
 	jitter      jitterFilter
 	queueDelays peakMeter
 	stalls      stallLimit
@@ -148,6 +150,7 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	queue.servedAt = now
 	if s.Charge(now, request.ByteCount); s.HasCommits(now) {
 		s.interval.grantedBytes += request.ByteCount
+		s.grantedTime += s.limit.getDuration(request.ByteCount)
 	}
 	return request
 }
@@ -179,8 +182,7 @@ func (s *Scheduler) Charge(now time.Time, byteCount int) {
 		s.endInterval(now)
 	}
 	s.interval.totalBytes += byteCount
-	duration := time.Duration(float64(byteCount) / s.limit.getBytesPerSecond() * float64(time.Second))
-	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(duration)
+	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(s.limit.getDuration(byteCount))
 	if latest := now.Add(rateInterval); s.freeAt.After(latest) {
 		s.freeAt = latest // Commits can exceed the rate. If that builds a queue, its delay shows it.
 	}
@@ -201,10 +203,15 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	s.committedAt = now
 	if s.hasQueue = s.jitter.observe(now, signal, now.Before(s.pausedUntil)); !s.hasQueue {
 		signal.QueueDelay, s.interval.hasClearSample = 0, true
+		s.grantedTime = min(s.grantedTime, signal.Duration) // All that was granted before it began has passed.
 	}
 	s.queueDelays.observe(now, signal.QueueDelay)
 	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
 		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
+	}
+	if s.profile.isBuffered {
+		// A pause drains only what the lower classes have queued. Any further delay has another cause.
+		signal.QueueDelay = min(signal.QueueDelay, s.grantedTime)
 	}
 	s.pause(now, signal)
 }
