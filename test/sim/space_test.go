@@ -88,8 +88,13 @@ func TestFrozenStandbyGetsNoNewHoldUntilItAnswers(t *testing.T) {
 		c.waitFor("the hold of n6 is dropped", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
 		c.maxRecordBytes = 200
 		c.require(c.findStandbyStatus(c.n6).Connected, "the link to n6 has already timed out")
+		dropIndex := len(c.epochs) - 1
 		c.runFor(5 * time.Second)
-		c.requireCount("epoch: rejoin", 0)
+		// The burst can exceed the hold limit of a healthy standby too, which then rejoins.
+		for _, epoch := range c.epochs[dropIndex:] {
+			state := epoch.configuration.FindMemberByName(c.n6.Name).State
+			c.require(state == topology.StateNeedsResync, "the frozen n6 has the state %v in epoch %d", state, epoch.configuration.Epoch)
+		}
 		c.n6.resumeProcess()
 		c.waitForCatchUp(c.n6)
 	})
