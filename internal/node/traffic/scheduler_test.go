@@ -231,3 +231,12 @@ func TestJitterOfRareCommitsDoesNotStarveLowerClasses(t *testing.T) {
 		t.Fatalf("the share is %.2f, expected at least 0.6", share)
 	}
 }
+
+func TestDelayThatNoGrantCanHaveCausedStartsNoPause(t *testing.T) {
+	m := newInterfaceModel()
+	m.ObserveCommit(m.now, Signal{Duration: 20 * time.Millisecond, QueueDelay: 20 * time.Millisecond})
+	m.Submit(m.now, &Request{Class: ClassStandby, ByteCount: 1000})
+	if granted, retryAt := m.TakeGrant(m.now.Add(time.Millisecond)); granted == nil {
+		t.Fatalf("the first request waits for %v, expected at most 1ms", retryAt.Sub(m.now))
+	}
+}
