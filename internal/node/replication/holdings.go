@@ -45,6 +45,11 @@ func (n *Node) describeHolding() wire.Holding {
 	return holding
 }
 
+// hasDetachedDamage reports whether a read has found damage in a detached range, which no peer repairs.
+func (n *Node) hasDetachedDamage() bool {
+	return !slices.Equal(n.log.ListIntactRanges(0), n.log.ListDetached())
+}
+
 // maintainHistory releases log, backfills, and tells the others of the result.
 func (n *Node) maintainHistory(now time.Time) {
 	if n.member == nil || n.follower.isDiscarding {
@@ -146,6 +151,7 @@ func (s *standby) describeCopy() topology.Copy {
 			described.Detached = append(described.Detached, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
 		}
 	}
+	described.StoredFirst, described.StoredDetached = s.ack.First.Offset, described.Detached
 	return described
 }
 
@@ -165,12 +171,12 @@ func (n *Node) getSharedFirst() ids.Point {
 	return n.log.GetState().First
 }
 
-// awaitsBackfill reports whether this primary may yet get the log that s lacks. Blocked
-// writes wait for that no longer than for a holder, since a resync of s may unblock them.
+// awaitsBackfill reports whether this primary may yet get the log that s lacks, which is until every member has
+// reported that it has none. Only blocked writes limit the wait, if a resync of s may unblock them.
 func (p *primary) awaitsBackfill(now time.Time, s *standby) bool {
 	received := s.ack.Received.Position
 	return s.hasLogGap && p.node.getSharedFirst().Position <= received && received < p.node.log.GetState().First.Position &&
-		!p.node.backfill.isComplete && (p.refusal == nil || now.Sub(p.blockedSince) < holderTimeout)
+		(p.refusal == nil || !s.member.SyncEligible || now.Sub(p.blockedSince) < holderTimeout)
 }
 
 // resumeShipping ends the gaps that this primary's backfill has closed.

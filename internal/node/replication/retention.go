@@ -86,24 +86,27 @@ func (n *Node) describeCopy(now time.Time) topology.Copy {
 	configuration, state := n.GetConfiguration(), n.log.GetState()
 	first, end, oldest := state.First, max(n.saved.Position, n.follower.primarySaved.Position), state.First.Position
 	start := n.findWindowStart(now, end).Offset
-	var detached []topology.OffsetRange
+	var detached, storedDetached []topology.OffsetRange
 	for _, stored := range slices.Backward(n.log.ListDetached()) {
 		oldest = stored.First.Position
+		storedDetached = slices.Insert(storedDetached, 0, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
 		if covered := (topology.OffsetRange{First: max(stored.First.Offset, start), End: stored.End.Offset}); !covered.IsEmpty() {
 			detached = slices.Insert(detached, 0, covered)
 		}
 	}
 	described := topology.Copy{
-		Detached:      detached,
-		IsBackfilling: n.sharedFirst != nil || state.End.Position == 0,
-		Member:        n.member.ID,
-		Epoch:         configuration.Epoch,
-		OffsetRange:   topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
-		StoredEnd:     state.End.Offset,
-		IsComplete:    start >= first.Offset && state.End.Position > 0,
-		IsCurrent:     slices.Contains(configuration.CommitSet, n.getProcess()),
-		PolicyFirst:   max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
-		Span:          topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: n.ages.measureAge(now, oldest)},
+		Detached:       detached,
+		IsBackfilling:  n.sharedFirst != nil || state.End.Position == 0,
+		Member:         n.member.ID,
+		Epoch:          configuration.Epoch,
+		OffsetRange:    topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
+		StoredFirst:    first.Offset,
+		StoredDetached: storedDetached,
+		StoredEnd:      state.End.Offset,
+		IsComplete:     start >= first.Offset && state.End.Position > 0,
+		IsCurrent:      slices.Contains(configuration.CommitSet, n.getProcess()),
+		PolicyFirst:    max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
+		Span:           topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: n.ages.measureAge(now, oldest)},
 	}
 	if n.GetReadView(now).Lag.Staleness > maxCopyStaleness || !n.caughtUp {
 		described.PolicyFirst, described.Span.Bytes = topology.UnboundedOffset, int64(topology.UnboundedOffset)

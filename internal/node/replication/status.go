@@ -24,7 +24,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		Lag:         view.Lag,
 		FreeBytes:   n.log.GetFreeBytes(),
 
-		HasDamagedHistory: n.hasDamagedHistory(),
+		HasDamagedHistory: n.hasDamagedHistory() || n.hasDetachedDamage(),
 	}
 	status.Report.Epoch = n.getStoredEpoch() // So that no operator sees it fall after a restart.
 	if view.refusal != nil {

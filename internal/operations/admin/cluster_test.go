@@ -68,7 +68,10 @@ func newFakeCluster(t *testing.T, memberNames ...string) *fakeCluster {
 	for _, member := range configuration.Members {
 		cluster.addProcess(member.Name).Node = &wire.NodeStatus{
 			Name: member.Name, Term: 2, Readable: true, FreeBytes: 100 * units.GiB, FirstOffset: 9_000_000,
-			Copy: topology.Copy{Member: member.ID, Epoch: 2, OffsetRange: topology.OffsetRange{First: 9_000_000, End: savedPoint.Offset}, IsComplete: true},
+			Copy: topology.Copy{
+				Member: member.ID, Epoch: 2, OffsetRange: topology.OffsetRange{First: 9_000_000, End: savedPoint.Offset},
+				IsComplete: true, IsCurrent: configuration.IsInCommitSet(member.ID),
+			},
 			Report: topology.Report{
 				Process: topology.Process{Member: member.ID, Boot: "boot"}, Epoch: 2, LastTerm: 2,
 				First: ids.Point{Position: 9 * units.GiB, Offset: 9_000_000}, End: savedPoint, Saved: savedPoint,

@@ -33,7 +33,7 @@ func FormatRanges(ranges []OffsetRange) string {
 }
 
 // Copy is the saved log that one member stores and its history windows cover.
-// Log that it stores only for a hold is excluded, since it may be released at any time.
+// Log that it stores only for a hold is no copy of a window, since the hold may end at any time.
 type Copy struct {
 	Member ids.MemberID `json:"member"`
 	// Epoch is the configuration whose windows the member applied.
@@ -41,8 +41,11 @@ type Copy struct {
 	OffsetRange
 	// Detached holds further ranges, which precede a gap, in order.
 	Detached []OffsetRange `json:"detached,omitempty"`
-	// IsBackfilling is true if it may lack log of the policy's window that another member has.
+	// IsBackfilling is true if it may lack log of the policy's window or of a hold that another member has.
 	IsBackfilling bool `json:"backfilling,omitempty"`
+	// StoredFirst and StoredDetached are First and Detached, including the log that no window covers.
+	StoredFirst    ids.Offset    `json:"stored_first_offset,omitempty"`
+	StoredDetached []OffsetRange `json:"stored_detached,omitempty"`
 	// StoredEnd is the end of its log. A node that has restarted may not know how much of that is saved.
 	StoredEnd ids.Offset `json:"stored_end_offset,omitempty"`
 	// IsComplete is true if the windows cover no record before First.
@@ -74,36 +77,65 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 
 // SelectEvidence returns the part of the reachable members' reports that a change of subject must carry.
 //
-// A subject without a report may have the only copy of some of the policy's window, unless every
-// report is of a member that has finished its backfill. The evidence then assumes that it has.
+// A subject without a report may have the only copy of some of the policy's window or of a hold, unless every
+// report is of a member that has finished its backfill, and one is current. The evidence then assumes that it has.
 func (c *Configuration) SelectEvidence(subject *Member, reports []Copy) []Copy {
 	if findCopy(reports, subject.ID) == nil && subject.History == nil {
 		assumed, completeCount, backfillingCount := Copy{Member: subject.ID, Epoch: c.Epoch, OffsetRange: OffsetRange{End: UnboundedOffset}}, 0, 0
+		hasCurrent := false
 		for _, report := range reports {
 			if holder := c.FindMember(report.Member); holder != nil && report.IsBackfilling {
 				backfillingCount++
 			} else if holder != nil && !holder.Retiring {
+				hasCurrent = hasCurrent || report.IsCurrent
 				if completeCount++; completeCount == 1 || report.First < assumed.First {
 					assumed.First = report.First
 				}
 			}
 		}
-		if completeCount == 0 || backfillingCount > 0 {
+		if !hasCurrent || backfillingCount > 0 {
 			reports = append(slices.Clip(reports), assumed)
 		}
 	}
 	_, evidence := c.AssessCopies(subject, reports)
+	_, evidence = c.assessHeldLog(subject, reports, evidence)
 	return evidence
+}
+
+// selectHolders returns the entries of copies that can replace the one of subject.
+func (c *Configuration) selectHolders(subject *Member, copies []Copy) []Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(entry Copy) bool {
+		holder := c.FindMember(entry.Member)
+		return holder == nil || holder.ID == subject.ID || holder.Retiring || entry.Epoch != c.Epoch
+	})
+}
+
+// assessHeldLog is AssessCopies for the log that subject may store for the hold of another member or of
+// the archive. It needs no hold's position, because a member that has finished its backfill stores all of them.
+func (c *Configuration) assessHeldLog(subject *Member, copies, evidence []Copy) (lastCopies []OffsetRange, _ []Copy) {
+	var stored []OffsetRange
+	if own := findCopy(copies, subject.ID); own != nil {
+		stored = append(slices.Clone(own.StoredDetached), OffsetRange{own.StoredFirst, max(own.End, own.StoredEnd)})
+	} else if subject.History != nil {
+		stored = []OffsetRange{{End: UnboundedOffset}}
+	}
+	return subtractCopies(stored, c.selectHolders(subject, copies), evidence, func(entry Copy) []OffsetRange {
+		covered := OffsetRange{End: entry.End}
+		if entry.IsBackfilling {
+			covered.First = entry.StoredFirst
+		}
+		if entry.IsCurrent {
+			covered.End = UnboundedOffset
+		}
+		return append(slices.Clone(entry.StoredDetached), covered)
+	})
 }
 
 // AssessCopies returns the ranges of which subject has the only copy, and the
 // entries of copies that lead to that result. A member without an entry is no
 // copy. If subject has none, it is assumed to store all that its own window covers.
 func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies []OffsetRange, evidence []Copy) {
-	holders := slices.DeleteFunc(slices.Clone(copies), func(entry Copy) bool {
-		holder := c.FindMember(entry.Member)
-		return holder == nil || holder.ID == subject.ID || holder.Retiring || entry.Epoch != c.Epoch
-	})
+	holders := c.selectHolders(subject, copies)
 	var stored []OffsetRange
 	if own := findCopy(copies, subject.ID); own != nil {
 		stored, evidence = append(slices.Clone(own.Detached), OffsetRange{own.First, max(own.End, own.StoredEnd)}), []Copy{*own}
@@ -113,7 +145,8 @@ func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies
 	} else if subject.History != nil {
 		stored = []OffsetRange{{End: UnboundedOffset}} // Even if the policy's window is as long: that may be recent.
 	}
-	if lastCopies, evidence = c.subtractCopies(subject, stored, holders, evidence, false); len(lastCopies) > 0 || subject.History == nil {
+	lastCopies, evidence = subtractCopies(stored, holders, evidence, func(entry Copy) []OffsetRange { return c.listCoveredRanges(entry, subject, false) })
+	if len(lastCopies) > 0 || subject.History == nil {
 		return lastCopies, evidence
 	}
 	// If a member is to take over the subject's window, a shorter one is no substitute: it may expire first.
@@ -124,19 +157,18 @@ func (c *Configuration) AssessCopies(subject *Member, copies []Copy) (lastCopies
 		return nil, evidence
 	}
 	successors := slices.DeleteFunc(holders, func(entry Copy) bool { return !isSuccessor(*c.FindMember(entry.Member)) || entry.End == 0 })
-	return c.subtractCopies(subject, stored, successors, evidence, true)
+	return subtractCopies(stored, successors, evidence, func(entry Copy) []OffsetRange { return c.listCoveredRanges(entry, subject, true) })
 }
 
 // subtractCopies returns the parts of stored that no holder covers, and adds the holders that it used to evidence.
-// With ignoresLag, a holder covers the log after its end too, which is held for it.
-func (c *Configuration) subtractCopies(subject *Member, stored []OffsetRange, holders, evidence []Copy, ignoresLag bool) (lastCopies []OffsetRange, _ []Copy) {
+func subtractCopies(stored []OffsetRange, holders, evidence []Copy, listCovered func(Copy) []OffsetRange) (lastCopies []OffsetRange, _ []Copy) {
 	type candidate struct {
 		OffsetRange
 		source Copy
 	}
 	var candidates []candidate
 	for _, entry := range holders {
-		for _, covered := range c.listCoveredRanges(entry, subject, ignoresLag) {
+		for _, covered := range listCovered(entry) {
 			candidates = append(candidates, candidate{covered, entry})
 		}
 	}
@@ -165,6 +197,7 @@ func (c *Configuration) subtractCopies(subject *Member, stored []OffsetRange, ho
 }
 
 // listCoveredRanges returns the ranges for which entry can replace the copy of subject.
+// With ignoresLag, it covers the log after its end too, which is held for it.
 func (c *Configuration) listCoveredRanges(entry Copy, subject *Member, ignoresLag bool) []OffsetRange {
 	covered := entry.OffsetRange
 	if entry.IsComplete && c.keepsWindow(c.FindMember(entry.Member).History, subject.History) {
@@ -201,6 +234,9 @@ func (c *Configuration) FindHistoryLoss(change Change) []OffsetRange {
 		return nil
 	}
 	lost, _ := c.AssessCopies(subject, change.Copies)
+	if change.Kind == KindRemoveStandby && len(lost) == 0 {
+		lost, _ = c.assessHeldLog(subject, change.Copies, nil)
+	}
 	own := findCopy(change.Copies, subject.ID)
 	if change.Kind != KindSetMember || own == nil || own.Epoch != c.Epoch || own.Span == (HistoryWindow{}) {
 		return lost
@@ -243,8 +279,8 @@ func (c *Configuration) checkHistoryLoss(change Change) error {
 
 // RefuseHistoryLoss returns the refusal of a change that may remove the last copy of lost from the member name.
 func RefuseHistoryLoss(name string, lost []OffsetRange) error {
-	return Refuse("the change may remove the last copy of %s, which the history window of %s covers and no other reachable member keeps; "+
-		"start a member that keeps them, wait until they expire, or pass --allow-history-loss to give them up", FormatRanges(lost), name)
+	return Refuse("the change may remove the last copy of %s, which %s keeps for a history window or a hold, and no other reachable member does; "+
+		"start a member that keeps them, wait until they are copied or expire, or pass --allow-history-loss to give them up", FormatRanges(lost), name)
 }
 
 // parseMemberHistory returns nil for "default".

@@ -143,6 +143,32 @@ func TestLongerPolicyDoesNotReplaceTheHistoryOfAnUnreachableMember(t *testing.T)
 	}
 }
 
+func TestRemovalKeepsTheLastCopyOfHeldLog(t *testing.T) {
+	// Every window starts at offset 900, and main-2 stores the log from offset 100 for a hold.
+	subject, complete := makeCopy(2, 900, 1000, true), makeCopy(1, 900, 1000, true)
+	subject.StoredFirst, complete.StoredFirst = 100, 200
+	joiner, paused, detached := complete, makeCopy(4, 300, 300, true), subject
+	joiner.StoredFirst, joiner.IsBackfilling = 800, true
+	detached.StoredFirst, detached.StoredDetached = 850, []OffsetRange{{100, 400}}
+	for name, test := range map[string]struct {
+		reports  []Copy
+		expected []OffsetRange
+	}{
+		"complete peer":                   {[]Copy{subject, complete}, nil},
+		"peer that backfills":             {[]Copy{subject, joiner}, []OffsetRange{{100, 800}}},
+		"complete peer that lags":         {[]Copy{subject, joiner, paused}, []OffsetRange{{300, 800}}},
+		"detached range":                  {[]Copy{detached, joiner}, []OffsetRange{{100, 400}}},
+		"silent subject":                  {[]Copy{joiner, makeCopy(4, 0, 1000, true)}, nil},
+		"silent subject and lagging peer": {[]Copy{paused}, []OffsetRange{{300, UnboundedOffset}}},
+	} {
+		current := newHistoryConfiguration(t)
+		change := Change{Kind: KindRemoveStandby, Name: current.Members[1].Name, Copies: current.SelectEvidence(&current.Members[1], test.reports)}
+		if actual := current.FindHistoryLoss(change); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the removal loses %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestMemberThatMayLoseItsLogIsNoCopy(t *testing.T) {
 	copies := []Copy{makeCopy(1, 0, 1000, true), makeCopy(4, 600, 1000, false), makeCopy(5, 100, 1000, true)}
 	current := newHistoryConfiguration(t)

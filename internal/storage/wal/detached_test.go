@@ -185,3 +185,54 @@ func TestOnlyDivergedDetachedSegmentsAreQuarantined(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "quarantined range", ids.Range{First: report.First, End: report.End}, ids.Range{First: log.getPoint(4), End: log.getPoint(6)})
 }
+
+func TestDamagedDetachedRangeYieldsNoWrongByte(t *testing.T) {
+	t.Parallel()
+	damageCount := 0
+	for bitIndex := int64(0); ; bitIndex += 8*47 + 1 {
+		log := newLogWithGap(t)
+		maintainUntilIdle(t, log.Log)
+		if log.memory.FlipBit(log.getPath(log.detached[0].segments[0]), bitIndex) != nil {
+			break // bitIndex is beyond the file.
+		}
+		log.crashAndOpen(t)
+		for index := range 6 {
+			start := log.getPoint(index)
+			actual, err := log.Read(nil, start.Position, log.getPoint(index+1).Position, 1)
+			if errors.Is(err, ErrDamaged) {
+				damageCount++
+				require.Equal(t, "every detached range is intact", slices.Equal(log.ListIntactRanges(0), log.ListDetached()), false)
+			} else if !bytes.Equal(actual, log.getBytes(index, index+1)) {
+				t.Fatalf("with bit %d flipped, batch %d has other bytes, and the error is %v", bitIndex, index, err)
+			}
+			if found, err := log.Seek(start.Offset); err == nil && found.Offset != start.Offset || err != nil && !errors.Is(err, ErrDamaged) {
+				t.Fatalf("with bit %d flipped, Seek(%d) returns %+v and %v", bitIndex, start.Offset, found, err)
+			}
+		}
+	}
+	require.Equal(t, "a read met damage", damageCount > 0, true)
+}
+
+func TestDetachBeyondTheLimitKeepsEveryRange(t *testing.T) {
+	t.Parallel()
+	memory := vfs.NewMemory(1)
+	log := &testLog{openLog(t, memory), &history{}, memory}
+	log.addSegments(2*MaxDetachedRanges+1, batchesPerSegment-1, 100)
+	var bounds []int
+	for ; len(bounds) < 2*MaxDetachedRanges; log.firstIndex += 2 * batchesPerSegment {
+		bounds = append(bounds, log.firstIndex, log.firstIndex+batchesPerSegment)
+		appendAndFlush(t, log.Log, log.getBytes(log.firstIndex, log.firstIndex+batchesPerSegment))
+		require.NoError(t, log.Detach())
+	}
+	appendAndFlush(t, log.Log, log.getBytes(log.firstIndex, len(log.batches)))
+	require.Equal(t, "a further range is refused", errors.Is(log.Detach(), ErrTooManyRanges), true)
+	maintainUntilIdle(t, log.Log)
+	log.crashAndOpen(t)
+	log.requireRanges(t, bounds...)
+	requireContent(t, log.Log, log.history)
+
+	log.Release(log.getPoint(batchesPerSegment).Position)
+	require.NoError(t, log.Detach())
+	log.crashAndOpen(t)
+	log.requireRanges(t, append(bounds[2:], log.firstIndex, len(log.batches))...)
+}

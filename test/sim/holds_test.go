@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// replaceCommitSet stops n6, writes log that only its hold keeps, and makes three members that lack that log
+// the commit set. It returns them, and the other members that have the log.
+func (c *scenario) replaceCommitSet() (incomplete, holders []*host) {
+	holders = c.listHosts(kindNode)[:5]
+	c.n6.killProcess()
+	c.writeHistory(2 << 20)
+	incomplete = []*host{c.startStandby("n7", 0), c.startStandby("n8", 0), c.startStandby("n9", 0)}
+	for _, h := range incomplete {
+		h.bytesPerSecond = 50 << 10
+	}
+	for _, h := range incomplete {
+		c.waitFor(h.Name+" is active", func() bool { return isActive(c.findMember(h)) })
+	}
+	for _, h := range holders[1:] {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: h.Name, Key: "sync_eligible", Value: "false"})
+	}
+	c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: incomplete[0].Name})
+	c.waitForNewTerm()
+	c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "sync_eligible", Value: "false"})
+	c.waitFor("n1 has left the commit set", func() bool { return !c.getNewest().IsInCommitSet(c.findMember(c.n1).ID) })
+	c.runFor(300 * time.Millisecond)
+	c.require(incomplete[0].getNode().first > c.n6.disk.durable.End().Position, "the primary has the log that n6 lacks")
+	return incomplete, holders
+}
+
+func removeBandwidthLimit(h *host) { h.bytesPerSecond = 0 }
+
+func keepOnlyHeldLog(p *parameters) { p.policy.History = topology.HistoryWindow{Bytes: 1} }
+
+func TestLastCopyOfHeldLogIsNotRemoved(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		for _, h := range holders[1:] {
+			c.require(c.tryRemoval(h), "%s cannot be removed, although n1 has the held log", h)
+			c.runFor(200 * time.Millisecond)
+		}
+		c.require(!c.tryRemoval(c.n1), "n1 was removed with the last copy of the log that is held for n6")
+		applyToEach(incomplete, removeBandwidthLimit)
+		c.waitForCompletion(incomplete[0])
+		c.require(c.tryRemoval(c.n1), "n1 cannot be removed, although the primary is complete")
+		c.n6.startProcess()
+		c.waitForCatchUp(c.n6)
+		c.requireCount("epoch: drop_hold", 0)
+	})
+}
+
+func TestHoldOutlastsAnOutageOfItsHolders(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		applyToEach(holders, (*host).killProcess)
+		c.n6.startProcess()
+		c.runFor(12 * time.Second)
+		applyToEach(incomplete, removeBandwidthLimit)
+		c.n4.startProcess()
+		c.waitForCatchUp(c.n6)
+		c.requireCount("epoch: drop_hold", 0)
+	})
+}
