@@ -113,6 +113,32 @@ func TestSlowLocalStandbyReturnsOnlyWhenItIsFasterAgain(t *testing.T) {
 	})
 }
 
+// Without appends the standby flushes nothing, so it keeps reporting its last, slow flush.
+func TestLocalStandbyReturnsWhileTheLogIsIdle(t *testing.T) {
+	runScenario(t, useSteadyLoad, func(c *scenario) {
+		c.sync1.disk.extraSyncLatency = 40 * time.Millisecond
+		c.runFor(time.Second)
+		c.require(!c.isInCommitSet(c.sync1), "%s is still in the commit set", c.sync1)
+		c.stopLoad()
+		c.runFor(time.Second)
+		c.sync1.disk.extraSyncLatency = 0
+		c.waitFor("the main site has the commit set again", c.isCommitSetInMainSite)
+	})
+}
+
+func TestLongSyncTimeoutToleratesASlowStandby(t *testing.T) {
+	configure := func(p *parameters) {
+		addLocalSpare(p)
+		p.policy.SyncTimeout = 10 * time.Second
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.sync1.disk.extraSyncLatency = 40 * time.Millisecond
+		c.requireNoSwap(5 * time.Second)
+		c.sync1.disk.extraSyncLatency = 400 * time.Millisecond
+		c.waitFor("the slow standby is replaced", func() bool { return !c.isInCommitSet(c.sync1) })
+	})
+}
+
 func TestRemoteStandbyThatIsNoFasterReplacesNobody(t *testing.T) {
 	configure := func(p *parameters) {
 		useSteadyLoad(p)

@@ -11,6 +11,9 @@ import (
 const (
 	// minGain is the smallest difference in commit latency that is worth a trial or a swap.
 	minGain = 10 * time.Millisecond
+	// A lag below sync_timeout / syncTimeoutPerLag starts no trial, so that a long sync_timeout
+	// keeps the commit set stable. At the default, that is minGain.
+	syncTimeoutPerLag = 50
 	// warmDuration is how long a candidate stays warm after the last reason for it.
 	warmDuration = 100 * time.Millisecond
 
@@ -125,8 +128,9 @@ func (p *primary) warmCandidates(now time.Time, incumbents []*standby) (laggards
 		return max(s.measureBlocking(now), p.measureMedianDelay(now, &s.meter, minGapSamples))
 	}
 	localDelay := p.measureMedianDelay(now, &p.localMeter, minGapSamples)
+	minLag := max(minGain, p.node.getPolicy().SyncTimeout/syncTimeoutPerLag)
 	for _, s := range incumbents {
-		if s.rank != rankSwitchoverTarget && (s.measureBlocking(now) >= minGain || getLag(s) >= localDelay+minGain) {
+		if s.rank != rankSwitchoverTarget && (s.measureBlocking(now) >= minLag || getLag(s) >= localDelay+minLag) {
 			laggards = append(laggards, s)
 		}
 	}
