@@ -3,6 +3,8 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 func TestSwitchoverAcceptsADistantNode(t *testing.T) {
@@ -11,7 +13,8 @@ func TestSwitchoverAcceptsADistantNode(t *testing.T) {
 	s.run("", "dev up --detach --topology small --history-bytes 16MiB")
 	s.run("", "dev link main east --rtt 350ms")
 	s.run("", "switchover --to east-1 --yes")
-	s.expectStatus(0, "accepted by east-1", "", "status")
+	// One status has 500 ms for its confirmation, of which the link takes 350 ms.
+	s.awaitStatus("east-1 accepts writes", func(status admin.Status) bool { return status.Writable && status.Primary == "east-1" })
 }
 
 func TestStatusNamesASlowPrimary(t *testing.T) {

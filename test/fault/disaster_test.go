@@ -19,7 +19,7 @@ import (
 
 func TestLossOfTheMainSiteAndTheMoveBack(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, newTopology(newSite("main", 3, 2), newSite("east", 3, 2), newSite("west", 0, 1)))
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 2), newSite("east", 3, 2), newSite("west", 0, 1))))
 	before := c.GetStatus()
 	c.MustRun("shipped\n", "append")
 	c.AwaitFullStatus("every standby has flushed the record", func(status *admin.Status) bool {

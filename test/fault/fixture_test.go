@@ -47,6 +47,12 @@ func shrinkPolicy(description *config.Topology) *config.Topology {
 	return description
 }
 
+// stabilizeCommitSet is for a test that needs the commit set in the main site when its fault begins.
+func stabilizeCommitSet(description *config.Topology) *config.Topology {
+	description.Policy.SyncTimeout = clustertest.NewStableTopology().Policy.SyncTimeout
+	return description
+}
+
 func newSite(name string, nodeCount, witnessCount int) devcluster.Site {
 	return devcluster.Site{Name: name, NodeCount: nodeCount, WitnessCount: witnessCount}
 }

@@ -54,7 +54,7 @@ func TestRecoveryFromTheLossOfEveryWitnessDisk(t *testing.T) {
 // Neither the operator nor a witness reaches the frozen primary, which can wake at any time.
 func TestOverrideWarnsOfAPrimaryThatOnlyAStandbyHeard(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, newTopology(newSite("main", 3, 0), newSite("east", 3, 3)))
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 3, 3))))
 	c.MustRun("saved\n", "append")
 	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"main"}}))
 	c.Must(c.Pause("main"))
