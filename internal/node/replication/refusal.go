@@ -23,6 +23,8 @@ type refusalState struct {
 	blockedSince time.Time
 	// maySequence is true without a refusal, and also while isFinishingFailover.
 	maySequence bool
+	// hasSentProposal is true from the event after that of a failover's proposal.
+	hasSentProposal bool
 	// deferred holds the appends that wait for the block to end.
 	deferred []Request
 }
@@ -32,7 +34,16 @@ type refusalState struct {
 func (p *primary) updateRefusal(now time.Time) {
 	previous := p.refusal
 	p.refusal = p.findRefusal(now)
-	p.maySequence = p.refusal == nil || p.isFinishingFailover(now)
+	isEarly := p.isFinishingFailover(now)
+	if isEarly && !p.hasSentProposal {
+		// The proposal leaves when this event ends, and sequencing the backlog takes milliseconds.
+		p.node.startNextEvent(func(now time.Time) {
+			if p.hasSentProposal = true; p == p.node.primary {
+				p.updateRefusal(now)
+			}
+		})
+	}
+	p.maySequence = p.refusal == nil || isEarly && p.hasSentProposal
 	switch {
 	case p.refusal == nil && previous != nil:
 		p.node.logger.Info("accepting writes", "blocked_for", now.Sub(p.blockedSince))
@@ -142,4 +153,13 @@ func (n *Node) newNotPrimaryError() *wire.Error {
 		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary; in term %d that is %s at %s",
 			n.self.Name, n.GetConfiguration().Term, n.locations[0].Name, n.locations[0].Address)
 	}
+}
+
+// startNextEvent runs event soon, after the host has taken the output of the current one.
+func (n *Node) startNextEvent(event func(now time.Time)) {
+	n.startDiskRequest(&DiskRequest{
+		Kind: DiskRead, IsUrgent: true,
+		run:      func(*Disk) error { return nil },
+		complete: func(now time.Time, _ error) { event(now) },
+	})
 }
