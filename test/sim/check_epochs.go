@@ -92,6 +92,9 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 	s.checkMembers(previous.configuration, next, change)
 	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})
 	s.proposals = nil
+	if change.Kind == topology.KindReadmitWitness {
+		s.recordDemotion(next)
+	}
 	if next.ForcedTerm != previous.configuration.ForcedTerm {
 		s.recordOverride(change.Kind)
 	}
@@ -143,7 +146,8 @@ func (s *simulation) checkDroppedHold(previous *topology.Configuration, change t
 		stored := survey.stored[s.hostsByAddress[other.Address]].log
 		return other.ID != member.ID && len(stored) > 0 && stored[len(stored)-1].Contains(end)
 	})
-	if s.isProtected(member) && !isLimited && !isFilling && !isGone && !s.isBlockedForLong() {
+	isUnavailable := end < s.nodesByBoot[previous.Primary().Boot].first && (isGone || s.isBlockedForLong())
+	if s.isProtected(member) && !isLimited && !isFilling && !isUnavailable {
 		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
 	}
 	if isLimited || isFilling {

@@ -14,6 +14,8 @@ import (
 type storedRange struct {
 	log          storedLog
 	savedSamples []moment
+	// isSilent is true if no report of the node was current.
+	isSilent bool
 }
 
 // storedLog holds the detached ranges of a log, and then the one that follows the end.
@@ -39,7 +41,7 @@ func (s *simulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
 		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{n.stored, n.savedSamples}
+			survey.stored[h] = storedRange{n.stored, n.savedSamples, n.isPaused || n.hasEnded || n.getStatus().Copy.Epoch != s.getNewest().Epoch}
 		}
 	}
 	return survey
@@ -88,14 +90,9 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 		if subject.History != nil && s.isInWindow(b, *subject.History, survey.moment, getOwnTrimOffset(configuration, subject)) {
 			return true
 		}
-		// A silent member is not assumed to have log that its peers released under an earlier policy. One of
-		// the commit set stays until the others have the log that is held for them.
-		return s.isCovered(configuration, subject, b, survey.moment) &&
-			!slices.ContainsFunc(s.epochs, func(e *epoch) bool { return e.configuration.Policy.History != configuration.Policy.History }) &&
-			!(configuration.IsInCommitSet(subject.ID) && slices.ContainsFunc(configuration.Members, func(other topology.Member) bool {
-				stored := survey.stored[s.hostsByAddress[other.Address]].log
-				return len(stored) > 0 && stored[len(stored)-1].End.Position > 0 && stored[len(stored)-1].End.Position <= b.Start.Position
-			}))
+		// A silent member is not assumed to have log that its peers may have released under an earlier policy.
+		isSilent := survey.stored[s.hostsByAddress[subject.Address]].isSilent
+		return s.isCovered(configuration, subject, b, survey.moment) && !(isSilent && s.hasPolicyWindowChangedSince(b.sealedAt))
 	}
 	for _, b := range t.batches {
 		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) &&
@@ -106,6 +103,38 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 	return nil
 }
 
+func (s *simulation) hasPolicyWindowChangedSince(at time.Duration) bool {
+	for index, e := range s.epochs[1:] {
+		if e.committedAt >= at && e.configuration.Policy.History != s.epochs[index].configuration.Policy.History {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRetirements repeats the check of a removal when a retiring member leaves. Stopped nodes count too.
+func (s *simulation) checkRetirements(previous, next *topology.Configuration) {
+	for _, member := range previous.Members {
+		if !member.Retiring || next.FindMember(member.ID) != nil || slices.ContainsFunc(s.epochs, func(e *epoch) bool {
+			return e.change.AllowHistoryLoss && isRetiring(e.configuration.FindMember(member.ID))
+		}) {
+			continue
+		}
+		survey := s.surveyDisks()
+		for _, h := range s.listHosts(kindNode) {
+			survey.stored[h] = storedRange{log: h.disk.stored, isSilent: true}
+		}
+		configuration := *previous
+		configuration.Members = slices.Clone(previous.Members)
+		configuration.FindMember(member.ID).History = nil // The request ended its own window.
+		if last := s.findLastCopy(&configuration, member.Name, survey); last != nil {
+			s.fail(checkHistory, "%s retires with the last copy of %+v, inside the policy's window", member.Name, last.Start)
+		}
+	}
+}
+
+func isRetiring(member *topology.Member) bool { return member != nil && member.Retiring }
+
 // isCovered reports whether the policy's window or the member's own covers b.
 func (s *simulation) isCovered(configuration *topology.Configuration, member *topology.Member, b *batch, when moment) bool {
 	return s.isInWindow(b, configuration.Policy.History, when, configuration.TrimOffset) ||
@@ -115,6 +144,7 @@ func (s *simulation) isCovered(configuration *topology.Configuration, member *to
 // checkHistoryChange runs when a change is committed. The disks are
 // those of the time of the request, and the members those of the commit.
 func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, change topology.Change) {
+	s.checkRetirements(previous, next)
 	if change.Kind.GetOrigin() != topology.OriginOperator {
 		return
 	}
@@ -122,6 +152,10 @@ func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, 
 	last := s.findLastCopy(previous, change.Name, survey)
 	switch change.Kind {
 	case topology.KindRemoveStandby:
+		if last != nil && isRetiring(next.FindMemberByName(change.Name)) && !change.AllowHistoryLoss &&
+			s.isInWindow(last, previous.Policy.History, survey.moment, previous.TrimOffset) {
+			return // It stays until the others have the log that is held for them, which checkRetirements checks.
+		}
 	case topology.KindSetMember:
 		if last != nil {
 			last = s.getNewestTimeline().findSegmentEnd(last) // A window keeps whole segments.

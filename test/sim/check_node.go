@@ -105,7 +105,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		n.termBeforeDiscard = current.Term
 	}
 	n.observeReportedEpoch()
-	n.host.disk.term = max(n.host.disk.term, current.Term)
+	n.host.disk.term = max(n.host.disk.term, n.termBeforeDiscard)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return
 	}
@@ -142,6 +142,7 @@ func (n *nodeShell) observeLog(state wal.State) {
 		n.checkRelease(state.First.Position)
 	}
 	n.observeStoredLog(state)
+	n.host.disk.stored = n.stored
 	n.first = state.First.Position
 }
 

@@ -28,6 +28,8 @@ type disk struct {
 	flips         []bitFlip
 	// detached is the last that the log reported, less what may be released.
 	detached storedLog
+	// stored is all that its last process stored.
+	stored storedLog
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool

@@ -35,6 +35,15 @@ func (s *simulation) recordDataLoss(faultTarget *host) {
 	}
 }
 
+// recordDemotion runs when a witness that lost its disk becomes a learner. It may have returned with
+// an old disk since that was proposed, and so have counted as intact when another lost its disk.
+func (s *simulation) recordDemotion(next *topology.Configuration) {
+	regressed := selectElements(next.Witnesses, func(witness topology.Witness) bool {
+		return !witness.Learner && s.hostsByAddress[witness.Address].disk.hasRegressed
+	})
+	s.hasLostVoterInTransition = s.hasLostVoterInTransition || len(regressed) > next.CountVoters()-next.GetMajority()
+}
+
 // mayDestroyData reports whether the fault model lets faultTarget lose data now.
 func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	if faultTarget.kind == kindWitness {
@@ -45,6 +54,9 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	}
 	if len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil {
 		return false // No disk is known to hold the appointee's log.
+	}
+	if primary := s.getPrimaryHost(); primary != faultTarget && primary.hasFlippedBit() && s.getNewest().Policy.SyncStandbys == 1 {
+		return false // It may yet propose faultTarget, from an earlier acknowledgement.
 	}
 	for _, commitSet := range append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...) {
 		if !slices.ContainsFunc(commitSet, func(entry topology.Process) bool {

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // Random seeds found these cases. A seed stops replaying when the code changes,
@@ -203,5 +205,61 @@ func TestOverrideEndsTheStoredHolds(t *testing.T) {
 		c.require(hasStaleHold(), "n1 has not loaded its holds")
 		c.waitFor("n1 knows of the override", func() bool { return c.n1.getNode().configuration.ForcedTerm > 0 })
 		c.require(!hasStaleHold(), "n1 keeps the holds %+v after a fork at position %d", c.n1.getNode().core.GetIdentity().Retention.Holds, fork)
+	})
+}
+
+func TestPrimaryWithDamageAcrossItsSavedPositionIsDeposed(t *testing.T) {
+	configure := func(p *parameters) {
+		forbidRemoteSync(p)
+		p.cacheBytes, p.scrubInterval, p.policy.SegmentBytes = 1, 100*time.Millisecond, 1<<20
+		p.restartsProcesses, p.maxFaultDuration = true, time.Second // The deposed primary exits, since damage hides where to truncate.
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.isLoadEnabled = false
+		c.runFor(time.Second)
+		heal := c.partitionHosts([]*host{c.n1}, c.listHosts(kindNode))
+		saved := c.n1.getNode().tip
+		c.writers[0].submitCall(false)
+		c.runFor(100 * time.Millisecond)
+		c.dropDoublewriteCopy(c.n1)
+		for _, position := range []ids.Position{saved.Start.Position, saved.End().Position} {
+			c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(position))
+		}
+		c.runFor(5 * time.Second)
+		c.requireCount("epoch: failover", 1)
+		heal()
+		c.isLoadEnabled = true
+	})
+}
+
+func TestEmptyLogIsNotFlushedUntilItIsStoredAsIncomplete(t *testing.T) {
+	runScenario(t, keepHistory, func(c *scenario) {
+		c.writeHistory(64 << 10)
+		added := c.startStandby("n7", 1)
+		c.waitFor("n7 has flushed log, or failed to store its identity", func() bool {
+			node := added.getNode()
+			if node.core.GetIdentity().Retention.SharedFirst != nil && !node.hasSeenIOError {
+				node.failingOperation = vfs.OperationRename
+			}
+			return node.durable != nil || node.hasIdentityError
+		})
+		c.runFor(900 * time.Millisecond)
+		c.require(added.getNode().hasIdentityError && added.getNode().durable == nil, "n7 has stored its identity, or flushed log without it")
+		c.waitForCompletion(added)
+	})
+}
+
+func TestNoMemberWaitsForHistoryThatIsDamagedOnItsOnlyHolder(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.cacheBytes, p.scrubInterval = 1, 100*time.Millisecond }, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n4.Name, Key: "history", Value: "until_trim"})
+		c.runFor(3 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "segment_bytes", Value: "1MiB"})
+		c.runFor(2 * time.Second) // The others then have only the last segment.
+		paths := c.n4.disk.listSegmentFiles()
+		c.n4.flipBit(paths[len(paths)-2], 8*100)
+		c.waitFor("the damage is reported", func() bool { return c.n4.getNode().getStatus().HasDamagedHistory })
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n5.Name, Key: "history", Value: "until_trim"})
+		c.runFor(time.Second)
+		c.waitForCompletion(c.n5)
 	})
 }

@@ -36,6 +36,7 @@ func (n *Node) describeHolding() wire.Holding {
 		NeedsHoldings: b.needsHoldings, IsImporting: b.isImporting(),
 		IsProvisional: !n.caughtUp && n.follower.catchUpTarget == 0 && n.saved.Position < n.log.GetState().LastCheckpoint.Position,
 	}
+	_, _, holding.HasDamage = n.log.GetDamage()
 	if !n.predatesOverride() {
 		holding.Ranges = n.log.ListIntactRanges(n.saved.Position)
 	}
@@ -136,7 +137,7 @@ func (p *primary) findArrivingRange(holding *wire.Holding, end ids.Point) ids.Ra
 	if count := len(holding.Ranges); count > 0 && holding.Ranges[count-1].End.Position > arriving.First.Position {
 		arriving.First = holding.Ranges[count-1].End
 	}
-	if s := p.findStandby(holding.Member); s == nil || s.ack.Impaired || !p.isCaughtUp(s) || holding.First.Position < s.start.Position && holding.Ranges == nil ||
+	if s := p.findStandby(holding.Member); s == nil || s.ack.Impaired || holding.HasDamage || !p.isCaughtUp(s) || holding.First.Position < s.start.Position && holding.Ranges == nil ||
 		arriving.First.Position >= end.Position || !p.isSavedKnown() {
 		return ids.Range{}
 	}

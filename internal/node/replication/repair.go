@@ -61,7 +61,7 @@ func (n *Node) hasDamagedHistory() bool {
 // reachable copy is damaged.
 // A primary never takes back a batch, so only a new term can save anything more.
 func (p *primary) isStuckAtDamage() bool {
-	from, _, found := p.node.log.GetDamageAfter(p.node.saved.Position)
+	from, to, found := p.node.log.GetDamageAfter(p.node.saved.Position)
 	if !found || len(p.node.listRepairSources(from)) > 0 {
 		return false
 	}
@@ -69,7 +69,7 @@ func (p *primary) isStuckAtDamage() bool {
 	// a silent member has the batch, the witnesses wait for it and appoint it.
 	return slices.ContainsFunc(p.node.GetConfiguration().CommitSet[1:], func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
-		return s.process.Boot != "" && s.ack.Received.Position <= from
+		return s.process.Boot != "" && s.ack.Received.Position < to
 	})
 }
 

@@ -41,7 +41,7 @@ func (n *Node) loadRetention(now time.Time) {
 // isStoringSharedFirst is true while a restart would take an incomplete log for a complete one.
 func (n *Node) isStoringSharedFirst() bool {
 	stored := n.disk.storedIdentity.Retention
-	return n.sharedFirst != nil && (stored == nil || stored.SharedFirst == nil) && n.disk.identityRetryAt.IsZero()
+	return n.sharedFirst != nil && (stored == nil || stored.SharedFirst == nil)
 }
 
 func (n *Node) storeRetention(now time.Time) {

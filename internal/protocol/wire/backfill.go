@@ -13,6 +13,8 @@ type Holding struct {
 	Ranges []ids.Range `json:"ranges,omitempty"`
 	// IsProvisional is true if it has further segments, and has yet to hear whether they are saved.
 	IsProvisional bool `json:"is_provisional,omitempty"`
+	// HasDamage is true if Ranges leaves out damaged segments, which may never be repaired.
+	HasDamage bool `json:"has_damage,omitempty"`
 	// LacksSharedHistory is true until the member has the log that every member should keep.
 	LacksSharedHistory bool `json:"lacks_shared_history,omitempty"`
 	// NeedsHoldings is true if its windows or the holds reach before First.
