@@ -41,7 +41,15 @@ A resync no longer needs a guard, because it detaches. `MayDiscardHistory` and t
 - If a member is to take over a long window, a holder with a shorter one does not count. It may expire the range a moment after the removal.
 - A silent member was assumed to have nothing that its peers lack. With incomplete peers that is wrong, so the evidence assumes that it has everything unless a complete member reports and no incomplete one.
 
-Log that is kept only for a hold is not guarded. If every complete member is removed or destroyed while a standby is paused, that standby needs a resync.
+Log that is kept only for a hold was at first not guarded, and a review found two ways in which a paused standby then needed a resync under a primary that was still copying:
+
+- **The last complete member was removed.** Putting the holds' positions into the reports was rejected: a lagging member's view of them is stale, and an incomplete
+  primary cannot turn a position that it lacks into an offset. But a member that has finished its backfill has every hold, so the guard compares stored ranges, and such a member covers all before its end.
+  A silent member also needs a report from the commit set, since a complete member that lags says nothing about the log after its end.
+- **The complete members were down for 10 s.** The primary then called itself complete and dropped the hold. It now waits until every member has reported. The limit remains only while writes are
+  refused and the standby could end that. The simulator's check had counted a stopped member as having no log, and excused any drop for which no holder was left, whatever had removed them.
+
+A node that knew of damage in a detached range still counted as a copy of it. It now reports damaged history, which the guard already excluded.
 
 ## What the simulator found
 

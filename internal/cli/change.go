@@ -79,7 +79,7 @@ func defineChange(command *cobra.Command, buildChange func(arguments []string) (
 // defineHistoryChange is defineChange for a change that may remove the last copy of some records.
 func defineHistoryChange(command *cobra.Command, buildChange func(arguments []string) (topology.Change, error)) *cobra.Command {
 	flags := addChangeFlags(command)
-	command.Flags().BoolVar(&flags.allowHistoryLoss, "allow-history-loss", false, "give up the last copy of records that a node's history window covers")
+	command.Flags().BoolVar(&flags.allowHistoryLoss, "allow-history-loss", false, "give up the last copy of records that a history window or a hold covers")
 	return flags.bindChange(command, buildChange)
 }
 

@@ -63,7 +63,7 @@ func newStandbyRemoveCommand() *cobra.Command {
 		Long: `Remove a data node, running or not. A synchronous standby is replaced first, and
 the primary switches over first. The change is refused if too few reachable nodes
 would remain for the synchronous set, or if the node has the last reachable copy of
-records that its history window covers; --dry-run shows those records.
+records that its history window covers or another standby lacks; --dry-run shows them.
 
 The command returns once the removal is committed and the primary has dropped the
 node's hold. Without --wait it gives that 15 seconds: it then says so and exits

@@ -143,7 +143,7 @@ type Change struct {
 	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.
 	LogKind LogKind `json:"log_kind,omitempty"`
-	// AllowHistoryLoss lets the change remove the last copy of log that a member's window covers.
+	// AllowHistoryLoss lets the change remove the last copy of log that a window or a hold covers.
 	AllowHistoryLoss bool `json:"allow_history_loss,omitempty"`
 	// Copies is the evidence that it does not. A witness or the primary sets it, never the operator.
 	Copies []Copy `json:"copies,omitempty"`
