@@ -101,12 +101,20 @@ func addCommandGroup(root *cobra.Command, title string, commands []*cobra.Comman
 	}
 }
 
-// classifyErrors gives every error from a RunE an exit status, and makes an
-// unknown subcommand a usage error at every level, which cobra does only for
-// the root.
+// classifyErrors gives every error from a RunE an exit status, names the expected
+// arguments where cobra only counts them, and makes an unknown subcommand a usage
+// error at every level, which cobra does only for the root.
 func classifyErrors(command *cobra.Command) {
 	for _, child := range command.Commands() {
 		classifyErrors(child)
+	}
+	if validate := command.Args; validate != nil && command.Use != command.Name() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validate(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
 	}
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {

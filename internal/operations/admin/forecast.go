@@ -36,8 +36,10 @@ func (s *Status) isBehind(member *MemberStatus) bool {
 	if member.ReceiveBytesPerSecond == nil || member.Role == topology.RoleNeedsResync {
 		return false
 	}
-	return !member.Connected || *member.LagBytes > 0 &&
-		(member.Role == topology.RoleJoining || *member.LagBytes > uint64(minForecastLagSeconds**s.WriteBytesPerSecond))
+	// The write rate of an idle log does not account for a record that was just appended.
+	isRecent := member.LagSeconds != nil && *member.LagSeconds < minForecastLagSeconds
+	isInFlight := isRecent || *member.LagBytes <= uint64(minForecastLagSeconds**s.WriteBytesPerSecond)
+	return !member.Connected || *member.LagBytes > 0 && (member.Role == topology.RoleJoining || !isInFlight)
 }
 
 // findHoldLimit returns the size at which the hold of member is dropped, and

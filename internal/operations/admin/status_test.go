@@ -133,6 +133,17 @@ func TestJoiningStandbyThatCannotGainIsReported(t *testing.T) {
 	expectEqual(t, "seconds to catch up", 16, *cluster.getStatus().FindMember("east-1").CatchUpSeconds)
 }
 
+func TestRecordInFlightOnAnIdleLogIsNoFinding(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.processes["main-1"].Node.Primary.WriteBytesPerSecond = 0
+	view, lag := cluster.getView("east-1"), &cluster.processes["east-1"].Node.Lag
+	view.Lag.Bytes, view.ReceiveBytesPerSecond, lag.Staleness = 52, 0, 90*time.Millisecond
+	expectEqual(t, "finding count", 0, len(cluster.getStatus().Findings))
+
+	lag.Staleness = time.Minute
+	requireFinding(t, cluster.getStatus().Findings, "no_progress")
+}
+
 func TestWaitingClusterNamesTheCommand(t *testing.T) {
 	for command, prepare := range map[string]func(*fakeCluster){
 		"epochlog failover --allow-data-loss": func(cluster *fakeCluster) {
