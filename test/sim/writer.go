@@ -43,6 +43,7 @@ type call struct {
 // writer runs the Go client's session and producer.
 type writer struct {
 	*process
+	cluster  *session.Cluster
 	session  *session.Session
 	producer *producer.Producer
 	// resetTimeout is for resetSilentLink, and 0 for a writer without that fault.
@@ -81,7 +82,8 @@ func (w *writer) openSession() {
 	}
 	driver := &writerDriver{writer: w}
 	w.producer, w.stream, w.lastCall = producer.New(id, cmp.Or(s.writerBufferBytes, math.MaxInt)), &producer.Stream{}, nil
-	w.session = session.New(session.NewCluster(seeds), w.producer, driver, s.random.Float64())
+	w.cluster = session.NewCluster(seeds)
+	w.session = session.New(w.cluster, w.producer, driver, s.random.Float64())
 	driver.session = w.session
 }
 

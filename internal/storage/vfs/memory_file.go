@@ -113,6 +113,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		if growth := offset + int64(count-len(f.inode.data)); growth > 0 && f.memory.capacity != DefaultMemoryCapacity {
 			count = max(0, count-int(max(0, growth-f.memory.countFreeBytes())))
 		}
+		if count < len(data) && f.mode&Direct != 0 {
+			count -= count % f.memory.blockSize // A file system allocates whole blocks.
+		}
 		if count > 0 {
 			f.mutate(mutation{offset: int(offset), data: slices.Clone(data[:count])})
 		}
