@@ -62,7 +62,8 @@ func TestLongWindowIsHandedToAReplacement(t *testing.T) {
 	for _, node := range []string{"main-1", "main-2", "main-3"} {
 		awaitFirstOffsetAbove(t, writer, node, 80)
 	}
-	expected := c.MustRun("", "read", "--node", "east-1", "--json")
+	expected := c.MustRun("", "read", "--node", "east-1", "--min-offset", "95", "--json")
+	expectEqual(t, "the number of records", strings.Count(expected, "\n"), 96)
 
 	startedAt := time.Now()
 	addSlowStandby(c, "east-2", "east", "--history", "30d")
