@@ -35,7 +35,7 @@ func (s *simulation) checkSavedCall(t *timeline, saved *call, offset ids.Offset)
 	if earlierOffset, isRepeat := t.offsets[saved]; isRepeat {
 		s.fail(checkAppends, "call %d is stored at offset %d and again at %d", saved.index, earlierOffset, offset)
 	}
-	switch isOneTimeline := saved.timeline == s.getNewestTimeline(); {
+	switch isOneTimeline := saved.timeline == t && t == s.getNewestTimeline(); {
 	case last != nil && last.index > saved.index && isOneTimeline:
 		s.fail(checkAppends, "call %d is stored after its writer's later call %d", saved.index, last.index)
 	case saved.expectedOffset != wire.AnyOffset && saved.expectedOffset != offset:
