@@ -263,3 +263,16 @@ func TestNoMemberWaitsForHistoryThatIsDamagedOnItsOnlyHolder(t *testing.T) {
 		c.waitForCompletion(c.n5)
 	})
 }
+
+func TestStandbyMeasuresAWindowFromLogThatMayBeSavedAlready(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); forbidRemoteSync(p) }, func(c *scenario) {
+		c.sync2.pauseProcess()
+		c.runFor(300 * time.Millisecond)
+		c.isLoadEnabled = false
+		c.runFor(100 * time.Millisecond)
+		node := c.sync1.getNode()
+		storedBytes, span := int64(node.tip.End().Position), node.getStatus().Copy.Span
+		c.require(node.tip != node.saved && span.Bytes >= storedBytes, "the span is %d bytes, expected the %d that it stores", span.Bytes, storedBytes)
+		c.sync2.resumeProcess()
+	})
+}

@@ -94,6 +94,7 @@ func (n *Node) describeCopy(now time.Time) topology.Copy {
 			detached = slices.Insert(detached, 0, covered)
 		}
 	}
+	latestEnd := max(end, state.End.Position) // Its last batches may be saved before it hears of that.
 	described := topology.Copy{
 		Detached:       detached,
 		IsBackfilling:  n.sharedFirst != nil || state.End.Position == 0,
@@ -105,8 +106,8 @@ func (n *Node) describeCopy(now time.Time) topology.Copy {
 		StoredEnd:      state.End.Offset,
 		IsComplete:     start >= first.Offset && state.End.Position > 0,
 		IsCurrent:      slices.Contains(configuration.CommitSet, n.getProcess()),
-		PolicyFirst:    max(first.Offset, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset).Offset),
-		Span:           topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: n.ages.measureAge(now, oldest)},
+		PolicyFirst:    max(first.Offset, n.findStartOfWindow(now, latestEnd, configuration.Policy.History, configuration.TrimOffset).Offset),
+		Span:           topology.HistoryWindow{Bytes: measureDistance(oldest, latestEnd), Age: n.ages.measureAge(now, oldest)},
 	}
 	if n.GetReadView(now).Lag.Staleness > maxCopyStaleness || !n.caughtUp {
 		described.PolicyFirst, described.Span.Bytes = topology.UnboundedOffset, int64(topology.UnboundedOffset)
