@@ -35,10 +35,10 @@ type detector struct {
 
 	savedOffset ids.Offset
 	// isSaving is true if the latest reply raised savedOffset.
-	isSaving bool
-	timedCount  uint64
-	timedAt     time.Time
-	roundTrip   time.Duration
+	isSaving   bool
+	timedCount uint64
+	timedAt    time.Time
+	roundTrip  time.Duration
 }
 
 // getUnreachableReason returns why the primary is unreachable, or "" if it is reachable.

@@ -92,7 +92,7 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 		}
 		// A silent member is not assumed to have log that its peers may have released under an earlier policy.
 		isSilent := survey.stored[s.hostsByAddress[subject.Address]].isSilent
-		return s.isCovered(configuration, subject, b, survey.moment) && !(isSilent && s.hasPolicyWindowChangedSince(b.sealedAt))
+		return s.isCovered(configuration, subject, b, survey.moment) && (!isSilent || !s.hasPolicyWindowChangedSince(b.sealedAt))
 	}
 	for _, b := range t.batches {
 		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) &&
