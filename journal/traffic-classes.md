@@ -34,6 +34,18 @@ A replica asks for bandwidth through its `Ready`, and builds a frame after the g
    take two thirds of 10 MB/s, then passes six of eight seeds instead of three; the others reach 28 and 34 ms against its 25. Discounting the rate by the queue's growth made that four. Dropped.
 8. **Rare commits missed every pause**, so their jitter was never measured, and standbys crawled after a few large records. A tenth of the gap between samples is now tolerated: 0.07 of the capacity to 0.65 in the model.
 
+Over 120 seeds, the workload of the test in item 7 exceeds its 25 ms in 61, at worst with 56 ms. The warm candidate is the lesser cause: 38 of those 61 granted it nothing, and
+21 of 40 seeds fail without any stall. Bursts of commits alone queue for 11 ms, at worst 24, on that link. They raise the delay during a pause, so they pass for jitter, and up to 12 ms of our own queue is then tolerated.
+Samples within that tolerance count as clear, so bytes that only entered the queue raise the limit, which reached 2.4 times the capacity. These changes were tried in the simulator, each on top of the previous:
+
+| Change | Seeds of 120 above 25 ms | Worst |
+|---|---|---|
+| No tolerance once the delay has stayed above 4 ms for 20 ms | 39 | 48 ms |
+| A warm candidate pauses while every commit link is delayed and no standby has stalled | 32 | 46 ms |
+| The limit rises only after an interval whose last sample is within 4 ms | 19 | 36 ms |
+
+The model's tests pass with all three. None is adopted yet: item 5 shows that less tolerance can starve the standbys on real machines, and that was not measured.
+
 Items 6 to 8 came after the runs below, and were checked only in the model and the simulator.
 
 A synchronous standby gets no delay samples for its network, so nothing limits what it sends to its own readers. Passing it the link's delay in each `Ship` was tried, and not kept for lack of measurements.
