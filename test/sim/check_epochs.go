@@ -3,8 +3,6 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -133,32 +131,6 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 		name := change.Name + change.Member.Name
 		s.hostsByAddress[next.FindMemberByName(name).Address].disk.hasRegressed = true
 	}
-}
-
-// checkDroppedHold accepts the stated reasons to give up on a member whose disk is intact: max_hold_bytes,
-// a disk that fills, and the loss of every member that had its log. checkRelease excludes that one released it.
-func (s *simulation) checkDroppedHold(previous *topology.Configuration, change topology.Change) {
-	member := previous.FindMemberByName(change.Name)
-	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
-	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
-	end, survey := s.hostsByAddress[member.Address].disk.durable.getEnd().Position, s.surveyDisks()
-	isGone := !slices.ContainsFunc(previous.Members, func(other topology.Member) bool {
-		stored := survey.stored[s.hostsByAddress[other.Address]].log
-		return other.ID != member.ID && len(stored) > 0 && stored[len(stored)-1].Contains(end)
-	})
-	isUnavailable := end < s.nodesByBoot[previous.Primary().Boot].first && (isGone || s.isBlockedForLong())
-	if s.isProtected(member) && !isLimited && !isFilling && !isUnavailable {
-		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
-	}
-	if isLimited || isFilling {
-		s.count("hold was dropped for lack of space")
-	}
-}
-
-// isBlockedForLong reports whether the primary lacks history, and nothing was saved for as long as it waits for that.
-func (s *simulation) isBlockedForLong() bool {
-	n := s.nodesByBoot[s.getNewest().Primary().Boot]
-	return n.core.GetIdentity().Retention.SharedFirst != nil && (s.lastSavedCall == nil || s.now-s.lastSavedCall.completedAt > 9*time.Second)
 }
 
 // checkAppointment recounts the votes, and compares each with what its witness

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -91,4 +93,33 @@ func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 		return false
 	}
 	return s.getMemberHost(id).lostDataIn < since && s.isProtected(s.getNewest().FindMember(id))
+}
+
+// checkDroppedHold accepts the reasons that promise 9 states to give up on a member whose disk is intact.
+func (s *simulation) checkDroppedHold(previous *topology.Configuration, change topology.Change) {
+	member, primary := previous.FindMemberByName(change.Name), s.nodesByBoot[previous.Primary().Boot]
+	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
+	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
+	end := s.hostsByAddress[member.Address].disk.durable.getEnd().Position
+	isUnavailable := end < primary.first && (s.isHeldLogLost(previous, member, end) || member.SyncEligible && s.isBlockedForLong(primary))
+	if s.isProtected(member) && !isLimited && !isFilling && !isUnavailable {
+		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
+	}
+	if isLimited || isFilling {
+		s.count("hold was dropped for lack of space")
+	}
+}
+
+// isHeldLogLost reports whether a disk fault or --allow-history-loss has left no other member with the log at position.
+func (s *simulation) isHeldLogLost(configuration *topology.Configuration, member *topology.Member, position ids.Position) bool {
+	isAllowed := func(e *epoch) bool { return e.change.Kind == topology.KindRemoveStandby && e.change.AllowHistoryLoss }
+	isHolder := func(other topology.Member) bool {
+		return other.ID != member.ID && slices.ContainsFunc(s.hostsByAddress[other.Address].disk.stored, func(stored ids.Range) bool { return stored.Contains(position) })
+	}
+	return (s.hasLostDisk || slices.ContainsFunc(s.epochs, isAllowed)) && !slices.ContainsFunc(configuration.Members, isHolder)
+}
+
+// isBlockedForLong reports whether primary lacks history, and nothing was saved for as long as it waits for that.
+func (s *simulation) isBlockedForLong(primary *nodeShell) bool {
+	return primary.core.GetIdentity().Retention.SharedFirst != nil && (s.lastSavedCall == nil || s.now-s.lastSavedCall.completedAt > 9*time.Second)
 }
