@@ -26,6 +26,8 @@ type nodeObservation struct {
 	retractedSaved *batch
 	// termBeforeDiscard is the last that it learned while no discard was in progress.
 	termBeforeDiscard ids.Term
+	// wasJoiningBeforeDiscard is true if it was joining in that configuration.
+	wasJoiningBeforeDiscard bool
 	// savedSamples holds its saved position at each tick at which that had grown.
 	savedSamples []moment
 	holdObservation
@@ -102,7 +104,8 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 	}
 	s.checkConfiguration(n.process, current)
 	if n.getStatus().Report.End == n.log.GetState().End {
-		n.termBeforeDiscard = current.Term
+		member := current.FindMemberByName(n.host.Name)
+		n.termBeforeDiscard, n.wasJoiningBeforeDiscard = current.Term, member != nil && member.State == topology.StateJoining
 	}
 	n.observeReportedEpoch()
 	n.host.disk.term = max(n.host.disk.term, n.termBeforeDiscard)
@@ -178,7 +181,7 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		isDamaged := s.hasLostDisk && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
+		isDamaged := s.hasLostDisk && n.wasJoiningBeforeDiscard && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}
