@@ -114,7 +114,9 @@ func (s *simulation) checkDroppedHold(previous *topology.Configuration, change t
 func (s *simulation) isHeldLogLost(configuration *topology.Configuration, member *topology.Member, position ids.Position) bool {
 	isAllowed := func(e *epoch) bool { return e.change.Kind == topology.KindRemoveStandby && e.change.AllowHistoryLoss }
 	isHolder := func(other topology.Member) bool {
-		return other.ID != member.ID && slices.ContainsFunc(s.hostsByAddress[other.Address].disk.stored, func(stored ids.Range) bool { return stored.Contains(position) })
+		// A removed holder may be admitted again after the primary has found that no member has the log.
+		return other.ID != member.ID && s.getConfiguration(ids.Epoch(configuration.Term)).FindMember(other.ID) != nil &&
+			slices.ContainsFunc(s.hostsByAddress[other.Address].disk.stored, func(stored ids.Range) bool { return stored.Contains(position) })
 	}
 	return (s.hasLostDisk || slices.ContainsFunc(s.epochs, isAllowed)) && !slices.ContainsFunc(configuration.Members, isHolder)
 }
