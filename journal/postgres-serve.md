@@ -90,5 +90,41 @@ by tunnels. A further machine ran the same load and probes, with three runs of e
 
 **The target is missed under load, and the cause is not established.** With three readers on one standby, their connections inside the site showed round trips of 60 to 120 ms,
 retransmissions and unsent bytes, while the replica that I sampled had no replay backlog and idle cores. So the network was short there. But the tail with one reader is still
-about twice the native standby's, and the database never reached 40 MB/s. Next: time each hop under this load, and check whether the primary's scheduler holds back the remote standbys.
+about twice the native standby's, and the database never reached 40 MB/s.
 Replicas of one server also read the WAL once each, and could share one reader.
+
+### Each hop
+
+A temporary build logged the time at which each position passed each hop, and the walreceiver's replies gave its write and flush. `-visibility 3s`, PostgreSQL 15, two replicas, old (`e940bb9`) and new (`8b808e3`)
+alternately, three times. The 32 cores had a load average of 68 to 122 from other work, and a flush took 0.15 to 0.73 ms. No quiet run was made. The range of p50 / p99 in ms, 5 ms away:
+
+| Hop | Idle, old | Idle, new | Load, old | Load, new |
+|---|---|---|---|---|
+| Saved, until the standby's slot | 7.3–8.0 / 13–15 | 0.0 / 0.1 | 5.4–5.5 / 11–12 | 3.3–3.7 / 10 |
+| Grant, compression and send | 0.3–0.4 / 3 | 0.2 / 3 | 0.6–0.9 / 9–29 | 0.5–0.6 / 6–33 |
+| The link, until the standby may serve it | 5.4 / 9–11 | 5.3 / 7–10 | 5.8–6.4 / not valid | 5.6–6.4 / not valid |
+| The read in `serve` | 0.2 / 1–3 | 0.2–0.3 / 1–2 | 0.7–0.8 / 4–5 | 0.5–0.7 / 2–6 |
+| The walreceiver's write | 0.3–0.4 / 1–4 | 0.3 / 1–4 | 0.8–1.1 / 22–44 | 0.7–1.0 / 22–27 |
+| Its flush | 0.5–1.5 / 4–7 | 0.7–1.0 / 4–11 | 0.8–1.6 / 7–10 | 1.1–1.2 / 7–16 |
+| **Commit to visible, p50** | 15.8, 16.0, 16.7 | 7.1, 7.3, 7.8 | 16.6, 16.6, 18.4 | 14.5, 15.4, 16.6 |
+| **p99** | 25, 22, 25 | 11, 12, 16 | 39, 44, 51 | 37, 47, 50 |
+| p99, `wal_init_zero = off` | | | 28, 32, 32 | 29, 41, 30 |
+| The same two, 20 ms away | 39, 38, 43 | 26, 26, 33 | 52, 56, 63; 41, 47, 48 | 46, 55, 55; 43, 55, 101 |
+
+The load reached 23 to 39 MB/s. The link's p99 is not valid because the trace skipped a standby while it was warm.
+
+1. **Idle, the commit missed its slot.** The first acknowledgement of a batch used up every standby's slot before the batch was saved, so it waited for the next tick. A slot now stays open until there is log for it.
+   That alone gave the median of 7.8 ms. Each slot also began with an empty frame, sent before the commit's reply, which is gone.
+2. **Under load the largest term is PostgreSQL's own.** The walreceiver fills each new segment with zeros, 2.5 times a second. With `wal_init_zero = off` the write's p99 falls to 7–20 ms, the native standby's
+   from 7–17 to 2–9, and the flush's median rises by up to 0.5 ms. The benchmark never reaches a restartpoint, so it recycles no segment; a replica that does should suffer less, which I did not measure.
+3. **The scheduler's pauses make the outliers.** Nearly every wait of over 3 ms for a grant was a pause, none a drain, and at most two in a run the rate limit, on a loopback that is never full: waiting for a core looks like a queue.
+   In one trace, pauses and the next candidate's priority left the far standby 6 MB and 150 ms behind. A pause is now bounded by what the lower classes can have queued. The p99 of a pause's length fell from 20–36 to 12–28 ms,
+   but **the p99 of visibility under load did not measurably improve**. Over 24 seeds, the simulated full interface failed once instead of three times, and the warm candidate's test 14 times both before and after.
+   Pauses are my guess for the separate machines too, where the network was short.
+4. **A compressed standby waits twice**, for the period and then for its slot, which is the p99 of 10 ms. Sending to all at the period's start would halve it, at the price of a burst ahead of commits. Not tried.
+
+Wrong guesses: that `serve` reads in small steps (under 1 ms at the median), that the saved offset or the standby's flush delays readers (the frame carries the offset, and reads wait for no flush),
+and that stripes, which take round trips to dial, caused the outliers (they start at 128 MiB/s).
+
+Commits on nine nodes, old against new, p50 in ms, on the same busy cores: at 100 records/s 2.08, 1.79, 1.53 against 2.19, 1.73, 1.96, and at 4,000 1.88, 2.27, 1.93 against 1.61, 2.60, 2.46.
+The ranges overlap, so a small cost is not excluded. The primary's CPU time at 100 records/s halved, and a synchronous standby's did not change; an asynchronous one's was not measured.

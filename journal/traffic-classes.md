@@ -48,6 +48,8 @@ The model's tests pass with all three. None is adopted yet: item 5 shows that le
 
 Items 6 to 8 came after the runs below, and were checked only in the model and the simulator.
 
+A network pause is also bounded by what the lower classes can have queued. [postgres-serve.md](postgres-serve.md#each-hop) has the reason and the numbers.
+
 A synchronous standby gets no delay samples for its network, so nothing limits what it sends to its own readers. Passing it the link's delay in each `Ship` was tried, and not kept for lack of measurements.
 
 With no disk limit, on 8 cores, a closed loop got 170,000 and 159,000 records/s with three nodes, and 85,000 and 93,000 with nine (before: 174,000 and 226,000; 74,000 and 87,000), with no lag. Processor time, the likely limit there, is not scheduled.
