@@ -89,7 +89,9 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	configuration := p.node.GetConfiguration()
 	isLocal := s.member.Site == p.node.member.Site
 	isIncumbent := slices.Contains(configuration.CommitSet, s.process)
-	isLeaving := s.member.Retiring || !s.member.SyncEligible
+	// Leaving the set completes a removal, so it waits while s may have the only copy of log that this node lacks.
+	isNeeded := s.member.Retiring && isIncumbent && p.node.sharedFirst != nil && !p.node.backfill.isComplete
+	isLeaving := (s.member.Retiring || !s.member.SyncEligible) && !isNeeded
 	if !s.isServing(now, s.process) {
 		s.healthySince = now
 		isAnswering := s.attached && !s.hasLogGap && now.Sub(s.ackedAt) < 2*keepaliveInterval
