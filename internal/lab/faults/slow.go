@@ -3,12 +3,14 @@ package faults
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/history"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -76,7 +78,7 @@ func (e *episode) flapSyncStandby(ctx context.Context) error {
 // acceptable pause, so that any commit which waits for one is a violation.
 func (e *episode) slowAsyncStandbys(ctx context.Context) error {
 	defer e.session.suspendLargeRecords()()
-	names, err := e.listAsyncStandbys(ctx)
+	names, err := e.listLastingAsyncStandbys(ctx)
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -86,4 +88,25 @@ func (e *episode) slowAsyncStandbys(ctx context.Context) error {
 	err = errors.Join(e.cluster.SetLimits(limits, names...), wait.Sleep(ctx, slowDuration), e.waitForProgress(ctx))
 	e.session.checker.RecordAsyncSlowdown("slow disks and links of "+strings.Join(names, " "), history.Interval{Start: start, End: time.Now()})
 	return errors.Join(err, e.RestoreAll())
+}
+
+// listLastingAsyncStandbys leaves out those in the primary's site while a remote standby stands in
+// for them. One may be entering the commit set at this moment, and commits then rightly wait for it.
+func (e *episode) listLastingAsyncStandbys(ctx context.Context) ([]string, error) {
+	names, err := e.listAsyncStandbys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	configuration, err := e.cluster.GetAdmin().GetConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	site := configuration.FindMember(configuration.Primary().Member).Site
+	hasStandIn := slices.ContainsFunc(configuration.CommitSet, func(process topology.Process) bool {
+		return configuration.FindMember(process.Member).Site != site
+	})
+	return slices.DeleteFunc(names, func(name string) bool {
+		member := configuration.FindMemberByName(name)
+		return configuration.IsInCommitSet(member.ID) || hasStandIn && member.Site == site && member.SyncEligible
+	}), nil
 }
