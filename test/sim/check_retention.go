@@ -59,7 +59,7 @@ func (n *nodeShell) checkQuarantine() {
 		return
 	}
 	n.sim.count("saved log was quarantined after an override")
-	if n.quarantineCount == previousCount {
+	if n.quarantineCount == previousCount && !storedLog(n.log.ListDetached()).contains(saved) { // A detach may have begun before the override.
 		n.sim.fail(checkSavedLog, "%s deleted diverged log that was saved, up to %+v", n.boot, saved.End())
 	}
 }
