@@ -31,7 +31,7 @@ const (
 // event is an append, or a function of the state machine if run is set.
 type event struct {
 	request replication.Request
-	// body holds the request's payload, or is nil. It is recycled after the event.
+	// body holds the request's payload, or is nil. It is recycled after the event, unless the state machine keeps it.
 	body *[]byte
 	run  func(now time.Time)
 }
@@ -184,7 +184,7 @@ func (r *replica) runEvents(events []event, ready *replication.Ready) {
 		if e := &events[index]; e.run != nil {
 			now, hasOnlyAppends = clock.Now(), false
 			e.run(now)
-		} else if r.core.Submit(now, &e.request); e.body != nil {
+		} else if isPayloadKept := r.core.Submit(now, &e.request); !isPayloadKept && e.body != nil {
 			buffers.Put(e.body)
 		}
 	}

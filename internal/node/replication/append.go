@@ -14,7 +14,9 @@ import (
 type Request struct {
 	wire.Append
 	// LogKind is the kind of log that the writer declared, if any.
-	LogKind            topology.LogKind
+	LogKind topology.LogKind
+	// MayKeepPayload lets Submit take the payload's memory instead of copying it.
+	MayKeepPayload     bool
 	caller             Caller
 	recordCount        int
 	largestRecordBytes int
@@ -55,8 +57,8 @@ func (n *Node) refuseAppend(request *Request, refusal *wire.Error) {
 	n.resolveAppend(request.caller, request.NewResult(refusal.Code, refusal.Message), len(request.Payload))
 }
 
-// Submit starts an append, which gets exactly one Result. It does not keep the request's payload.
-func (n *Node) Submit(now time.Time, request *Request) {
+// Submit starts an append, which gets exactly one Result. Unless isPayloadKept, the caller may reuse the payload.
+func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 	switch p := n.primary; {
 	case p == nil:
 		n.refuseAppend(request, n.newNotPrimaryError())
@@ -67,11 +69,14 @@ func (n *Node) Submit(now time.Time, request *Request) {
 		p.sequenceAppend(now, request)
 	case now.Sub(p.blockedSince) < maxDeferral:
 		deferred := *request
-		deferred.Payload = slices.Clone(request.Payload)
+		if isPayloadKept = request.MayKeepPayload; !isPayloadKept {
+			deferred.Payload = slices.Clone(request.Payload)
+		}
 		p.deferred = append(p.deferred, deferred)
 	default:
 		n.refuseAppend(request, p.refusal)
 	}
+	return isPayloadKept
 }
 
 // sequenceAppend gives an append its offsets, unless it is a retry or its condition
