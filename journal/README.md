@@ -47,6 +47,7 @@ has the current figures.
 | [control-connections](control-connections.md) | How are a killed process and a healed partition detected quickly? |
 | **Clients** | |
 | [client-producer](client-producer.md) | How does the Go client pipeline, retry, and tell refused from unknown? |
+| [failover-time](failover-time.md) | Where does a change of primary spend its time? |
 | [client-failover](client-failover.md) | How do 3,000 clients follow a failover? |
 | [client-session](client-session.md) | How does a shared client keep one writer, and its rate with a full buffer? |
 | [http-appends](http-appends.md) | How is a retry made safe without a client library? |
