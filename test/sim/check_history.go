@@ -190,7 +190,11 @@ func (survey diskSurvey) measureKnownAge(h *host, b *batch) time.Duration {
 	return 0
 }
 
+// sampleSaved starts once the node is confirmed, as its own measure of ages does.
 func (n *nodeShell) sampleSaved() {
+	if len(n.savedSamples) == 0 && !n.getStatus().Report.Confirmed {
+		return
+	}
 	if saved := n.saved.getEnd().Position; len(n.savedSamples) == 0 || saved > n.savedSamples[len(n.savedSamples)-1].saved {
 		n.savedSamples = append(n.savedSamples, moment{n.sim.now, saved})
 	}

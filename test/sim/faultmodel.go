@@ -82,15 +82,19 @@ func (s *simulation) isDiskIntact(h *host) bool {
 }
 
 // mayDestroyWitnessData leaves a majority of the voters with intact disks. A
-// witness that was ever the only voter would, with a disk from that time, have
-// nobody to ask.
+// witness that was ever a majority, alone or with removed ones that have lost data,
+// would with a disk from that time have nobody else to ask.
 func (s *simulation) mayDestroyWitnessData(faultTarget *host) bool {
+	newest := s.getNewest()
 	for _, past := range s.epochs {
-		if self := past.configuration.FindWitnessByName(faultTarget.Name); self != nil && !self.Learner && past.configuration.CountVoters() == 1 {
+		forgetful := selectElements(past.configuration.Witnesses, func(witness topology.Witness) bool {
+			h := s.hostsByAddress[witness.Address]
+			return !witness.Learner && (h == faultTarget || h.lostDataIn > 0 && !newest.HasProcess(h.Name, true))
+		})
+		if self := past.configuration.FindWitnessByName(faultTarget.Name); self != nil && !self.Learner && len(forgetful) >= past.configuration.GetMajority() {
 			return false
 		}
 	}
-	newest := s.getNewest()
 	regressedCount := 0
 	for _, witness := range newest.Witnesses {
 		if h := s.hostsByAddress[witness.Address]; h == faultTarget || h.disk.hasRegressed {
