@@ -30,10 +30,10 @@ func TestSiteOutlivesAKilledAndAPausedRelay(t *testing.T) {
 	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 4, 1)))
 	east := []string{"east-1", "east-2", "east-3", "east-4"}
 	c.MustRun("", "policy", "set", "site_relay", "true")
+	c.AwaitStatus("the text of status names a relay", func(*admin.Status) bool {
+		return strings.Contains(c.Run("", "status").Stdout, " via east-")
+	})
 	relay, targets := c.awaitRelay(east...)
-	if output := c.MustRun("", "status"); !strings.Contains(output, " via east-") {
-		t.Fatalf("status names no relay:\n%s", output)
-	}
 
 	c.Must(c.inject.Kill(relay))
 	relay, targets = c.awaitRelay(targets...)
