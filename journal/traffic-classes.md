@@ -80,6 +80,18 @@ The control of "4 of 8" has six fewer processes on the same cores and disk: nine
 
 Nothing shows spare capacity while it is unused, so the relay is turned off by trial, with a doubling period. That is safe because a failed trial costs only lag.
 
+### A site that never caught up
+
+With two clusters on the same two cores, `TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver` elected a new relay every 2.5 s, and the lag grew. Not blaming a throttled relay did not help by itself.
+A trace of each standby's lag and class showed that the elections were mostly a symptom:
+
+- Each stall of 25 ms warmed two targets, which left their relay and got their own copies of the site's backlog, in the highest class. Those filled the interface, with queues of 100 ms, which were further stalls.
+  A warm target now stays relayed while its relay has more than 50 ms of writes unsent. The price: if the relay hangs while a synchronous standby stalls, that target's trial can start later.
+- The next candidate was often a target, so the link that carried its log had the lowest class of any standby. A relay now inherits its targets' class.
+- The starved relay was replaced, and each election sent direct copies until the new links were up. A relay that mostly waits for grants is now kept, unless a standby is too far ahead to be its target.
+
+Before, none of four such runs ended within 50 s. After, twelve of twelve passed, in 9 to 27 s. No run isolated the gain of each change.
+
 ## Waits during deletion
 
 This ext4 has `discard` and no journal, so a truncation discards at once, and a flush waits behind it. A loop of 64 KiB flushes, beside the deletion of twelve files of 64 MiB, in two rounds:

@@ -136,3 +136,53 @@ func TestForbiddingTheAutomaticRelayEndsIt(t *testing.T) {
 		c.n1.egress.bytesPerSecond = 0
 	})
 }
+
+// configureOneRemoteSite is configureBulkLoad with all six asynchronous standbys in one site.
+func configureOneRemoteSite(p *parameters) {
+	configureBulkLoad(p)
+	p.nodeSites, p.policy.SiteRelay = []int{0, 0, 0, 1, 1, 1, 1, 1, 1}, true
+}
+
+func TestHeldBackRelayIsNotReplaced(t *testing.T) {
+	runScenario(t, configureOneRemoteSite, func(c *scenario) {
+		relay, targets := c.waitForRelay(c.listAsyncHosts()...)
+		c.n1.egress.bytesPerSecond = c.measureCopyRate() * 5 / 2 // The relay gets half of the write rate.
+		for end := c.now + 4*time.Second; c.now < end; c.runFor(10 * time.Millisecond) {
+			name := c.findStandbyStatus(relay).Relay
+			c.require(name == "", "%s replaced the relay %s", name, relay)
+		}
+		c.require(c.findStandbyStatus(relay).Throttle == wire.ThrottleNetwork, "the relay %s is not held back", relay)
+		c.n1.egress.bytesPerSecond = 0
+		applyToEach(targets, c.waitForCatchUp)
+	})
+}
+
+func TestWarmTargetsGetTheirBacklogFromTheRelay(t *testing.T) {
+	runScenario(t, configureOneRemoteSite, func(c *scenario) {
+		_, targets := c.waitForRelay(c.listAsyncHosts()...)
+		c.n1.egress.bytesPerSecond = c.measureCopyRate() * 5 / 2
+		c.runFor(2 * time.Second) // The backlog must outlast the trial, or the targets rightly leave the relay.
+		countShippedBytes := func() (byteCount int) {
+			applyToEach(targets, func(h *host) { byteCount += h.shippedBytes })
+			return byteCount
+		}
+		before, hasWarmTarget := countShippedBytes(), false
+		for _, h := range []*host{c.sync1, c.sync2} {
+			h.pauseProcess()
+			c.schedule(60*time.Millisecond, h.resumeProcess)
+		}
+		for end := c.now + 200*time.Millisecond; c.now < end; c.runFor(5 * time.Millisecond) {
+			hasWarmTarget = hasWarmTarget || slices.ContainsFunc(targets, func(h *host) bool { return c.findStandbyStatus(h).IsWarm })
+		}
+		c.require(hasWarmTarget, "no target became warm")
+		c.require(countShippedBytes() == before, "the primary shipped %d bytes to the targets, expected 0", countShippedBytes()-before)
+		c.n1.egress.bytesPerSecond = 0
+	})
+}
+
+// measureCopyRate returns the bytes per second of one of the three copies that the primary sends under configureOneRemoteSite.
+func (c *scenario) measureCopyRate() int {
+	sentBytes := c.n1.egress.sentBytes
+	c.runFor(500 * time.Millisecond)
+	return 2 * (c.n1.egress.sentBytes - sentBytes) / 3
+}

@@ -53,11 +53,27 @@ func (l *Link) takeGrant(now time.Time, limit ids.Position) (byteCount int) {
 	return byteCount
 }
 
+// getClass gives a relay's link the highest priority among the standbys that get their log through it.
 func (l *Link) getClass() traffic.Class {
-	switch s := l.standby; {
-	case s != nil && s.isWarm:
+	if l.standby == nil {
+		return traffic.ClassStandby
+	}
+	class := l.standby.getClass()
+	if p := l.node.primary; p != nil && p.relays[l.standby.member.Site] == l.standby {
+		for _, s := range p.standbys {
+			if s.relayLink == l && s.isRelayed() {
+				class = min(class, s.getClass())
+			}
+		}
+	}
+	return class
+}
+
+func (s *standby) getClass() traffic.Class {
+	switch {
+	case s.isWarm:
 		return traffic.ClassWarm
-	case s != nil && s.isNextCandidate:
+	case s.isNextCandidate:
 		return traffic.ClassCandidate
 	default:
 		return traffic.ClassStandby
@@ -148,6 +164,8 @@ type throttleState struct {
 	throttle        wire.Throttle
 	throttleReview  timer
 	isNextCandidate bool
+	// heldBackAt ends the latest rateMeterInterval during most of which the link waited for grants.
+	heldBackAt time.Time
 }
 
 // reviewThrottle names the scheduler for which a lagging standby waited during most of the last rateMeterInterval.
@@ -159,11 +177,15 @@ func (p *primary) reviewThrottle(now time.Time, s *standby) {
 		return
 	}
 	link := s.link
+	isHeldBack := link.networkWait+link.diskWait >= rateMeterInterval/2
+	if isHeldBack {
+		s.heldBackAt = now
+	}
 	switch {
 	case s.isFedAtOnce() || p.isCaughtUp(s):
 	case s.ack.IsYieldingDisk:
 		s.throttle = wire.ThrottleOwnDisk
-	case link.networkWait+link.diskWait < rateMeterInterval/2:
+	case !isHeldBack:
 	case link.diskWait > link.networkWait:
 		s.throttle = wire.ThrottlePrimaryDisk
 	default:

@@ -38,12 +38,15 @@ type routeState struct {
 	queueDelay time.Duration
 	// pace compares a relay with the primary, and a target with its relay.
 	pace paceMonitor
+	// sharesBacklog is true while the log that this standby needs next has yet to be sent to its
+	// site's relay. It then stays relayed when warm, since a second copy would only slow the first.
+	sharesBacklog bool
 }
 
 // isRelayed reports whether the primary may leave the log to the relay. It goes
 // on shipping until the standby says that the relay has connected.
 func (s *standby) isRelayed() bool {
-	return s.relayLink != nil && s.ack.RelayAssignment == s.assignment && !s.isFedAtOnce()
+	return s.relayLink != nil && s.ack.RelayAssignment == s.assignment && !s.isAwaited && (!s.isWarm || s.sharesBacklog)
 }
 
 // reviewRelays runs at each tick.
@@ -58,6 +61,16 @@ func (p *primary) reviewRelays(now time.Time) {
 	for _, s := range p.standbys {
 		p.reviewFeeder(now, s)
 		p.routeStandby(now, s, cmp.Or(s.feeder, p.relays[s.member.Site]))
+		p.reviewSharedBacklog(s)
+	}
+}
+
+func (p *primary) reviewSharedBacklog(s *standby) {
+	relay, wasRelayed := p.relays[s.member.Site], s.isRelayed()
+	s.sharesBacklog = relay != nil && s.relayLink == relay.link && s.attached &&
+		measureDistance(max(relay.link.cursor, s.link.cursor), p.node.saved.Position) > int64(float64(p.writeRate.bytesPerSecond)*caughtUpInterval.Seconds())
+	if wasRelayed && !s.isRelayed() && s.attached {
+		s.link.wake()
 	}
 }
 
@@ -84,7 +97,18 @@ func (p *primary) isRelayKeepingUp(now time.Time, relay *standby) bool {
 		relay.queueDelay = 0
 	}
 	since := findLatest(relay.pace.keptUpAt, relay.electedAt.Add(relay.queueDelay+stabilizationPeriod))
+	if !p.hasStandbyAheadOf(now, relay) {
+		// The scheduler would hold back any other relay too, and each election costs extra copies.
+		since = findLatest(since, relay.heldBackAt.Add(stabilizationPeriod))
+	}
 	return p.mayRelay(now, relay) && !relay.isOverdue(now, since.Add(relay.queueDelay))
+}
+
+// hasStandbyAheadOf reports whether a possible relay of the same site is too far ahead to be fed by relay.
+func (p *primary) hasStandbyAheadOf(now time.Time, relay *standby) bool {
+	return slices.ContainsFunc(p.standbys, func(s *standby) bool {
+		return s.member.Site == relay.member.Site && p.mayRelay(now, s) && !p.isCloseTo(relay, s.ack.Received.Position)
+	})
 }
 
 // electRelay picks, among the most advanced standbys of a site, the one that
