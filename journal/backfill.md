@@ -92,3 +92,25 @@ range, and the faults of two scenarios were undone at once.
 The first runs started while the peer still lagged, and so showed 268 MB from the main site and 1.70 crossings. The script now waits for it.
 At 150 ms, the time after the first node is current gives 85 and 89% of the link. A pacer in the copying nodes cannot see commits on a disk that it shares with
 other processes, so the p99 needs separate machines.
+
+## Separate machines
+
+At `85b1168`, a virtual machine for each node: three of 8 cores in the main site, and 4 cores each for the peer, the new standby and the load. No delay was added between the sites. The window was 1.5 GB, and
+`bench --rate 20000 --batch 16 --connections 8` ran for 240 s; a closed loop reached 60,800 records/s. The commit set's mean flush was 0.57 to 0.74 ms. Four probes of the link from the peer, with plain TCP,
+gave 42 to 59 MB/s on one connection, and 81, 93, 103 and 126 on four.
+
+Each round added a standby, paused it for 15 s once it was complete, and removed it. Times count from the start of `standby add`, and bytes come from each node's metrics. A p99 is the mean of those of each 100 ms, as in `join.py`.
+
+| Round | Current | Complete | From the peer: history, relayed log | Rate | p99, 6 s before and during | Catch-up, all from the peer | p99, before and during |
+|---|---|---|---|---|---|---|---|
+| 1 | 1.46 s | 15.8 s | 1,141 and 122 MB | 80 MB/s | 11.3 and 13.8 ms | 523 MB in 10.7 s | 16.3 and 10.2 ms |
+| 2 | 0.80 s | 14.0 s | 1,208 and 56 MB | 90 MB/s | 8.9 and 10.0 ms | 521 MB in 10.5 s | 8.9 and 8.4 ms |
+| 3 | 0.98 s | 15.2 s | 1,208 and 61 MB | 84 MB/s | 8.8 and 11.6 ms | 459 MB in 7.6 s | 15.0 and 13.2 ms |
+
+The main site sent no history. The primary sent the new writes, so the standby received 97 to 110 MB/s in all. The oldest 300 MB left the window before their turn. No append failed, and `verify` found the five replicas identical.
+
+**Catching up misses 80% of the link.** It fills one connection, and on this network four carry twice as much. Backfill has four.
+
+**The p99 misses 1.1 times, but the noise is larger than the effect.** Without a join it was 11.7 ms in the first 22 s and 14.5 in the last 45. Eleven times, commits took about 110 ms for 0.3 s: in each join, in none of the
+6 s before one, and seven times outside joins. No flush took over 32 ms. In a later run without a join, most such delays coincided with those of a plain TCP echo between the primary and a synchronous standby, but four did not.
+They often come 10 s apart, which suggested BBR's probe of the round trip. They remained with CUBIC, though the tunnel's connections were not changed. **Their cause is not established.**

@@ -80,7 +80,24 @@ The cold row is the worst, at 75%, and 48% with replicas. My guess is the zeros 
 With six replicas the database's host sends 8.0 bytes for each byte of WAL natively, 2.4 to 2.6 with the log's primary on it, and 1.0 without. The two synchronous copies alone are a
 quarter, so on that host the target needs both their compression and remote sites that a standby feeds. Neither is built.
 
-## Separate machines: no result
+## Separate machines
 
-On six machines, both receivers attached and showed as synchronous. The script that then alternated pgbench among the databases timed out twice, and it had buffered all of its output.
-It began with the native database, whose `pg_stat_replication` had been empty after the set-up, so that one's commits probably waited forever. The cause was not established, and a hang of the log is not ruled out.
+A first script timed out twice with its output buffered. It began with the native database, whose `pg_stat_replication` was empty. That script is lost, so its cause
+cannot be proved, but a second one, with a timeout on each step, reached the same state. Its standbys ran as an unprivileged user with root's `HOME`, and with
+`sslmode=require` libpq refuses to connect if it may not look for `~/.postgresql/postgresql.crt`. Without its standbys, the native database's COMMIT waited in `SyncRep`
+while the other two committed. With `HOME` corrected, all 30 runs finished. The log never hung.
+
+At `85b1168`, PostgreSQL 18.6, on three virtual machines of 8 cores. One had the three databases, pgbench, both logs' primaries and `receive`. Each of the others had a native
+standby, over TLS, and a standby of each log. An 8 KiB flush took 0.35 to 0.50 ms (p99 0.55 to 2.5) and a round trip 1.7 to 2.5 ms, through a tunnel that carried 47 to 63 MB/s on one connection.
+`pgbench -M prepared -j 4 -T 3` at scale 30, the databases in turn and in the order of the columns. The cold run took 4 s.
+
+| Clients | Native, transactions/s | `attach` | `receive` | Median COMMIT, ms | Median p99, ms |
+|---|---|---|---|---|---|
+| 32, cold | 1,867 | 1,353 | 1,304 | 8.4, 11.8, 12.4 | 77, 103, 100 |
+| 1 | 102, 142, 133 | 118, 119, 138 | 130, 105, 133 | 6.3, 7.2, 6.7 | 14, 13, 14 |
+| 16 | 1,222, 1,554, 1,561 | 1,332, 1,611, 1,653 | 1,386, 1,578, 1,665 | 6.8, 6.7, 6.7 | 29, 28, 29 |
+| 64 | 2,291, 2,720, 2,946 | 2,593, 2,876, 3,311 | 2,404, 2,923, 3,235 | 7.2, 6.9, 6.8 | 182, 110, 100 |
+
+Each run's transaction count matched `pgbench_history`, and `verify` found each log's three replicas identical. Both receivers beat native in all six rounds with 16 and 64 clients,
+by 2 to 13%. But the rates rose from round to round, and native always ran first, so read that as equal. This network's delay hides the 0.2 to 0.5 ms that one machine shows, and the
+difference between the receivers. The cold run is as far behind as on one machine, although no two nodes of a log shared a disk. Six replicas, and a log's primary on another host, were not measured.
