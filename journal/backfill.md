@@ -112,5 +112,5 @@ The main site sent no history. The primary sent the new writes, so the standby r
 **Catching up misses 80% of the link.** It fills one connection, and on this network four carry twice as much. Backfill has four.
 
 **The p99 misses 1.1 times, but the noise is larger than the effect.** Without a join it was 11.7 ms in the first 22 s and 14.5 in the last 45. Eleven times, commits took about 110 ms for 0.3 s: in each join, in none of the
-6 s before one, and seven times outside joins. No flush took over 32 ms. In a later run without a join, most such delays coincided with those of a plain TCP echo between the primary and a synchronous standby, but four did not.
+6 s before one, and eight times outside joins. No flush took over 32 ms. In a later run without a join, most such delays coincided with those of a plain TCP echo between the primary and a synchronous standby, but four did not.
 They often come 10 s apart, which suggested BBR's probe of the round trip. They remained with CUBIC, though the tunnel's connections were not changed. **Their cause is not established.**
