@@ -61,6 +61,17 @@ The release takes 0.44 to 0.51 ms, and this design 0.63, or 0.57 to 0.60 without
 
 The release polled its clients and its standbys on one thread. Now each link has its own reader, and each busy-polls while flushes are small, which takes 3 cores on the primary against 1.6.
 
+## After traffic classes, backfill and the archive
+
+The gain in a closed loop did not last: three alternating rounds at `a7186b7` gave 266,000 appends/s against 274,000. A trace at Birchmoor's load, in µs from the seal at the median:
+sent at 68 and 114, received at 374 and 434 because the standbys are inside the previous flush, flushed at 974 and 1,032, and saved at 1,399. The primary seals 4,300 batches a
+second for 1,500 flushes. A quarter of its profile is threads going to sleep and being woken. So the next step is several flushes in flight, and fewer sends that no flush can use.
+
+A lower target share for the client's pollers, 0.25, cost little CPU time, but the host was too busy in that run to show a gain.
+
+At ten times the budgets, the rate was 109% and 102% of the peak in one round, and 52% and 45% in the next, in which the test's process ran out of descriptors with 14,080 connections.
+A third run of 1 MiB appends gave 858 MB/s against a peak of 869, with half of the cores idle and a flat profile of copies, AES and CRCs. The cause of the slow round is unknown.
+
 ## Separate machines
 
 Ten virtual machines at `5a317a2`, with a local round trip of 2 ms through a tunnel whose limit is packets.
