@@ -283,3 +283,60 @@ may be dropped after writes were blocked for 9 s. In seed 59845, a failed sync i
 
 Every test function and simulator check that differed from `c337096ee795` was compared at `4ddd379`. Four had become weaker, and are restored: the aging of a read view, the bound on a session's
 requests, flipped bits in the current witness format, and the calls at which a truncation crashes. [Three checks of the simulator](simulator-mutations.md#the-third-round-after-the-replica-lost-its-io) could not fail.
+
+# The fourth check
+
+It covered traffic classes, slow-member swaps, stripes, backfill and the archive, and was made by someone who wrote none of them. The sweeps and the
+runs on separate machines used 32 virtual machines. The receiver in the primary was not exercised.
+
+## Faults of the product
+
+None lost an acknowledged record inside the policy's window. Each has a test that fails without its fix.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading `8ddc1f1` | A payload of 32 KiB or more that was damaged in the primary's memory was flushed. The standbys would refuse it for ever, and without one it was acknowledged. | `2bfc3e7`: the flush verifies it, and the primary halts. That is one more CRC pass on the flushing goroutine, whose cost was not measured. |
+| Seed 91527 | A new log was flushed although its mark as incomplete could not be stored. After a restart that node led, and released log that a standby was held for. | `53d0e1f` |
+| Seed 32645 | A primary with damage across its saved position was neither repaired nor deposed, and writes stopped for good. | `53d0e1f` |
+| Seed 53729 | A member waited for ever for history that was damaged on its only holder. | `53d0e1f` |
+| Seed 57157 | A synchronous standby measured the policy's window from the end that it knew to be saved, so a shorter window gave up three records without a refusal. | `9aef8bd` |
+| Seeds 62502, 101750 | A retiring primary left while its successor was still backfilling, with the only log that was held for other standbys. | `665e08a`. A retiring member that fails or is slow is still replaced at once. |
+| `TestPausedStandbyCatchesUpFromItsSite`, seed 5 | The order to its feeder expired during the pause, so the backlog crossed the WAN. | `033c7bc`, with that seed as its test |
+
+Seed 408 and at least 34 like it waited minutes for a silent source; `af1c99d` fixed that meanwhile. A log of another cluster with other terms still stops the node, because
+the primary's might be the foreign one, but the error now says so. Seed 726 at `cd2c920` and seed 54252 both needed a resync that discards log. A resync now detaches it, which every seed checks.
+
+## Faults of the checks
+
+**The two checks that `b73aad8` narrowed were too weak.** Any change of the policy's window, at any time, turned off the check of last copies, and so did any lagging member if the subject was in the commit set.
+Now only a silent member's log from before a change is exempt, and the check runs again when a retiring member leaves. That found seed 57157. A hold could be dropped for a member that was
+caught up, since no other log *contains* the end. Now the primary must lack that log. That found seed 62502.
+
+These were wrong in the other direction, and were changed. Each excuses something, so each deserves a second look.
+
+| Seed | What the simulator held against the product |
+|---|---|
+| 43569 | A truncation that began in one term, and crashed after a later term had saved that tail from another copy. |
+| 133142, 171139 | An emptied log whose saved part had been released; diverged log that was detached, and so kept. |
+| 69033 | An append that a deposed, running primary stored in the log that an override had given up. |
+| 216415 | The age of log, counted from before the node was confirmed. The node counts from then on, also when it releases. |
+| 20513, 24720 | A halt for lack of space in a truncation. The simulated file system had ended a direct write inside a block. |
+| 50938 | A client that was cut off while every node that it knew was removed. It needs a new context, which the manual now says. |
+| 1138 | The only other member of a commit set was destroyed just before it was proposed, while the primary had a flipped bit. |
+| 45024 | Three of five witnesses had lost data, one of which counted as intact while its demotion was pending. `--trust-disks` is needed. |
+| 225982 | Two *removed* witnesses kept running, both with a damaged disk. They were a majority of their former group, and **gave an old epoch a second configuration**. Nothing on their disks can prevent that, so the guarantees now say to stop them. |
+
+One `faults run`, seed 9630, reported a wait of 246 ms against promise 13. The standby that it slowed was entering the commit set at that moment, to replace a remote stand-in.
+The episode now leaves such standbys alone.
+
+## The tests that changed
+
+Compared with `9c04a6d`, the truncation's crash points now reach every call. The hold scenario, the compression test and `isCommitSetInMainSite` assert the same as before. The reader's check
+accepts only saved markers without records that precede what was read. The tests of pacing, quotas and a refused resync went with their mechanisms.
+The witnesses' fault model allows `--trust-disks` in one more case, which weakens the check of progress but none of safety.
+
+`TestOverrideEndsTheStoredHolds` and `TestHaltedWitnessesAdoptOnlyTheConfigurationOfAMember` catch the two mutants that nothing caught. The late report of an empty disk already had a scenario, which fails without its fix.
+
+With eight seeds for each scenario, four still fail. `TestWarmCandidateDoesNotFloodAFullInterface` and `TestAsyncStandbysLagOnAFullInterface` exceed their 25 ms. Over 12 seeds, the first's queue
+was 14 to 33 ms, 14 to 31 without any stall, and 7 to 16 without async standbys, so the cause is [the scheduler's probing](traffic-classes.md), not a warm candidate. It is not fixed.
+The forged segments and the hold that moves to the archive each have a seed that never reaches the state under test.

@@ -181,6 +181,6 @@ The table is at `f093c20`, except that the mutants of the rules that changed las
 | Measure a window in bytes while cut off | a scenario only |  | 1 |
 
 Two mutants remain uncaught. After an override the simulator counts every disk as regressed, and so checks no hold. A configuration from a node is used only by halted
-witnesses, and no seed forges one at that moment.
+witnesses, and no seed forges one at that moment. Each has [since got a test](independent-check.md#the-fourth-check).
 
 A mutant can be "caught" by a failure of the unmodified code: ten unrelated ones failed seed 1607, through a fault in the check of truncations. None of those is counted.
