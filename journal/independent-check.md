@@ -318,6 +318,7 @@ These were wrong in the other direction, and were changed. Each excuses somethin
 |---|---|
 | 43569 | A truncation that began in one term, and crashed after a later term had saved that tail from another copy. |
 | 133142, 171139 | An emptied log whose saved part had been released; diverged log that was detached, and so kept. |
+| 428264, 478779 | A joining member that quarantined its log from a damaged segment, having learned of its resync in the same step. |
 | 69033 | An append that a deposed, running primary stored in the log that an override had given up. |
 | 216415 | The age of log, counted from before the node was confirmed. The node counts from then on, also when it releases. |
 | 20513, 24720 | A halt for lack of space in a truncation. The simulated file system had ended a direct write inside a block. |

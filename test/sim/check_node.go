@@ -103,6 +103,10 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
 	}
 	s.checkConfiguration(n.process, current)
+	// The Attach that starts a discard may also bring the epoch of the resync.
+	if member := current.FindMemberByName(n.host.Name); member != nil && member.State == topology.StateJoining {
+		n.wasJoiningBeforeDiscard = true
+	}
 	if n.getStatus().Report.End == n.log.GetState().End {
 		member := current.FindMemberByName(n.host.Name)
 		n.termBeforeDiscard, n.wasJoiningBeforeDiscard = current.Term, member != nil && member.State == topology.StateJoining
