@@ -193,9 +193,17 @@ func (c *Client) GetHistory(ctx context.Context) ([]topology.HistoryEntry, error
 	return nil, err
 }
 
-// listReachableWitnesses returns those on the newest epoch first.
+// listReachableWitnesses returns those on the newest epoch first, and the leader first among
+// them: another witness may reach it only slowly.
 func listReachableWitnesses(status *Status) []WitnessStatus {
 	witnesses := slices.DeleteFunc(slices.Clone(status.Witnesses), func(witness WitnessStatus) bool { return !witness.Reachable })
-	slices.SortStableFunc(witnesses, func(left, right WitnessStatus) int { return int(*right.Epoch) - int(*left.Epoch) })
+	slices.SortStableFunc(witnesses, func(left, right WitnessStatus) int {
+		if *left.Epoch != *right.Epoch || left.Leader == right.Leader {
+			return int(*right.Epoch) - int(*left.Epoch)
+		} else if left.Leader {
+			return -1
+		}
+		return 1
+	})
 	return witnesses
 }

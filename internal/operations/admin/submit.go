@@ -119,7 +119,7 @@ type attemptResult struct {
 // attemptRequest sends request to a witness that has just answered, since a
 // request sent to a frozen one would have an unknown outcome.
 func (c *Client) attemptRequest(ctx context.Context, request ChangeRequest, attempt int) (*Outcome, attemptResult) {
-	status, err := c.collectStatus(ctx, func(status *Status) bool { return status.WitnessMajority })
+	status, err := c.collectStatus(ctx, hasWitnessLeader)
 	if err != nil {
 		return nil, attemptResult{err: err, isFinal: true}
 	}
