@@ -341,3 +341,53 @@ The witnesses' fault model allows `--trust-disks` in one more case, which weaken
 With eight seeds for each scenario, four still fail. `TestWarmCandidateDoesNotFloodAFullInterface` and `TestAsyncStandbysLagOnAFullInterface` exceed their 25 ms. Over 12 seeds, the first's queue
 was 14 to 33 ms, 14 to 31 without any stall, and 7 to 16 without async standbys, so the cause is [the scheduler's probing](traffic-classes.md), not a warm candidate. It is not fixed.
 The forged segments and the hold that moves to the archive each have a seed that never reaches the state under test.
+
+## The runs
+
+A seed replays only at its own commit, and the first sweeps ran with the tightened checks before those landed.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `f1554ee` | 1 to 100,000 | At least 110; 65 came from a first, wrong version of the check of retirements |
+| `af1c99d` | 1 to 100,000 | At least 9 |
+| `53d0e1f` | 1 to 100,000 | 2 |
+| `9aef8bd` | 100,001 to 196,000 | 3 |
+| `a49b2ae` | 200,001 to 300,000 | 2 |
+| `a7186b7` | 300,001 to 400,000 | 0 |
+| `c2e8d67` | 400,001 to 498,000 | 2 |
+| `adbb7dc` | 1 to 100,000 | **0** |
+
+Fresh seeds found about two failures in 100,000 until the end, so another range may well find more.
+
+`faults observe` offered 5,000 records/s of mixed sizes from 500 connections and 2,000 goroutines on shared clients. Six nodes, three witnesses and an S3 server each had a machine.
+Each run had power losses of single machines, of a site and of everything, freezes, partitions, capped disks, an emptied disk in the main site, and a standby that was removed, emptied and backfilled.
+In the first two, a standby was away until its hold had moved to the archive, and came back from there. After the first, `verify` found six identical replicas and an intact archive.
+`faults run` lasted four minutes at 1,000 records/s, on an 8-core machine for each seed.
+
+| Run | Commit | Saved | Records read | Failovers | Violated |
+|---|---|---|---|---|---|
+| `observe`, 300 s | `f1554ee` | 986,887 | 21,435,660 | 5 | none |
+| `observe`, 170 s | `9aef8bd` | 597,648 | 14,127,925 | 7 | none |
+| `run`, seeds 9624 to 9631, 1,563 faults | `f1eeed4` | 3,726,490 | 62,148,550 | 95 | 13, once; see above |
+| `run`, seed 9630 and five new ones, 1,143 faults | `c2e8d67` | 2,707,777 | 44,250,351 | 82 | none |
+| `observe`, 170 s | `adbb7dc` | 578,512 | 13,918,209 | 5 | none |
+| `run`, seeds 9828 to 9831, 693 faults | `adbb7dc` | 1,869,889 | 30,635,349 | 45 | none |
+
+The checks of each promise at `adbb7dc`. `observe` cannot check promises 4 and 13, so those were checked only with every process on one machine.
+
+| Promise | `observe` | `run` |
+|---|---|---|
+| 1 | 4,983 | 18,079 |
+| 2 | 13,352,542 | 31,300,622 |
+| 3 | 5 | 111 |
+| 4 | 0 | 52 |
+| 5 | 77 | 411 |
+| 6 | 99 | 450 |
+| 7 | 17,422,441 | 36,094,388 |
+| 8 | 25 | 1,156 |
+| 9 | 6 | 4,436 |
+| 10 | 10,352,268 | 26,713,626 |
+| 11 | 683,064 | 2,676,952 |
+| 12 | 27,809,228 | 61,252,496 |
+| 13 | 0 | 24 |
+| 14 | 206 | 1,266 |
