@@ -100,4 +100,29 @@ standby, over TLS, and a standby of each log. An 8 KiB flush took 0.35 to 0.50 m
 
 Each run's transaction count matched `pgbench_history`, and `verify` found each log's three replicas identical. Both receivers beat native in all six rounds with 16 and 64 clients,
 by 2 to 13%. But the rates rose from round to round, and native always ran first, so read that as equal. This network's delay hides the 0.2 to 0.5 ms that one machine shows, and the
-difference between the receivers. The cold run is as far behind as on one machine, although no two nodes of a log shared a disk. Six replicas, and a log's primary on another host, were not measured.
+difference between the receivers. The cold run is as far behind as on one machine, although no two nodes of a log shared a disk. A log's primary on another host was not measured.
+
+## Six replicas on separate machines
+
+At `adbb7dc`, PostgreSQL 18.6, on five virtual machines. One of 8 cores had both databases, pgbench and the log's primary. Two of 4 cores each had a native synchronous standby and
+a synchronous standby of the log. Two of 8 cores, behind an emulated round trip of 20 ms, each had three native replicas, an asynchronous standby of the log, `postgres serve` and its three
+replicas. All streams used TLS. An 8 KiB flush took 0.28 to 0.50 ms (p99 0.56 to 1.9).
+
+`pgbench -n -M prepared -j 4 -T 3` at scale 30, and 4 s for the cold run. The database that ran first alternated: native in the cold run and in rounds 1 and 3 with 1 and 64 clients, and in round 2 with 16.
+The bytes are the `tx_bytes` of the host's interface, from before a run until its six replicas had replayed it, which each had at the first check, 0.3 s later. They include the idle traffic of both systems, 43 kB/s.
+
+| Clients | Database | Transactions/s | Mean COMMIT, ms | p99, ms | WAL, MB | Sent, MB | Sent per byte of WAL |
+|---|---|---|---|---|---|---|---|
+| 32, cold | native | 1,918 | 8.2 | 173 | 98.2 | 794.0 | 8.08 |
+| | `attach` | 2,560 | 6.1 | 73 | 124.4 | 318.0 | 2.56 |
+| 1 | native | 169, 174, 176 | 4.9, 4.6, 4.6 | 9, 10, 9 | 5.3, 5.3, 5.3 | 42.8, 42.9, 43.3 | 8.15, 8.15, 8.19 |
+| | `attach` | 183, 167, 166 | 4.6, 4.9, 5.0 | 9, 10, 11 | 5.1, 4.6, 4.4 | 13.7, 12.4, 12.1 | 2.68, 2.69, 2.77 |
+| 16 | native | 1,473, 1,620, 1,650 | 7.1, 6.3, 6.4 | 66, 43, 35 | 39.7, 36.1, 32.4 | 323.6, 292.8, 265.3 | 8.15, 8.10, 8.18 |
+| | `attach` | 1,995, 1,555, 1,762 | 5.3, 6.8, 6.1 | 24, 30, 33 | 47.1, 31.1, 31.1 | 116.9, 77.4, 78.8 | 2.48, 2.48, 2.54 |
+| 64 | native | 2,287, 2,415, 2,715 | 8.6, 8.3, 7.1 | 167, 149, 172 | 37.3, 33.8, 32.6 | 302.4, 275.7, 264.8 | 8.10, 8.17, 8.13 |
+| | `attach` | 2,493, 2,765, 3,301 | 8.0, 7.2, 6.1 | 113, 110, 90 | 37.6, 35.4, 35.0 | 91.8, 85.2, 86.1 | 2.44, 2.41, 2.46 |
+
+All twelve replicas were streaming before and after the runs. Each ended with its primary's row count and sum of `pgbench_history`, and the counts matched pgbench's logs: 45,303 native and 53,525 attached.
+
+`attach` won one round of three with 1 client, two with 16, and all three with 64. The ranges overlap in each row, so three rounds of 3 s are weak evidence. The machines' traffic passes through a tunnel that uses the sender's cores,
+so native's eight copies cost its host more than they would with a real network card, which favors `attach`. The bytes miss the target of a quarter, as on one machine and for the same reason.
