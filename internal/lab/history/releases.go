@@ -38,6 +38,8 @@ func (s *clusterState) recordLogStart(configuration *topology.Configuration, sta
 	}
 	s.logStarts[status.Name] = after
 	if before.process == after.process && before.first.Position < after.first.Position {
+		// The report has the stored epoch, and a release follows the adopted one, which may be later.
+		after.epoch = max(after.epoch, status.Copy.Epoch)
 		retainedBytes := int64(report.Saved.Position) - int64(report.First.Position)
 		s.releases = append(s.releases, release{status.Name, before, after, retainedBytes, configuration})
 	}
