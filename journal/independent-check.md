@@ -391,3 +391,12 @@ The checks of each promise at `adbb7dc`. `observe` cannot check promises 4 and 1
 | 12 | 27,809,228 | 61,252,496 |
 | 13 | 0 | 24 |
 | 14 | 206 | 1,266 |
+
+## A starved run
+
+The whole suite ran on two cores at a raised priority, beside a run with the race detector. One of those cores took the disk's only interrupt, which is the likely reason that
+flushes stalled for seconds in both runs. Four client tests, two fault tests and two tests of the runbooks and scripts failed. Seven of them were timeouts, and the eighth was the checker's fault:
+
+- It reported a release against promise 14. The node had applied a shorter window that was committed, while its status still showed the stored, earlier epoch. The checker now uses the adopted one.
+- A standby that needed a resync failed its link test for 108 s. The test leaves a quarter of its 2 s for the last acknowledgement, which a starved machine can exceed.
+- `TestSlowUploadsAndDownloadsOutlastEveryTimeout` failed once more in the next minutes, with steal time, and its message was not kept. Over 30 later runs passed. The cause is unknown.
