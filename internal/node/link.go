@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxUnflushedBytes is the log that a standby takes ahead of its disk.
-	maxUnflushedBytes = 32 << 20
 	// maxRetainedBufferBytes is the largest frame buffer that a link keeps.
 	maxRetainedBufferBytes = 2 << 20
 	// A frame of up to maxInlineSendBytes is sent by the goroutine that caused it, and a
@@ -203,7 +201,6 @@ func (c *linkConnection) receiveFrames() error {
 		if _, isShip := message.(*wire.Ship); !isShip || flush != nil && !flush.IsUrgent || r.getUnflushedBytes() > maxInlineFlushBytes {
 			r.startFlush(flush)
 			flush = nil
-			c.awaitDisk(isShip)
 		}
 	}
 }
@@ -227,15 +224,6 @@ func readLinkMessage(frames *wire.Reader) (wire.Message, error) {
 		return wire.Signal(frameType), nil
 	}
 	return wire.ParseLinkMessage(frameType, body)
-}
-
-// awaitDisk stops reading while too much log is unflushed, which makes TCP stop the sender.
-func (c *linkConnection) awaitDisk(isShip bool) {
-	for r := c.replica; isShip && r.getUnflushedBytes() > maxUnflushedBytes; {
-		if flushed := r.flushed.Subscribe(); r.getUnflushedBytes() > maxUnflushedBytes && !wait.Receive(c.lifetime, flushed) {
-			return
-		}
-	}
 }
 
 func (r *replica) getUnflushedBytes() int64 {

@@ -63,8 +63,8 @@ type replica struct {
 
 	// published is what other goroutines know of the state machine.
 	published atomic.Pointer[snapshot]
-	// Each broadcast wakes everyone who waits for that event.
-	flushed, locationChanged wait.Broadcast
+	// locationChanged wakes everyone who waits for a new location.
+	locationChanged wait.Broadcast
 	// logChanges wakes the log's maintenance.
 	logChanges chan struct{}
 }
@@ -287,7 +287,6 @@ func (r *replica) runDiskRequest(request *replication.DiskRequest) (flush *repli
 			r.host.bandwidth.ObserveFlush(int(request.ByteCount), time.Since(startedAt))
 		}
 	}
-	r.flushed.WakeAll()
 	return r.handleEvents(event{run: func(now time.Time) { r.core.HandleDiskCompletion(now, request) }})
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -147,15 +148,19 @@ func TestStandbyWhoseDiskIsBehindPausesAndResumesItsLink(t *testing.T) {
 	resume := holdMutex(t, &standby.disk.suspension)
 	const recordBytes = 1 << 20
 	data := bytes.Repeat([]byte{1}, recordBytes)
-	for range maxUnflushedBytes/recordBytes + 1 {
+	for range replication.DefaultCreditBytes/recordBytes + 1 {
 		writer.requireSaved(data)
 	}
-	require.WaitUntil(t, testTimeout, "the standby's disk is behind", func() bool { return standby.getUnflushedBytes() > maxUnflushedBytes })
+	require.WaitUntil(t, testTimeout, "the standby's disk is behind", func() bool { return standby.getUnflushedBytes() >= replication.DefaultCreditBytes })
 	pausedEnd := standby.GetLog().GetState().End
 	for range 8 {
 		writer.requireSaved(data)
 	}
 	require.Equal(t, "the end of the paused standby's log", standby.GetLog().GetState().End, pausedEnd)
+	require.WaitUntil(t, testTimeout, "the paused standby still reads its link", func() bool {
+		view := standby.GetReadView()
+		return view.Saved.Offset+ids.Offset(view.Lag.Records) == primary.GetReadView().Saved.Offset
+	})
 	resume()
 	standby.waitForLogOf(primary)
 }

@@ -25,6 +25,7 @@ const (
 	checkArchive      check = "archive"
 	checkNonMembers   check = "non-members"
 	checkAuthority    check = "authority"
+	checkFlowControl  check = "flow control"
 	checkNoHalt       check = "no halt"
 	checkNoPanic      check = "no panic"
 	checkProgress     check = "progress"

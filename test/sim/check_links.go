@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -40,5 +41,19 @@ func (e *linkEnd) checkFrame(frame []byte) {
 		if err != nil || !n.saved.hasPrefix(s.batches[batchKey{sent.End().Position, sent.Checksum}]) {
 			s.fail(checkSavedLog, "%s by %s up to %+v, but it is saved only up to %+v", state, n.boot, sent.End(), n.saved.getEnd())
 		}
+	}
+}
+
+// checkCredit runs when log arrives. A standby reads every frame, so only the senders bound its unflushed log.
+func (n *nodeShell) checkCredit(ship *wire.Ship) {
+	first, err := record.ParseHeader(ship.Batches)
+	durable := n.log.GetState().Durable.Position
+	if err != nil || durable == 0 {
+		return
+	}
+	if creditEnd := durable + ids.Position(n.sim.creditBytes); first.Start.Position >= creditEnd {
+		n.sim.fail(checkFlowControl, "%s was sent log from position %d, and its credit ends at %d", n.boot, first.Start.Position, creditEnd)
+	} else if first.Start.Position+ids.Position(len(ship.Batches)) >= creditEnd {
+		n.sim.count("link ran out of credit")
 	}
 }

@@ -105,6 +105,9 @@ func (e *linkEnd) handleMessage(message any) bool {
 		n.sim.fail(checkSavedLog, "%s sent an invalid frame to %s: %v", e.socket.peer.process.boot, n.boot, err)
 	}
 	n.sim.traceLink(e.socket.peer.process.host, n.host, parsed)
+	if ship, isShip := parsed.(*wire.Ship); isShip && !ship.IsLinkTest && len(ship.Batches) > 0 {
+		n.checkCredit(ship)
+	}
 	n.core.HandleMessage(n.readClock(), e.link, parsed)
 	return true
 }

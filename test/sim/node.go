@@ -47,6 +47,7 @@ func startNode(p *process) error {
 		Log:                log,
 		SavedPointInterval: s.stateStorageInterval,
 		StripeBytes:        s.stripeBytes,
+		CreditBytes:        s.creditBytes,
 		Logger:             s.newLogger(p.host),
 	}, p.readClock())
 	n.scheduler = traffic.NewScheduler(traffic.Network)

@@ -99,3 +99,53 @@ func TestFrozenStandbyGetsNoNewHoldUntilItAnswers(t *testing.T) {
 		c.waitForCatchUp(c.n6)
 	})
 }
+
+// fillDisk is another program that takes all free space, the reserve too.
+func (c *scenario) fillDisk(h *host) {
+	h.disk.memory.SetCapacity(h.disk.memory.GetUsedBytes())
+	h.disk.isOvercommitted = true
+}
+
+func TestStandbyWithFullDiskReleasesLogAndCatchesUp(t *testing.T) {
+	resync := func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n5.Name})
+	}
+	cases := map[string]struct {
+		isRelayed, isPaused bool
+		change              func(*scenario)
+	}{
+		"direct":                       {},
+		"site relay":                   {isRelayed: true},
+		"resync with unflushed log":    {change: resync},
+		"resync without unflushed log": {isPaused: true, change: resync},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			configure := func(p *parameters) {
+				keepHistory(p)
+				p.creditBytes, p.policy.SiteRelay = 32<<10, test.isRelayed
+			}
+			runScenario(t, configure, func(c *scenario) {
+				c.maxRecordBytes = 2000
+				c.saveBytes(1 << 20)
+				if c.fillDisk(c.n5); test.isPaused {
+					c.n5.pauseProcess()
+					c.waitFor("n5 is disconnected", func() bool { return !c.findStandbyStatus(c.n5).Connected })
+				}
+				c.saveBytes(256 << 10)
+				c.maxRecordBytes = 20
+				if test.change != nil {
+					test.change(c)
+				}
+				if test.isPaused {
+					c.n5.resumeProcess()
+				}
+				c.runFor(3 * time.Second)
+				c.require(c.counts["flush found the disk full"] > 0 && c.counts["link ran out of credit"] > 0, "n5 is not blocked by its disk")
+				c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
+				c.waitForCatchUp(c.n5)
+				c.waitFor("n5 is active", func() bool { return c.findMember(c.n5).State == topology.StateActive })
+			})
+		})
+	}
+}

@@ -10,9 +10,6 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
-// maxCatchUpBacklogBytes bounds the log from the archive that is not flushed yet.
-const maxCatchUpBacklogBytes = 32 << 20
-
 // catchUpState is the progress of a standby that appends archived log, until it
 // reaches log that the primary can ship.
 type catchUpState struct {
@@ -43,7 +40,7 @@ func (f *follower) catchUpFromArchive(now time.Time) {
 	if !isNeeded || c.link != link || c.end != end {
 		node.closeReader(c)
 	}
-	if !isNeeded || c.isFetching || now.Before(c.retryAt) || node.getUnflushedBytes() >= maxCatchUpBacklogBytes {
+	if !isNeeded || c.isFetching || now.Before(c.retryAt) || node.getUnflushedBytes() >= node.creditBytes {
 		return
 	}
 	c.isFetching, c.link, c.end = true, link, end

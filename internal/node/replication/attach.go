@@ -97,7 +97,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
 		f.startDiscard(common, "")
-	case isOutdated && node.mayCopyLog(node.member):
+	case isOutdated && node.mayCopyLog(node.member) && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
 		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return "", log.Detach() })

@@ -184,7 +184,7 @@ func (n *Node) finishFlush(now time.Time, err error) {
 		n.primary.advanceSaved(now)
 		n.primary.scheduleShipping(now)
 	} else {
-		n.follower.acknowledge()
+		n.follower.acknowledgeFlush()
 	}
 }
 

@@ -119,7 +119,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 
 func (f *follower) requestFlushIfDue(state *wal.State) {
 	unflushedBytes := measureDistance(state.Durable.Position, state.End.Position)
-	if unflushedBytes >= lazyFlushBytes || (f.urgent && unflushedBytes > 0) {
+	if unflushedBytes >= min(lazyFlushBytes, f.node.creditBytes/2) || (f.urgent && unflushedBytes > 0) {
 		f.node.requestFlush()
 	}
 }

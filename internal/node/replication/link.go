@@ -36,6 +36,7 @@ type Link struct {
 	// compressFrom is the cursor's value from which compression is tried again.
 	compressFrom ids.Position
 	grantState
+	creditState
 }
 
 func (l *Link) send(message wire.Message) {

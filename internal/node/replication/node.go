@@ -38,6 +38,8 @@ type Options struct {
 	SavedPointInterval time.Duration
 	// StripeBytes is the history that one Transfer asks for, unless a segment is longer.
 	StripeBytes int64
+	// CreditBytes is the log that a standby is sent ahead of its flushes, to within a frame. 0 means DefaultCreditBytes.
+	CreditBytes int64
 	Logger      *slog.Logger
 }
 
@@ -67,8 +69,9 @@ type Node struct {
 	disk     diskState
 	backfill backfillState
 	// ready is the output of the events since TakeReady, which also visits wokenLinks.
-	ready      Ready
-	wokenLinks []*Link
+	ready       Ready
+	wokenLinks  []*Link
+	creditBytes int64
 
 	// saved is the end of the prefix of the local log that is known to be saved.
 	saved ids.Point
@@ -104,6 +107,7 @@ func NewNode(options Options, now time.Time) *Node {
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
+		creditBytes:        cmp.Or(options.CreditBytes, DefaultCreditBytes),
 		logger:             options.Logger,
 		identity:           options.Identity,
 		saved:              options.Log.GetSaved(),

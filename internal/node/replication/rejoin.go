@@ -75,7 +75,11 @@ func (r *rejoinState) cancelLinkTest() { r.linkTest, r.isRejoinProposed = nil, f
 
 // findRejoinChange advances the rejoin of an attached standby that needs a resync.
 func (p *primary) findRejoinChange(now time.Time, s *standby) (topology.Change, bool) {
-
+	if s.isFull() {
+		s.deferLinkTest(now, minRejoinDelay)
+		s.rejoinObstacle = "its disk is full"
+		return topology.Change{}, false
+	}
 	// A frozen standby stays attached until linkTimeout, so it must have answered.
 	if s.ackedAt.Sub(s.waitingSince) < s.linkTestDelay {
 		return topology.Change{}, false

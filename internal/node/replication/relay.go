@@ -66,17 +66,22 @@ func (f *follower) fenceRelayLinks() {
 }
 
 func (t *relayTarget) handleMessage(message wire.Message) {
+	if ack, ok := message.(*wire.Ack); ok && t.attached {
+		t.link.extendCredit(ack.Durable.Position)
+		return
+	}
 	attached, ok := message.(*wire.Attached)
 	if !ok || t.attached || attached.Process.Member != t.member {
 		t.link.close()
 		return
 	}
 	t.attached, t.link.cursor = true, max(t.link.cursor, attached.Ack.Received.Position)
+	t.link.openCredit(&attached.Ack)
 	t.link.wake()
 }
 
 func (t *relayTarget) takeShip(now time.Time, saved ids.Point) *Frame {
-	if !t.attached {
+	if !t.attached || !t.link.hasCredit() {
 		return nil
 	}
 	if grantedBytes := t.link.takeGrant(now, saved.Position); grantedBytes > 0 {

@@ -98,7 +98,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 		frame.compressionTerm = p.term
 	}
 	switch {
-	case !s.isShippable(), s.isRelayed(), s.awaitsFeeder(now):
+	case !s.isShippable(), s.isRelayed(), s.awaitsFeeder(now), !link.hasCredit():
 	case s.isFedAtOnce():
 		frame.limit = p.sequencer.end.Position
 	default:

@@ -151,12 +151,19 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 		s.missingFrom = s.node.saved.Position // It is not at fault for what it lacks at first.
 	}
 	s.link.cursor = s.getEnd()
+	s.link.openCredit(&s.ack)
 	s.hasLogGap = s.link.cursor < first
-	s.isRestartDue = isJoining && measureDistance(s.link.cursor, start.Position) > s.node.getPolicy().SegmentBytes
+	s.isRestartDue = isJoining && !s.isFull() && measureDistance(s.link.cursor, start.Position) > s.node.getPolicy().SegmentBytes
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
-	if s.isRestartDue || s.hasLogGap && s.node.mayCopyLog(s.member) {
+	s.restartLogIfDue(now)
+}
+
+// restartLogIfDue closes the link of a standby that detaches its log at the next Attach. One
+// with a full disk keeps its link, on which it learns what it may release.
+func (s *standby) restartLogIfDue(now time.Time) {
+	if !s.isFull() && (s.isRestartDue || s.hasLogGap && s.node.mayCopyLog(s.member)) {
 		s.disconnect(now, errors.New("its log is to start again at the newest checkpoint"))
 	}
 }
@@ -174,8 +181,13 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 		(isAnswer && (!s.isFedAtOnce() || ack.Durable.Position >= s.node.log.GetState().Durable.Position)) {
 		s.progressedAt = now
 	}
+	wasFull := s.isFull()
 	s.ack, s.ackedAt, s.hold = *ack, now, max(ack.Durable.Position, s.start.Position)
+	s.link.extendCredit(ack.Durable.Position)
 	s.node.primary.observeDurable(now, &s.meter, ack.Durable.Position, s.roundTrip)
+	if wasFull {
+		s.restartLogIfDue(now)
+	}
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {
