@@ -190,6 +190,7 @@ func (n *Node) startUpload(now time.Time) {
 				a.uploadAt = now.Add(archiveRetryDelay)
 			} else {
 				a.report.Extent = new(uploader.Extent)
+				a.report.Extent.Ranges = ids.NewRangeSet(ids.Range{First: uploader.Extent.GetContiguousStart(), End: uploader.Extent.End})
 			}
 			if n.member != nil {
 				n.tendArchive(now)

@@ -9,6 +9,9 @@ import (
 
 // ArchiveExtent is what an uploader found in the archive, or has added to it.
 type ArchiveExtent struct {
+	// Ranges is the saved log that the archive has on this branch, its ancestors' objects
+	// included, and does not know to be damaged or unreadable.
+	Ranges ids.RangeSet `json:"ranges,omitempty"`
 	// First and End are zero while the archive has no segment.
 	First   ids.Point `json:"first"`
 	End     ids.Point `json:"end"`
