@@ -29,10 +29,10 @@ func (r *replica) runScrub() {
 			return
 		}
 	}
-	r.logScrubError(r.disk.Log.ResumeScrub())
+	r.logScrubError(r.disk.Log.RecheckDamage())
 	var nextPassAt, storedAt time.Time
 	for pause := scrubStepPause; wait.Sleep(r.host.lifetime, pause) == nil; {
-		// Between passes the state is still stored, because reads find damage too.
+		// Between passes the state is still stored, because repairs change it too.
 		if pause = scrubStateInterval; time.Now().After(nextPassAt) {
 			if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
 				break

@@ -86,7 +86,9 @@ func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *h
 	if status.Durable.Position < list.End.Position {
 		list.End = status.Durable
 	}
-	list.Starts = slices.DeleteFunc(a.node.GetLog().ListSegments(), func(start ids.Point) bool { return start.Position >= list.End.Position })
+	starts, gaps := a.node.GetLog().ListAllSegments()
+	list.Starts = slices.DeleteFunc(starts, func(start ids.Point) bool { return start.Position >= list.End.Position })
+	list.Gaps = slices.DeleteFunc(gaps, func(gap ids.Range) bool { return gap.First.Position >= list.End.Position })
 	return writeJSON(writer, list)
 }
 

@@ -32,6 +32,8 @@ type SegmentList struct {
 	// Starts holds the start of each segment that begins before End.
 	Starts []ids.Point `json:"starts"`
 	End    ids.Point   `json:"end"`
+	// Gaps holds what the node lacks after each of its detached ranges.
+	Gaps []ids.Range `json:"gaps,omitempty"`
 }
 
 // Digest is the result of rereading one range of a node's log from disk.
@@ -76,6 +78,8 @@ type ReplicaReport struct {
 	Name  string    `json:"name"`
 	First ids.Point `json:"first"`
 	End   ids.Point `json:"end"`
+	// Gaps holds the ranges between First and End that the member does not store.
+	Gaps []ids.Range `json:"gaps,omitempty"`
 	// ReadBytes passed their checksums. ComparedBytes of them were also read
 	// on another replica, and ReleasedBytes more were released meanwhile.
 	ReadBytes     int64 `json:"read_bytes"`
@@ -208,12 +212,12 @@ func (c *Client) fetchSegments(ctx context.Context, target *replica) error {
 		return err
 	}
 	if len(list.Starts) > 0 {
-		target.starts, target.First, target.End = list.Starts, list.Starts[0], list.End
+		target.starts, target.First, target.End, target.Gaps = list.Starts, list.Starts[0], list.End, list.Gaps
 	}
 	return nil
 }
 
-// listBoundaries returns every segment start and every replica's end. Each is a
+// listBoundaries returns every segment start and the end of every range. Each is a
 // batch boundary in every intact replica that covers it, so replicas of
 // different lengths are compared up to the last byte of the shorter one.
 func listBoundaries(replicas []*replica) (boundaries []ids.Point, totalBytes int64) {
@@ -221,6 +225,9 @@ func listBoundaries(replicas []*replica) (boundaries []ids.Point, totalBytes int
 	for _, target := range replicas {
 		for _, start := range target.starts {
 			points[start.Position] = start
+		}
+		for _, gap := range target.Gaps {
+			points[gap.First.Position] = gap.First
 		}
 		if len(target.starts) > 0 {
 			points[target.End.Position] = target.End
@@ -321,7 +328,9 @@ func compareRange(replicas []*replica, index int, from, to ids.Point) []Differen
 		switch digest := target.findDigest(index); {
 		case digest == nil:
 		case digest.Released:
-			target.ReleasedBytes += byteCount
+			if !slices.ContainsFunc(target.Gaps, func(gap ids.Range) bool { return gap.Contains(from.Position) }) {
+				target.ReleasedBytes += byteCount
+			}
 		case digest.Damage != "":
 			differences = append(differences, Difference{Name: target.Name, From: from, To: to, Reason: digest.Damage})
 		default:

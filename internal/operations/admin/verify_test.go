@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,6 +21,8 @@ const segmentBytes = 16 * units.MiB
 type fakeLog struct {
 	first, end                            int
 	releasedBefore, divergedAt, damagedAt int
+	// The log lacks the positions from gapStart to gapEnd.
+	gapStart, gapEnd int
 	// A positive batchBytes puts batch boundaries only at its multiples.
 	batchBytes int
 	isFailing  bool
@@ -33,7 +36,12 @@ func (l fakeLog) serve(request *http.Request) (int, any, error) {
 	if request.URL.Path == PathSegments {
 		list := SegmentList{End: newPoint(l.end)}
 		for position := l.first; position < l.end; position += segmentBytes {
-			list.Starts = append(list.Starts, newPoint(position))
+			if position < l.gapStart || position >= l.gapEnd {
+				list.Starts = append(list.Starts, newPoint(position))
+			}
+		}
+		if l.gapEnd > 0 {
+			list.Gaps = []ids.Range{{First: newPoint(l.gapStart), End: newPoint(l.gapEnd)}}
 		}
 		return http.StatusOK, list, nil
 	}
@@ -45,7 +53,7 @@ func (l fakeLog) serve(request *http.Request) (int, any, error) {
 	for index := range fields[1:] {
 		from, _ := strconv.Atoi(fields[index])
 		to, _ := strconv.Atoi(fields[index+1])
-		digest := Digest{Checksum: record.Checksum(to), Released: from < l.releasedBefore}
+		digest := Digest{Checksum: record.Checksum(to), Released: from < l.releasedBefore || l.gapStart <= from && from < l.gapEnd}
 		switch {
 		case from < l.first || to > l.end:
 			return 0, nil, fmt.Errorf("range %d to %d is outside the log", from, to)
@@ -137,4 +145,15 @@ func TestVerifyAcceptsAnEmptyReplica(t *testing.T) {
 	report := verifyLogs(t, intact, fakeLog{}, intact)
 	expectEqual(t, "identical and complete", true, report.Identical && report.Complete)
 	expectEqual(t, "bytes read on main-2", 0, report.Replicas[1].ReadBytes)
+}
+
+func TestVerifyReadsDetachedRangesAndSkipsGaps(t *testing.T) {
+	whole := fakeLog{end: 6 * segmentBytes}
+	report := verifyLogs(t, whole, whole, fakeLog{end: whole.end, gapStart: 3 * segmentBytes / 2, gapEnd: 4 * segmentBytes, damagedAt: 1})
+	if expected := []Difference{{Name: "main-3", To: newPoint(segmentBytes), Reason: "log is damaged"}}; !slices.Equal(report.Differences, expected) {
+		t.Errorf("differences are %+v, expected %+v", report.Differences, expected)
+	}
+	if actual := report.Replicas[2]; actual.ComparedBytes != 5*segmentBytes/2 || actual.ReleasedBytes != 0 {
+		t.Errorf("main-3 is %+v, expected 2.5 compared segments and none released", actual)
+	}
 }

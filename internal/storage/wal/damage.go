@@ -37,7 +37,23 @@ func insertRange(ranges []Range, added Range) []Range {
 	return ranges
 }
 
-// GetDamage returns the lowest range that is known to be damaged, without I/O.
+// forgetDamage records that span is intact, or no longer stored. The caller holds the mutex.
+func (l *Log) forgetDamage(span Range) {
+	l.damage, l.suspected = subtractRange(l.damage, span), subtractRange(l.suspected, span)
+}
+
+// getSnapshotWithDamage also returns the damaged and the suspected ranges of that moment, in order.
+func (l *Log) getSnapshotWithDamage() (snapshot, []Range) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	damage := l.damage
+	for _, span := range l.suspected {
+		damage = insertRange(damage, span)
+	}
+	return l.getSnapshotLocked(), damage
+}
+
+// GetDamage returns the lowest range from First on that is known to be damaged, without I/O.
 // Both ends are batch boundaries.
 func (l *Log) GetDamage() (from, to ids.Position, found bool) { return l.GetDamageAfter(0) }
 
@@ -46,7 +62,7 @@ func (l *Log) GetDamageAfter(position ids.Position) (from, to ids.Position, foun
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, damaged := range l.damage {
-		if damaged.To > position {
+		if damaged.To > max(position, getDetachedEnd(l.detached)) {
 			return damaged.From, damaged.To, true
 		}
 	}
@@ -71,15 +87,17 @@ func (l *Log) checkKnownDamage(position ids.Position) error {
 	return nil
 }
 
-// recordDamage returns errStale if the segment that was read has since been
-// truncated, repaired or released, which may explain what the read saw.
-func (l *Log) recordDamage(view *snapshot, source segment, ranges ...Range) error {
+// recordDamage stores the result of a scan of span. It returns errStale if that has
+// since been truncated, repaired or released, which may explain what the scan saw.
+func (l *Log) recordDamage(view *snapshot, span Range, damage []Range) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.generation != view.generation || source.start.Position < l.state.First.Position {
+	current := l.getSnapshotLocked()
+	if l.generation != view.generation || span.From < current.selectPosition(span.From).First.Position {
 		return errStale
 	}
-	for _, damaged := range ranges {
+	l.suspected = subtractRange(l.suspected, span)
+	for _, damaged := range damage {
 		l.damage = insertRange(l.damage, damaged)
 	}
 	return nil
@@ -97,17 +115,14 @@ func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
 	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	if view.isDetached {
-		return rebuilt, nil // A read of the damage records it.
+	if err = l.recordDamage(view, Range{source.start.Position, end}, damage); err == nil && len(damage) > 0 {
+		_ = l.storeScrubState(nil) // The next StoreScrubState tries again, and reports the error.
 	}
-	return rebuilt, l.recordDamage(view, source.segment, damage...)
+	return rebuilt, err
 }
 
 // diagnoseFailedRead tells damage from a span that the caller chose wrongly.
 func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range, cause error) error {
-	if view.isDetached {
-		return l.recordDetachedDamage(source)
-	}
 	l.dropCache(source.segment) // The page cache may hold an intact copy.
 	if _, err := l.checkSegment(view, source); err != nil {
 		return err

@@ -279,10 +279,10 @@ func TestKnownDamageIsFoundAgainAfterARestart(t *testing.T) {
 	scrubWholeLog(t, log.Log)
 	require.NoError(t, log.StoreScrubState())
 	log.crashAndOpen(t)
-	require.NoError(t, log.ResumeScrub())
+	require.NoError(t, log.RecheckDamage())
 	log.requireDamage(t, 5, 6)
 	log.repairAll(t)
-	require.NoError(t, log.ResumeScrub())
+	require.NoError(t, log.RecheckDamage())
 	_, _, found := log.GetDamage()
 	require.Equal(t, "damage after the repair", found, false)
 }
@@ -292,7 +292,6 @@ func TestScrubCompletesAPassAcrossRestarts(t *testing.T) {
 	const segmentCount = 6
 	log := newSavedLog(t, segmentCount)
 	for range segmentCount {
-		require.NoError(t, log.ResumeScrub())
 		passComplete, err := log.Scrub(2 * blockSize)
 		require.NoError(t, err)
 		if passComplete {

@@ -62,14 +62,37 @@ func (m *manifest) splitDetached(segments []segment) (detached []segmentRun, oth
 	return detached, slices.DeleteFunc(segments, func(s segment) bool { return m.isDetached(s.start.Position) })
 }
 
+// getDetachedEnd returns the end of the last detached range, or 0.
+func getDetachedEnd(detached []segmentRun) ids.Position {
+	if len(detached) == 0 {
+		return 0
+	}
+	return detached[len(detached)-1].end.Position
+}
+
+func (s *snapshot) newDetachedView(run segmentRun) *snapshot {
+	return &snapshot{
+		State:    State{First: run.segments[0].start, End: run.end, Durable: run.end},
+		segments: run.segments, cacheStart: noLimit, generation: s.generation, isDetached: true,
+	}
+}
+
+// listViews returns a view of each detached range and then s, unless the log is empty.
+func (s *snapshot) listViews() (views []*snapshot) {
+	for _, run := range s.detached {
+		views = append(views, s.newDetachedView(run))
+	}
+	if len(s.segments) > 0 {
+		views = append(views, s)
+	}
+	return views
+}
+
 // selectRange returns a view of the first detached range that matches, or else s.
 func (s *snapshot) selectRange(matches func(ids.Range) bool) *snapshot {
 	for _, run := range s.detached {
-		if stored := run.getRange(); matches(stored) {
-			return &snapshot{
-				State:    State{First: stored.First, End: stored.End, Durable: stored.End},
-				segments: run.segments, cacheStart: noLimit, generation: s.generation, isDetached: true,
-			}
+		if matches(run.getRange()) {
+			return s.newDetachedView(run)
 		}
 	}
 	return s
@@ -89,16 +112,14 @@ func (l *Log) ListDetached() (ranges []ids.Range) {
 }
 
 // ListIntactRanges returns, in order and without I/O, what a peer can copy: the detached
-// ranges and the segments that end by limit, except for segments with known damage.
+// ranges and the segments that end by limit, except for segments with known damage,
+// be it known only from before the restart.
 func (l *Log) ListIntactRanges(limit ids.Position) (ranges []ids.Range) {
-	view := l.getSnapshot()
+	view, damage := l.getSnapshotWithDamage()
 	runs := view.detached
 	if count := countSegmentsBefore(view.segments, min(limit, view.Durable.Position)+1) - 1; count > 0 {
 		runs = append(slices.Clip(runs), segmentRun{segments: view.segments[:count], end: view.segments[count].start})
 	}
-	l.mutex.Lock()
-	damage := slices.Concat(l.detachedDamage, l.damage)
-	l.mutex.Unlock()
 	for _, run := range runs {
 		rest := run.getRange()
 		for _, damaged := range damage {
@@ -117,19 +138,6 @@ func (l *Log) ListIntactRanges(limit ids.Position) (ranges []ids.Range) {
 		}
 	}
 	return ranges
-}
-
-// recordDetachedDamage explains a failed read of a detached segment. Such damage is not
-// repaired while the range is detached, so only its segment is recorded.
-func (l *Log) recordDetachedDamage(source extent) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !slices.ContainsFunc(l.detached, func(run segmentRun) bool { return run.getRange().Contains(source.start.Position) }) {
-		return errStale
-	}
-	damaged := Range{source.start.Position, source.end.Position}
-	l.detachedDamage = insertRange(l.detachedDamage, damaged)
-	return fmt.Errorf("%w in the detached segment from position %d to %d", ErrDamaged, damaged.From, damaged.To)
 }
 
 // Detach durably turns the whole log into a detached range, and leaves the log empty.
@@ -153,11 +161,18 @@ func (l *Log) Detach() error {
 	}
 	l.mutex.Lock()
 	l.detached = append(slices.Clip(l.detached), segmentRun{l.segments, l.state.End, l.state.Terms.LastTerm()})
-	l.detachedDamage = slices.Concat(l.detachedDamage, l.damage)
 	l.isFirstPinned = true // A release would now take segments of the detached range.
 	l.mutex.Unlock()
 	defer l.unpinFirst()
 	return l.failTruncation(l.emptyLog(""))
+}
+
+// pinFirst suspends Release until unpinFirst. The caller holds maintenanceMutex.
+func (l *Log) pinFirst() snapshot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isFirstPinned = true
+	return l.getSnapshotLocked()
 }
 
 func (l *Log) unpinFirst() {
@@ -214,7 +229,8 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 	}
 	l.mutex.Lock()
 	l.generation++
-	l.detached, l.detachedDamage = kept, nil
+	l.detached = kept
+	l.forgetDamage(Range{getDetachedEnd(kept), noLimit})
 	l.mutex.Unlock()
 	return quarantineDirectory, l.failTruncation(l.emptyDirectory(removal))
 }
@@ -238,11 +254,12 @@ func (l *Log) releaseDetached(before ids.Position) {
 			l.space.addUnused(unusedFile{segment: released, size: size})
 			l.space.appendableBytes += size
 		}
-		l.detachedDamage = subtractRange(l.detachedDamage, Range{0, before})
 		if run.segments = run.segments[count:]; len(run.segments) > 0 {
+			l.forgetDamage(Range{0, run.segments[0].start.Position})
 			l.detached = slices.Concat([]segmentRun{run}, l.detached[1:])
 			return
 		}
+		l.forgetDamage(Range{0, run.end.Position})
 		l.detached = l.detached[1:]
 	}
 }

@@ -53,23 +53,32 @@ func computeMaxIndexBytes(segmentBytes int64) int64 {
 
 // parseIndex returns nil unless data starts with an index of the extent.
 func parseIndex(data []byte, owner extent) *index {
-	body, err := envelope.Parse(data, SegmentFormatVersion)
-	input := record.NewDecoder(body)
-	if err != nil || input.ReadPoint() != owner.end {
-		return nil
+	if parsed, end := decodeIndex(data, owner.start); end == owner.end {
+		return parsed
 	}
-	parsed := &index{latestUnixNano: int64(input.ReadUint64()), points: []ids.Point{input.ReadPoint()}}
+	return nil
+}
+
+// decodeIndex returns nil unless data starts with an index of the segment at start.
+func decodeIndex(data []byte, start ids.Point) (parsed *index, end ids.Point) {
+	body, err := envelope.Parse(data, SegmentFormatVersion)
+	if err != nil {
+		return nil, end
+	}
+	input := record.NewDecoder(body)
+	end = input.ReadPoint()
+	parsed = &index{latestUnixNano: int64(input.ReadUint64()), points: []ids.Point{input.ReadPoint()}}
 	for len(input.GetRemainder()) > 0 {
 		point := input.ReadPoint()
-		if point.Position <= parsed.points[len(parsed.points)-1].Position || point.Position >= owner.end.Position {
-			return nil
+		if point.Position <= parsed.points[len(parsed.points)-1].Position || point.Position >= end.Position {
+			return nil, end
 		}
 		parsed.points = append(parsed.points, point)
 	}
-	if input.HasFailed() || parsed.points[0] != owner.start {
-		return nil
+	if input.HasFailed() || parsed.points[0] != start {
+		return nil, end
 	}
-	return parsed
+	return parsed, end
 }
 
 // loadIndex returns a private copy of the index of a segment: from memory,

@@ -105,7 +105,6 @@ type Log struct {
 	scrubMutex      sync.Mutex
 	scrubPosition   ids.Position
 	scrubGeneration uint64
-	storedScrub     scrubState
 
 	// flushMutex serializes the writers of log bytes.
 	flushMutex  sync.Mutex
@@ -119,6 +118,10 @@ type Log struct {
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
 
+	// scrubStateMutex serializes the writers of the scrub state.
+	scrubStateMutex sync.Mutex
+	storedScrub     scrubState
+
 	// mutex guards the remaining fields, and is never held during I/O.
 	mutex sync.Mutex
 	state State
@@ -129,8 +132,7 @@ type Log struct {
 	// segments is never modified in place, so a copy of it is a snapshot.
 	segments []segment
 	// detached holds the ranges before First, in order, and is never modified in place.
-	detached       []segmentRun
-	detachedDamage []Range
+	detached []segmentRun
 	// isFirstPinned suspends Release while segments are detached or adopted.
 	isFirstPinned bool
 	// indexes belong to the last segments, whose files have no index yet.
@@ -141,7 +143,10 @@ type Log struct {
 	// pending is durable in the doublewrite file, and not yet in its segment.
 	// Changing it also requires flushMutex.
 	pending patch
-	damage  []Range
+	// damage is sorted, and covers the detached ranges too.
+	damage []Range
+	// suspected holds the segments that had damage before the restart, until they are read again.
+	suspected []Range
 	// termsInferred is set if recovery could not read the last checkpoint.
 	termsInferred bool
 	// generation changes when stored bytes do, so that a reader can tell a
@@ -228,12 +233,25 @@ func (l *Log) GetState() State {
 func (l *Log) HasUncertainTerms() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.termsInferred && len(l.damage) > 0
+	return l.termsInferred && len(l.damage) > 0 && l.damage[len(l.damage)-1].To > getDetachedEnd(l.detached)
 }
 
-// ListSegments returns the start of every retained segment.
-func (l *Log) ListSegments() []ids.Point {
-	segments := l.getSnapshot().segments
+// ListSegments returns the start of every segment from First on.
+func (l *Log) ListSegments() []ids.Point { return listStarts(l.getSnapshot().segments) }
+
+// ListAllSegments is ListSegments with the segments of the detached ranges, and the gap after each range.
+func (l *Log) ListAllSegments() (starts []ids.Point, gaps []ids.Range) {
+	view := l.getSnapshot()
+	views := view.listViews()
+	for index, run := range views {
+		if starts = append(starts, listStarts(run.segments)...); index > 0 {
+			gaps = append(gaps, ids.Range{First: views[index-1].End, End: run.First})
+		}
+	}
+	return starts, gaps
+}
+
+func listStarts(segments []segment) []ids.Point {
 	starts := make([]ids.Point, len(segments))
 	for index, segment := range segments {
 		starts[index] = segment.start
@@ -256,6 +274,10 @@ type snapshot struct {
 func (l *Log) getSnapshot() snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.getSnapshotLocked()
+}
+
+func (l *Log) getSnapshotLocked() snapshot {
 	return snapshot{l.state, l.segments, l.cache.start, l.generation, l.failure, l.detached, false}
 }
 

@@ -13,7 +13,7 @@ import (
 // noLimit is beyond every position.
 const noLimit = ids.Position(math.MaxUint64)
 
-// recoverLog reads the file names, the manifest and the last segment. It reads an
+// recoverLog reads the file names, the manifest and the last segment of each range. It reads an
 // earlier segment only if it has found damage. Unless a truncation was in
 // progress, it needs no space: what it cannot write is left to the next flush.
 func (l *Log) recoverLog() (err error) {
@@ -48,7 +48,10 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.finishTruncation(); err != nil {
 		return err
 	}
-	if err := l.checkGaps(); err != nil {
+	if err := l.recoverScrubState(); err != nil {
+		return err
+	}
+	if err := l.checkFiles(); err != nil {
 		return err
 	}
 	return l.refreshSpace()
@@ -195,22 +198,4 @@ func (l *Log) removeLastSegment() error {
 		return err
 	}
 	return l.fs.SyncDirectory(l.directory)
-}
-
-// checkGaps records the damage around segment files that are missing.
-func (l *Log) checkGaps() error {
-	view := l.getSnapshot()
-	for index := range len(view.segments) - 1 {
-		current := view.getExtent(index)
-		isSuspect := view.segments[index+1].previousPosition != current.start.Position
-		if index == 0 && !isSuspect {
-			isSuspect = isMediaError(l.readSegment(current.segment, nil, current.start.Position))
-		}
-		if isSuspect {
-			if _, err := l.checkSegment(&view, current); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

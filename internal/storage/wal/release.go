@@ -21,7 +21,7 @@ func (l *Log) Release(before ids.Position) {
 		l.releaseSegments(count, true)
 		l.state.First = l.segments[0].start
 		l.cache.dropBefore(l.state.First.Position)
-		l.damage = subtractRange(l.damage, Range{0, l.state.First.Position})
+		l.forgetDamage(Range{0, l.state.First.Position})
 	}
 }
 

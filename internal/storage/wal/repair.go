@@ -148,7 +148,7 @@ func (l *Log) rewriteBatches(batches []record.Batch) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.generation++
-	l.damage = subtractRange(l.damage, Range{first.Start.Position, repaired.End.Position})
+	l.forgetDamage(Range{first.Start.Position, repaired.End.Position})
 	if l.termsInferred {
 		l.state.Terms = mergeTerms(l.state.Terms, repaired.Terms)
 	}

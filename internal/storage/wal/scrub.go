@@ -11,27 +11,30 @@ import (
 
 const digestReadBytes = 4 << 20
 
-// Scrub verifies about maxBytes of the durable log on disk, continuing where
-// the last call stopped, and reports whether that completed a pass. Damage is
-// no error: GetDamage returns it. A damaged index is rebuilt.
+// Scrub verifies about maxBytes of the detached ranges and the durable log on disk, continuing where
+// the last call stopped, and reports whether that completed a pass. Damage is no error:
+// ListIntactRanges and GetDamage show it. A damaged index is rebuilt, from First on.
 func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 	l.scrubMutex.Lock()
 	defer l.scrubMutex.Unlock()
 	err = l.retryIfStale(func(view *snapshot) error {
-		if l.scrubGeneration != view.generation && l.scrubPosition > view.First.Position && len(view.segments) > 0 {
-			// After a truncation, only a segment start is known to be a boundary.
-			l.scrubPosition = view.findExtent(l.scrubPosition).start.Position
-		}
-		l.scrubGeneration, l.scrubPosition = view.generation, max(l.scrubPosition, view.First.Position)
 		var buffer []byte
-		for remainingBytes := max(maxBytes, 1); remainingBytes > 0 && l.scrubPosition < view.Durable.Position; {
+		for remainingBytes := max(maxBytes, 1); ; remainingBytes -= max(len(buffer), int(l.blockSize)) {
+			run := view.selectRange(func(stored ids.Range) bool { return stored.End.Position > l.scrubPosition })
+			if l.scrubGeneration != view.generation && l.scrubPosition > run.First.Position && len(run.segments) > 0 {
+				// After a truncation, only a segment start is known to be a boundary.
+				l.scrubPosition = run.findExtent(l.scrubPosition).start.Position
+			}
+			l.scrubGeneration, l.scrubPosition = view.generation, max(l.scrubPosition, run.First.Position)
+			if passComplete = l.scrubPosition >= run.Durable.Position; passComplete || remainingBytes <= 0 {
+				break
+			}
 			var err error
-			if buffer, err = l.scrubNext(view, buffer[:0], remainingBytes); err != nil {
+			if buffer, err = l.scrubNext(run, buffer[:0], remainingBytes); err != nil {
 				return err
 			}
-			remainingBytes -= max(len(buffer), int(l.blockSize))
 		}
-		if passComplete = l.scrubPosition >= view.Durable.Position; passComplete {
+		if passComplete {
 			l.scrubPosition = 0
 		}
 		return nil
@@ -56,7 +59,7 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 		return nil, err
 	}
 	l.clearDamage(view, l.scrubPosition, len(buffer))
-	if l.scrubPosition += ids.Position(len(buffer)); l.scrubPosition == source.end.Position {
+	if l.scrubPosition += ids.Position(len(buffer)); l.scrubPosition == source.end.Position && !view.isDetached {
 		err = l.restoreIndex(view, source)
 	}
 	return buffer, err
@@ -79,7 +82,7 @@ func (l *Log) clearDamage(view *snapshot, from ids.Position, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.generation == view.generation && !l.termsInferred {
-		l.damage = subtractRange(l.damage, Range{from, from + ids.Position(byteCount)})
+		l.forgetDamage(Range{from, from + ids.Position(byteCount)})
 	}
 }
 
@@ -130,7 +133,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 			return 0, err
 		}
 		err = l.retryIfStale(func(view *snapshot) (err error) {
-			if to > view.End.Position {
+			if view = view.selectPosition(position); to > view.End.Position {
 				return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, to, view.End.Position)
 			}
 			if stepBytes > 0 && position >= view.First.Position && position < view.Durable.Position {

@@ -1,49 +1,66 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 const (
 	scrubStateName    = "scrub.json"
 	scrubStateVersion = 1
-	// maxStoredDamage bounds the segments that ResumeScrub reads.
-	maxStoredDamage = 16
+	// maxRecheckCount bounds the segments that RecheckDamage reads. Scrub reaches the others.
+	maxRecheckCount = 16
 )
 
-// scrubState is what the scrub keeps across a restart. It only says where to
-// look, so a stale or lost copy does no harm. Positions are segment starts.
+// scrubState is what the scrub keeps across a restart. Positions are segment starts. A stale
+// copy only withholds segments from ListIntactRanges until they have been read again.
 type scrubState struct {
 	Position ids.Position   `json:"position"`
 	Damaged  []ids.Position `json:"damaged,omitempty"`
 }
 
+// findStored returns the segment that holds the durable byte at position, and its view, which is nil if there is none.
+func (s *snapshot) findStored(position ids.Position) (*snapshot, extent) {
+	run := s.selectPosition(position)
+	if position < run.First.Position || position >= run.Durable.Position {
+		return nil, extent{}
+	}
+	return run, run.findExtent(position)
+}
+
 // StoreScrubState stores the segment that Scrub has reached and those with
-// known damage, if they have changed.
+// known damage, if they have changed. New damage is stored as soon as it is found.
 func (l *Log) StoreScrubState() error {
 	l.scrubMutex.Lock()
 	defer l.scrubMutex.Unlock()
 	view := l.getSnapshot()
-	if len(view.segments) == 0 {
-		return nil
+	run := view.selectRange(func(stored ids.Range) bool { return stored.End.Position > l.scrubPosition })
+	var start ids.Position
+	if l.scrubPosition > 0 && len(run.segments) > 0 {
+		start = run.findExtent(max(l.scrubPosition, run.First.Position)).start.Position
 	}
-	findStart := func(position ids.Position) ids.Position {
-		return view.findExtent(max(position, view.First.Position)).start.Position
+	return l.storeScrubState(&start)
+}
+
+// storeScrubState keeps the stored position if position is nil.
+func (l *Log) storeScrubState(position *ids.Position) error {
+	l.scrubStateMutex.Lock()
+	defer l.scrubStateMutex.Unlock()
+	view, damage := l.getSnapshotWithDamage()
+	state := scrubState{Position: *cmp.Or(position, &l.storedScrub.Position)}
+	for _, damaged := range damage {
+		if run, owner := view.findStored(damaged.From); run != nil {
+			state.Damaged = append(state.Damaged, owner.start.Position)
+		}
 	}
-	var state scrubState
-	if l.scrubPosition > 0 {
-		state.Position = findStart(l.scrubPosition)
-	}
-	for from, to, found := l.GetDamage(); found && len(state.Damaged) < maxStoredDamage; from, to, found = l.GetDamageAfter(to) {
-		state.Damaged = slices.Compact(append(state.Damaged, findStart(from)))
-	}
-	if state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
+	state.Damaged = slices.Compact(state.Damaged)
+	if errors.Is(view.failure, ErrClosed) || state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
 		return nil
 	}
 	err := vfs.WriteDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, state)
@@ -53,33 +70,39 @@ func (l *Log) StoreScrubState() error {
 	return markNoSpace(err)
 }
 
-// ResumeScrub checks the segments that StoreScrubState stored as damaged, and
-// makes Scrub continue its pass. Without it, a log whose process restarts more
-// often than a pass takes would never be scrubbed to its end.
-func (l *Log) ResumeScrub() error {
-	l.scrubMutex.Lock()
-	defer l.scrubMutex.Unlock()
+// recoverScrubState marks the stored segments as suspected, and makes Scrub continue its pass.
+// Otherwise a log whose process restarts more often than a pass takes would never be scrubbed to its end.
+func (l *Log) recoverScrubState() error {
 	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, &l.storedScrub)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if isMediaError(err) || errors.Is(err, envelope.ErrCorrupt) {
+		return nil // A new pass finds the damage again.
 	} else if err != nil {
 		return err
 	}
+	view := l.getSnapshot()
+	if run, owner := view.findStored(l.storedScrub.Position); run != nil {
+		l.scrubPosition = owner.start.Position
+	}
+	for _, position := range l.storedScrub.Damaged {
+		if run, owner := view.findStored(position); run != nil {
+			l.suspected = insertRange(l.suspected, Range{owner.start.Position, owner.end.Position})
+		}
+	}
+	return nil
+}
+
+// RecheckDamage reads the segments that had damage before the restart, after which GetDamage shows it again.
+func (l *Log) RecheckDamage() error {
 	return l.retryIfStale(func(view *snapshot) error {
-		isRetained := func(position ids.Position) bool {
-			return view.First.Position <= position && position < view.Durable.Position
-		}
-		if isRetained(l.storedScrub.Position) {
-			l.scrubPosition, l.scrubGeneration = view.findExtent(l.storedScrub.Position).start.Position, view.generation
-		}
-		for _, position := range l.storedScrub.Damaged {
-			if !isRetained(position) {
-				continue
-			}
-			source := view.findExtent(position)
-			l.dropCache(source.segment)
-			if _, err := l.checkSegment(view, source); err != nil {
-				return err
+		l.mutex.Lock()
+		suspected := l.suspected
+		l.mutex.Unlock()
+		for _, span := range suspected[:min(len(suspected), maxRecheckCount)] {
+			if run, owner := view.findStored(span.From); run != nil {
+				l.dropCache(owner.segment)
+				if _, err := l.checkSegment(run, owner); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

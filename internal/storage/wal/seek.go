@@ -32,11 +32,12 @@ func (l *Log) Seek(offset ids.Offset) (found ids.Point, err error) {
 
 // IsInsideBatch reports whether an intact batch starts before position and ends after it.
 func (l *Log) IsInsideBatch(position ids.Position) bool {
-	view := l.getSnapshot()
+	whole := l.getSnapshot()
+	view := whole.selectPosition(position)
 	if position <= view.First.Position || position >= view.End.Position {
 		return false
 	}
-	_, end, err := l.findBatch(&view, view.findExtent(position-1), func(point ids.Point) bool { return point.Position >= position })
+	_, end, err := l.findBatch(view, view.findExtent(position-1), func(point ids.Point) bool { return point.Position >= position })
 	return err == nil && end.Position != position
 }
 

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -10,17 +11,26 @@ import (
 )
 
 // SeekTime returns the offset of the first record whose time is at least unixNano, or End.Offset.
-// It returns ErrReleased if that may be before First. It bisects the segments' names and
+// It returns ErrReleased if that may be in log that is not stored. It bisects the segments' names and
 // then one index, so where a clock was set back it finds one of the places where the times pass unixNano.
 func (l *Log) SeekTime(unixNano int64) (found ids.Offset, err error) {
 	err = l.retryIfStale(func(view *snapshot) (err error) {
-		count := sort.Search(len(view.segments), func(index int) bool { return view.segments[index].previousUnixNano >= unixNano })
-		if found = view.First.Offset; count > 0 {
-			found, err = l.seekTimeInSegment(view, view.getExtent(count-1), unixNano)
-		} else if found > 0 {
-			err = fmt.Errorf("%w: the records up to %s are before offset %d", ErrReleased, record.FormatTime(view.segments[0].previousUnixNano), found)
+		found = 0
+		var later *snapshot
+		for _, run := range slices.Backward(view.listViews()) {
+			count := sort.Search(len(run.segments), func(index int) bool { return run.segments[index].previousUnixNano >= unixNano })
+			if count > 0 {
+				if found, err = l.seekTimeInSegment(run, run.getExtent(count-1), unixNano); err != nil || found < run.End.Offset {
+					return err
+				}
+				break
+			}
+			later = run
 		}
-		return err
+		if later != nil && found < later.First.Offset {
+			return fmt.Errorf("%w: the records up to %s are before offset %d", ErrReleased, record.FormatTime(later.segments[0].previousUnixNano), later.First.Offset)
+		}
+		return nil
 	})
 	return found, err
 }

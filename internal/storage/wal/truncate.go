@@ -91,7 +91,7 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 		return open.points[0].Position >= lastIndex.points[0].Position
 	}), lastIndex)
 	l.cache.truncate(to.Position)
-	l.damage = subtractRange(l.damage, Range{to.Position, noLimit})
+	l.forgetDamage(Range{to.Position, noLimit})
 	l.state.End, l.state.LastChecksum, l.state.LastCheckpoint = to, checksum, lastIndex.points[0]
 	l.state.Terms = selectTermsBefore(l.state.Terms, to.Position)
 	if to.Position < l.state.Durable.Position {
@@ -133,7 +133,8 @@ func (l *Log) emptyLog(quarantineName string) error {
 	l.mutex.Lock()
 	first := l.state.First.Position
 	l.generation++
-	l.state, l.segments, l.indexes, l.damage, l.termsInferred = State{}, nil, nil, nil, false
+	l.state, l.segments, l.indexes, l.termsInferred = State{}, nil, nil, false
+	l.forgetDamage(Range{getDetachedEnd(l.detached), noLimit})
 	l.cache.reset(0)
 	l.mutex.Unlock()
 	// The log may restart at any position, even one that a spare once held.
