@@ -14,6 +14,8 @@ import (
 var (
 	errEmptyLog       = errors.New("the log holds no WAL")
 	errNoWholeSection = errors.New("the start of even the last WAL segment was released")
+	errMissingWAL     = errors.New("WAL is missing")
+	errReleasedWAL    = errors.New("was released or never received")
 )
 
 // Source selects the nodes from which WAL is read.
@@ -37,10 +39,11 @@ type archive struct {
 	firstOffset, endOffset client.Offset
 	// fencedTimeline, if not 0, is the newest timeline whose servers are refused.
 	fencedTimeline Timeline
-	// history is that of the last chunk's timeline, from which all earlier
-	// timelines in the log descend.
+	// history is that of the last chunk's timeline. The log may also hold timelines that it abandoned.
 	history history
-	probes  *probeCache
+	// recoveryStart is the LSN before which the reader, if it is a recovery, replays nothing.
+	recoveryStart LSN
+	probes        *probeCache
 }
 
 // openArchive reads both ends of the log. With errEmptyLog, it also returns an
@@ -225,14 +228,9 @@ func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail,
 // log has it. It returns the LSN that it reached.
 func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LSN, error) {
 	next := Position{Timeline: part.timeline, LSN: part.begin}
-	offset, isFound, err := a.findSection(ctx, next)
-	if !isFound {
+	offset, endOffset, err := a.findSpan(ctx, part)
+	if err != nil || offset >= endOffset {
 		return next.LSN, err
-	}
-	// A read that ends by itself wastes no bandwidth, and its connection is reused.
-	endOffset, _, err := a.findSection(ctx, Position{Timeline: part.timeline, LSN: part.begin + a.segmentBytes})
-	if err != nil {
-		return 0, err
 	}
 	reader := a.newReader(&offset, uint64(endOffset-offset))
 	defer reader.Close()
@@ -259,4 +257,38 @@ func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LS
 		}
 	}
 	return next.LSN, nil
+}
+
+// copyWholeSpan is copySpan, but fails unless the log has all of part.
+func (a *archive) copyWholeSpan(ctx context.Context, part span, output io.Writer) error {
+	reached, err := a.copySpan(ctx, part, output)
+	if err == nil && reached < part.end {
+		err = newMissingWALError(Position{Timeline: part.timeline, LSN: reached})
+	}
+	return err
+}
+
+func newMissingWALError(position Position) error {
+	return fmt.Errorf("%w: %w at %s", ErrMismatch, errMissingWAL, position)
+}
+
+// copyWAL writes all of [from, to), as the timeline with the given history sees it.
+func (a *archive) copyWAL(ctx context.Context, line history, from, to LSN, output io.Writer) error {
+	for from < to {
+		end := min(to, a.getSegmentStart(from)+a.segmentBytes)
+		for _, part := range line.listSpans(from, end) {
+			if err := a.copyWholeSpan(ctx, part, output); err != nil {
+				return err
+			}
+		}
+		from = end
+	}
+	return nil
+}
+
+// readWAL returns what copyWAL writes.
+func (a *archive) readWAL(ctx context.Context, line history, from, to LSN) ([]byte, error) {
+	var wal bytes.Buffer
+	err := a.copyWAL(ctx, line, from, to, &wal)
+	return wal.Bytes(), err
 }

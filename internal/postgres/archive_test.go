@@ -46,7 +46,7 @@ func TestRestoreRebuildsEverySegment(t *testing.T) {
 	writeWAL(cluster, logClient, c, first[startLSN:])
 	a, err := openArchive(t.Context(), logClient, Source{})
 	cluster.Must(err)
-	if partial, whole := a.checkAbandonedWAL(t.Context(), branchLSN, 8192), a.checkAbandonedWAL(t.Context(), branchLSN+32, 8192); partial != nil || !errors.Is(whole, ErrMismatch) {
+	if partial, whole := a.checkAbandonedWAL(t.Context(), Position{1, branchLSN}, 8192), a.checkAbandonedWAL(t.Context(), Position{1, branchLSN + 32}, 8192); partial != nil || !errors.Is(whole, ErrMismatch) {
 		t.Fatalf("abandoning a partial record gave %v and a whole one %v, expected nil and ErrMismatch", partial, whole)
 	}
 	c.next, c.isInSection, c.historyFile = Position{Timeline: 2, LSN: branchLSN}, false, fmt.Appendf(nil, "1\t%s\n", LSN(branchLSN))

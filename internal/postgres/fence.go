@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -129,7 +128,6 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 // replica is a hot standby, on a connection that takes both SQL and replication commands.
 type replica struct {
 	server
-	config      *pgconn.Config
 	replayedLSN LSN
 }
 
@@ -144,7 +142,7 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", "epochlog fence"
 	config.ValidateConnect = nil
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	return &replica{server: server{conn: conn}, config: config}, err
+	return &replica{server: server{conn: conn}}, err
 }
 
 // readProgress reads the replay position before the timeline, so that the
@@ -191,41 +189,25 @@ func (r *replica) checkWALAfter(ctx context.Context, end LSN) error {
 	if r.replayedLSN <= end {
 		return nil
 	}
-	conn, err := pgconn.ConnectConfig(ctx, r.config)
-	if err != nil {
-		return err
+	if _, err := r.readWAL(ctx, end, end+1); err != nil {
+		return fmt.Errorf("the log ends at %s, and the replica, which is at %s, cannot supply the WAL in between; "+
+			"let the receiver catch up from the primary, or promote another replica: %w", end, r.replayedLSN, err)
 	}
-	defer conn.Conn().Close()
-	timeline := r.history.listSpans(len(r.history)-1, end, end+1)[0].timeline
-	// pglogrepl cannot stream without a slot.
-	conn.Frontend().SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", end, timeline)})
-	for err = conn.Frontend().Flush(); err == nil; {
-		var received pgproto3.BackendMessage
-		received, err = conn.ReceiveMessage(ctx)
-		switch message := received.(type) {
-		case *pgproto3.ErrorResponse:
-			err = pgconn.ErrorResponseToPgError(message)
-		case *pgproto3.CopyData:
-			if len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("the log ends at %s, and the replica, which is at %s, cannot supply the WAL in between; "+
-		"let the receiver catch up from the primary, or promote another replica: %w", end, r.replayedLSN, err)
+	return nil
 }
 
 // hasReplayed reports whether the replica has replayed every whole record of the
 // archive. It fails if the replica never can.
 func (r *replica) hasReplayed(ctx context.Context, a *archive) (bool, error) {
 	if !r.history.descendsFrom(a.history) {
-		if !a.history.descendsFrom(r.history) {
-			return false, fmt.Errorf("%w: the replica's timeline %d is on another branch than the log's timeline %d", ErrMismatch, r.flushed.Timeline, a.last.Timeline)
+		if !a.history.descendsFrom(r.history) || r.replayedLSN > a.history[len(r.history)-1].end {
+			return false, fmt.Errorf("%w: the replica, at %s on timeline %d, is on another branch than the log's timeline %d",
+				ErrMismatch, r.replayedLSN, r.flushed.Timeline, a.last.Timeline)
 		}
 		return false, nil
 	}
 	last := r.history[len(a.history)-1]
-	if reached := min(r.replayedLSN, last.end); reached < last.begin {
+	if reached := max(min(r.replayedLSN, last.end), last.begin); r.replayedLSN < min(last.begin, last.end) {
 		return false, nil
 	} else if isBehind, err := a.hasRecordAfter(ctx, reached, r.pageBytes); err != nil || !isBehind {
 		return err == nil, err

@@ -18,10 +18,12 @@ func TestFenceOutlastsWALFromThePromotedServer(t *testing.T) {
 	resume := func(timeline Timeline, historyFile []byte) (cursor, error) {
 		a, err := openArchive(t.Context(), logClient, Source{})
 		cluster.Must(err)
-		source := &server{database: testDatabase, flushed: Position{Timeline: timeline, LSN: 2 * branchLSN}, pageBytes: 8192}
+		source := &server{walFormat: walFormat{testDatabase, 8192}, flushed: Position{Timeline: timeline, LSN: 2 * branchLSN}}
 		source.history, err = parseHistory(timeline, historyFile)
 		cluster.Must(err)
-		return planResume(t.Context(), a, source, false)
+		shared, err := a.findSharedEnd(t.Context(), source)
+		cluster.Must(err)
+		return a.continueAt(source, shared), a.checkDatabase(source)
 	}
 	_, err := Fence(t.Context(), logClient, FenceOptions{})
 	cluster.Must(err)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/client"
@@ -66,8 +68,8 @@ func TestHistory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected := []span{{1, 0x80, 0x100, []byte{}}, {2, 0x100, 0x400, []byte(firstLine)}}
-	if actual := parsed.listSpans(1, 0x80, 0x400); !reflect.DeepEqual(actual, expected) {
+	expected := []span{{1, 0x80, 0x100, 0, []byte{}}, {2, 0x100, 0x400, 0x100, []byte(firstLine)}}
+	if actual := parsed.getAncestry(1).listSpans(0x80, 0x400); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("timeline 2 sees %v, expected %v", actual, expected)
 	}
 	parent, _ := parseHistory(2, []byte(firstLine))
@@ -78,6 +80,22 @@ func TestHistory(t *testing.T) {
 	for _, invalid := range []string{"1\n", "x\t0/100\n", "4\t0/100\n", "2\t0/100\n1\t0/200\n"} {
 		if _, err := parseHistory(4, []byte(invalid)); !errors.Is(err, ErrMismatch) {
 			t.Errorf("history %q gave error %v, expected ErrMismatch", invalid, err)
+		}
+	}
+}
+
+func TestHistoryWhoseSwitchPointsDescend(t *testing.T) {
+	parsed, err := parseHistory(5, []byte("1\t0/500\n2\t0/700\n3\t0/200\n4\t0/600\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []string{"1 to 0/800", "1 to 0/500, 2 to 0/800", "1 to 0/500, 2 to 0/700, 3 to 0/800", "1 to 0/200, 4 to 0/800", "1 to 0/200, 4 to 0/600, 5 to 0/800"} {
+		var parts []string
+		for _, part := range parsed.getAncestry(index).listSpans(0, 0x800) {
+			parts = append(parts, fmt.Sprint(part.timeline, " to ", part.end))
+		}
+		if actual := strings.Join(parts, ", "); actual != expected {
+			t.Errorf("timeline %d sees %q, expected %q", index+1, actual, expected)
 		}
 	}
 }

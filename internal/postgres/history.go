@@ -14,15 +14,21 @@ import (
 // openEnd is the end of a timeline that no other has branched from.
 const openEnd LSN = math.MaxUint64
 
-// span is the range of WAL that one timeline contributes to a history.
+// span is the range of WAL that one timeline contributes to a history. It is empty if end <= begin.
 type span struct {
 	timeline   Timeline
 	begin, end LSN
+	// branch is where the timeline began, even if the span is only a later part of it.
+	branch LSN
 	// file is the timeline's own history file: the lines of its ancestors.
 	file []byte
 }
 
 // history lists a timeline's ancestors, oldest first, and then itself.
+//
+// Its switch points need not ascend. PostgreSQL names a recovery's target timeline as the parent,
+// even if the recovery ended before that timeline began. So an LSN belongs to the newest timeline
+// that begins at or before it, and a span ends where the earliest of its descendants begins.
 type history []span
 
 // parseHistory decodes the history file of timeline. Each line is an ancestor,
@@ -44,10 +50,28 @@ func parseHistory(timeline Timeline, file []byte) (history, error) {
 		if err != nil || end == 0 || Timeline(ancestor) >= timeline || len(spans) > 0 && Timeline(ancestor) <= spans[len(spans)-1].timeline {
 			return nil, fmt.Errorf("%w: the history of timeline %d has the invalid line %q", ErrMismatch, timeline, line)
 		}
-		spans = append(spans, span{timeline: Timeline(ancestor), begin: begin, end: end, file: file[:ancestorBytes]})
+		spans = append(spans, span{timeline: Timeline(ancestor), begin: begin, branch: begin, file: file[:ancestorBytes]})
 		begin, ancestorBytes = end, parsedBytes
 	}
-	return append(spans, span{timeline: timeline, begin: begin, end: openEnd, file: file}), nil
+	spans = append(spans, span{timeline: timeline, begin: begin, branch: begin, file: file})
+	return spans.getAncestry(len(spans) - 1), nil
+}
+
+// getAncestry returns the history of the timeline at index.
+func (h history) getAncestry(index int) history {
+	ancestry, end := slices.Clone(h[:index+1]), openEnd
+	for ; index >= 0; index-- {
+		ancestry[index].end, end = end, min(end, ancestry[index].begin)
+	}
+	return ancestry
+}
+
+// getTimeline returns the timeline whose history h is.
+func (h history) getTimeline() Timeline { return h[len(h)-1].timeline }
+
+// findOwner returns the span that holds the byte at lsn.
+func (h history) findOwner(lsn LSN) span {
+	return h[slices.IndexFunc(h, func(candidate span) bool { return candidate.begin <= lsn && lsn < candidate.end })]
 }
 
 // find returns the index of a timeline, or -1.
@@ -62,14 +86,10 @@ func (h history) descendsFrom(other history) bool {
 	})
 }
 
-// listSpans returns the parts of [from, to) as the timeline at index sees them:
-// its ancestors up to where each was left, and then itself without an end.
-func (h history) listSpans(index int, from, to LSN) []span {
+// listSpans returns the parts of [from, to), each with the timeline that holds it.
+func (h history) listSpans(from, to LSN) []span {
 	var parts []span
-	for current, part := range h[:index+1] {
-		if current == index {
-			part.end = openEnd
-		}
+	for _, part := range h {
 		if part.begin, part.end = max(part.begin, from), min(part.end, to); part.begin < part.end {
 			parts = append(parts, part)
 		}

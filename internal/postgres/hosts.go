@@ -48,7 +48,11 @@ func (e hostErrors) Error() string {
 }
 
 func (e hostErrors) setRejection(index int, host *pgconn.Config, err error) {
-	e[index] = fmt.Errorf("%s: %w", net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port))), err)
+	e[index] = fmt.Errorf("%s: %w", formatHost(host), err)
+}
+
+func formatHost(host *pgconn.Config) string {
+	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
 }
 
 // connectFirstHost dials the hosts that have no failure yet, and returns the first connection,

@@ -61,7 +61,7 @@ type ReceiveOptions struct {
 	Slot string
 	// ApplicationName is the name for synchronous_standby_names.
 	ApplicationName string
-	// AllowFork follows a timeline that abandons WAL records in the log.
+	// AllowFork follows a server that lacks WAL records in the log, or cannot prove that it has them.
 	AllowFork bool
 	// AsyncTimeout, if positive, is how long the server may let commits return
 	// without waiting for the receiver before Receive fails.
@@ -102,6 +102,8 @@ type receiver struct {
 	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
 	// The next session may reach another server, whose slot of that name must stay.
 	invalidatedAt string
+	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
+	rivalStart Position
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	// serverTimeout is the time.Duration of the latest settings.
@@ -214,8 +216,8 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []*pgconn.Config
 		if conn == nil {
 			return failures
 		}
-		err := r.runSessions(ctx, &server{conn: conn}, hosts[index])
-		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) {
+		err := r.runSessions(ctx, &server{conn: conn, otherHosts: slices.Concat(hosts[:index], hosts[index+1:])}, hosts[index])
+		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) && !errors.Is(err, errNotFencedIn) {
 			return err
 		}
 		failures.setRejection(index, hosts[index], err)
@@ -252,8 +254,8 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 		return err
 	}
 	address := getAddress(source.conn)
-	err = pglogrepl.StartReplication(setupCtx, source.conn, quoteSlot(r.options.Slot), start.getStreamStart(),
-		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(start.next.Timeline)})
+	err = pglogrepl.StartReplication(setupCtx, source.conn, quoteSlot(r.options.Slot), start.next.LSN,
+		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(source.getFileTimeline(start.next.LSN))})
 	if hasSQLState(err, stateNotInPrerequisite) {
 		r.invalidatedAt = address
 	} else if err == nil {
@@ -266,7 +268,7 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 		err = r.streamWhileSynchronous(ctx, source, host, start)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
-		return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, start.next, err)
+		return newGapError(start.next, err)
 	}
 	return err
 }
@@ -299,9 +301,10 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 	if err := source.describe(ctx); err != nil {
 		return cursor{}, err
 	}
-	// A slot would make the wrong database retain WAL forever.
+	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
+	var resumed cursor
 	if !isEmpty {
-		if err := a.checkSystemID(source.systemID); err != nil {
+		if resumed, err = r.planResume(ctx, a, source); err != nil {
 			return cursor{}, err
 		}
 	}
@@ -317,5 +320,5 @@ func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error
 	if isEmpty {
 		return planStart(a.endOffset, source), nil
 	}
-	return planResume(ctx, a, source, r.options.AllowFork)
+	return resumed, nil
 }

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -105,7 +104,7 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 		return err
 	}
 	if !parsed.isSegment {
-		return a.restoreHistory(parsed.timeline, path)
+		return a.restoreHistory(ctx, parsed.timeline, path)
 	}
 	start, err := a.locateSegment(parsed)
 	if err != nil {
@@ -189,46 +188,19 @@ func (a *archive) checkDataDirectory(directory string) error {
 	} else if err != nil {
 		return err
 	}
-	if len(control) < 8 {
+	if len(control) < minControlBytes {
 		return fmt.Errorf("global/pg_control in %s has only %d bytes", directory, len(control))
 	}
+	a.recoveryStart = LSN(binary.NativeEndian.Uint64(control[controlCheckpointOffset:])) // A checkpoint starts with its redo LSN.
 	return a.checkSystemID(SystemID(binary.NativeEndian.Uint64(control)))
 }
 
-func (a *archive) restoreHistory(timeline Timeline, path string) error {
-	file, err := a.getHistoryFile(timeline)
+func (a *archive) restoreHistory(ctx context.Context, timeline Timeline, path string) error {
+	file, err := a.getHistoryFile(ctx, timeline)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, file, 0o600)
-}
-
-func (a *archive) getHistoryFile(timeline Timeline) ([]byte, error) {
-	if timeline > a.last.Timeline {
-		return nil, ErrNotFound
-	}
-	if index := a.history.find(timeline); index >= 0 {
-		return a.history[index].file, nil
-	}
-	// PostgreSQL finds the latest timeline by asking for consecutive numbers.
-	// One that the database skipped must exist too, or recovery would stay on
-	// an old timeline and miss every later commit.
-	return []byte("# The database in this log did not pass through this timeline.\n"), nil
-}
-
-// getTimelineEnd returns how far the log must have the WAL of the timeline at index.
-func (a *archive) getTimelineEnd(index int) LSN {
-	if index == len(a.history)-1 {
-		return a.last.getEnd().LSN
-	}
-	return a.history[index].end
-}
-
-// hasCompleteSegment reports whether a timeline reaches the end of a segment,
-// whose content then never changes.
-func (a *archive) hasCompleteSegment(start Position) bool {
-	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
-	return index >= 0 && a.history[index].begin < end && end <= a.getTimelineEnd(index)
 }
 
 func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartial bool, path string) error {
@@ -240,28 +212,4 @@ func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartia
 		_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
 	}
 	return err
-}
-
-func (a *archive) writeSegment(ctx context.Context, start Position, skipPartial bool, file *os.File) (err error) {
-	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
-	if index < 0 && start.Timeline < a.last.Timeline {
-		return fmt.Errorf("%w: timeline %d is not an ancestor of the log's timeline %d", ErrMismatch, start.Timeline, a.last.Timeline)
-	}
-	if index < 0 || a.history[index].begin >= end {
-		return ErrNotFound
-	}
-	output, reached := bufio.NewWriterSize(file, 256<<10), start.LSN
-	for _, part := range a.history.listSpans(index, start.LSN, end) {
-		if reached, err = a.copySpan(ctx, part, output); err != nil {
-			return err
-		}
-		// Only the end of the log, or of an abandoned branch, may cut a span short.
-		if reached < min(part.end, a.getTimelineEnd(a.history.find(part.timeline))) {
-			return fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
-		}
-	}
-	if reached == start.LSN || skipPartial && reached < end {
-		return ErrNotFound
-	}
-	return errors.Join(output.Flush(), file.Truncate(int64(a.segmentBytes)))
 }

@@ -1,13 +1,16 @@
 package postgres
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/client"
 )
+
+const adviceToRestore = "stop this server and restore a base backup from the log"
 
 var errFenced = errors.New("fenced for a promotion")
 
@@ -23,9 +26,8 @@ type cursor struct {
 	sectionOffset client.Offset
 	isInSection   bool
 	historyFile   []byte
-	// overlap is the log's last WAL, which the server must send again. That
-	// exposes a copy of the database that diverged without a new timeline.
-	overlap []byte
+	// limit is where the session must end, because the WAL continues on another timeline or in another file.
+	limit LSN
 	// hasPrefix is true if the log holds the WAL just before next.
 	hasPrefix bool
 	// fencedTimeline, if not 0, is repeated as a fence after each append. A promoted
@@ -33,90 +35,131 @@ type cursor struct {
 	fencedTimeline Timeline
 }
 
+// newCursor returns a cursor for the server's WAL from lsn on, which starts a section at offset.
+func newCursor(source *server, lsn LSN, offset client.Offset) cursor {
+	owner := source.history.findOwner(lsn)
+	created := cursor{database: source.database, next: Position{Timeline: owner.timeline, LSN: lsn}, offset: offset, historyFile: owner.file, limit: owner.end}
+	// A walsender would go on to its history file's switch point, which may be later than the timeline's end.
+	if lastSegment := source.getSegmentStart(owner.end); lsn < lastSegment {
+		created.limit = lastSegment
+	}
+	return created
+}
+
 // planStart returns the cursor for an empty log: the first byte of the oldest
 // segment that the slot retains.
 func planStart(endOffset client.Offset, source *server) cursor {
-	lsn := source.getSegmentStart(source.slotStart)
-	part := source.history.listSpans(len(source.history)-1, lsn, lsn+1)[0]
-	return cursor{database: source.database, next: Position{Timeline: part.timeline, LSN: lsn}, offset: endOffset, historyFile: part.file}
+	return newCursor(source, source.getSegmentStart(cmp.Or(source.slotStart, source.flushed.LSN)), endOffset)
 }
 
 // planResume returns the cursor after the log's last record, or an error if
-// the server's WAL does not continue it.
-func planResume(ctx context.Context, a *archive, source *server, allowFork bool) (cursor, error) {
-	end := a.last.getEnd()
-	if a.segmentBytes != source.segmentBytes {
-		return cursor{}, fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
+// the server may not continue the log.
+func (r *receiver) planResume(ctx context.Context, a *archive, source *server) (cursor, error) {
+	if err := a.checkDatabase(source); err != nil {
+		return cursor{}, err
 	}
-	if source.flushed.Timeline <= a.fencedTimeline {
-		return cursor{}, fmt.Errorf("timeline %d is %w, and the server is on timeline %d; connect the receiver to the promoted server, "+
-			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, errFenced, source.flushed.Timeline)
+	shared, err := a.findSharedEnd(ctx, source)
+	if err == nil && !r.options.AllowFork {
+		err = a.checkAbandonedWAL(ctx, shared, source.pageBytes)
 	}
-	// A log that has released its history is taken to share the server's.
-	index := source.history.find(end.Timeline)
-	if index < 0 || !source.history.descendsFrom(a.history) {
-		return cursor{}, fmt.Errorf("%w: it ends at %s, from which the server's timeline %d does not descend", ErrMismatch, end, source.flushed.Timeline)
+	if err == nil {
+		err = source.readSlot(ctx, quoteSlot(r.options.Slot))
 	}
-	if end.compare(source.flushed) > 0 {
-		return cursor{}, fmt.Errorf("%w: it ends at %s, and the server's WAL already at %s", errServerBehind, end, source.flushed.LSN)
-	}
-	resumed := cursor{database: a.database, next: end, offset: a.endOffset, hasPrefix: true}
-	if branchLSN := source.history[index].end; end.LSN >= branchLSN {
-		if !allowFork {
-			if err := a.checkAbandonedWAL(ctx, branchLSN, source.pageBytes); err != nil {
-				return cursor{}, err
-			}
-		}
-		// Timelines that ended where they began have no WAL to stream.
-		for index++; source.history[index].end <= source.history[index].begin; {
-			index++
-		}
-		resumed.next = Position{Timeline: source.history[index].timeline, LSN: source.history[index].begin}
-		if resumed.next.LSN != branchLSN {
-			return cursor{}, fmt.Errorf("%w: the server's timeline %d begins before its parent, at %s", ErrMismatch, resumed.next.Timeline, resumed.next.LSN)
-		}
-	} else {
-		resumed.sectionOffset, resumed.isInSection = a.last.sectionOffset, end.LSN%a.segmentBytes != 0
-		// The server may have removed a whole segment that the slot has passed.
-		if resumed.isInSection || source.slotStart < end.LSN {
-			resumed.overlap = a.last.data
+	if err == nil {
+		if err = a.proveSharedWAL(ctx, source, shared); r.options.AllowFork && errors.Is(err, errUnproven) {
+			err = nil
 		}
 	}
-	resumed.historyFile = source.history[index].file
-	if resumed.next.Timeline <= a.fencedTimeline {
-		resumed.fencedTimeline = a.fencedTimeline
+	if err == nil {
+		err = r.checkSuccession(ctx, a, source)
 	}
-	return resumed, nil
+	if err != nil {
+		return cursor{}, err
+	}
+	return a.continueAt(source, shared), nil
 }
 
-// checkAbandonedWAL fails if the log has a whole WAL record after branchLSN,
-// since it may be a commit that the new timeline would hide from a restore. A
-// partial record is normal: it is where every recovery from the log ends.
-func (a *archive) checkAbandonedWAL(ctx context.Context, branchLSN, pageBytes LSN) error {
-	if isAbandoned, err := a.hasRecordAfter(ctx, branchLSN, pageBytes); err != nil || !isAbandoned {
+// continueAt returns the cursor that appends the server's WAL after shared.
+func (a *archive) continueAt(source *server, shared Position) cursor {
+	resumed := newCursor(source, shared.LSN, a.endOffset)
+	resumed.hasPrefix = true
+	if resumed.next.Timeline == a.last.Timeline {
+		resumed.sectionOffset, resumed.isInSection = a.last.sectionOffset, shared.LSN%a.segmentBytes != 0
+	}
+	if a.fencedTimeline != 0 && resumed.next.Timeline < source.flushed.Timeline {
+		resumed.fencedTimeline = max(a.fencedTimeline, resumed.next.Timeline)
+	}
+	return resumed
+}
+
+// checkDatabase refuses a server of another database, or on a fenced timeline.
+func (a *archive) checkDatabase(source *server) error {
+	if err := a.checkSystemID(source.systemID); err != nil {
 		return err
 	}
-	end := a.last.getEnd()
-	return fmt.Errorf("%w: it ends at %s, but the server left that timeline at %s, and following it would LOSE the transactions that committed "+
-		"in those %d bytes of WAL; to keep them, stop this server and restore a base backup from the log; "+
-		"only to discard them, as after point-in-time recovery, pass --allow-fork", ErrMismatch, end, branchLSN, end.LSN-branchLSN)
+	if a.segmentBytes != source.segmentBytes {
+		return fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
+	}
+	if source.flushed.Timeline <= a.fencedTimeline {
+		return fmt.Errorf("timeline %d is %w, and the server is on timeline %d; connect the receiver to the promoted server, "+
+			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, errFenced, source.flushed.Timeline)
+	}
+	return nil
 }
 
-// getStreamStart returns the LSN from which the server must send.
-func (c *cursor) getStreamStart() LSN { return c.next.LSN - LSN(len(c.overlap)) }
+// findSharedEnd returns the end of the WAL that the log and the server both have, if their
+// history files are right. Every later byte of the server's can be appended in the log's order.
+func (a *archive) findSharedEnd(ctx context.Context, source *server) (Position, error) {
+	end := a.last.getEnd()
+	if source.flushed.Timeline < end.Timeline {
+		return Position{}, fmt.Errorf("%w: it ends at %s, from which the server's timeline %d does not descend", ErrMismatch, end, source.flushed.Timeline)
+	} else if end.compare(source.flushed) > 0 {
+		return Position{}, fmt.Errorf("%w: it ends at %s, and the server's WAL already at %s", errServerBehind, end, source.flushed.LSN)
+	}
+	for index, ancestor := range slices.Backward(source.history) {
+		if ancestor.timeline > end.Timeline {
+			continue
+		}
+		// A history that the log has released is taken to be the server's.
+		known, err := a.findHistory(ctx, ancestor.timeline)
+		if err != nil && !errors.Is(err, errReleasedWAL) {
+			return Position{}, logError{err}
+		} else if known != nil && (len(known) != index+1 || !source.history.descendsFrom(known)) {
+			return Position{}, fmt.Errorf("%w: its timeline %d began at %s, and the server's timeline %d does not descend from that one, but from another with the same number, "+
+				"which began at %s; %s", ErrMismatch, ancestor.timeline, known[len(known)-1].begin, source.flushed.Timeline, ancestor.begin, adviceToRestore)
+		}
+		if ancestor.timeline == end.Timeline && ancestor.begin < ancestor.end {
+			return Position{Timeline: end.Timeline, LSN: min(end.LSN, ancestor.end)}, nil
+		} else if ancestor.begin < ancestor.end {
+			return Position{Timeline: ancestor.timeline, LSN: ancestor.end}, a.checkBranchPoint(ctx, ancestor)
+		}
+	}
+	return Position{}, fmt.Errorf("%w: it ends at %s, and the server's history starts with timeline %d", ErrMismatch, end, source.history[0].timeline)
+}
 
-// skipOverlap checks that data, which the server sent for lsn, is what follows,
-// and returns the part that the log lacks.
-func (c *cursor) skipOverlap(lsn LSN, data []byte) ([]byte, error) {
-	if expected := c.getStreamStart(); lsn != expected {
-		return nil, fmt.Errorf("%w: the server sent WAL at %s, expected %s", ErrMismatch, lsn, expected)
+// checkBranchPoint fails unless the log has all of a timeline that it has left, since it cannot add to one.
+func (a *archive) checkBranchPoint(ctx context.Context, ancestor span) error {
+	reached, err := a.findTimelineEnd(ctx, ancestor.timeline)
+	if errors.Is(err, errReleasedWAL) || err == nil && reached >= ancestor.end {
+		return nil
+	} else if err != nil {
+		return logError{err}
 	}
-	count := min(len(data), len(c.overlap))
-	if !bytes.Equal(data[:count], c.overlap[:count]) {
-		return nil, fmt.Errorf("%w: the server's WAL before %s differs, so the server is a copy that diverged", ErrMismatch, c.next)
+	return fmt.Errorf("%w: it has moved on to timeline %d without the server's WAL before %s on timeline %d; %s",
+		ErrMismatch, a.last.Timeline, ancestor.end, ancestor.timeline, adviceToRestore)
+}
+
+// checkAbandonedWAL fails if the log has a whole WAL record after shared,
+// since it may be a commit that the new timeline would hide from a restore. A
+// partial record is normal: it is where every recovery from the log ends.
+func (a *archive) checkAbandonedWAL(ctx context.Context, shared Position, pageBytes LSN) error {
+	if shared.Timeline == a.last.Timeline {
+		if isAbandoned, err := a.hasRecordAfter(ctx, shared.LSN, pageBytes); !isAbandoned && !errors.Is(err, errReleasedWAL) {
+			return err
+		}
 	}
-	c.overlap = c.overlap[count:]
-	return data[count:], nil
+	return fmt.Errorf("%w: it ends at %s, but the server's WAL branches off at %s, and following it would LOSE the transactions that committed "+
+		"in between; to keep them, %s; only to discard them, as after point-in-time recovery, pass --allow-fork", ErrMismatch, a.last.getEnd(), shared, adviceToRestore)
 }
 
 // advance encodes the records for the part of data within one segment. It

@@ -12,6 +12,9 @@ import (
 // cachedProbeCount covers the searches of a whole read-ahead window.
 const cachedProbeCount = 256
 
+// spanSlackBytes is the unneeded WAL that a read may include on each side, to save further probes.
+const spanSlackBytes = 256 << 10
+
 // probe is what a search learned from one record.
 type probe struct {
 	offset, sectionOffset client.Offset
@@ -67,6 +70,11 @@ func (a *archive) startsAtOrBefore(segment Position) bool {
 	return order > 0 || order == 0 && a.first.kind == kindSection
 }
 
+// isInFirstSection reports whether the archive's first section, whose start may be released, includes position.
+func (a *archive) isInFirstSection(position Position) bool {
+	return position.Timeline == a.first.Timeline && a.first.LSN <= position.LSN && position.LSN < a.first.getSegment().LSN+a.segmentBytes
+}
+
 // extendStart moves the archive's start to that of a node with a longer history
 // window, or with access to the object store: in the source's site if it has one, and otherwise in any site. The
 // error matches client.ErrReleased if no reachable node has an earlier record.
@@ -114,14 +122,11 @@ func (a *archive) findHolder(ctx context.Context, offset client.Offset) (string,
 // findSection returns the offset of the section that holds position. If the log
 // has none, it returns false and the offset at which that section would be. It
 // fails if the section is no longer whole.
-//
-// Probes interpolate, which usually hits the section at once. Every third one
-// bisects, which bounds their number.
 func (a *archive) findSection(ctx context.Context, position Position) (client.Offset, bool, error) {
 	target := Position{Timeline: position.Timeline, LSN: a.getSegmentStart(position.LSN)}
 	for !a.startsAtOrBefore(target) {
 		if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
-			return 0, false, fmt.Errorf("WAL at %s was released or never received: the oldest on a reachable node is at %s", position, a.first.Position)
+			return 0, false, fmt.Errorf("WAL at %s %w: the oldest on a reachable node is at %s", position, errReleasedWAL, a.first.Position)
 		} else if err != nil {
 			return 0, false, err
 		}
@@ -138,15 +143,70 @@ func (a *archive) findSection(ctx context.Context, position Position) (client.Of
 		if s.isFound || s.low >= s.high {
 			return s.high, s.isFound, nil
 		}
-		fraction := 0.5
-		if middle := target.LSN + a.segmentBytes/2; probeCount%3 < 2 && s.lowLSN < middle && middle < s.highLSN {
-			fraction = float64(middle-s.lowLSN) / float64(s.highLSN-s.lowLSN)
-		}
-		offset := min(s.low+client.Offset(fraction*float64(s.high-s.low)), s.high-1)
-		probed, err := a.readChunk(ctx, offset)
-		if err != nil {
+		if err := a.probeTowards(ctx, &s, target.LSN+a.segmentBytes/2, probeCount); err != nil {
 			return 0, false, err
 		}
+	}
+}
+
+// probeTowards reads one record of the search's range. It interpolates, which usually
+// comes close to lsn at once. Every third probe bisects, which bounds their number.
+func (a *archive) probeTowards(ctx context.Context, s *search, lsn LSN, probeCount int) error {
+	fraction := 0.5
+	if probeCount%3 < 2 && s.lowLSN < lsn && lsn < s.highLSN {
+		fraction = float64(lsn-s.lowLSN) / float64(s.highLSN-s.lowLSN)
+	}
+	offset := min(s.low+client.Offset(fraction*float64(s.high-s.low)), s.high-1)
+	probed, err := a.readChunk(ctx, offset)
+	if err == nil {
 		a.probes.addProbe(newProbe(offset, &probed))
+	}
+	return err
+}
+
+// findSpan returns a range of records that includes all that the log has of part, which lies within
+// one segment. A read that ends by itself wastes no bandwidth, and its connection is reused.
+func (a *archive) findSpan(ctx context.Context, part span) (from, to client.Offset, err error) {
+	segment := Position{Timeline: part.timeline, LSN: a.getSegmentStart(part.begin)}
+	if from = a.firstOffset; !a.isInFirstSection(Position{Timeline: part.timeline, LSN: part.begin}) {
+		var isFound bool
+		if from, isFound, err = a.findSection(ctx, segment); !isFound {
+			return from, from, err
+		}
+	}
+	if to, _, err = a.findSection(ctx, a.skipSegments(segment, 1)); err != nil {
+		return 0, 0, err
+	}
+	section := search{target: segment, low: from, high: to - 1, lowLSN: max(segment.LSN, part.branch), highLSN: segment.LSN + a.segmentBytes}
+	if segment == a.last.getSegment() {
+		section.highLSN = a.last.getEnd().LSN
+	}
+	first, err := a.narrowSearch(ctx, section, part.begin, part.begin-spanSlackBytes/2, func(s *search) bool { return part.begin <= s.lowLSN+spanSlackBytes })
+	if err != nil {
+		return 0, 0, err
+	}
+	last, err := a.narrowSearch(ctx, section, part.end-1, part.end+spanSlackBytes/2, func(s *search) bool { return s.highLSN <= part.end+spanSlackBytes })
+	return first.low, last.high + 1, err
+}
+
+// narrowSearch shrinks a range of one section, from low to high inclusive, around the
+// chunk that holds lsn. Its probes go towards aim, until isNarrow is true.
+func (a *archive) narrowSearch(ctx context.Context, s search, lsn, aim LSN, isNarrow func(*search) bool) (search, error) {
+	for probeCount := 0; ; probeCount++ {
+		for _, known := range a.probes.listProbes() {
+			switch {
+			case known.offset < s.low || known.offset >= s.high:
+			case known.endLSN <= lsn:
+				s.low, s.lowLSN = known.offset+1, known.endLSN
+			default:
+				s.high, s.highLSN = known.offset, known.endLSN
+			}
+		}
+		if s.low >= s.high || isNarrow(&s) {
+			return s, nil
+		}
+		if err := a.probeTowards(ctx, &s, aim, probeCount); err != nil {
+			return s, err
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/units"
 )
@@ -17,13 +19,15 @@ var binaryUnits = strings.NewReplacer("kB", "KiB", "MB", "MiB", "GB", "GiB")
 
 // server is a physical replication connection, and what it reported.
 type server struct {
-	database
+	walFormat
 	conn *pgconn.PgConn
 	// flushed is the end of the server's WAL.
-	flushed   Position
-	history   history
-	pageBytes LSN
-	// slotStart is the oldest WAL that the slot retains.
+	flushed Position
+	history history
+	// otherHosts are the receiver's other addresses for the database.
+	otherHosts []*pgconn.Config
+	hasSlot    bool
+	// slotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	slotStart LSN
 }
 
@@ -82,19 +86,69 @@ func (s *server) showBytes(ctx context.Context, setting string) (LSN, error) {
 	return LSN(size), err
 }
 
+// readWAL returns the server's WAL in [from, to), which lies within one segment and is flushed. It uses
+// no slot and confirms nothing. The error has stateUndefinedFile if the server has recycled the segment.
+func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err error) {
+	// pglogrepl cannot stream without a slot.
+	frontend := s.conn.Frontend()
+	frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", from, s.getFileTimeline(from))})
+	for isEnding := false; ; {
+		if err := frontend.Flush(); err != nil {
+			return nil, err
+		}
+		received, receiveErr := s.conn.ReceiveMessage(ctx)
+		if receiveErr != nil {
+			return nil, receiveErr
+		}
+		_, mustEnd := received.(*pgproto3.CopyDone)
+		switch message := received.(type) {
+		case *pgproto3.CopyData:
+			if !isEnding && len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
+				data, parseErr := pglogrepl.ParseXLogData(message.Data[1:])
+				wal, err = append(wal, data.WALData...), parseErr
+				mustEnd = err != nil || LSN(len(wal)) >= to-from
+			}
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			if LSN(len(wal)) >= to-from {
+				return wal[:to-from], nil // An error was about later WAL.
+			}
+			return nil, cmp.Or(err, fmt.Errorf("the server sent %d bytes of WAL from %s, expected %d", len(wal), from, to-from))
+		}
+		if mustEnd && !isEnding {
+			frontend.Send(&pgproto3.CopyDone{})
+			isEnding = true
+		}
+	}
+}
+
+// getFileTimeline returns the timeline that names the server's file for the segment of lsn. That file
+// starts with the WAL of the timeline's ancestors, whose own files a restored server may never have had.
+func (s *server) getFileTimeline(lsn LSN) Timeline {
+	return s.history.findOwner(s.getSegmentStart(lsn) + s.segmentBytes - 1).timeline
+}
+
+// readSlot sets hasSlot and slotStart.
+func (s *server) readSlot(ctx context.Context, slot string) error {
+	row, err := s.queryRow(ctx, "READ_REPLICATION_SLOT "+slot, 2)
+	if err != nil {
+		return err
+	}
+	if s.hasSlot, s.slotStart = row[0] != nil, 0; row[1] != nil {
+		s.slotStart, err = pglogrepl.ParseLSN(string(row[1]))
+	}
+	return err
+}
+
 // prepareSlot reads the slot, which it creates if it is missing, as it is in a
 // database that was restored from a base backup.
 func (s *server) prepareSlot(ctx context.Context, slot string) error {
-	row, err := s.queryRow(ctx, "READ_REPLICATION_SLOT "+slot, 2)
-	if err == nil && row[0] == nil {
+	err := s.readSlot(ctx, slot)
+	if err == nil && !s.hasSlot {
 		if _, err = s.queryRow(ctx, "CREATE_REPLICATION_SLOT "+slot+" PHYSICAL (RESERVE_WAL)", 1); err == nil {
-			row, err = s.queryRow(ctx, "READ_REPLICATION_SLOT "+slot, 2)
+			err = s.readSlot(ctx, slot)
 		}
 	}
-	if err != nil || row[1] == nil {
-		s.slotStart = s.flushed.LSN // The slot retains nothing yet.
-		return err
-	}
-	s.slotStart, err = pglogrepl.ParseLSN(string(row[1]))
 	return err
 }

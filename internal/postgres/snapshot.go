@@ -33,12 +33,11 @@ func (s *Snapshot) GetSegmentBytes() LSN { return s.archive.segmentBytes }
 func (s *Snapshot) GetEnd() Position { return s.archive.last.getEnd() }
 
 // GetHistoryFile returns the history file of a timeline from 2 up to the newest.
-func (s *Snapshot) GetHistoryFile(timeline Timeline) ([]byte, error) {
-	file, err := s.archive.getHistoryFile(timeline)
-	if err != nil || timeline <= 1 {
+func (s *Snapshot) GetHistoryFile(ctx context.Context, timeline Timeline) ([]byte, error) {
+	if timeline <= 1 || timeline > s.GetEnd().Timeline {
 		return nil, fmt.Errorf("timeline %d has no history file; the newest timeline is %d", timeline, s.GetEnd().Timeline)
 	}
-	return file, nil
+	return s.archive.getHistoryFile(ctx, timeline)
 }
 
 // Seek returns a Decoder of the WAL from start to the end of its timeline, and
@@ -52,11 +51,19 @@ func (s *Snapshot) Seek(ctx context.Context, start Position) (*Decoder, client.O
 	if end := s.GetEnd(); start.LSN > end.LSN {
 		return nil, 0, fmt.Errorf("requested starting point %s is ahead of the saved WAL, which ends at %s", start.LSN, end)
 	}
-	offset, isFound, err := a.findSection(ctx, Position{Timeline: decoder.getSpan().timeline, LSN: start.LSN})
-	if err == nil && !isFound && offset < a.endOffset {
-		err = fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, start)
+	decoder.sectionOffsets = map[Timeline]client.Offset{}
+	for _, part := range a.history.listSpans(start.LSN, decoder.history[decoder.index].end) {
+		position := Position{Timeline: part.timeline, LSN: part.begin}
+		offset, isFound, err := a.findSection(ctx, position)
+		if err == nil && !isFound && offset < a.endOffset {
+			err = newMissingWALError(position)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		decoder.sectionOffsets[part.timeline] = offset
 	}
-	return decoder, offset, err
+	return decoder, decoder.GetNeededOffset(), nil
 }
 
 // Decoder extracts from consecutive records the WAL that one timeline sees: that
@@ -67,12 +74,14 @@ type Decoder struct {
 	history history
 	index   int
 	next    LSN
+	// sectionOffsets has the first record that is needed of each timeline that Seek knew.
+	sectionOffsets map[Timeline]client.Offset
 }
 
 func newDecoder(source database, known history, start Position) (*Decoder, error) {
 	index := known.find(start.Timeline)
 	if index < 0 {
-		return nil, fmt.Errorf("requested timeline %d is not in the history of the log's timeline %d", start.Timeline, known[len(known)-1].timeline)
+		return nil, fmt.Errorf("requested timeline %d is not in the history of the log's timeline %d", start.Timeline, known.getTimeline())
 	}
 	if end := known[index].end; start.LSN > end {
 		return nil, fmt.Errorf("requested starting point %s is not in the log's history, which left that timeline at %s", start, end)
@@ -88,19 +97,19 @@ func (d *Decoder) IsFinished() bool { return d.next >= d.history[d.index].end }
 
 // GetNextTimeline returns where the timeline's successor begins, if it has one yet.
 func (d *Decoder) GetNextTimeline() (Position, bool) {
-	if d.index == len(d.history)-1 {
-		return Position{}, false
+	end := d.history[d.index].end
+	for _, later := range d.history[d.index+1:] {
+		if later.begin == end {
+			return Position{Timeline: later.timeline, LSN: end}, true
+		}
 	}
-	return Position{Timeline: d.history[d.index+1].timeline, LSN: d.history[d.index].end}, true
+	return Position{}, false
 }
 
-// getSpan returns the span that holds the next byte. It requires !IsFinished.
-func (d *Decoder) getSpan() span {
-	index := d.index
-	for index > 0 && d.history[index].begin > d.next {
-		index--
-	}
-	return d.history[index]
+// GetNeededOffset returns an offset before which no record continues the WAL. After
+// a point-in-time recovery, days of abandoned WAL may precede it. It requires !IsFinished.
+func (d *Decoder) GetNeededOffset() client.Offset {
+	return d.sectionOffsets[d.history.findOwner(d.next).timeline]
 }
 
 // Decode returns the part of record that continues the WAL, which may be empty.
@@ -115,12 +124,12 @@ func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 		return nil, err
 	case current.database != d.database:
 		return nil, fmt.Errorf("%w: the record at offset %d holds the WAL of another database, with system ID %d instead of %d", ErrMismatch, record.Offset, current.systemID, d.systemID)
-	case current.kind == kindSection && current.Timeline > d.history[len(d.history)-1].timeline:
+	case current.kind == kindSection && current.Timeline > d.history.getTimeline():
 		if err := d.extendHistory(&current); err != nil || d.IsFinished() {
 			return nil, err
 		}
 	}
-	part := d.getSpan()
+	part := d.history.findOwner(d.next)
 	if current.Timeline > part.timeline || current.Timeline == part.timeline && current.LSN > d.next {
 		return nil, fmt.Errorf("%w: the record at offset %d holds WAL at %s, expected %s", ErrMismatch, record.Offset, current.Position, Position{Timeline: part.timeline, LSN: d.next})
 	}
@@ -139,7 +148,7 @@ func (d *Decoder) extendHistory(section *chunk) error {
 		return err
 	}
 	if !extended.descendsFrom(d.history) {
-		return fmt.Errorf("%w: its timeline %d does not descend from timeline %d", ErrMismatch, section.Timeline, d.history[len(d.history)-1].timeline)
+		return fmt.Errorf("%w: its timeline %d does not descend from timeline %d", ErrMismatch, section.Timeline, d.history.getTimeline())
 	}
 	d.history = extended
 	return nil

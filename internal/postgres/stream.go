@@ -63,7 +63,7 @@ type stream struct {
 	report []byte
 }
 
-// streamWAL returns nil when the server has sent a whole timeline, or stops. After a
+// streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
 // logError, source.conn is open again if the server has confirmed the end of the stream.
 func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
@@ -74,7 +74,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	defer context.AfterFunc(ctx, func() { hijacked.Conn.Close() })()
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: r.log.NewPipeline(ctx), reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel}
-	if s.hasPrefix && len(s.overlap) == 0 {
+	if s.hasPrefix {
 		s.reportSaved(s.next.LSN, false)
 	}
 	s.nextOffset.Store(uint64(s.offset))
@@ -133,8 +133,11 @@ func (s *stream) receive(frontend *pgproto3.Frontend) error {
 		isEnding := s.logFailure.Load() != nil
 		switch message := received.(type) {
 		case *pgproto3.CopyData:
-			if !isEnding {
-				err = s.handleCopyData(message.Data)
+			if isEnding {
+				break
+			}
+			if err = s.handleCopyData(message.Data); err == nil && s.next.LSN == s.limit {
+				return nil
 			}
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 			if !isEnding {
@@ -170,15 +173,10 @@ func (s *stream) handleCopyData(data []byte) error {
 }
 
 func (s *stream) appendWAL(lsn LSN, data []byte) error {
-	hadOverlap := len(s.overlap) > 0
-	data, err := s.skipOverlap(lsn, data)
-	if err != nil {
-		return err
+	if lsn != s.next.LSN {
+		return fmt.Errorf("%w: the server sent WAL at %s, expected %s", ErrMismatch, lsn, s.next.LSN)
 	}
-	if hadOverlap && len(s.overlap) == 0 {
-		s.reportSaved(s.next.LSN, false)
-	}
-	for len(data) > 0 {
+	for data = data[:min(LSN(len(data)), s.limit-lsn)]; len(data) > 0; {
 		expectedOffset := s.offset
 		var records [][]byte
 		records, data = s.advance(&s.buffer, data)

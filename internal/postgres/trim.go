@@ -46,8 +46,8 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	}
 	// Recovery reads whole segments, and the first may begin on an ancestor.
 	from := a.getSegmentStart(b.getStart().LSN)
-	needed := Position{Timeline: a.history.listSpans(len(a.history)-1, from, from+1)[0].timeline, LSN: from}
-	if err = a.copyWAL(ctx, from, b.getEnd().LSN, io.Discard); err == nil {
+	needed := Position{Timeline: a.history.findOwner(from).timeline, LSN: from}
+	if err = a.copyWAL(ctx, a.history, from, b.getEnd().LSN, io.Discard); err == nil {
 		err = a.checkCheckpoint(ctx, b)
 	}
 	if err == nil && b.isFromStandby {
@@ -94,11 +94,15 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source Sour
 // the same system ID and may reuse timeline numbers, but not that record.
 func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
 	lsn := b.getCheckpointLSN()
-	record, err := a.readRecordPrefix(ctx, lsn, checkpointDataOffset+maxCheckpointBytes)
+	format, err := a.readFormat(ctx, lsn)
 	if err != nil {
 		return err
 	}
-	if len(record) > checkpointDataOffset {
+	wal, err := a.readWAL(ctx, a.history, lsn, min(format.skipBytes(lsn, checkpointDataOffset+maxCheckpointBytes), a.last.getEnd().LSN))
+	if err != nil {
+		return err
+	}
+	if record := format.stripPageHeaders(lsn, wal); len(record) > checkpointDataOffset {
 		count, data := int(record[checkpointLengthOffset]), record[checkpointDataOffset:]
 		isWhole := count > 0 && count <= len(data) && int(binary.NativeEndian.Uint32(record)) == checkpointDataOffset+count
 		if isWhole && bytes.HasPrefix(b.control[controlCheckpointOffset:], data[:count]) {
@@ -113,7 +117,7 @@ func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
 func (a *archive) checkIncludedWAL(ctx context.Context, b *backup) error {
 	for _, included := range b.includedWAL {
 		digest := sha256.New()
-		if err := a.copyWAL(ctx, included.begin, included.end, digest); err != nil {
+		if err := a.copyWAL(ctx, a.history, included.begin, included.end, digest); err != nil {
 			return err
 		}
 		if !bytes.Equal(digest.Sum(nil), included.sum) {

@@ -1,51 +1,184 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
+	"iter"
 )
 
+// The layout of XLogPageHeaderData and XLogRecord, which is the same in PostgreSQL 15 to 18.
 const (
 	// Sizes of the headers of a WAL page, and of a segment's first page.
 	pageHeaderBytes, longPageHeaderBytes = 24, 40
-	// pageFlagsIndex locates xlp_info in a page's header, and flagContinuation is
-	// its XLP_FIRST_IS_CONTRECORD.
-	pageFlagsIndex, flagContinuation = 2, 0x0001
-	// pageBytesIndex locates wal_block_size in the header of a segment's first page.
-	pageBytesIndex = 36
+	// Indexes of xlp_info, xlp_pageaddr and xlp_rem_len, and of wal_block_size in a segment's first page.
+	pageFlagsIndex, pageAddressIndex, pageRemainderIndex, pageBytesIndex = 2, 8, 16, 36
+	// flagContinuation is XLP_FIRST_IS_CONTRECORD, and flagOverwrite is XLP_FIRST_IS_OVERWRITE_CONTRECORD.
+	flagContinuation, flagOverwrite = 0x0001, 0x0008
+	// PostgreSQL can be built with pages of 1 to 64 KiB.
+	minPageBytes, maxPageBytes = 1 << 10, 64 << 10
+
+	recordHeaderBytes, recordAlignment = 24, 8
 	// recordLengthBytes is the size of the field that starts a WAL record. It is
 	// never split between pages.
 	recordLengthBytes = 4
+	// Indexes of xl_prev, xl_info and xl_rmid.
+	recordPreviousIndex, recordInfoIndex, recordManagerIndex = 8, 16, 17
 )
+
+// recordType is a WAL record's resource manager in the upper byte, and its operation in the lower.
+type recordType uint16
+
+const (
+	typeShutdownCheckpoint recordType = 0x0000
+	typeOnlineCheckpoint   recordType = 0x0010
+	typeSwitch             recordType = 0x0040
+	typeEndOfRecovery      recordType = 0x0090
+	typeCommit             recordType = 0x0100
+	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.
+	typeCommitWithInfo recordType = 0x0180
+)
+
+// recordHeader is the start of a WAL record.
+type recordHeader struct {
+	lsn, length LSN
+	// previous is where the preceding record starts.
+	previous   LSN
+	recordType recordType
+}
+
+// walFormat is what locates the records in a database's WAL.
+type walFormat struct {
+	database
+	pageBytes LSN
+}
+
+// parseFormat reads the page size from the start of a segment. It returns false if that has none.
+func (d database) parseFormat(segment []byte) (walFormat, bool) {
+	if len(segment) < longPageHeaderBytes {
+		return walFormat{}, false
+	}
+	pageBytes := LSN(binary.NativeEndian.Uint32(segment[pageBytesIndex:]))
+	return walFormat{d, pageBytes}, minPageBytes <= pageBytes && pageBytes <= maxPageBytes
+}
+
+// readFormat reads the page size from the segment of lsn.
+func (a *archive) readFormat(ctx context.Context, lsn LSN) (walFormat, error) {
+	start := a.getSegmentStart(lsn)
+	header, err := a.readWAL(ctx, a.history, start, start+longPageHeaderBytes)
+	format, isValid := a.parseFormat(header)
+	if err == nil && !isValid {
+		err = fmt.Errorf("%w: the segment at %s has a page size of %d bytes", ErrMismatch, start, format.pageBytes)
+	}
+	return format, err
+}
+
+// getPageHeaderBytes returns the size of the page header that starts at lsn, or 0.
+func (f walFormat) getPageHeaderBytes(lsn LSN) LSN {
+	if lsn%f.segmentBytes == 0 {
+		return longPageHeaderBytes
+	} else if lsn%f.pageBytes == 0 {
+		return pageHeaderBytes
+	}
+	return 0
+}
+
+// skipBytes returns the LSN after count bytes of records from lsn on.
+func (f walFormat) skipBytes(lsn, count LSN) LSN {
+	for count > 0 {
+		lsn += f.getPageHeaderBytes(lsn)
+		step := min(count, f.pageBytes-lsn%f.pageBytes)
+		lsn, count = lsn+step, count-step
+	}
+	return lsn
+}
+
+// getNextRecordLSN returns where the record starts that follows count bytes of records from lsn on.
+func (f walFormat) getNextRecordLSN(lsn, count LSN) LSN {
+	lsn = (f.skipBytes(lsn, count) + recordAlignment - 1) &^ (recordAlignment - 1)
+	return lsn + f.getPageHeaderBytes(lsn)
+}
+
+// stripPageHeaders returns the bytes of records in wal, which starts at lsn.
+func (f walFormat) stripPageHeaders(lsn LSN, wal []byte) (records []byte) {
+	for len(wal) > 0 {
+		page := wal[:min(LSN(len(wal)), f.pageBytes-lsn%f.pageBytes)]
+		records = append(records, page[min(LSN(len(page)), f.getPageHeaderBytes(lsn)):]...)
+		lsn, wal = lsn+LSN(len(page)), wal[len(page):]
+	}
+	return records
+}
+
+// parseRecord returns the header of the record at lsn, if wal, which starts at begin, holds one there.
+func (f walFormat) parseRecord(begin LSN, wal []byte, lsn LSN) (recordHeader, bool) {
+	end := f.skipBytes(lsn, recordHeaderBytes)
+	if end > begin+LSN(len(wal)) {
+		return recordHeader{}, false
+	}
+	header := wal[lsn-begin : end-begin]
+	if len(header) > recordHeaderBytes {
+		header = f.stripPageHeaders(lsn, header)
+	}
+	parsed := recordHeader{
+		lsn: lsn, length: LSN(binary.NativeEndian.Uint32(header)), previous: LSN(binary.NativeEndian.Uint64(header[recordPreviousIndex:])),
+		recordType: recordType(header[recordManagerIndex])<<8 | recordType(header[recordInfoIndex]&0xF0),
+	}
+	return parsed, parsed.length >= recordHeaderBytes
+}
+
+// pageHeader is the start of a WAL page.
+type pageHeader struct {
+	flags uint16
+	// firstRecordLSN is where the next record starts, which may be on a later page.
+	firstRecordLSN LSN
+}
+
+// parsePage returns the header of the page at the start of wal. The padding after a segment switch has none.
+func (f walFormat) parsePage(lsn LSN, wal []byte) (pageHeader, bool) {
+	if len(wal) < pageHeaderBytes || LSN(binary.NativeEndian.Uint64(wal[pageAddressIndex:])) != lsn {
+		return pageHeader{}, false
+	}
+	remainder := LSN(binary.NativeEndian.Uint32(wal[pageRemainderIndex:]))
+	return pageHeader{flags: binary.NativeEndian.Uint16(wal[pageFlagsIndex:]), firstRecordLSN: f.getNextRecordLSN(lsn, remainder)}, true
+}
+
+// listRecords returns the headers in wal, which starts at begin, from its first whole page on.
+// Each page says where its first record is, so neither padding nor a record that a crash aborted misleads it.
+func (f walFormat) listRecords(begin LSN, wal []byte) iter.Seq[recordHeader] {
+	return func(yield func(recordHeader) bool) {
+		for page := (begin + f.pageBytes - 1) &^ (f.pageBytes - 1); page < begin+LSN(len(wal)); page += f.pageBytes {
+			header, isValid := f.parsePage(page, wal[page-begin:])
+			for lsn := header.firstRecordLSN; isValid && lsn < page+f.pageBytes; {
+				var record recordHeader
+				if record, isValid = f.parseRecord(begin, wal, lsn); isValid && !yield(record) {
+					return
+				}
+				lsn = f.getNextRecordLSN(lsn, record.length)
+			}
+		}
+	}
+}
 
 // hasRecordAfter reports whether the log's last timeline has more after lsn, at
 // which a WAL record starts, than an incomplete record.
 func (a *archive) hasRecordAfter(ctx context.Context, lsn, pageBytes LSN) (bool, error) {
-	end := a.last.getEnd().LSN
-	lsn += a.getPageHeaderBytes(lsn, pageBytes)
+	format, end := walFormat{a.database, pageBytes}, a.last.getEnd().LSN
+	line := history{{timeline: a.last.Timeline, end: openEnd}} // The log may have released its history.
+	lsn += format.getPageHeaderBytes(lsn)
 	if end < lsn+recordLengthBytes {
 		return false, nil
 	}
-	length, err := a.readWAL(ctx, lsn, lsn+recordLengthBytes)
+	length, err := a.readWAL(ctx, line, lsn, lsn+recordLengthBytes)
 	if err != nil {
 		return false, err
 	}
-	recordEnd := lsn
-	for remaining := LSN(binary.NativeEndian.Uint32(length)); remaining > 0 && recordEnd <= end; {
-		recordEnd += a.getPageHeaderBytes(recordEnd, pageBytes)
-		step := min(remaining, pageBytes-recordEnd%pageBytes)
-		recordEnd, remaining = recordEnd+step, remaining-step
-	}
-	if recordEnd <= end {
+	if format.skipBytes(lsn, LSN(binary.NativeEndian.Uint32(length))) <= end {
 		return true, nil
 	}
 	// A server that crashed in the middle of a record continues with new records
 	// on a page that is not marked as a continuation.
 	for page := lsn - lsn%pageBytes + pageBytes; page+pageHeaderBytes <= end; {
-		pages, err := a.readWAL(ctx, page, min(end, a.getSegmentStart(page)+a.segmentBytes))
+		pages, err := a.readWAL(ctx, line, page, min(end, a.getSegmentStart(page)+a.segmentBytes))
 		if err != nil {
 			return false, err
 		}
@@ -56,67 +189,4 @@ func (a *archive) hasRecordAfter(ctx context.Context, lsn, pageBytes LSN) (bool,
 		}
 	}
 	return false, nil
-}
-
-// readWAL returns [from, to) of the log's last timeline, within one segment.
-func (a *archive) readWAL(ctx context.Context, from, to LSN) ([]byte, error) {
-	var wal bytes.Buffer
-	err := a.copyWholeSpan(ctx, span{timeline: a.last.Timeline, begin: from, end: to}, &wal)
-	return wal.Bytes(), err
-}
-
-// copyWholeSpan is copySpan, but fails unless the log has all of part.
-func (a *archive) copyWholeSpan(ctx context.Context, part span, output io.Writer) error {
-	reached, err := a.copySpan(ctx, part, output)
-	if err == nil && reached < part.end {
-		err = fmt.Errorf("%w: WAL is missing at %s", ErrMismatch, Position{Timeline: part.timeline, LSN: reached})
-	}
-	return err
-}
-
-// copyWAL writes all of [from, to), as the log's last timeline sees it.
-func (a *archive) copyWAL(ctx context.Context, from, to LSN, output io.Writer) error {
-	for from < to {
-		end := min(to, a.getSegmentStart(from)+a.segmentBytes)
-		for _, part := range a.history.listSpans(len(a.history)-1, from, end) {
-			if err := a.copyWholeSpan(ctx, part, output); err != nil {
-				return err
-			}
-		}
-		from = end
-	}
-	return nil
-}
-
-// readRecordPrefix returns count bytes of WAL from lsn on, without page headers,
-// or fewer at the end of the log.
-func (a *archive) readRecordPrefix(ctx context.Context, lsn, count LSN) ([]byte, error) {
-	var output bytes.Buffer
-	segmentStart := a.getSegmentStart(lsn)
-	if err := a.copyWAL(ctx, segmentStart+pageBytesIndex, segmentStart+pageBytesIndex+4, &output); err != nil {
-		return nil, err
-	}
-	pageBytes := LSN(binary.NativeEndian.Uint32(output.Next(4)))
-	if pageBytes <= longPageHeaderBytes {
-		return nil, fmt.Errorf("%w: the segment at %s has a page size of %d bytes", ErrMismatch, segmentStart, pageBytes)
-	}
-	for count > 0 && lsn < a.last.getEnd().LSN {
-		lsn += a.getPageHeaderBytes(lsn, pageBytes)
-		step := min(count, pageBytes-lsn%pageBytes)
-		if err := a.copyWAL(ctx, lsn, min(lsn+step, a.last.getEnd().LSN), &output); err != nil {
-			return nil, err
-		}
-		lsn, count = lsn+step, count-step
-	}
-	return output.Bytes(), nil
-}
-
-// getPageHeaderBytes returns the size of the page header that starts at lsn, or 0.
-func (d database) getPageHeaderBytes(lsn, pageBytes LSN) LSN {
-	if lsn%d.segmentBytes == 0 {
-		return longPageHeaderBytes
-	} else if lsn%pageBytes == 0 {
-		return pageHeaderBytes
-	}
-	return 0
 }

@@ -107,7 +107,7 @@ func (s *session) readHistory(ctx context.Context, timelineText string) (replies
 		return nil, err
 	}
 	err = s.useSnapshot(ctx, func(snapshot *postgres.Snapshot) error {
-		file, err := snapshot.GetHistoryFile(timeline)
+		file, err := snapshot.GetHistoryFile(ctx, timeline)
 		replies = buildResult("TIMELINE_HISTORY", newTextColumn("filename", fmt.Sprintf("%08X.history", timeline)), newTextColumn("content", string(file)))
 		return err
 	})

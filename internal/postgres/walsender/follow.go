@@ -74,14 +74,18 @@ func (s *stream) followNode(ctx context.Context, node string, failures nodeFailu
 		}
 	}()
 	// The monitor offers only nodes whose saved log is that of the current configuration.
-	reader := s.Log.NewReader(client.ReadOptions{Node: node, From: &s.offset, After: s.cursor, Follow: true, AllowUnconfirmed: true, Timeout: nodeTimeout})
-	defer reader.Close()
-	err = s.sendRecords(ctx, reader)
+	for err == nil && !s.decoder.IsFinished() {
+		reader := s.Log.NewReader(client.ReadOptions{Node: node, From: &s.offset, After: s.cursor, Follow: true, AllowUnconfirmed: true, Timeout: nodeTimeout})
+		err = s.sendRecords(ctx, reader)
+		hasAnswered = hasAnswered || reader.GetNode() != ""
+		reader.Close()
+	}
 	cancel(nil)
 	<-watchDone
-	return reader.GetNode() != "", err
+	return hasAnswered, err
 }
 
+// sendRecords returns nil at the end of the timeline, or after it has moved s.offset past abandoned WAL.
 func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 	for !s.decoder.IsFinished() {
 		record, err := reader.Next(ctx)
@@ -90,12 +94,16 @@ func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 		}
 		wal, err := s.decoder.Decode(record)
 		s.cursor, s.wal = record.GetCursor(), append(s.wal, wal...)
-		if err != nil || reader.Buffered() == 0 || len(s.wal) >= targetMessageBytes || s.decoder.IsFinished() {
+		isSkipping := err == nil && !s.decoder.IsFinished() && s.decoder.GetNeededOffset() > record.Offset+1
+		if isSkipping {
+			s.offset, s.cursor = s.decoder.GetNeededOffset(), client.Cursor{}
+		}
+		if err != nil || isSkipping || reader.Buffered() == 0 || len(s.wal) >= targetMessageBytes || s.decoder.IsFinished() {
 			if err := s.flushWAL(); err != nil {
 				return sendError{err}
 			}
 		}
-		if err != nil {
+		if err != nil || isSkipping {
 			return err
 		}
 	}

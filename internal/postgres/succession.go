@@ -1,0 +1,106 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// errNotFencedIn marks a server that continues the log, but may be a test restore or another copy.
+var errNotFencedIn = errors.New("the server may be a copy of the database, and nothing has put it into service")
+
+// checkSuccession keeps a copy from displacing the database. While the database writes nothing, a copy has
+// all of the log's WAL, so only the operator's intent tells them apart: a fence, a switchover,
+// or a receiver that has no other server to choose.
+func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *server) error {
+	isNewTimeline, advice := source.flushed.Timeline > a.last.Timeline, "list only its host"
+	if !isNewTimeline && source.hasSlot { // Neither a base backup nor a standby has the slot.
+		return nil
+	}
+	var cause error
+	if isNewTimeline {
+		if a.fencedTimeline != 0 {
+			return nil
+		}
+		if isSwitchover, err := source.followsSwitchover(ctx); err != nil || isSwitchover {
+			return err
+		}
+		advice, cause = "run `epochlog postgres fence`", r.checkOtherReceivers(ctx, source)
+	}
+	if cause == nil {
+		cause = source.checkOtherHosts(ctx)
+	}
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: it is on timeline %d, and %w; only if it is to replace the database, %s", errNotFencedIn, source.flushed.Timeline, cause, advice)
+}
+
+// checkOtherReceivers fails if the log has had another source since the server was promoted. It remembers
+// that, because the other receiver is detached whenever the database restarts.
+func (r *receiver) checkOtherReceivers(ctx context.Context, source *server) error {
+	start, cause := source.getTimelineStart(), errors.New("another receiver was attached to the database after that timeline began")
+	if r.options.AllowFork {
+		return nil
+	}
+	if r.rivalStart != start {
+		// Only a spare is told of another receiver.
+		if r.reports.setProblem(wire.ReceiverSpare, nil); !r.reports.sendReport(ctx) {
+			return nil
+		}
+		r.rivalStart = start
+	}
+	return cause
+}
+
+func (s *server) getTimelineStart() Position {
+	return Position{Timeline: s.flushed.Timeline, LSN: s.history[len(s.history)-1].begin}
+}
+
+// checkOtherHosts fails unless each of the other hosts is a standby. One that does not answer may be restarting.
+func (s *server) checkOtherHosts(ctx context.Context) error {
+	failures := make(hostErrors, len(s.otherHosts))
+	conn, index := connectFirstHost(ctx, s.otherHosts, failures)
+	if conn != nil {
+		_ = conn.Close(ctx)
+	} else if index = slices.IndexFunc(failures, func(failure error) bool { return !errors.Is(failure, errStandbyServer) }); index < 0 {
+		return nil
+	}
+	return fmt.Errorf("the database may still be at %s", formatHost(s.otherHosts[index]))
+}
+
+// followsSwitchover reports whether the server is a standby that was promoted after
+// its primary had shut down cleanly, and had sent it that last checkpoint.
+func (s *server) followsSwitchover(ctx context.Context) (bool, error) {
+	first, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0))
+	if err == nil && first.recordType == typeEndOfRecovery {
+		var previous recordHeader
+		if previous, err = s.readRecord(ctx, first.previous); err == nil {
+			return previous.recordType == typeShutdownCheckpoint, nil
+		}
+	}
+	if hasSQLState(err, stateUndefinedFile) {
+		err = nil
+	}
+	return false, err
+}
+
+// readRecord returns the header of the server's record at lsn.
+func (s *server) readRecord(ctx context.Context, lsn LSN) (recordHeader, error) {
+	var wal []byte
+	for from, end := lsn, s.skipBytes(lsn, recordHeaderBytes); from < end; from = lsn + LSN(len(wal)) {
+		part, err := s.readWAL(ctx, from, min(end, s.getSegmentStart(from)+s.segmentBytes))
+		if err != nil {
+			return recordHeader{}, err
+		}
+		wal = append(wal, part...)
+	}
+	header, isValid := s.parseRecord(lsn, wal, lsn)
+	if !isValid {
+		return recordHeader{}, fmt.Errorf("the server's WAL has no record at %s", lsn)
+	}
+	return header, nil
+}

@@ -1,0 +1,187 @@
+package postgres
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+const (
+	keepWALSetting = "wal_keep_size=64MB"
+	// quietSetting keeps a server that takes no transactions from writing WAL, except for the background writer's record every 15 s.
+	quietSetting = "autovacuum=off"
+)
+
+// expectRows compares all of the table commits with a list such as "{1,2}".
+func (s *server) expectRows(expected string) {
+	s.t.Helper()
+	actual, err := query[string](s, "SELECT coalesce(array_agg(id ORDER BY id), '{}')::text FROM commits")
+	require.NoError(s.t, err)
+	require.Equal(s.t, "the rows of commits", actual[0], expected)
+}
+
+// suspendBackgroundWriter keeps an idle server from logging the running transactions.
+func (s *server) suspendBackgroundWriter() (resume func()) {
+	processIDs, err := query[int32](s, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
+	require.NoError(s.t, err)
+	require.NoError(s.t, syscall.Kill(int(processIDs[0]), syscall.SIGSTOP))
+	resume = func() { _ = syscall.Kill(int(processIDs[0]), syscall.SIGCONT) }
+	s.t.Cleanup(resume)
+	return resume
+}
+
+// recycleWAL removes all segments before the current one, unless a slot retains them.
+func (s *server) recycleWAL() {
+	s.changeSetting("wal_keep_size", "0")
+	s.execute("CHECKPOINT", "CHECKPOINT")
+}
+
+func TestPostgresRecoveriesToBeforeEarlierTimelines(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	current, receiver := f.startPrimary()
+	current.takeBackup("backup")
+	current.execute("INSERT INTO commits VALUES (1)", "SELECT pg_create_restore_point('one')", "INSERT INTO commits VALUES (2)", "SELECT pg_switch_wal()",
+		"SELECT pg_create_restore_point('two')", "INSERT INTO commits VALUES (3)", "SELECT pg_switch_wal()", "INSERT INTO commits VALUES (4)")
+	served := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0")
+	steps := []struct {
+		settings []string
+		expected string
+	}{
+		{nil, "{1,2,3,4,20}"},
+		{[]string{"recovery_target_name=one"}, "{1,30}"}, // Its history file names timeline 2, which began later.
+		{[]string{"recovery_target_name=two", "recovery_target_timeline=1"}, "{1,2,40}"},
+		{[]string{"recovery_target_timeline=3"}, "{1,30,50}"},
+	}
+	for index, step := range steps {
+		current.stop(syscall.SIGQUIT)
+		receiver.stop(syscall.SIGTERM)
+		name := fmt.Sprint("timeline-", index+2)
+		current = f.startRecovery("backup", name, "", append(step.settings, synchronousSetting, "recovery_target_action=promote")...).awaitWritable()
+		if index > 0 {
+			f.startReceiver(current).expectFailure("would LOSE the transactions")
+			current.awaitCondition("count(*) = 0 FROM pg_replication_slots")
+		}
+		receiver = f.startReceiver(current, "--allow-fork")
+		current.awaitSynchronousStandbys(1)
+		current.takeBackup(name + "-backup")
+		current.execute(fmt.Sprintf("INSERT INTO commits VALUES (%d)", 10*(index+2)))
+		current.expectRows(step.expected)
+		replica := served.startReplica("backup", name+"-replica")
+		f.startRecovery(name+"-backup", name+"-restored", "").awaitWritable().expectRows(step.expected)
+		replica.awaitCondition(fmt.Sprintf("array_agg(id ORDER BY id) = '%s' FROM commits", step.expected))
+		replica.stop(syscall.SIGQUIT)
+	}
+	for index, step := range steps {
+		restored := f.startRecovery("backup", fmt.Sprint("restored-", index), "", fmt.Sprint("recovery_target_timeline=", index+2)).awaitWritable()
+		restored.expectRows(step.expected)
+		restored.stop(syscall.SIGQUIT)
+	}
+}
+
+// Both servers write records of equal lengths, so that only the content of their WAL differs.
+func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	first := f.startRecovery("backup", "first", "", synchronousSetting, quietSetting).awaitWritable()
+	f.copyDirectory("backup", "second", "recovery.signal")
+	second := f.startServer("second", "restore_command="+f.formatRestoreCommand(""), quietSetting).awaitWritable()
+	second.changeSetting("wal_keep_size", "64MB")
+	receiver = f.startReceiver(first)
+	first.execute("INSERT INTO commits VALUES (2)", "SELECT pg_switch_wal()")
+	first.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
+	receiver.stop(syscall.SIGTERM)
+	second.execute("INSERT INTO commits VALUES (3)", "SELECT pg_switch_wal()", "INSERT INTO commits VALUES (4)")
+
+	f.startReceiver(second).expectFailure("a copy that diverged")
+	f.startReceiver(second, "--allow-fork").expectFailure("a copy that diverged")
+	second.takeBackup("child", "--wal-method=stream")
+	second.recycleWAL()
+	f.startReceiver(second).expectFailure("the log does not match the database")
+
+	// Nor is a server accepted that descends from the second.
+	f.copyDirectory("child", "promoted", "recovery.signal")
+	promoted := f.startServer("promoted", "restore_command=false", keepWALSetting).awaitWritable()
+	f.startReceiver(promoted, "--allow-fork").expectFailure("the log does not match the database")
+
+	f.startReceiver(first)
+	first.execute("INSERT INTO commits VALUES (5)")
+	f.startRecovery("backup", "restored", "").awaitWritable().expectRows("{1,2,5}")
+}
+
+func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.takeBackup("backup")
+	primary.suspendBackgroundWriter()
+	for index, hasSlot := range []bool{true, false} {
+		primary.execute(fmt.Sprintf("INSERT INTO commits VALUES (%d)", index), "SELECT pg_switch_wal()")
+		primary.awaitCondition("restart_lsn = pg_current_wal_lsn() FROM pg_replication_slots")
+		receiver.stop(syscall.SIGTERM)
+		primary.awaitCondition("NOT active FROM pg_replication_slots")
+		primary.recycleWAL()
+		primary.awaitCondition("min(name) = pg_walfile_name(pg_current_wal_lsn()) FROM pg_ls_waldir()")
+		if hasSlot {
+			receiver = f.startReceiver(primary)
+		} else {
+			primary.execute("SELECT pg_drop_replication_slot('epochlog')")
+			f.startReceiver(primary).expectFailure("cannot prove")
+			receiver = f.startReceiver(primary, "--allow-fork")
+		}
+	}
+	primary.execute("INSERT INTO commits VALUES (2)")
+	f.startRecovery("backup", "restored", "").awaitWritable().expectRows("{0,1,2}")
+}
+
+func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
+	t.Parallel()
+	for name, startCopy := range map[string]func(*fixture) *server{
+		"restore":   func(f *fixture) *server { return f.startRecovery("backup", "copy", "", quietSetting) },
+		"file copy": func(f *fixture) *server { return f.startServer("backup", keepWALSetting, quietSetting) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			primary, receiver := f.startPrimary(quietSetting)
+			resume := primary.suspendBackgroundWriter()
+			primary.execute("INSERT INTO commits VALUES (1)")
+			primary.takeBackup("backup", "--wal-method=stream")
+			primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
+			duplicate := startCopy(f).awaitWritable()
+			duplicate.execute("DELETE FROM commits")
+			if name == "restore" { // This receiver waits on the copy's host, as a spare.
+				f.startReceiver(duplicate).awaitOutput("another receiver was attached")
+			}
+			receiver.stop(syscall.SIGTERM)
+			resume()
+			primary.stop(syscall.SIGQUIT)
+
+			f.startReceiver(joinHosts("", duplicate.getPort(), primary.getPort())).awaitOutput("may be a copy of the database")
+			primary = primary.restart("primary", synchronousSetting)
+			primary.execute("INSERT INTO commits VALUES (2)")
+			duplicate.awaitCondition("count(*) = 0 FROM pg_replication_slots")
+		})
+	}
+}
+
+func TestPostgresFencePutsAListedRestoreIntoService(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	restored := f.startRecovery("backup", "restored", "", synchronousSetting).awaitWritable()
+	f.startReceiver(joinHosts("", primary.getPort(), restored.getPort())).awaitOutput("run `epochlog postgres fence`")
+	f.cluster.MustRun("", "postgres", "fence")
+	restored.execute("INSERT INTO commits VALUES (2)")
+}
