@@ -164,12 +164,16 @@ type throttleState struct {
 	throttle        wire.Throttle
 	throttleReview  timer
 	isNextCandidate bool
-	// heldBackAt ends the latest rateMeterInterval during most of which the link waited for grants.
+	// heldBackAt is when the link had last waited for grants so long that a relay may lag for it.
 	heldBackAt time.Time
 }
 
 // reviewThrottle names the scheduler for which a lagging standby waited during most of the last rateMeterInterval.
 func (p *primary) reviewThrottle(now time.Time, s *standby) {
+	// A relay is replaced after relayTimeout, which may be split between two intervals.
+	if s.attached && s.link.networkWait+s.link.diskWait >= relayTimeout/3 {
+		s.heldBackAt = now
+	}
 	if !s.throttleReview.fire(now, rateMeterInterval) {
 		return
 	}
@@ -177,15 +181,11 @@ func (p *primary) reviewThrottle(now time.Time, s *standby) {
 		return
 	}
 	link := s.link
-	isHeldBack := link.networkWait+link.diskWait >= rateMeterInterval/2
-	if isHeldBack {
-		s.heldBackAt = now
-	}
 	switch {
 	case s.isFedAtOnce() || p.isCaughtUp(s):
 	case s.ack.IsYieldingDisk:
 		s.throttle = wire.ThrottleOwnDisk
-	case !isHeldBack:
+	case link.networkWait+link.diskWait < rateMeterInterval/2:
 	case link.diskWait > link.networkWait:
 		s.throttle = wire.ThrottlePrimaryDisk
 	default:
