@@ -37,6 +37,7 @@ has the current figures.
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |
 | [witness-restart](witness-restart.md) | How does a witness rejoin when its disk may be an old copy? |
+| [removed-witnesses](removed-witnesses.md) | What keeps removed witnesses with old disks from committing an epoch? |
 | [witness-recovery](witness-recovery.md) | How do witnesses recover without any disk, or over a slow link? |
 | **Connections** | |
 | [tls](tls.md) | What do 3,000 simultaneous handshakes cost, and what goes ahead of them? |

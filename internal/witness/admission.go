@@ -37,7 +37,7 @@ func (c *Core) describeDisk() *diskReport {
 	}
 	report.Term, report.Commit = c.replica.getHardState().GetTerm(), c.replica.index
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
-	report.Witnesses = slices.Clone(c.getConfiguration().Witnesses)
+	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getConfiguration().Witnesses)
 	for _, entry := range c.replica.listUnappliedEntries() {
 		if pending, err := decodeCommand(entry); err == nil && pending.Transition != nil {
 			report.Witnesses = mergeWitnesses(report.Witnesses, pending.Transition.Configuration.Witnesses)

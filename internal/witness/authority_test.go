@@ -19,7 +19,7 @@ func TestRemovedWitnessCannotAdmitARestartingOne(t *testing.T) {
 			require.NoError(t, err)
 			c.runFor(time.Second)
 			c.killHost("w4")
-			c.blockLinks([]string{"w4"}, c.names)
+			c.blockLinks([]string{"w4"}, c.witnesses)
 			c.startHost("w4")
 			c.runFor(2 * topology.IsolationTimeout)
 
@@ -27,7 +27,7 @@ func TestRemovedWitnessCannotAdmitARestartingOne(t *testing.T) {
 			nonce, image := restarting.restart.nonce, encodeProto(source.replica.exportImage())
 			content := message{Admission: &admission{Nonce: nonce, Image: image}}
 			if kind == "disk report" {
-				content = message{DiskReport: &diskReport{Nonce: nonce, LastTerm: 1000, Image: image, Witnesses: c.newest.Witnesses[3:]}}
+				content = message{DiskReport: &diskReport{Nonce: nonce, LastTerm: 1000, Epoch: c.newest.Epoch, Image: image, Witnesses: c.newest.Witnesses[3:]}}
 			}
 			c.deliverControl(c.hosts[sender], c.hosts["w4"], encodeJSON(&wire.Control{Witness: encodeJSON(content)}))
 			if isAdmitted := restarting.group != nil; isAdmitted != (sender == "w2") {

@@ -68,6 +68,8 @@ type Core struct {
 	heldVote    *heldVoteRequest
 	reads       []*read
 	submissions []*submission
+	// storedEpochs holds the epoch on each member's disk, as of its last reply.
+	storedEpochs map[ids.MemberID]ids.Epoch
 	// checkingEpoch is true during the read that tests a data node's higher epoch.
 	checkingEpoch bool
 }
@@ -75,7 +77,7 @@ type Core struct {
 // NewCore locks and reads the data directory. The witness takes part in the
 // group once the restart rule allows it.
 func NewCore(options CoreOptions, now time.Time) (*Core, error) {
-	c := &Core{options: options, logger: options.Logger, now: now}
+	c := &Core{options: options, logger: options.Logger, now: now, storedEpochs: map[ids.MemberID]ids.Epoch{}}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
@@ -105,10 +107,13 @@ func (c *Core) Close() error {
 // ignores a message that is malformed or that the sender may not send.
 func (c *Core) Step(now time.Time, from wire.Peer, control *wire.Control) error {
 	return c.runEvent(now, func() {
-		if from.IsWitness {
+		switch {
+		case from.IsWitness:
 			c.handleWitnessControl(from, control)
-		} else if c.group != nil {
+		case c.group != nil:
 			c.handleNodeMessage(from, control)
+		case control.Announce != nil:
+			c.handleNodeAnswer(from.Name, control.Announce)
 		}
 	})
 }
@@ -211,6 +216,7 @@ func (c *Core) reactToConfiguration() {
 		return
 	}
 	c.group.addPeers(current)
+	maps.DeleteFunc(c.storedEpochs, func(id ids.MemberID, _ ids.Epoch) bool { return current.FindMember(id) == nil })
 	c.retargetDetector()
 	c.answerVoteRequest()
 	if c.leadership != nil {

@@ -125,11 +125,17 @@ func (c *Core) listCurrentPeers(kind raft.ProgressType) []ids.WitnessID {
 }
 
 func (c *Core) promoteLearner() {
-	if learners := c.listCurrentPeers(raft.ProgressTypeLearner); len(learners) > 0 {
-		change := c.newOwnChange(topology.KindPromoteWitness)
-		change.Witness.ID = learners[0]
-		c.proposeChange(change)
+	learners := c.listCurrentPeers(raft.ProgressTypeLearner)
+	if len(learners) == 0 {
+		return
 	}
+	if uninformed := c.listUninformedNodes(); len(uninformed) > 0 {
+		c.probeNodes(uninformed)
+		return
+	}
+	change := c.newOwnChange(topology.KindPromoteWitness)
+	change.Witness.ID = learners[0]
+	c.proposeChange(change)
 }
 
 // moveLeadershipToPrimary keeps the leader near the primary, whose proposals

@@ -54,6 +54,8 @@ type diskReport struct {
 	LastTerm  uint64     `json:"last_term"`
 	LastIndex uint64     `json:"last_index"`
 	Commit    uint64     `json:"commit"`
+	// Epoch is that of the applied configuration.
+	Epoch ids.Epoch `json:"epoch"`
 	// Witnesses marks as a voter every witness that is one in the applied
 	// configuration, or in any later one in the log.
 	Witnesses []topology.Witness `json:"witnesses,omitempty"`

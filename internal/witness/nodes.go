@@ -60,6 +60,7 @@ func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
 func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 	c.checkNodeEpoch(from.Name, reply.Report.Epoch)
 	c.announceIfNewer(from, reply.Report.Epoch)
+	c.storedEpochs[c.getConfiguration().FindMemberByName(from.Name).ID] = reply.StoredEpoch
 	if from.Name == c.getPrimaryMember().Name {
 		c.handlePrimaryReply(reply)
 	}

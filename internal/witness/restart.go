@@ -29,23 +29,25 @@ const (
 //     in the newest of those logs or can never be committed, so it adopts that
 //     log, and a term above all of theirs. A majority of reports is not enough:
 //     an entry may be on the leader and this witness's lost disk alone.
+//     The data nodes must confirm that these are the current voters (nodequorum.go).
 type restart struct {
 	nonce        wire.Nonce
 	since        time.Time
 	reports      map[string]*diskReport
 	leaderSeenAt time.Time
 	fetchedAt    map[string]time.Time
+	nodeAnswers
 	// trusted is true after an operator waived the missing reports.
 	trusted bool
 }
 
-// TrustDisks lets a witness that waits for reports from other witnesses go on
+// TrustDisks lets a witness that waits for other witnesses or for data nodes go on
 // with those that it has. It returns false if the witness was not waiting. If
 // the newest epoch is only on the missing witnesses, the group loses it.
 func (c *Core) TrustDisks(now time.Time) (wasWaiting bool, err error) {
 	err = c.runEvent(now, func() {
 		if wasWaiting = c.needsTrustDisks(); wasWaiting {
-			c.logger.Warn("an operator waived the restart rule", "missing", c.listMissingReports())
+			c.logger.Warn("an operator waived the restart rule", "missing", c.listMissingProcesses())
 			c.restart.trusted = true
 			c.resolveWithoutLeader()
 		}
@@ -56,6 +58,7 @@ func (c *Core) TrustDisks(now time.Time) (wasWaiting bool, err error) {
 func (c *Core) beginRestart() {
 	c.group, c.leadership, c.heldVote, c.detector = nil, nil, nil, detector{}
 	c.restart = &restart{nonce: c.newNonce(), since: c.now, reports: map[string]*diskReport{}, fetchedAt: map[string]time.Time{}}
+	c.restart.answered = map[string]bool{}
 	c.restart.reports[c.options.Self.Name] = c.describeDisk()
 }
 
@@ -64,6 +67,7 @@ func (c *Core) tickRestart() {
 		for _, endpoint := range c.listKnownWitnesses() {
 			c.sendRestartQuery(endpoint, false)
 		}
+		c.pollNodes()
 	}
 	c.resolveWithoutLeader()
 }
@@ -113,21 +117,33 @@ func (c *Core) findNewestReport() string {
 
 func (c *Core) getNewestReport() *diskReport { return c.restart.reports[c.findNewestReport()] }
 
-// isInNewestReport reports whether the group knows this witness, at this address.
-func (c *Core) isInNewestReport() bool {
-	return slices.ContainsFunc(c.getNewestReport().Witnesses, func(witness topology.Witness) bool {
-		return getWitnessEndpoint(witness) == c.options.Self
-	})
+// findLaterConfiguration returns a committed configuration that the newest reported log has not applied, or nil.
+func (c *Core) findLaterConfiguration() *topology.Configuration {
+	if newest := c.getNewestKnown(); newest != nil && newest.Epoch > c.getNewestReport().Epoch {
+		return newest
+	}
+	return nil
 }
 
-func (c *Core) listMissingReports() []string {
-	var missing []string
-	for _, witness := range c.getNewestReport().Witnesses {
+// isInGroup reports whether the newest log has this witness, at this address, and no later epoch is known to lack it.
+func (c *Core) isInGroup() bool {
+	isSelf := func(witness topology.Witness) bool { return getWitnessEndpoint(witness) == c.options.Self }
+	later := c.findLaterConfiguration()
+	return slices.ContainsFunc(c.getNewestReport().Witnesses, isSelf) && (later == nil || slices.ContainsFunc(later.Witnesses, isSelf))
+}
+
+// listMissingProcesses returns the voters that have not reported, and the nodes if too few have answered.
+func (c *Core) listMissingProcesses() (missing []string) {
+	witnesses := c.getNewestReport().Witnesses
+	if later := c.findLaterConfiguration(); later != nil {
+		witnesses = mergeWitnesses(slices.Clone(witnesses), later.Witnesses)
+	}
+	for _, witness := range witnesses {
 		if !witness.Learner && c.restart.reports[witness.Name] == nil {
 			missing = append(missing, witness.Name)
 		}
 	}
-	return missing
+	return append(missing, c.listMissingNodes()...)
 }
 
 // isAdmissionExpected reports whether a leader has a majority without this
@@ -149,16 +165,16 @@ func (c *Core) isAdmissionExpected() bool {
 // isBlockedWithoutLeader reports whether the reports so far cannot admit this
 // witness. An empty disk is admitted only by a leader, under a new ID.
 func (c *Core) isBlockedWithoutLeader() bool {
-	return c.replica == nil || len(c.listMissingReports()) > 0
+	return c.replica == nil || len(c.listMissingProcesses()) > 0
 }
 
 func (c *Core) needsTrustDisks() bool {
-	return c.restart != nil && c.hasElapsed(c.restart.since, reportTimeout) && c.isInNewestReport() &&
+	return c.restart != nil && c.hasElapsed(c.restart.since, reportTimeout) && c.isInGroup() &&
 		!c.isAdmissionExpected() && c.isBlockedWithoutLeader()
 }
 
 func (c *Core) resolveWithoutLeader() {
-	if !c.isInNewestReport() || c.isAdmissionExpected() || c.isBlockedWithoutLeader() && !c.restart.trusted {
+	if !c.isInGroup() || c.isAdmissionExpected() || !c.restart.trusted && (c.isBlockedWithoutLeader() || c.awaitsLateNodes()) {
 		return
 	}
 	name := c.findNewestReport()
@@ -172,7 +188,10 @@ func (c *Core) resolveWithoutLeader() {
 		// A leader from before the restart remembers how long this witness's log
 		// was. The higher term deposes it.
 		source.Term, source.Vote = new(term+1), nil
-		err = c.joinGroup(source)
+		highest := c.restart.highest
+		if err = c.joinGroup(source); err == nil {
+			c.checkNodeEpoch(highest.Node, highest.Epoch)
+		}
 	}
 	if err != nil {
 		c.logger.Warn("cannot use the newest witness log", "from", name, "error", err)

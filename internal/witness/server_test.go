@@ -14,16 +14,20 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/operations/provision"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
 // provisionWitnesses returns the configuration files of three witnesses. The
-// cluster's data node is a listener that never answers.
+// cluster's data node answers only their polls, so it is never appointed.
 func provisionWitnesses(t *testing.T) []string {
 	t.Helper()
+	var nodeListener net.Listener
 	description := &config.Topology{Policy: topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})}
 	description.Policy.SyncStandbys = 0
 	for index := range 4 {
@@ -34,7 +38,7 @@ func provisionWitnesses(t *testing.T) []string {
 		node := config.Node{Name: fmt.Sprintf("process-%d", index), Site: "main", Address: listener.Addr().String()}
 		if index == 0 {
 			description.Nodes = append(description.Nodes, node)
-			t.Cleanup(func() { _ = listener.Close() })
+			nodeListener = listener
 		} else {
 			description.Witnesses = append(description.Witnesses, node)
 			defer func() { _ = listener.Close() }()
@@ -44,6 +48,7 @@ func provisionWitnesses(t *testing.T) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	answerPolls(t, nodeListener, cluster.Bundles[0].Path)
 	var paths []string
 	for _, bundle := range cluster.Bundles {
 		if bundle.Role == pki.RoleWitness {
@@ -51,6 +56,31 @@ func provisionWitnesses(t *testing.T) []string {
 		}
 	}
 	return paths
+}
+
+func answerPolls(t *testing.T, listener net.Listener, processPath string) {
+	t.Helper()
+	process, err := config.LoadProcess(processPath)
+	require.NoError(t, err)
+	credentials, err := pki.Load(process.TLS)
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	var mesh *transport.Mesh
+	mesh = transport.NewMesh(&transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address}, transport.MeshHandlers{
+		Logger: logger,
+		Receive: func(from wire.Peer, control *wire.Control) {
+			if control.Poll != nil {
+				mesh.Send(from.Endpoint, &wire.Control{Announce: &wire.Announce{Nonce: control.Poll.Nonce}})
+			}
+		},
+	})
+	server := &transport.Server{
+		Credentials: credentials, Cluster: process.Cluster, Logger: logger,
+		Services: map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceControl: mesh.ServeConn},
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+	t.Cleanup(func() { serving.Wait(); mesh.Close() })
 }
 
 // startServers returns once the witnesses have a leader.
@@ -87,7 +117,8 @@ func startServers(t *testing.T, paths []string) (servers []*witness.Server, stop
 }
 
 func TestServersCommitAndRestart(t *testing.T) {
-	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
+	running := goleak.IgnoreCurrent()
+	t.Cleanup(func() { goleak.VerifyNone(t, running) })
 	paths := provisionWitnesses(t)
 	servers, stop := startServers(t, paths)
 	request := witness.Request{Change: topology.Change{Kind: topology.KindSetPolicy, Key: "sync_timeout", Value: "1s", Request: "once", Actor: "admin"}}

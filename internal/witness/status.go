@@ -76,7 +76,7 @@ func (c *Core) getState() State {
 		return StateNotMember
 	}
 	if c.restart != nil {
-		if len(c.getNewestReport().Witnesses) > 0 && !c.isInNewestReport() {
+		if len(c.getNewestReport().Witnesses) > 0 && !c.isInGroup() {
 			return StateNotMember
 		}
 		return StateRestarting
@@ -125,7 +125,7 @@ func (c *Core) describeRestart() blocker {
 	if c.replica == nil {
 		found.description = name + " has an empty disk, and waits for a majority of the other witnesses to elect a leader"
 	}
-	if missing := c.listMissingReports(); len(missing) > 0 {
+	if missing := c.listMissingProcesses(); len(missing) > 0 {
 		found.description += fmt.Sprintf("; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
 	}
 	if c.needsTrustDisks() {

@@ -14,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -166,6 +167,11 @@ func commitUntilFailure(c *cluster, core *Core, lastValue int) (acknowledged int
 		for acknowledged < value && err == nil {
 			now = now.Add(TickInterval)
 			err = core.Tick(now)
+			for _, name := range c.nodes {
+				if core.restart != nil && err == nil {
+					err = core.Step(now, wire.Peer{Endpoint: c.hosts[name].Endpoint}, &wire.Control{Announce: &wire.Announce{Nonce: core.restart.nonce}})
+				}
+			}
 		}
 	}
 	return acknowledged, err

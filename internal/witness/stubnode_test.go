@@ -51,9 +51,11 @@ func (n *stubNode) sendToWitnesses(control *wire.Control) {
 func (n *stubNode) handleControl(from wire.Endpoint, control *wire.Control) {
 	switch {
 	case control.Probe != nil:
-		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: control.Probe.Nonce, Report: n.report}})
+		n.cluster.sendControl(n.host, from, &wire.Control{ProbeReply: &wire.ProbeReply{Nonce: control.Probe.Nonce, Report: n.report, StoredEpoch: n.report.Epoch}})
 	case control.Poll != nil && n.report.Epoch > control.Poll.Epoch:
-		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Configuration: n.configuration}})
+		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Configuration: n.configuration, Nonce: control.Poll.Nonce}})
+	case control.Poll != nil && control.Poll.Nonce != (wire.Nonce{}):
+		n.cluster.sendControl(n.host, from, &wire.Control{Announce: &wire.Announce{Nonce: control.Poll.Nonce}})
 	case control.Announce != nil:
 		n.handleAnnounce(control.Announce)
 	}

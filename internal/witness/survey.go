@@ -1,6 +1,9 @@
 package witness
 
 import (
+	"cmp"
+	"strings"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -43,6 +46,10 @@ func (c *Core) surveyCluster(pending *submission) bool {
 	if change.Kind.IsOverride() {
 		c.widenRound(active)
 	}
+	if change.Kind == topology.KindRemoveWitness && len(c.listUninformedNodes()) > 0 {
+		c.widenRound(active)
+		return c.hasElapsed(active.since, reportTimeout)
+	}
 	return c.isRoundComplete(active)
 }
 
@@ -66,7 +73,7 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 	case err != nil:
 		return nil, err
 	case change.Kind == topology.KindRemoveWitness:
-		return next, c.checkWitnessMajority(next, survey)
+		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
 	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset():
 		if saved := c.collectEvidence(survey).GetKnownSaved(next); change.Offset > saved {
 			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
@@ -85,6 +92,13 @@ func (c *Core) checkWitnessMajority(next *topology.Configuration, survey *round)
 	if reachableCount < next.GetMajority() {
 		return topology.Refuse("only %d of the remaining %d voting witnesses are reachable, and a majority is %d; remove an unreachable witness first",
 			reachableCount, next.CountVoters(), next.GetMajority())
+	}
+	return nil
+}
+
+func (c *Core) checkNodesAreInformed(next *topology.Configuration) error {
+	if uninformed := c.listUninformedNodes(); len(uninformed) > 0 && next.CountVoters() != c.getConfiguration().CountVoters() {
+		return topology.Refuse("%s; start, reconnect or remove %s", uninformedNodesReason, strings.Join(uninformed, ", "))
 	}
 	return nil
 }

@@ -81,19 +81,11 @@ func (s *simulation) isDiskIntact(h *host) bool {
 	return !h.hasFlippedBit() && !h.disk.hasRegressed && h.disk.durable.hasPrefix(s.getNewestTimeline().getTip())
 }
 
-// mayDestroyWitnessData leaves a majority of the voters with intact disks. A
-// witness that was ever a majority, alone or with removed ones that have lost data,
-// would with a disk from that time have nobody else to ask.
+// mayDestroyWitnessData leaves a majority of the voters with intact disks. It does not protect a removed witness.
 func (s *simulation) mayDestroyWitnessData(faultTarget *host) bool {
 	newest := s.getNewest()
-	for _, past := range s.epochs {
-		forgetful := selectElements(past.configuration.Witnesses, func(witness topology.Witness) bool {
-			h := s.hostsByAddress[witness.Address]
-			return !witness.Learner && (h == faultTarget || h.lostDataIn > 0 && !newest.HasProcess(h.Name, true))
-		})
-		if self := past.configuration.FindWitnessByName(faultTarget.Name); self != nil && !self.Learner && len(forgetful) >= past.configuration.GetMajority() {
-			return false
-		}
+	if !newest.HasProcess(faultTarget.Name, true) {
+		return true
 	}
 	regressedCount := 0
 	for _, witness := range newest.Witnesses {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -41,6 +40,7 @@ var faultActions = []action{
 	{"old node disk", func(s *simulation) { s.loseDisk(s.drawNode(), true) }},
 	{"empty witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), false) }},
 	{"old witness disk", func(s *simulation) { s.loseDisk(s.drawWitness(), true) }},
+	{"return of the first witnesses", (*simulation).resetFirstWitnesses},
 	{"destroyed node", (*simulation).destroyNode},
 	{"outage beyond max_hold_bytes", (*simulation).outlastHold},
 	{"clock step", (*simulation).stepClock},
@@ -317,6 +317,18 @@ func (s *simulation) loseDisk(faultTarget *host, restoresImage bool) {
 	s.scheduleRestart(faultTarget)
 }
 
+// resetFirstWitnesses deploys the bundles of init again, on as many of the first witnesses as the fault model allows.
+func (s *simulation) resetFirstWitnesses() {
+	for _, first := range s.getConfiguration(1).Witnesses {
+		if faultTarget := s.hostsByAddress[first.Address]; s.mayDestroyData(faultTarget) {
+			s.count("witness returned with its first disk")
+			faultTarget.wipeDisk()
+			faultTarget.bootstrapWitness()
+			s.scheduleRestart(faultTarget)
+		}
+	}
+}
+
 // destroyNode loses a machine permanently. An operator replaces it once the faults end.
 func (s *simulation) destroyNode() {
 	isAnyDestroyed := slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDestroyed })
@@ -337,7 +349,7 @@ func (s *simulation) injectBitFlip() {
 	}
 	if faultTarget.kind == kindWitness {
 		// A witness reads its file only when it starts.
-		paths = []string{filepath.Join(dataDirectory, "raft.log")}
+		paths = []string{witnessFilePath}
 	}
 	path := drawElement(s.random, paths...)
 	usedBytes := faultTarget.disk.measureUsedBytes(path)

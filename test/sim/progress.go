@@ -102,7 +102,8 @@ func (s *simulation) superviseCluster() {
 		}
 	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second && w.core.GetStatus().NeedsTrustDisks {
+		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second &&
+			newest.HasProcess(h.Name, true) && w.core.GetStatus().NeedsTrustDisks {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
 		}

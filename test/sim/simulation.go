@@ -19,7 +19,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
-	"github.com/epochlog/epochlog/internal/witness"
 )
 
 const clusterID ids.ClusterID = "simulated"
@@ -137,9 +136,7 @@ func (s *simulation) startCluster(chosen parameters) {
 	s.epochs = []*epoch{{configuration: genesis, encoded: encodeConfiguration(genesis)}}
 	s.startTimeline(0)
 	for _, h := range s.listHosts(kindWitness) {
-		if err := witness.Bootstrap(h.disk.memory, dataDirectory, genesis, h.Name); err != nil {
-			panic(err)
-		}
+		h.bootstrapWitness()
 	}
 	for _, h := range s.hosts {
 		s.schedule(s.drawDuration(0, 20*time.Millisecond), h.startProcess)

@@ -9,6 +9,8 @@ import (
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
+const witnessFilePath = dataDirectory + "/raft.log"
+
 // witnessShell drives a witness.Core.
 type witnessShell struct {
 	*process
@@ -38,6 +40,13 @@ func startWitness(p *process) error {
 	p.shell = w
 	p.repeat(witness.TickInterval, w.tick)
 	return nil
+}
+
+// bootstrapWitness writes the first configuration to an empty disk, as init does.
+func (h *host) bootstrapWitness() {
+	if err := witness.Bootstrap(h.disk.memory, dataDirectory, h.sim.getConfiguration(1), h.Name); err != nil {
+		panic(err)
+	}
 }
 
 func (s *simulation) listSeeds() (seeds []wire.Endpoint) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -122,5 +123,81 @@ func TestWitnessesRecoverWhenThreeRestartAtOnce(t *testing.T) {
 		c.runFor(3 * time.Second)
 		c.removeStandby(c.n6)
 		c.requireTerm(term)
+	})
+}
+
+// The first witnesses are all replaced, and then run again, apart from their successors.
+func TestRemovedWitnessesCommitNothingWhateverTheirDisksHold(t *testing.T) {
+	faults := map[string]func(h *host, imageBytes int64){
+		"old image":      func(h *host, _ int64) { h.restoreImage(0) },
+		"bundle of init": func(h *host, _ int64) { h.wipeDisk(); h.bootstrapWitness() },
+		"flipped bit":    func(h *host, imageBytes int64) { h.flipBit(witnessFilePath, 8*imageBytes) },
+		"empty":          func(h *host, _ int64) { h.wipeDisk() },
+	}
+	for name, loseData := range faults {
+		for _, reachableNodeCount := range []int{6, 0} {
+			t.Run(fmt.Sprintf("%s, %d nodes reachable", name, reachableNodeCount), func(t *testing.T) {
+				runScenario(t, nil, func(c *scenario) {
+					first, imageBytes := slices.Clone(c.witnesses), map[*host]int64{}
+					for _, h := range first {
+						h.seeds, imageBytes[h] = c.listSeeds(), h.disk.measureUsedBytes(witnessFilePath)
+						h.saveImage()
+					}
+					c.n6.cutPower() // It returns without knowing of the replacement.
+					c.replaceWitnesses(first)
+					side := slices.Concat(first, c.listHosts(kindNode)[:reachableNodeCount], []*host{c.n6})
+					heal := c.partitionHosts(append(first, c.n6), c.listOthers(side...))
+					for _, h := range first {
+						h.isDestroyed = false
+						loseData(h, imageBytes[h])
+						h.startProcess()
+					}
+					c.n6.startProcess()
+					c.runFor(10 * time.Second)
+					for _, h := range first {
+						status := h.getWitness().core.GetStatus()
+						c.require(!status.IsVoting(), "%s votes: %+v", h, status)
+						c.require(status.State == witness.StateNotMember || reachableNodeCount == 0 || name == "empty", "%s does not know of its removal: %+v", h, status)
+					}
+					heal()
+				})
+			})
+		}
+	}
+}
+
+func TestWitnessFromWhenItWasTheOnlyVoterAsksTheLaterOnes(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.witnessSites = []int{0} }, func(c *scenario) {
+		first := c.witnesses[0]
+		first.seeds = c.listSeeds()
+		first.saveImage()
+		c.replaceWitnesses(nil)
+		heal := c.partitionHosts([]*host{first}, c.witnesses[1:])
+		first.restoreImage(0)
+		first.startProcess()
+		c.runFor(5 * time.Second)
+		status := first.getWitness().core.GetStatus()
+		c.require(status.State == witness.StateRestarting && strings.Contains(status.WaitingFor, "new0"), "the status is %+v", status)
+		heal()
+	})
+}
+
+func TestVotersChangeOnlyOnceTheNodesHaveStoredThem(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.witnessSites, p.policy.FailureTimeout = []int{0}, time.Minute }, func(c *scenario) {
+		added := []*host{c.addHost(kindWitness, "w2", 0), c.addHost(kindWitness, "w3", 0)}
+		heal := c.partitionHosts(c.listHosts(kindWitness), c.listHosts(kindNode))
+		for _, h := range added {
+			h.issueCertificate()
+			h.startProcess()
+			c.commitChange(topology.Change{Kind: topology.KindAddWitness, Witness: h.describeWitness()})
+			c.runFor(2 * time.Second)
+		}
+		removal := c.submitChange(added[0], topology.Change{Kind: topology.KindRemoveWitness, Name: "w1"})
+		c.waitFor("the removal is answered", func() bool { return removal.isAnswered })
+		c.require(removal.isDenied() && strings.Contains(removal.err.Error(), "n1"), "the removal received %v", removal.err)
+		c.require(c.getNewest().CountVoters() == 2, "there are %d voters, expected 2", c.getNewest().CountVoters())
+		heal()
+		c.waitFor("w3 votes", func() bool { return c.getNewest().CountVoters() == 3 })
+		c.commitChange(topology.Change{Kind: topology.KindRemoveWitness, Name: "w1"})
 	})
 }

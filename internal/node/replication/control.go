@@ -24,13 +24,15 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 		if message.Probe.CanCommit {
 			n.witnessContacts[from.Name] = now
 		}
-		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now)}
+		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now), StoredEpoch: n.disk.storedIdentity.getEpoch()}
 		n.sendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
 	case message.Probe != nil && n.mayIntroduceMembers(from):
 		n.sendControl(from.Endpoint, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
 	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
-		// Witnesses whose disks were rolled back recover the configuration this way.
-		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration()}})
+		// Witnesses whose disks were rolled back recover the configuration this way, or learn of their removal.
+		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration(), Nonce: message.Poll.Nonce}})
+	case message.Poll != nil && message.Poll.Nonce != (wire.Nonce{}):
+		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Nonce: message.Poll.Nonce}})
 	case message.Announce != nil && n.isMemberPeer(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
 	case message.Announce != nil && n.mayIntroduceMembers(from):

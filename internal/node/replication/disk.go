@@ -209,14 +209,10 @@ func (n *Node) newIdentityRequest() *DiskRequest {
 // getStoredEpoch returns the epoch that the node would know after a restart,
 // or the current one while its disk refuses that.
 func (n *Node) getStoredEpoch() ids.Epoch {
-	switch stored := n.disk.storedIdentity.Configuration; {
-	case !n.disk.identityRetryAt.IsZero():
+	if !n.disk.identityRetryAt.IsZero() {
 		return n.getEpoch()
-	case stored == nil:
-		return 0
-	default:
-		return stored.Epoch
 	}
+	return n.disk.storedIdentity.getEpoch()
 }
 
 // recordSavedPoint stores what lets recovery tell damage from a torn tail.

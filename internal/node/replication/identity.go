@@ -64,3 +64,10 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 func StoreIdentity(fileSystem vfs.FS, directory string, identity Identity) error {
 	return vfs.WriteDocument(fileSystem, filepath.Join(directory, identityFileName), IdentityFormatVersion, identity)
 }
+
+func (i *Identity) getEpoch() ids.Epoch {
+	if i.Configuration == nil {
+		return 0
+	}
+	return i.Configuration.Epoch
+}

@@ -181,12 +181,7 @@ func (n *Node) getProcess() topology.Process {
 	return topology.Process{Member: n.identity.Member, Boot: n.boot}
 }
 
-func (n *Node) getEpoch() ids.Epoch {
-	if configuration := n.GetConfiguration(); configuration != nil {
-		return configuration.Epoch
-	}
-	return 0
-}
+func (n *Node) getEpoch() ids.Epoch { return n.identity.getEpoch() }
 
 func (n *Node) getPolicy() *topology.Policy { return &n.identity.Configuration.Policy }
 

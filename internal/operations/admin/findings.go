@@ -199,7 +199,7 @@ func describeMissingMajority(status *Status) string {
 	case AreWitnessDisksEmpty(status):
 		advice = "every witness has an empty disk, so the configuration must be restored from the data nodes"
 	case len(waiting) > 0:
-		advice = formatNames(waiting) + " restarted, and cannot be admitted without an override"
+		advice = status.FindWitness(waiting[0]).Detail
 	}
 	configuration := status.Configuration
 	return fmt.Sprintf("changes and failover wait for a witness majority (%d of %d voting, %d needed); %s",
@@ -212,7 +212,7 @@ func (l *findingList) diagnoseWitness(entry WitnessStatus) {
 		l.add(SeverityWarning, "witness_learner", "epochlog witness --config "+entry.Name+"/config.toml",
 			"witness %s has no vote until it runs at %s and catches up", entry.Name, entry.Address)
 	case entry.Learner:
-		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up", entry.Name)
+		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up, and most data nodes are reachable", entry.Name)
 	case !entry.report.Quorum && entry.report.State == witness.StateFollower:
 		l.add(SeverityWarning, "witness_not_voting", "", "witness %s runs, but cannot reach the leader of the witnesses", entry.Name)
 	case !entry.Voting:

@@ -47,7 +47,7 @@ func planWaiver(status *Status) *Outcome {
 	}
 	return &Outcome{
 		PreviousEpoch: status.Epoch, Epoch: status.Epoch,
-		Summary: fmt.Sprintf("let %s vote without comparing disks with every other witness", formatNames(waiting)),
+		Summary: fmt.Sprintf("let %s vote without comparing disks with the processes that do not answer", formatNames(waiting)),
 		Notes: []string{
 			strings.Join(epochs, ", "),
 			fmt.Sprintf("the newest epoch on any reachable process is %d; unreachable witnesses: %s", status.Epoch, formatNames(missing)),

@@ -54,11 +54,14 @@ type Probe struct {
 type ProbeReply struct {
 	Nonce  Nonce           `json:"nonce"`
 	Report topology.Report `json:"report"`
+	// StoredEpoch is the epoch that the node would know after a restart.
+	StoredEpoch ids.Epoch `json:"stored_epoch,omitempty"`
 }
 
 // Poll is a request for the configuration. Without a nonce, a
 // witness replies only if it knows an epoch above Epoch. With one, it always
-// replies, after a linearizable read.
+// replies, after a linearizable read. A data node answers a witness in the same way,
+// but without a read, and omits a configuration that is not newer.
 type Poll struct {
 	Epoch ids.Epoch `json:"epoch"`
 	Nonce Nonce     `json:"nonce,omitzero"`
