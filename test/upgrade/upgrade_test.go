@@ -131,9 +131,15 @@ func expectHistory(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
-func TestClusterOfReleaseC337096OpensWhole(t *testing.T) {
+func TestKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
+	for _, release := range []string{"c337096ee795", "9caaa5da337e"} {
+		t.Run(release, func(t *testing.T) { expectClusterOpensWhole(t, "testdata/"+release+".tar.gz") })
+	}
+}
+
+func expectClusterOpensWhole(t *testing.T, fixturePath string) {
 	lockAddresses(t)
-	c := clustertest.Reopen(t, unpackCluster(t, "testdata/c337096ee795.tar.gz"))
+	c := clustertest.Reopen(t, unpackCluster(t, fixturePath))
 	status := c.AwaitHealthy()
 	end := int(*status.SavedOffset)
 	if end != savedCount && end != savedCount+1 || len(status.Members) != 4 {

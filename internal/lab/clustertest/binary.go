@@ -30,7 +30,10 @@ const Timeout = 90 * time.Second
 
 const coresPerCluster = 8
 
-var buildDirectory string
+var (
+	buildDirectory string
+	givenBinary    = flag.String("binary", "", "test this epochlog binary instead of building one")
+)
 
 // Main runs the tests, and then deletes the binary. It lowers the default of
 // -parallel, because each test runs up to 14 processes, and a starved process
@@ -49,6 +52,9 @@ func Main(m *testing.M) {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if *givenBinary != "" {
+		return filepath.Abs(*givenBinary)
+	}
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call clustertest.Main")
 	}
@@ -68,7 +74,7 @@ func IsRaceBuild() bool {
 	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-// GetBinary returns the path of the epochlog binary, which it builds once.
+// GetBinary returns the path of the epochlog binary, which it builds once unless -binary names one.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,7 @@ func (c *Cluster) finish() {
 		c.t.Logf("history: %v", c.Run("", "history"))
 		for _, process := range c.ListProcesses() {
 			content, _ := os.ReadFile(c.GetLogPath(process.Name))
+			_ = os.WriteFile(filepath.Join(c.t.ArtifactDir(), process.Name+".log"), content, 0o600) // The flag -artifacts keeps it.
 			lines := slices.Collect(strings.Lines(string(content)))
 			c.t.Logf("log of %s (%s):\n%s", process.Name, process.State, strings.Join(lines[max(0, len(lines)-dumpedLineCount):], ""))
 		}

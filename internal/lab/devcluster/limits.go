@@ -8,7 +8,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 )
 
-// Limits slows one process. A zero field sets no limit.
+// Limits slows one process, or shrinks its disk. A zero field sets no limit.
 type Limits struct {
 	// EgressBytesPerSecond limits all that it sends to other processes, in one
 	// first-in, first-out queue. Its traffic with clients is not emulated.
@@ -17,6 +17,8 @@ type Limits struct {
 	FlushDelay time.Duration `json:"flush_delay_ns,omitempty"`
 	// DiskBytesPerSecond limits its reads and writes together, in one queue.
 	DiskBytesPerSecond int64 `json:"disk_bytes_per_second,omitempty"`
+	// DiskCapacityBytes is the size of the volume that holds its data directory.
+	DiskCapacityBytes int64 `json:"disk_capacity_bytes,omitempty"`
 }
 
 // SetLimits replaces the limits of each selected process. They outlast its

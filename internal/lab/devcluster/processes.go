@@ -163,7 +163,7 @@ func (c *Cluster) startProcess(process *managedProcess) error {
 		subcommand = "witness"
 	}
 	command := exec.Command(c.options.Executable, subcommand, "--config", c.GetConfigPath(process.Name)) //nolint:noctx // Close ends it.
-	command.Env = append(os.Environ(), limitsVariable+"=1")
+	command.Env = append(os.Environ(), limitsVariable+"="+c.GetDataDirectory(process.Name))
 	limitsPipe, err := command.StdinPipe()
 	if err != nil {
 		return err

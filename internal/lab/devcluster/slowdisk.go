@@ -14,7 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// limitsVariable tells a process that its supervisor writes Limits to its stdin.
+// limitsVariable tells a process that its supervisor writes Limits to its stdin. Its value is the data directory.
 const limitsVariable = "EPOCHLOG_DEV_LIMITS_ON_STDIN"
 
 // ApplyDiskLimits makes vfs.OS follow the limits that the supervisor sets. A node
@@ -23,7 +23,8 @@ func ApplyDiskLimits() error {
 	if os.Getenv(limitsVariable) == "" {
 		return nil
 	}
-	disk, decoder := &slowDisk{FS: vfs.OS}, json.NewDecoder(os.Stdin)
+	volume := &smallVolume{FS: vfs.OS, directory: os.Getenv(limitsVariable)}
+	disk, decoder := &slowDisk{FS: volume, volume: volume}, json.NewDecoder(os.Stdin)
 	var limits Limits
 	if err := decoder.Decode(&limits); err != nil {
 		return fmt.Errorf("%s is set, but stdin has no limits: %w", limitsVariable, err)
@@ -41,11 +42,13 @@ func ApplyDiskLimits() error {
 // slowDisk delays the calls of a file system.
 type slowDisk struct {
 	vfs.FS
+	volume     *smallVolume
 	flushDelay atomic.Int64
 	queue      atomic.Pointer[linkemulator.Queue]
 }
 
 func (d *slowDisk) setLimits(limits Limits) {
+	d.volume.capacityBytes.Store(limits.DiskCapacityBytes)
 	d.flushDelay.Store(int64(limits.FlushDelay))
 	d.queue.Store(&linkemulator.Queue{BytesPerSecond: limits.DiskBytesPerSecond})
 }
