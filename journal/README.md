@@ -19,6 +19,7 @@ has the current figures.
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
 | [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
+| [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
 | [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |

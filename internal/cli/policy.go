@@ -64,7 +64,7 @@ func newPolicySetCommand() *cobra.Command {
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: topology.PolicyKeys,
 	}
-	return defineChange(command, func(arguments []string) (topology.Change, error) {
+	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
 		return topology.Change{Kind: topology.KindSetPolicy, Key: arguments[0], Value: arguments[1]}, nil
 	})
 }

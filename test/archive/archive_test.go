@@ -108,7 +108,7 @@ func TestAbsentStandbyReturnsWithoutAResync(t *testing.T) {
 	f.MustRun("", "switchover", "--wait")
 	f.appendRecords(2 * windowRecords)
 	f.awaitReleased(19*windowRecords, nodeNames[:3]...)
-	f.requireResult(3, "hold of east-1 is in the archive", "policy", "set", "archive_url", "none", "--yes")
+	f.requireResult(3, "which the archive keeps", "policy", "set", "archive_url", "none", "--yes")
 
 	f.Must(f.Start("east-1"))
 	f.AwaitHealthy()

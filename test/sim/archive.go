@@ -187,9 +187,6 @@ func (n *nodeShell) checkArchiveHold(last *batch) {
 
 // isHeldInArchive reports whether member can get the log from its durable end up to last from the archive.
 func (s *simulation) isHeldInArchive(member *topology.Member, durable ids.Position, last *batch) bool {
-	if member.ArchiveHold == nil {
-		return false
-	}
 	for last.getEnd().Position > durable {
 		var covering *archive.Segment
 		for _, segment := range s.store.segments {
@@ -222,9 +219,6 @@ func (s *simulation) releaseArchiveHold() {
 func (s *simulation) findUnfinishedArchiveWork() string {
 	if s.policy.Archive.URL == "" {
 		return ""
-	}
-	if slices.ContainsFunc(s.getNewest().Members, func(member topology.Member) bool { return member.ArchiveHold != nil }) {
-		return "a hold is still in the archive"
 	}
 	ctx, t := context.Background(), s.getNewestTimeline()
 	snapshot, err := archive.ReadSnapshot(ctx, &s.store.MemoryStore, clusterID)

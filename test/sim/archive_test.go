@@ -60,13 +60,13 @@ func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
 			}
 		}
 		c.require(c.findStandbyStatus(c.n6).HeldBytes == 0, "the primary holds log for n6")
-		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})
+		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"}))
 		c.waitFor("the change of archive_url is refused", refused.isDenied)
 		c.n6.startProcess()
 		c.waitForCatchUp(c.n6)
 		c.waitFor("expiry resumes", func() bool { return c.counts["archived segment expired"] > 100 })
 		c.requireCount("epoch: drop_hold", 0)
-		c.requireCount("log was emptied", 0)
+		c.requireCount("log was detached", 1)
 	})
 }
 
@@ -181,24 +181,5 @@ func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
 		c.waitFor("the second uploader is reported", func() bool { return c.getArchiveStatus().HasSecondUploader })
 		heal()
 		c.isLoadEnabled = true
-	})
-}
-
-func TestHoldOfAConnectedStandbyStaysInTheArchiveWhileItLags(t *testing.T) {
-	runScenario(t, useArchive, func(c *scenario) {
-		c.delayProposals(topology.KindMoveHold, c.now+5*time.Second)
-		c.maxRecordBytes = 2000
-		c.n6.cutPower()
-		c.saveBytes(64 << 10)
-		c.stopLoad()
-		c.runFor(time.Second)
-		c.n6.startProcess()
-		c.waitFor("n6 is connected", func() bool { return c.findStandbyStatus(c.n6).Connected })
-		c.n6.disk.hungUntil = time.Hour
-		c.waitFor("the hold of n6 moves", func() bool { return c.counts["epoch: move_hold"] > 0 })
-		c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
-		c.runFor(2 * time.Second)
-		c.requireCount("epoch: return_hold", 0)
-		c.n6.disk.hungUntil, c.isLoadEnabled = 0, true
 	})
 }

@@ -207,9 +207,10 @@ func TestIncompletePrimaryBackfillsForAPausedStandby(t *testing.T) {
 		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
 		c.waitForNewTerm()
+		end := c.n6.disk.durable.End().Position
 		c.n6.startProcess()
 		c.runFor(500 * time.Millisecond)
-		c.require(c.getPrimaryHost() == added && added.getNode().first > c.n6.disk.durable.End().Position, "n7 does not lead, or has the log that n6 lacks")
+		c.require(c.getPrimaryHost() == added && added.getNode().first > end, "n7 does not lead, or has the log that n6 lacks")
 		added.bytesPerSecond = 0
 		c.waitForCatchUp(c.n6)
 		c.requireCount("epoch: drop_hold", 0)

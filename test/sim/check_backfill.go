@@ -71,7 +71,7 @@ func (n *nodeShell) checkRecoveredHistory() {
 // it in a finished segment, and that it says so.
 func (n *nodeShell) findMissingHistory(member *topology.Member) string {
 	s := n.sim
-	if status := n.getStatus(); !status.Backfill.IsComplete || status.Copy.IsBackfilling {
+	if status := n.getStatus(); !status.Backfill.IsComplete {
 		return fmt.Sprintf("is not complete: %+v", status.Backfill)
 	}
 	now := moment{s.now, n.saved.End().Position}

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -50,7 +49,7 @@ func (n *nodeShell) checkHolds() {
 		if !s.isProtectedSince(standby.Member, current.epoch) {
 			continue
 		}
-		position := saved - ids.Position(standby.HeldBytes)
+		position := standby.Copy.Saved.Position
 		current.positions[standby.Member] = position
 		if known := n.knownHolds; known != nil && s.isProtectedSince(standby.Member, known.epoch) {
 			if position < known.positions[standby.Member] {
@@ -88,7 +87,7 @@ func (n *nodeShell) limitKnownHolds() {
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
 func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 	if slices.ContainsFunc(s.epochs[since-1:], func(e *epoch) bool {
-		return !isActive(e.configuration.FindMember(id)) || e.configuration.FindMember(id).ArchiveHold != nil || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
+		return !isActive(e.configuration.FindMember(id)) || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
 	}) {
 		return false
 	}
@@ -97,31 +96,13 @@ func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
 
 // checkDroppedHold accepts the reasons that promise 9 states to give up on a member whose disk is intact.
 func (s *simulation) checkDroppedHold(previous *topology.Configuration, change topology.Change) {
-	member, primary := previous.FindMemberByName(change.Name), s.nodesByBoot[previous.Primary().Boot]
+	member := previous.FindMemberByName(change.Name)
 	isLimited := previous.Policy.MaxHoldBytes > 0 && strings.Contains(change.Reason, "max_hold_bytes")
 	isFilling := s.hasSmallDisk && strings.Contains(change.Reason, "fill")
-	end := s.hostsByAddress[member.Address].disk.durable.getEnd().Position
-	isUnavailable := end < primary.first && (s.isHeldLogLost(previous, member, end) || member.SyncEligible && s.isBlockedForLong(primary))
-	if s.isProtected(member) && !isLimited && !isFilling && !isUnavailable {
+	if s.isProtected(member) && !isLimited && !isFilling {
 		s.fail(checkHolds, "%s needs a resync with an intact disk: %s", member.Name, change.Reason)
 	}
 	if isLimited || isFilling {
 		s.count("hold was dropped for lack of space")
 	}
-}
-
-// isHeldLogLost reports whether a disk fault or --allow-history-loss has left no other member with the log at position.
-func (s *simulation) isHeldLogLost(configuration *topology.Configuration, member *topology.Member, position ids.Position) bool {
-	isAllowed := func(e *epoch) bool { return e.change.Kind == topology.KindRemoveStandby && e.change.AllowHistoryLoss }
-	isHolder := func(other topology.Member) bool {
-		// A removed holder may be admitted again after the primary has found that no member has the log.
-		return other.ID != member.ID && s.getConfiguration(ids.Epoch(configuration.Term)).FindMember(other.ID) != nil &&
-			slices.ContainsFunc(s.hostsByAddress[other.Address].disk.stored, func(stored ids.Range) bool { return stored.Contains(position) })
-	}
-	return (s.hasLostDisk || slices.ContainsFunc(s.epochs, isAllowed)) && !slices.ContainsFunc(configuration.Members, isHolder)
-}
-
-// isBlockedForLong reports whether primary lacks history, and nothing was saved for as long as it waits for that.
-func (s *simulation) isBlockedForLong(primary *nodeShell) bool {
-	return primary.core.GetIdentity().Retention.SharedFirst != nil && (s.lastSavedCall == nil || s.now-s.lastSavedCall.completedAt > 9*time.Second)
 }

@@ -45,7 +45,7 @@ func (n *nodeShell) checkRecovery() {
 	}
 	expected := s.getNewestTimeline().findSavedPrefix(disk.durable, disk.term)
 	// A log may be emptied, to be copied anew, by a step that did not finish.
-	if member := s.findMember(n.host); !disk.hasRegressed && !n.tip.hasPrefix(expected) && (n.tip != nil || s.isProtected(member) && disk.stored.contains(expected)) {
+	if member := s.findMember(n.host); !disk.hasRegressed && !n.tip.hasPrefix(expected) && (n.tip != nil || s.isProtected(member) && disk.stored.contains(expected) && !storedLog(n.log.ListDetached()).contains(expected)) {
 		s.fail(checkRecovery, "%s recovered its log up to %+v, but %+v was durable and saved", n.boot, state.End, expected.End())
 	}
 	if !n.tip.hasPrefix(disk.durable) {

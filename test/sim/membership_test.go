@@ -74,7 +74,7 @@ func TestInterruptedCopyOverASlowLinkResumes(t *testing.T) {
 		added.cutPower()
 		added.startProcess()
 		c.require(added.getNode().tip.hasPrefix(copied) && added.getNode().first <= first, "n7 lost its partial copy")
-		c.require(added.getNode().core.GetIdentity().Retention.SharedFirst != nil, "n7 has forgotten that it is incomplete")
+		c.require(!added.getNode().getStatus().Backfill.IsComplete, "n7 has forgotten that it is incomplete")
 		added.bytesPerSecond = 0
 		c.waitForCompletion(added)
 		c.requireCount("log was emptied", 0)

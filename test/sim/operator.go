@@ -118,15 +118,36 @@ func (s *simulation) submitAnywhere(change topology.Change) {
 // attachCopies adds the reports of the nodes that answer, as the witness's HTTP server does.
 func (s *simulation) attachCopies(change topology.Change) topology.Change {
 	newest := s.getNewest()
-	if subject := newest.FindHistorySubject(change); subject != nil {
-		var copies []topology.Copy
-		for _, member := range newest.Members {
-			if n := s.getMemberHost(member.ID).getNode(); n != nil && !n.isPaused {
-				copies = append(copies, n.getStatus().Copy)
+	subject, isFound := newest.FindHistorySubject(change)
+	if !isFound {
+		return change
+	}
+	var copies, views []topology.Copy
+	for _, member := range newest.Members {
+		n := s.getMemberHost(member.ID).getNode()
+		if n == nil || n.isPaused {
+			continue
+		}
+		status := n.getStatus()
+		if status.Copy.Member == member.ID && (!status.Report.Damaged && status.Report.LastTerm >= newest.ForcedTerm || member.ID == subject) {
+			copies = append(copies, status.Copy)
+		}
+		if status.Primary == nil || status.Term != newest.Term {
+			continue
+		}
+		for _, standby := range status.Primary.Standbys {
+			if standby.Copy.IsSilent = true; standby.Member == subject {
+				views = append(views, standby.Copy)
 			}
 		}
-		change.Copies = newest.SelectEvidence(subject, copies)
+		if archived := status.Primary.ArchiveCopy; archived != nil {
+			copies = append(copies, *archived)
+		}
 	}
+	if !slices.ContainsFunc(copies, func(entry topology.Copy) bool { return entry.Member == subject }) {
+		copies = append(copies, views...)
+	}
+	change.Copies = newest.SelectEvidence(change, copies)
 	return change
 }
 

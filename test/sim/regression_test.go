@@ -9,7 +9,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // Random seeds found these cases. A seed stops replaying when the code changes,
@@ -190,9 +189,10 @@ func TestOverrideEndsTheStoredHolds(t *testing.T) {
 		lost := c.listSite(0)
 		heal := c.partitionHosts(lost, []*host{c.n4, c.n5, c.n6})
 		fork := c.n1.getNode().tip.End().Position
-		isAfterFork := func(hold wire.Hold) bool { return hold.Position > fork }
+		isAfterFork := func(account wire.Account) bool { return account.End > fork }
 		hasStaleHold := func() bool {
-			return slices.ContainsFunc(c.n1.getNode().core.GetIdentity().Retention.Holds, isAfterFork)
+			ledger := c.n1.getNode().core.GetIdentity().Retention.Ledger
+			return ledger != nil && slices.ContainsFunc(ledger.Accounts, isAfterFork)
 		}
 		c.waitFor("n1 stores a hold that no remote log reaches", hasStaleHold)
 		c.runFor(100 * time.Millisecond)
@@ -204,7 +204,7 @@ func TestOverrideEndsTheStoredHolds(t *testing.T) {
 		c.n1.startProcess()
 		c.require(hasStaleHold(), "n1 has not loaded its holds")
 		c.waitFor("n1 knows of the override", func() bool { return c.n1.getNode().configuration.ForcedTerm > 0 })
-		c.require(!hasStaleHold(), "n1 keeps the holds %+v after a fork at position %d", c.n1.getNode().core.GetIdentity().Retention.Holds, fork)
+		c.require(!hasStaleHold(), "n1 keeps the holds %+v after a fork at position %d", c.n1.getNode().core.GetIdentity().Retention.Ledger, fork)
 	})
 }
 
@@ -229,23 +229,6 @@ func TestPrimaryWithDamageAcrossItsSavedPositionIsDeposed(t *testing.T) {
 		c.requireCount("epoch: failover", 1)
 		heal()
 		c.isLoadEnabled = true
-	})
-}
-
-func TestEmptyLogIsNotFlushedUntilItIsStoredAsIncomplete(t *testing.T) {
-	runScenario(t, keepHistory, func(c *scenario) {
-		c.writeHistory(64 << 10)
-		added := c.startStandby("n7", 1)
-		c.waitFor("n7 has flushed log, or failed to store its identity", func() bool {
-			node := added.getNode()
-			if node.core.GetIdentity().Retention.SharedFirst != nil && !node.hasSeenIOError {
-				node.failingOperation = vfs.OperationRename
-			}
-			return node.durable != nil || node.hasIdentityError
-		})
-		c.runFor(900 * time.Millisecond)
-		c.require(added.getNode().hasIdentityError && added.getNode().durable == nil, "n7 has stored its identity, or flushed log without it")
-		c.waitForCompletion(added)
 	})
 }
 

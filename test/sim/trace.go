@@ -54,7 +54,7 @@ func (s *simulation) traceLink(from, to *host, message wire.Message) {
 	}
 	switch typed := message.(type) {
 	case *wire.Ship:
-		s.trace(to, "<- %s ship %d bytes, urgent %v, min retained %d, saved %+v", from, len(typed.Batches), typed.Urgent, typed.MinRetainedPosition, typed.Saved)
+		s.trace(to, "<- %s ship %d bytes, urgent %v, limits %+v, saved %+v", from, len(typed.Batches), typed.Urgent, typed.Limits, typed.Saved)
 	case *wire.RepairData:
 		s.trace(to, "<- %s repair data, %d bytes", from, len(typed.Batches))
 	default:

@@ -20,8 +20,7 @@ const (
 	archiveRetryDelay = time.Second
 )
 
-// archiveState is a node's use of the archive: every node proves its access, one
-// uploads, and a standby whose hold is there catches up from it.
+// archiveState is a node's use of the archive: every node proves its access, and one uploads.
 type archiveState struct {
 	// handle is nil until the identity object has been read.
 	handle     *archive.Archive
@@ -39,8 +38,6 @@ type archiveState struct {
 	uploader    *archive.Uploader
 	isUploading bool
 	uploadAt    time.Time
-
-	catchUp catchUpState
 }
 
 // getArchive returns nil unless the node has proved that its store is the cluster's archive.
@@ -54,7 +51,6 @@ func (n *Node) getArchive() *archive.Archive {
 // resetArchive follows a new configuration. The positions in an order mean nothing after an override.
 func (n *Node) resetArchive(previous, next *topology.Configuration) {
 	if previous == nil || previous.Archive.Generation != next.Archive.Generation {
-		n.closeReader(&n.archive.catchUp)
 		n.archive = &archiveState{report: wire.ArchiveReport{Generation: next.Archive.Generation}, terms: n.archive.terms}
 	}
 	if previous != nil && previous.Term != next.Term {
@@ -79,7 +75,6 @@ func (n *Node) tendArchive(now time.Time) {
 	}
 	n.checkArchiveAccess(now)
 	n.startUpload(now)
-	n.follower.catchUpFromArchive(now)
 	if a, link := n.archive, n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
 		a.reportedOn, a.sentReport = link, a.report
 		link.send(new(a.report))

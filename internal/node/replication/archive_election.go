@@ -50,8 +50,6 @@ type archivePeer struct {
 	// orderedOn was last sent sentOrder.
 	orderedOn *Link
 	sentOrder wire.ArchiveOrder
-	// returnEpoch is the epoch in which the return of its hold was proposed.
-	returnEpoch ids.Epoch
 }
 
 // uploaderCandidate is a member that can reach a store now.
@@ -68,7 +66,7 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 	}
 }
 
-// leadArchive runs before the holds are published.
+// leadArchive runs before the plan is updated.
 func (p *primary) leadArchive(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	if p.archive.startedAt.IsZero() || p.archive.generation != configuration.Archive.Generation {
@@ -96,7 +94,7 @@ func (p *primary) makeArchiveOrder(member ids.MemberID) wire.ArchiveOrder {
 	a := &p.archive
 	order := wire.ArchiveOrder{Generation: a.generation, Extent: a.extent}
 	if member == a.uploader {
-		order.Assignment, order.KeepFrom = max(1, p.node.getStamp(a.electedAt)), p.findArchiveKeepPosition()
+		order.Assignment, order.KeepFrom = max(1, p.node.getStamp(a.electedAt)), p.plan.Find(topology.ArchiveHolder).KeepFrom
 	}
 	return order
 }

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"math"
-
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -25,18 +23,4 @@ func (v *ReadView) IncludeArchive() *ReadView {
 	widened := *v
 	widened.FirstOffset, widened.storedFirst = 0, 0
 	return &widened
-}
-
-// findArchivedRanges returns the parts of the holders' ranges that the archive can supply in their place.
-// It offers nothing else: a window does not oblige a member to copy what only the archive has.
-func (n *Node) findArchivedRanges(holders []holder) (ranges []ids.Range) {
-	extent := n.archive.order.Extent
-	if extent == nil || n.getArchive() == nil || len(n.archive.terms) == 0 {
-		return nil
-	}
-	for _, other := range holders {
-		ranges = append(ranges, other.ranges...)
-	}
-	ranges = subtractRange(mergeRanges(ranges), ids.Range{End: extent.GetContiguousStart()})
-	return subtractRange(ranges, ids.Range{First: extent.End, End: ids.Point{Position: math.MaxUint64}})
 }

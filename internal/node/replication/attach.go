@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -57,15 +56,12 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		return
 	}
 	node.dropForeignAges()
-	if node.log.GetState().End.Position == 0 {
-		node.setSharedFirst(now, &attach.SharedFirst)
-	}
 	f.attachStamp, f.sentHolding = attach.Stamp, node.describeHolding()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
 	node.archive.terms, node.archive.order.Assignment = attach.Terms, 0
 	f.primary, f.echoedAt = primary.ID, now
-	node.primaryAges, node.logCopy = decodeAges(now, attach.Ages), node.describeCopy(now)
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), Holding: f.sentHolding, LastChecksum: node.log.GetState().LastChecksum})
+	node.primaryAges = decodeAges(now, attach.Ages)
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), Holding: *f.sentHolding, LastChecksum: node.log.GetState().LastChecksum})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
 }
@@ -85,7 +81,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.diverged = false
 		f.discardLog(ids.Point{}, "checksum-mismatch")
-	case common != state.End && node.log.HasUncertainTerms() && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):
+	case common != state.End && node.log.HasUncertainTerms() && !node.isInCommitSet():
 		f.discardLog(ids.Point{}, "damaged") // What seems to diverge may be saved log.
 	case common != state.End && node.predatesOverride():
 		f.discardLog(common, "diverged")
@@ -97,7 +93,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
 		f.startDiscard(common, "")
-	case isOutdated && node.mayCopyLog(node.member) && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
+	case isOutdated && node.member.State != topology.StateNeedsResync && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
 		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return "", log.Detach() })
@@ -124,7 +120,7 @@ func (f *follower) discardLog(from ids.Point, quarantineLabel string) {
 // withdrawLog ends every read, and serves none until the node has caught up again.
 func (f *follower) withdrawLog() {
 	f.node.generation++
-	f.node.minRetainedPosition = 0
+	f.node.limits, f.node.backfill.directory = wire.Limits{}, nil
 	f.node.requireCatchUp()
 	f.freshness = freshness{}
 }
@@ -166,7 +162,7 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 	node, pending := f.node, f.pending
 	f.isDiscarding = false
 	switch {
-	case errors.Is(err, wal.ErrDamaged) && !slices.Contains(node.GetConfiguration().CommitSet, node.getProcess()):
+	case errors.Is(err, wal.ErrDamaged) && !node.isInCommitSet():
 		// Damage hides the point to truncate at. A process of the commit set may
 		// not give up saved log, so it halts, and its successor does this.
 		f.discardLog(ids.Point{}, "damaged")
@@ -183,6 +179,7 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 	}
 	f.pending = pendingAttach{}
 	node.dropForeignAges()
+	node.stopBackfill()
 	node.assumeRole(now) // An appointment waits for the discard.
 	if pending.link != nil {
 		node.HandleMessage(now, pending.link, pending.attach)

@@ -1,12 +1,11 @@
 package replication
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -15,7 +14,7 @@ import (
 // end. It is complete once it also has what its windows and the holds cover. Backfill closes the
 // difference, on any member and at any time. See journal/backfill.md.
 //
-//  1. The primary says who has which ranges (holdings.go).
+//  1. The primary says who has which ranges (accounts.go).
 //  2. The newest missing range is cut into stripes, and the host fetches several at once, each
 //     from the nearest holder (sources.go, transfer.go).
 //  3. The log adopts the fetched segments, newest first, once they chain to what it has.
@@ -24,12 +23,12 @@ import (
 type backfillState struct {
 	// stripeBytes is the log that one transfer asks for, unless a segment is longer.
 	stripeBytes int64
-	// needsHoldings is true if the windows or the holds reach before the log. holdings is nil until the primary has answered.
-	needsHoldings bool
-	holdings      *wire.Holdings
-	// missing is the log to copy, in order.
-	missing    []missingRange
-	isComplete bool
+	// directory is the primary's latest, or nil. windowsEpoch last changed this node's windows.
+	directory    *wire.Directory
+	windowsEpoch ids.Epoch
+	// missing is the log to copy, and unavailable the rest of its windows, which no reachable holder has.
+	missing, unavailable ids.RangeSet
+	isComplete, mayAdopt bool
 	// obstacle says why nothing is being copied. isStuck is true unless that is by design.
 	obstacle string
 	isStuck  bool
@@ -45,14 +44,8 @@ type backfillState struct {
 	// copiedBytes counts what transfers have received, up to the last review.
 	copiedBytes int64
 	rate        rateMeter
-	// earlier is what readers are told about the log before its first offset, or nil.
-	earlier *earlierLog
-}
-
-// missingRange is log that a holder has. Only its segments that end after floor are required.
-type missingRange struct {
-	ids.Range
-	floor ids.Position
+	// earlier is what readers are told about the log before its first offset.
+	earlier earlierLog
 }
 
 type fetchedSegment struct {
@@ -60,100 +53,54 @@ type fetchedSegment struct {
 	source ids.MemberID
 }
 
-// requiredStarts holds the starts of a node's windows, and that of the holds.
-type requiredStarts []ids.Point
-
-// listRequiredStarts returns those that apply to every member, and then the node's own.
-func (n *Node) listRequiredStarts(now time.Time) (shared, all requiredStarts) {
-	configuration, end := n.GetConfiguration(), n.saved.Position
-	shared = requiredStarts{{Position: n.minRetainedPosition}, n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset)}
-	if own := n.member.History; own != nil {
-		return shared, append(shared, n.findStartOfWindow(now, end, *own, configuration.GetTrimOffset(n.member)))
-	}
-	return shared, shared
-}
-
-// findFloor reports whether the segment that ends at end is required, and down to which position
-// that may go on. A required segment is never one that releaseLog would release.
-func (starts requiredStarts) findFloor(end ids.Point) (floor ids.Position, isRequired bool) {
-	floor = end.Position
-	for _, start := range starts {
-		if start.Offset < end.Offset {
-			floor = min(floor, start.Position)
-		}
-	}
-	return floor, floor < end.Position
-}
-
 // reviewBackfill runs after each release of log, and whenever a part of the backfill ends.
 func (n *Node) reviewBackfill(now time.Time) {
 	b, state := &n.backfill, n.log.GetState()
-	if n.member == nil || !n.caughtUp && n.primary == nil || n.follower.isDiscarding || state.Durable == state.First {
+	if n.member == nil || b.directory == nil || n.follower.isDiscarding {
 		n.stopBackfill()
 		return
 	}
-	shared, all := n.listRequiredStarts(now)
-	if _, b.needsHoldings = all.findFloor(state.First); !b.needsHoldings {
-		b.holdings = nil
+	var offered ids.RangeSet
+	for _, source := range b.directory.Sources {
+		offered = offered.Union(source.Ranges)
 	}
-	b.missing = n.listMissing(all, state.First)
-	isSettled := b.holdings != nil && (b.holdings.IsSettled || b.isComplete)
-	b.isComplete = len(b.missing) == 0 && (!b.needsHoldings || isSettled)
-	if _, isRequired := shared.findFloor(state.First); n.sharedFirst != nil &&
-		(!isRequired || state.First.Position <= n.sharedFirst.Position || b.isComplete && b.holdings.IsExhaustive) {
-		n.setSharedFirst(now, nil)
+	windows, stored := n.listWindows(now), n.getIntactRanges(ids.UnboundedPoint)
+	b.missing = append(windows, ids.Point{Position: b.directory.SharedFrom}).Select(offered.Subtract(stored))
+	b.unavailable = windows.Select(b.directory.Unavailable.Subtract(stored)).SelectRecords()
+	b.earlier = n.describeEarlierLog()
+	// Older segments are checked against the log that follows them.
+	if b.mayAdopt = (n.caughtUp || n.primary != nil) && state.Durable != state.First; n.member.State == topology.StateNeedsResync {
+		b.mayAdopt = false
 	}
+	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && b.directory.Epoch >= b.windowsEpoch
 
 	n.retireTransfers(now)
 	n.adoptSegments()
 	n.startTransfers(now)
 	b.rate.observe(now, ids.Position(b.copiedBytes+1))
-	b.earlier = n.describeEarlierLog(state.First)
 }
 
 func (n *Node) stopBackfill() {
 	b := &n.backfill
-	b.missing, b.holdings, b.earlier, b.needsHoldings, b.isComplete = nil, nil, nil, false, false
+	b.missing, b.unavailable, b.isComplete, b.mayAdopt = nil, nil, false, false
 	b.dropTransfers(func(*Transfer) bool { return true })
 	b.dropFetched(func(fetchedSegment) bool { return true })
+	b.earlier = n.describeEarlierLog()
 }
 
-func (n *Node) setSharedFirst(now time.Time, first *ids.Point) {
-	n.sharedFirst = first
-	n.storeRetention(now)
-}
-
-// listMissing returns the required log before first that a holder has and this node has not.
-func (n *Node) listMissing(starts requiredStarts, first ids.Point) (missing []missingRange) {
-	var offered []ids.Range
-	for _, holder := range n.listHolders() {
-		offered = append(offered, holder.ranges...)
+// getFrontier returns the range that is copied next: the newest that a source can supply.
+// Only its segments that end after its first position are required.
+func (n *Node) getFrontier() (ids.Range, bool) {
+	var supplied ids.RangeSet
+	for _, source := range n.listHolders() {
+		supplied = supplied.Union(source.ranges)
 	}
-	if len(offered) == 0 {
-		return nil
+	// Damage in the log that the primary can supply is repaired on the link, batch by batch.
+	repaired := ids.NewSuffix(ids.Point{Position: max(n.log.GetState().First.Position, n.findSharedStart())})
+	if candidates := n.backfill.missing.Intersect(supplied).Subtract(repaired); len(candidates) > 0 && n.backfill.mayAdopt {
+		return candidates[len(candidates)-1], true
 	}
-	offered = mergeRanges(offered)
-	for _, stored := range append(n.log.ListDetached(), ids.Range{First: first, End: ids.Point{Position: math.MaxUint64}}) {
-		offered = subtractRange(offered, stored)
-	}
-	for _, lacked := range offered {
-		if floor, isRequired := starts.findFloor(lacked.End); isRequired {
-			missing = append(missing, missingRange{lacked, max(floor, lacked.First.Position)})
-		}
-	}
-	return missing
-}
-
-// getFrontier returns the range that is copied next. If it does not adjoin stored log, nobody
-// seems to have what follows it. It then waits for the members that may be about to return.
-func (n *Node) getFrontier() (missingRange, bool) {
-	b := &n.backfill
-	if len(b.missing) == 0 {
-		return missingRange{}, false
-	}
-	newest := b.missing[len(b.missing)-1]
-	startsAtEnd := func(stored ids.Range) bool { return stored.First == newest.End }
-	return newest, b.holdings.IsSettled || newest.End == n.log.GetState().First || slices.ContainsFunc(n.log.ListDetached(), startsAtEnd)
+	return ids.Range{}, false
 }
 
 // adoptSegments adds to the log the fetched segments that continue it backward.
@@ -166,7 +113,7 @@ func (n *Node) adoptSegments() {
 	var imports []*wal.Import
 	var sources []ids.MemberID
 	start := frontier.End
-	for start.Position > frontier.floor {
+	for start.Position > frontier.First.Position {
 		index := slices.IndexFunc(b.fetched, func(segment fetchedSegment) bool { return segment.GetRange().End == start })
 		if index < 0 {
 			break
@@ -212,13 +159,10 @@ func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	if b.isComplete {
 		return status
 	}
-	for _, lacked := range b.missing {
-		status.Missing = append(status.Missing, lacked.Range)
-		status.RemainingBytes += measureDistance(lacked.floor, lacked.End.Position)
-	}
+	status.Missing, status.Unavailable, status.RemainingBytes = b.missing, b.unavailable, b.missing.CountBytes()
 	for _, transfer := range b.transfers {
 		// What it has received, less what the log has adopted of that.
-		adoptedBytes := measureDistance(b.missing[len(b.missing)-1].End.Position, transfer.Request.To)
+		adoptedBytes := measureDistance(b.missing.GetEnd().Position, transfer.Request.To)
 		status.RemainingBytes -= max(0, transfer.countedBytes-adoptedBytes)
 		if !transfer.hasEnded && !slices.Contains(status.Sources, transfer.Source.Name) {
 			status.Sources = append(status.Sources, transfer.Source.Name)
@@ -227,8 +171,8 @@ func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	slices.Sort(status.Sources)
 	status.RemainingBytes, status.BytesPerSecond, status.Obstacle = max(0, status.RemainingBytes), b.rate.bytesPerSecond, b.obstacle
 	status.IsStuck = b.isStuck && len(b.missing) > 0
-	if len(b.missing) == 0 && b.holdings != nil {
-		status.Obstacle = fmt.Sprintf("no connected member has the log before offset %d, and one that may has just disconnected", n.log.GetState().First.Offset)
+	if len(b.missing) == 0 && len(b.unavailable) > 0 {
+		status.Obstacle = "no reachable holder has " + topology.FormatRanges(topology.ListOffsetRanges(b.unavailable))
 	}
 	return status
 }

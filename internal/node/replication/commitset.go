@@ -36,7 +36,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 	if p.proposal == nil {
 		p.selected = p.reviewTrial(now, p.selectStandbys(now))
 		p.setWaitSet(p.selected)
-		p.proposeIfReady(p.selected)
+		p.proposeIfReady(now, p.selected)
 		p.proposalRetry.firedAt = now
 	} else if p.proposalRetry.fire(now, proposalRetryInterval) {
 		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
@@ -67,7 +67,7 @@ func (p *primary) setWaitSet(selected []topology.Process) {
 
 // proposeIfReady proposes selected once its candidates hold the saved log and
 // the start marker. The marker covers what earlier terms may have saved.
-func (p *primary) proposeIfReady(selected []topology.Process) {
+func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 	current := p.node.GetConfiguration().CommitSet
 	isChanged := len(selected) != len(current)-1
 	for _, process := range selected {
@@ -80,6 +80,6 @@ func (p *primary) proposeIfReady(selected []topology.Process) {
 		isChanged = true
 	}
 	if isChanged {
-		p.proposal = p.proposeChange(topology.Change{Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected)})
+		p.proposal = p.proposeChange(topology.Change{Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected), Retained: p.listRetained(now)})
 	}
 }

@@ -136,7 +136,7 @@ func (n *Node) startDiskWork(now time.Time) {
 		n.startDiskRequest(n.newIdentityRequest())
 	}
 	switch {
-	case d.write != nil || n.halted || n.getStoredEpoch() < n.getEpoch() || n.isStoringSharedFirst():
+	case d.write != nil || n.halted || n.getStoredEpoch() < n.getEpoch():
 		return
 	case len(d.queue) > 0 && !d.isRecordingSaved: // A discard may remove the point that is being recorded.
 		d.write, d.queue = d.queue[0], d.queue[1:]

@@ -47,6 +47,8 @@
 //	compression.go             limit what shipping to another site costs
 //	bandwidth.go               ask for bandwidth, and report the commit links' delay
 //	maintenance.go             joins, resyncs and switchovers
-//	retention.go, repair.go    release old log, and replace damaged log
+//	accounts.go, holds.go      run package retention, and end the claims that must end
+//	retention.go, backfill.go  report and release log, and fetch what is missing
+//	repair.go                  replace damaged batches of recent log
 //	read.go, freshness.go      what may be read, and how stale it is
 package replication

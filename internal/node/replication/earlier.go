@@ -5,70 +5,75 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // earlierLog says where readers find the records before the node's contiguous log. It is immutable.
 type earlierLog struct {
-	// first is the offset from which the cluster should have the log without a gap.
+	// first is the offset from which this node should have the log without a gap.
 	first ids.Offset
 	// trimOffset hides what precedes it.
 	trimOffset ids.Offset
-	detached   []ids.Range
-	// holders are the members that have missing log, nearest first.
+	detached   ids.RangeSet
+	// holders are the members that have claimed log which this node has not, nearest first.
 	holders []holder
+	// claimed is the log that is not released, as far as this node lacks it.
+	claimed ids.RangeSet
 }
 
-// describeEarlierLog returns nil if the log that starts at first is all there is to read.
-func (n *Node) describeEarlierLog(first ids.Point) *earlierLog {
-	b := &n.backfill
-	earlier := &earlierLog{trimOffset: n.GetConfiguration().GetTrimOffset(n.member), detached: n.log.ListDetached()}
-	if len(b.missing) == 0 && len(earlier.detached) == 0 && n.sharedFirst == nil {
-		return nil
+// describeEarlierLog takes all log for claimed until a primary has said otherwise.
+func (n *Node) describeEarlierLog() earlierLog {
+	b, first := &n.backfill, n.log.GetState().First
+	earlier := earlierLog{first: first.Offset, detached: ids.NewRangeSet(n.log.ListDetached()...), claimed: ids.NewSuffix(ids.Point{})}
+	if n.member == nil {
+		return earlier
 	}
-	earlier.holders = slices.DeleteFunc(n.listHolders(), func(h holder) bool { return h.member == archiveMember })
+	earlier.trimOffset = n.GetConfiguration().GetTrimOffset(n.member)
+	earlier.holders = slices.DeleteFunc(n.listHolders(), func(h holder) bool { return h.member == topology.ArchiveHolder })
 	slices.SortStableFunc(earlier.holders, func(left, right holder) int { return cmp.Compare(left.distance, right.distance) })
-	readable := append(slices.Clone(earlier.detached), ids.Range{First: first, End: first})
-	for _, lacked := range b.missing {
-		// A holder's longer window is not this node's.
-		for _, other := range earlier.holders {
-			if stored, found := other.findRangeEndingAfter(lacked.floor + 1); found && stored.First.Position > lacked.First.Position {
-				lacked.First = stored.First
-			}
+	missing := b.missing.Union(b.unavailable)
+	if b.directory != nil {
+		earlier.claimed = b.directory.Unavailable.Union(missing)
+	}
+	readable := earlier.detached.Union(missing).Union(ids.NewSuffix(first))
+	start := readable[len(readable)-1].First
+	for _, other := range earlier.holders { // A holder's longer window is not this node's.
+		if stored, found := other.getReadable().Find(start.Position); found {
+			start.Offset = max(start.Offset, stored.First.Offset)
 		}
-		readable = append(readable, lacked.Range)
 	}
-	readable = mergeRanges(readable)
-	if earlier.first = readable[len(readable)-1].First.Offset; n.sharedFirst != nil && len(b.missing) == 0 {
-		earlier.first = min(earlier.first, n.sharedFirst.Offset) // Only members that are out of reach have it.
-	}
+	earlier.first = start.Offset
 	return earlier
 }
 
-// getReadableFirst returns the first offset that a reader can get through this node.
+// getReadableFirst returns the first offset that a read without a start begins at.
 func (n *Node) getReadableFirst() ids.Offset {
-	first := n.getFirstOffset()
-	if earlier := n.backfill.earlier; earlier != nil {
-		return min(first, max(earlier.first, earlier.trimOffset))
-	} else if n.sharedFirst != nil && n.member != nil {
-		return min(first, max(n.sharedFirst.Offset, n.GetConfiguration().GetTrimOffset(n.member)))
+	first, earlier := n.getFirstOffset(), &n.backfill.earlier
+	if first > n.log.GetState().First.Offset {
+		return first // A trim hides all before it.
 	}
-	return first
+	return min(first, max(earlier.first, earlier.trimOffset))
 }
 
-// isStored reports whether the node itself can serve offset, which is not beyond the saved one.
-func (v *ReadView) isStored(offset ids.Offset) bool {
-	return offset >= v.storedFirst || v.earlier != nil && offset >= v.earlier.trimOffset &&
-		slices.ContainsFunc(v.earlier.detached, func(stored ids.Range) bool { return stored.ContainsOffset(offset) })
+// IsStored reports whether the node itself can serve offset, which is not beyond the saved one.
+func (v *ReadView) IsStored(offset ids.Offset) bool {
+	_, isDetached := v.earlier.detached.FindOffset(offset)
+	return offset >= v.storedFirst || isDetached && offset >= v.earlier.trimOffset
 }
 
-// explainAbsence returns why the node does not have offset.
+// explainAbsence returns why the node does not have offset. It is released only if nobody claims it.
 func (v *ReadView) explainAbsence(offset ids.Offset) *wire.Error {
-	if offset < v.FirstOffset || offset >= v.storedFirst {
+	_, isClaimed := v.earlier.claimed.FindOffset(offset)
+	switch forwards := v.ListForwards(offset); {
+	case len(forwards) > 0:
+		return wire.NewError(wire.CodeUnavailable, "%s does not store offset %d; %s does", v.name, offset, forwards[0].Holder.Name)
+	case offset < v.storedFirst && offset >= v.earlier.trimOffset && (isClaimed || offset >= v.FirstOffset):
+		return wire.NewError(wire.CodeUnavailable, "the log of %s starts at offset %d, and it reaches no holder of offset %d, which a history window may still cover",
+			v.name, v.storedFirst, offset)
+	default:
 		return newReleasedError(v, offset)
 	}
-	return wire.NewError(wire.CodeUnavailable, "%s is still copying its history: its log starts at offset %d, and it reaches no member that has offset %d",
-		v.name, v.storedFirst, offset)
 }
 
 // ContinuesLogOf reports whether the node has withdrawn no saved log since the earlier view.
@@ -77,21 +82,19 @@ func (v *ReadView) ContinuesLogOf(earlier *ReadView) bool { return v.generation 
 // Forward is a part of a read that another member serves.
 type Forward struct {
 	Holder wire.Endpoint
-	// Member is this node's ID, and End the offset at which the holder's range ends.
+	// Member is this node's ID, and End the offset at which the holder's range or this node's gap ends.
 	Member ids.MemberID
 	End    ids.Offset
 }
 
-// ListForwards returns the members, nearest first, to ask for a record that this node has yet to copy.
+// ListForwards returns the members, nearest first, to ask for a record that this node does not store.
 func (v *ReadView) ListForwards(offset ids.Offset) (forwards []Forward) {
-	if v.earlier == nil || offset < v.FirstOffset || v.isStored(offset) {
+	if offset < v.earlier.trimOffset || v.IsStored(offset) {
 		return nil
 	}
 	for _, other := range v.earlier.holders {
-		for _, stored := range other.ranges {
-			if stored.ContainsOffset(offset) {
-				forwards = append(forwards, Forward{other.endpoint, v.member, stored.End.Offset})
-			}
+		if stored, found := other.getReadable().FindOffset(offset); found {
+			forwards = append(forwards, Forward{other.endpoint, v.member, min(stored.End.Offset, v.storedFirst)})
 		}
 	}
 	return forwards

@@ -43,7 +43,7 @@ type follower struct {
 	arrivingBytes int64
 	// attachStamp is the primary's stamp when it opened link, and sentHolding the last report on it.
 	attachStamp wire.Stamp
-	sentHolding wire.Holding
+	sentHolding *wire.Holding
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
 	// diverged is set when checksums contradict the term history.
@@ -66,8 +66,8 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	attach, isAttach := message.(*wire.Attach)
 	relayAttach, isRelayAttach := message.(*wire.RelayAttach)
 	order, isOrder := message.(*wire.RelayOrder)
-	holds, isHolds := message.(*wire.Holds)
-	holdings, isHoldings := message.(*wire.Holdings)
+	ledger, isLedger := message.(*wire.Ledger)
+	directory, isDirectory := message.(*wire.Directory)
 	archiveOrder, isArchiveOrder := message.(*wire.ArchiveOrder)
 	switch isNew := link != f.link && link != f.source; {
 	case isShip && link == f.link:
@@ -78,11 +78,11 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 		f.handleAttach(now, link, attach)
 	case isRelayAttach && isNew:
 		f.handleRelayAttach(now, link, relayAttach)
-	case isHoldings && link == f.link:
-		f.node.backfill.holdings = holdings
+	case isDirectory && link == f.link:
+		f.node.backfill.directory = directory
 		f.node.maintainHistory(now)
-	case isHolds && link == f.link:
-		f.node.holds = holds.Holds
+	case isLedger && link == f.link:
+		f.node.ledger = ledger
 	case isArchiveOrder && link == f.link:
 		f.node.handleArchiveOrder(now, archiveOrder)
 	case isOrder && link == f.link:
@@ -104,7 +104,7 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 			return
 		}
 	}
-	f.echo, f.urgent, f.primaryFirst, node.minRetainedPosition = ship.Stamp, ship.Urgent, ship.First, ship.MinRetainedPosition
+	f.echo, f.urgent, f.primaryFirst, node.limits = ship.Stamp, ship.Urgent, ship.First, ship.Limits
 	f.echoedAt, f.arrivingBytes = now, 0
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {
@@ -174,7 +174,6 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
-		Copy:            node.logCopy,
 	}
 }
 

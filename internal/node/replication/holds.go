@@ -5,144 +5,198 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// diskPressureLead is how long before a disk would fill that a hold is dropped.
-const diskPressureLead = 2 * time.Second
+// These are the changes by which the primary ends a claim: it drops a hold at a stated
+// limit, records a loss, and lets a retiring member leave.
 
-// holdState is the log that the primary keeps for one standby. Until the standby
-// answers in this term, its end is known only to lie between the two positions.
-type holdState struct {
-	// hold is the position from which the log is kept for it.
-	hold ids.Position
-	// missingFrom is the position from which it counts as lacking the log.
-	missingFrom ids.Position
-	// archiveID is the archive that it has read, in this term or an earlier one.
-	archiveID topology.ArchiveID
-	// isFinishProposed is true if it may have become active in the next epoch.
-	isFinishProposed bool
-	// publishedHolds is what its current link was last sent.
-	publishedHolds []wire.Hold
-}
+const (
+	// diskPressureLead is how long before a disk would fill that a hold is dropped.
+	diskPressureLead = 2 * time.Second
+	// holderTimeout is for how long a member that has lost its link is expected back.
+	holderTimeout = 10 * time.Second
+)
 
-// inheritHold continues the hold that the previous primary published. Log that
-// was saved between that publication and this term does not count as missing.
-func (p *primary) inheritHold(member *topology.Member) holdState {
-	node := p.node
-	state := holdState{hold: node.minRetainedPosition, missingFrom: p.markerEnd}
-	if published := findHold(node.holds, member.ID); published != nil {
-		state.hold, state.archiveID = max(state.hold, published.Position), published.Archive
-		state.missingFrom -= min(state.missingFrom, ids.Position(published.MissingBytes))
+// findRetentionChange returns the most urgent of those changes.
+func (p *primary) findRetentionChange(now time.Time) (topology.Change, bool) {
+	if change, found := p.findArchiveGap(now); found {
+		return change, true
 	}
-	if member.ArchiveHold != nil {
-		state.hold = *member.ArchiveHold
+	if s, reason := p.findExcessiveHold(now); s != nil {
+		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: reason}, true
 	}
-	isHolder := func(process topology.Process) bool { return process.Member == member.ID && process.Boot != "" }
-	if slices.ContainsFunc(node.GetConfiguration().CommitSet, isHolder) {
-		state.hold = node.saved.Position // By the invariant.
-	}
-	return state
-}
-
-func findHold(holds []wire.Hold, member ids.MemberID) *wire.Hold {
-	if index := slices.IndexFunc(holds, func(hold wire.Hold) bool { return hold.Member == member }); index >= 0 {
-		return &holds[index]
-	}
-	return nil
-}
-
-// publishHolds derives the holds from the current members. Only the wait set
-// receives them, because the next primary comes from it.
-func (p *primary) publishHolds() {
-	node, saved := p.node, p.node.saved.Position
-	holds := []wire.Hold{{Member: node.member.ID, Position: min(saved, node.log.GetState().Durable.Position), Archive: node.archive.report.ID}}
-	node.minRetainedPosition = min(saved, p.findArchiveHold())
 	for _, s := range p.standbys {
-		s.hold = s.getHold() // A backfill must not move it back.
-		if s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed {
-			s.hold, s.missingFrom = p.findStart().Position, saved // It can start at any checkpoint.
-		}
-		if s.isHeld() {
-			holds = append(holds, wire.Hold{Member: s.member.ID, Position: min(s.getHold(), saved), MissingBytes: s.getMissingBytes(), Archive: s.archiveID})
-		}
-		if s.isHeld() && !s.isHeldInArchive() {
-			node.minRetainedPosition = min(node.minRetainedPosition, s.getHold())
+		if s.member.Retiring && !s.isInCommitSet() && p.mayLeave(now, s) {
+			return topology.Change{Kind: topology.KindFinishRemoval, Name: s.member.Name}, true
 		}
 	}
-	node.holds = holds
-	for _, s := range p.standbys {
-		s.sendHolds()
+	// What a member with a window of its own loses keeps growing until it joins again.
+	isGrowing := slices.ContainsFunc(p.standbys, func(s *standby) bool { return s.member.State == topology.StateNeedsResync && s.member.History != nil })
+	if lost := p.plan.Lost; len(lost) > 0 && p.isSavedKnown() && !isGrowing && now.Sub(p.lossRecordedAt) >= holderTimeout {
+		p.lossRecordedAt = now
+		return topology.Change{Kind: topology.KindRecordLoss, Lost: lost[:min(len(lost), topology.MaxLosses)], Reason: "a hold was dropped, or a disk or the archive lost it"}, true
 	}
+	return topology.Change{}, false
 }
 
-func (s *standby) sendHolds() {
-	if holds := s.node.holds; s.attached && s.isAwaited && !slices.Equal(holds, s.publishedHolds) {
-		s.publishedHolds = holds
-		s.link.send(&wire.Holds{Holds: holds})
-	}
+func (p *primary) getPolicyStart() ids.Position {
+	return p.plan.Find(p.node.member.ID).Windows[0].Position
 }
 
-func (s *standby) isHeld() bool { return s.member.State != topology.StateNeedsResync }
-
-// getHold returns the position from which the log is kept for the standby.
-func (s *standby) getHold() ids.Position { return max(s.hold, s.node.getSharedFirst().Position) }
+// findHeldFrom returns the position from which this node keeps log only because
+// the holder lacks it, or would if the policy's window were shorter.
+func (p *primary) findHeldFrom(holder *retention.Assignment) ids.Position {
+	first := min(p.node.log.GetState().First.Position, p.plan.SharedFrom)
+	held := holder.Held.Intersect(ids.NewSuffix(ids.Point{Position: first}))
+	if start := p.getPolicyStart(); held.GetFirst().Position < start {
+		return held.GetFirst().Position
+	} else if holder.HasNoHold {
+		return p.node.saved.Position
+	}
+	return held.Intersect(ids.NewSuffix(ids.Point{Position: holder.End})).GetFirst().Position
+}
 
 // getHeldBytes returns the saved log that is kept for the standby.
-func (s *standby) getHeldBytes() int64 {
-	if !s.isHeld() || s.isHeldInArchive() {
+func (p *primary) getHeldBytes(s *standby) int64 {
+	assignment := p.plan.Find(s.member.ID)
+	from := p.findHeldFrom(assignment)
+	if assignment.IsInArchive {
 		return 0
+	} else if from >= assignment.End {
+		from = max(from, s.ack.Durable.Position) // That is newer than the plan.
 	}
-	return measureDistance(s.getHold(), s.node.saved.Position)
+	return measureDistance(from, p.node.saved.Position)
 }
 
-// getMissingBytes returns the part of the hold that the standby is known to lack.
-func (s *standby) getMissingBytes() int64 {
-	return measureDistance(max(s.getHold(), s.missingFrom), s.node.saved.Position)
+// exceedsMaxHold reports whether the standby, whose hold starts at from, is known to lack more than max_hold_bytes.
+func (p *primary) exceedsMaxHold(s *standby, from ids.Position) bool {
+	limit := p.node.getPolicy().MaxHoldBytes
+	return limit > 0 && measureDistance(max(from, s.missingFrom), p.node.saved.Position) > limit
 }
 
-// findExcessiveHold returns the standby whose hold should be dropped, and why.
-// Time alone never drops a hold.
+// findExcessiveHold returns the standby whose claim should be dropped, and why. Time alone never
+// drops one, and a new primary first gives each member the time to report.
 func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
-	node, maxHoldBytes := p.node, p.node.getPolicy().MaxHoldBytes
-	// Dropping a hold frees no log that the window or the commit set still needs.
-	releaseLimit := min(node.findWindowStart(now, node.saved.Position).Position, p.findArchiveHold())
-	for _, process := range node.GetConfiguration().CommitSet[1:] {
-		releaseLimit = min(releaseLimit, p.findStandby(process.Member).getHold())
-	}
-	releaseLimit = node.log.FindSegmentStart(releaseLimit).Position
-	var slowest *standby
-	for _, s := range p.standbys {
-		if s.member.State == topology.StateNeedsResync || node.GetConfiguration().IsInCommitSet(s.member.ID) || p.isCaughtUp(s) || s.member.ArchiveHold != nil {
-			continue
-		}
-		if maxHoldBytes > 0 && s.getMissingBytes() > maxHoldBytes {
+	candidates := slices.DeleteFunc(slices.Clone(p.standbys), func(s *standby) bool {
+		return s.member.State == topology.StateNeedsResync || s.isInCommitSet() || s.holding == nil && now.Sub(p.startedAt) < linkTimeout
+	})
+	policyStart := p.getPolicyStart()
+	for _, s := range candidates {
+		assignment, limit := p.plan.Find(s.member.ID), p.node.getPolicy().MaxHoldBytes
+		from := p.findHeldFrom(assignment)
+		isLagging := !assignment.HasNoHold && !p.isCaughtUp(s) && p.exceedsMaxHold(s, max(from, assignment.End))
+		isBackfillLate := limit > 0 && measureDistance(from, min(policyStart, p.findHoldStart(assignment))) > limit
+		if !assignment.IsInArchive && (isLagging || isBackfillLate) {
 			return s, "its hold passed max_hold_bytes"
 		}
-		if slowest == nil || s.getHold() < slowest.getHold() {
-			slowest = s
-		}
 	}
-	if slowest != nil && slowest.getHold() < releaseLimit {
-		if name, found := p.findFillingDisk(slowest, slowest.getHold()); found {
-			return slowest, "its hold would fill the disk of " + name
+	for index := range p.plan.Assignments {
+		if keeper := &p.plan.Assignments[index]; p.isFilling(keeper.Member) {
+			if s := p.findPinningStandby(keeper, candidates); s != nil {
+				return s, "its hold would fill the disk of " + p.node.GetConfiguration().FindMember(keeper.Member).Name
+			}
 		}
 	}
 	return nil, ""
 }
 
+func (p *primary) findHoldStart(holder *retention.Assignment) ids.Position {
+	if holder.HasNoHold {
+		return p.node.saved.Position
+	}
+	return holder.End
+}
+
+// findPinningStandby returns the candidate that keeps the oldest log on keeper, if keeper could otherwise release a segment.
+func (p *primary) findPinningStandby(keeper *retention.Assignment, candidates []*standby) (pinning *standby) {
+	limit, oldest := keeper.Windows.GetStart().Position, ids.UnboundedPoint.Position
+	for index := range p.plan.Assignments {
+		holder := &p.plan.Assignments[index]
+		pin, s := holder.Held.Intersect(keeper.Has).GetFirst().Position, p.findStandby(holder.Member)
+		if !slices.Contains(candidates, s) || pin >= holder.End && p.isCaughtUp(s) {
+			limit = min(limit, pin)
+		} else if pin < oldest {
+			pinning, oldest = s, pin
+		}
+	}
+	if oldest >= min(limit, p.node.log.FindSegmentStart(limit).Position) {
+		return nil
+	}
+	return pinning
+}
+
+// isFilling reports whether a reachable member is about to run out of space.
+func (p *primary) isFilling(member ids.MemberID) bool {
+	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
+	if s := p.findStandby(member); s != nil {
+		return s.attached && s.ack.FreeBytes < minFreeBytes
+	}
+	return member == p.node.member.ID && p.node.log.GetFreeBytes() < minFreeBytes
+}
+
 // findFillingDisk returns a member, other than excluded, that is about to run
 // out of space while it keeps the log from hold.
 func (p *primary) findFillingDisk(excluded *standby, hold ids.Position) (name string, found bool) {
-	minFreeBytes := p.node.getPolicy().SegmentBytes + p.writeRate.bytesPerSecond*int64(diskPressureLead/time.Second)
-	if p.node.log.GetFreeBytes() < minFreeBytes {
+	if p.isFilling(p.node.member.ID) {
 		return p.node.self.Name, true
 	}
 	for _, s := range p.standbys {
-		if s != excluded && s.attached && s.ack.FreeBytes < minFreeBytes && s.ack.First.Position <= hold {
+		if s != excluded && s.ack.First.Position <= hold && p.isFilling(s.member.ID) {
 			return s.member.Name, true
 		}
 	}
 	return "", false
+}
+
+// findArchiveHold returns the position from which the nodes keep log for the archive.
+func (p *primary) findArchiveHold() ids.Position {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	if archive == nil {
+		return ids.UnboundedPoint.Position
+	}
+	return archive.Held.Intersect(p.plan.Available).GetFirst().Position
+}
+
+// findArchiveGap gives up the archive's claim, under archive_on_full = "gap".
+func (p *primary) findArchiveGap(now time.Time) (topology.Change, bool) {
+	node, configuration := p.node, p.node.GetConfiguration()
+	if configuration.Policy.Archive.URL == "" || !configuration.Policy.Archive.AllowsGap {
+		return topology.Change{}, false
+	}
+	hold, windowStart := p.findArchiveHold(), node.log.FindSegmentStart(node.listWindows(now).GetStart().Position)
+	name, isFilling := p.findFillingDisk(nil, hold)
+	return topology.Change{Kind: topology.KindDropArchiveHold, Offset: windowStart.Offset, Reason: "the archive's hold would fill the disk of " + name},
+		isFilling && hold < windowStart.Position && windowStart.Offset > configuration.Archive.StartOffset
+}
+
+// mayLeave reports whether the removal of the retiring s may complete. Whoever has just
+// lost its link is expected back, both as a holder and as s.
+func (p *primary) mayLeave(now time.Time, s *standby) bool {
+	var copies []topology.Copy
+	holderCount := 0
+	for index := range p.plan.Assignments {
+		holder := &p.plan.Assignments[index]
+		described, other := p.plan.DescribeCopy(holder, p.node.getEpoch()), p.findStandby(holder.Member)
+		isExpected := other == nil || other.attached || now.Sub(findLatest(other.ackedAt, p.startedAt)) < holderTimeout
+		if member := p.node.GetConfiguration().FindMember(holder.Member); member != nil && !member.Retiring && isExpected {
+			holderCount++
+		}
+		if described.IsCurrent = other != nil && other.isShippable() && p.isCaughtUp(other); other == s {
+			described.IsSilent = !isExpected
+		}
+		copies = append(copies, described)
+	}
+	return p.node.GetConfiguration().MayLeave(s.member, copies, holderCount)
+}
+
+// listRetained returns the retiring members that a change of the commit set must not remove yet.
+func (p *primary) listRetained(now time.Time) (retained []ids.MemberID) {
+	for _, s := range p.standbys {
+		if s.member.Retiring && !p.mayLeave(now, s) {
+			retained = append(retained, s.member.ID)
+		}
+	}
+	return retained
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file.
-	IdentityFormatVersion = 1
+	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger.
+	IdentityFormatVersion = 2
 
 	identityFileName = "node.json"
 )

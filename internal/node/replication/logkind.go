@@ -44,7 +44,7 @@ func (p *primary) checkWriterKind(request *Request) *wire.Error {
 
 // getUntrimmedOffset returns the first offset that is neither released nor trimmed.
 func (n *Node) getUntrimmedOffset() ids.Offset {
-	return max(n.getSharedFirst().Offset, n.GetConfiguration().TrimOffset)
+	return max(n.getReadableFirst(), n.GetConfiguration().TrimOffset)
 }
 
 // reviewLogKind classifies a log of unknown kind, and forgets a kind that is committed.

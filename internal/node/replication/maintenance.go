@@ -18,7 +18,6 @@ const (
 // runMaintenance does the work that can wait for maintenanceInterval.
 func (p *primary) runMaintenance(now time.Time) {
 	p.copyStart = p.findCopyStart()
-	p.resumeShipping()
 	p.reviewLogKind()
 	if change, found := p.findMaintenanceChange(now); found && p.proposal == nil {
 		p.proposeChange(change)
@@ -33,11 +32,11 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	if p.pendingLogKind != topology.LogKindUnknown {
 		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.pendingLogKind}, true
 	}
-	if change, found := p.findArchiveChange(now); found {
+	if change, found := p.findArchiveConfirmation(now); found {
 		return change, true
 	}
-	if s, reason := p.findExcessiveHold(now); s != nil {
-		return topology.Change{Kind: topology.KindDropHold, Name: s.member.Name, Reason: reason}, true
+	if change, found := p.findRetentionChange(now); found {
+		return change, true
 	}
 	if change, found := p.findSwitchoverChange(now); found {
 		return change, true
@@ -47,25 +46,12 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 			if change, found := p.findRejoinChange(now, s); found {
 				return change, true
 			}
-		} else if kind, reason := p.findStateChange(now, s); kind != "" {
-			return topology.Change{Kind: kind, Name: s.member.Name, Reason: reason}, true
+		} else if s.attached && s.member.State == topology.StateJoining && p.hasCopiedLog(s) {
+			s.isFinishProposed = true
+			return topology.Change{Kind: topology.KindFinishJoin, Name: s.member.Name, Reason: "it follows the end of the log"}, true
 		}
 	}
 	return topology.Change{}, false
-}
-
-// findStateChange returns the next step in the life cycle of a standby, if any.
-func (p *primary) findStateChange(now time.Time, s *standby) (kind topology.Kind, reason string) {
-	switch state := s.member.State; {
-	case !s.attached, p.awaitsBackfill(now, s):
-	case s.hasLogGap && (s.member.ArchiveHold != nil || s.mayAwaitArchive()):
-	case s.hasLogGap && !p.node.GetConfiguration().IsInCommitSet(s.member.ID):
-		return topology.KindDropHold, "its log ends before the first retained offset"
-	case state == topology.StateJoining && p.hasCopiedLog(s):
-		s.isFinishProposed = true
-		return topology.KindFinishJoin, "it follows the end of the log"
-	}
-	return "", ""
 }
 
 // hasCopiedLog does not wait for the term's start marker to be saved, because

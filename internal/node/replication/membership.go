@@ -2,6 +2,8 @@ package replication
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -20,9 +22,12 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.identity.Configuration = next
 	n.locations = listLocations(next)
 	n.resetArchive(previous, next)
+	if previous == nil || !hasSameWindows(previous, next, n.self.Name) {
+		n.backfill.windowsEpoch, n.backfill.isComplete = next.Epoch, false
+	}
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
-		n.forgetHolds(now)
+		n.forgetLedger(now)
 		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)
@@ -77,11 +82,13 @@ func (n *Node) adoptMembership() {
 	n.identity.Member = member.ID
 }
 
-// mayCopyLog reports whether member, if its log ends before the primary's
-// begins, detaches it and starts over. Any other member first needs a resync, but one
-// in the commit set cannot change state, and writes may be waiting for it.
-func (n *Node) mayCopyLog(member *topology.Member) bool {
-	return member.State == topology.StateJoining || n.GetConfiguration().IsInCommitSet(member.ID)
+func hasSameWindows(previous, next *topology.Configuration, name string) bool {
+	before, after := previous.FindMemberByName(name), next.FindMemberByName(name)
+	return before != nil && after != nil && previous.Policy.History == next.Policy.History && reflect.DeepEqual(before.History, after.History)
+}
+
+func (n *Node) isInCommitSet() bool {
+	return slices.Contains(n.GetConfiguration().CommitSet, n.getProcess())
 }
 
 // requireCatchUp stops reads until the log has reached a primary's saved position again.

@@ -118,6 +118,7 @@ func NewNode(options Options, now time.Time) *Node {
 	node.follower.node, node.archive = node, new(archiveState)
 	node.backfill = backfillState{stripeBytes: options.StripeBytes, failures: map[ids.MemberID]sourceFailure{}}
 	node.loadRetention(now)
+	node.stopBackfill()
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.startEpoch = configuration.Epoch
 		node.resetArchive(nil, configuration)

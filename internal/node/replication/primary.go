@@ -22,6 +22,7 @@ type primary struct {
 	commitState
 	swapState
 	refusalState
+	planState
 	archive    archiveLead
 	samples    batchSamples
 	localMeter delayMeter
@@ -71,6 +72,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		p.failedMember = n.follower.primary
 	}
 	n.primary = p
+	p.inheritOwed(now)
 	n.requestFlush()
 	p.handleConfiguration(now)
 	closeLinks(&n.follower.idleLinks)
@@ -88,6 +90,7 @@ func (p *primary) handleConfiguration(now time.Time) {
 	}
 	p.reviewLogKind()
 	p.updateStandbys(now, configuration)
+	p.updatePlan(now)
 	p.reviewCommitSet(now)
 }
 
@@ -171,10 +174,8 @@ func (p *primary) handleMessage(now time.Time, s *standby, message wire.Message)
 		}
 	} else if ok && s.link == s.uncheckedLink {
 		s.unchecked.Ack = *ack
-	} else if own, ok := message.(*wire.Holdings); ok && s.attached && len(own.Holdings) == 1 && own.Holdings[0].Member == s.member.ID {
-		if s.holding = own.Holdings[0]; !s.holding.NeedsHoldings {
-			s.sentHoldings = nil // It has dropped them.
-		}
+	} else if holding, ok := message.(*wire.Holding); ok && s.attached {
+		s.holding = holding
 	} else if report, ok := message.(*wire.ArchiveReport); ok {
 		s.handleArchiveReport(report)
 	} else if attached, ok := message.(*wire.Attached); ok && !s.attached && s.link != s.uncheckedLink && attached.Process.Member == s.member.ID {

@@ -89,8 +89,8 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	configuration := p.node.GetConfiguration()
 	isLocal := s.member.Site == p.node.member.Site
 	isIncumbent := slices.Contains(configuration.CommitSet, s.process)
-	// Leaving the set completes a removal, so it waits while s may have the only copy of log that this node lacks.
-	isNeeded := s.member.Retiring && isIncumbent && p.node.sharedFirst != nil && !p.node.backfill.isComplete
+	// A retiring member that still has log for others is a better member than one that lacks it.
+	isNeeded := s.member.Retiring && isIncumbent && (len(p.node.backfill.missing) > 0 || !p.mayLeave(now, s))
 	isLeaving := (s.member.Retiring || !s.member.SyncEligible) && !isNeeded
 	if !s.isServing(now, s.process) {
 		s.healthySince = now
@@ -134,7 +134,7 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 		return rankRemoteIncumbent
 	case s.isOnProbation:
 		return rankProbation
-	case s.holding.LacksSharedHistory:
+	case s.lacksSharedLog:
 		return rankIncomplete
 	case isLocal && now.Sub(s.healthySince) >= stabilizationPeriod && p.mayDisplaceRemote(now, s):
 		return rankLocalProven

@@ -23,9 +23,9 @@ type ReadView struct {
 	takenAt    time.Time
 	name       string
 	generation uint64
-	// storedFirst starts the node's contiguous log. earlier says what precedes it, or is nil.
+	// storedFirst starts the node's contiguous log. earlier says what precedes it.
 	storedFirst   ids.Offset
-	earlier       *earlierLog
+	earlier       earlierLog
 	configuration *topology.Configuration
 	member        ids.MemberID
 	isMember      bool
@@ -122,7 +122,7 @@ func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor,
 		c.next = *request.From
 	}
 	switch isAhead := c.next > view.Saved.Offset; {
-	case !view.isStored(c.next):
+	case !view.IsStored(c.next):
 		return nil, view.explainAbsence(c.next)
 	case isAhead && request.From == nil:
 		return nil, wire.NewError(wire.CodeLagging, "%s has not reached the first retained offset, %d", view.name, c.next)

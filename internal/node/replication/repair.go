@@ -36,7 +36,7 @@ func (n *Node) findSharedStart() ids.Position {
 
 func (p *primary) findLatestFirst() (latest ids.Point) {
 	for _, s := range p.standbys {
-		if s.ack.First.Position > latest.Position && !s.holding.LacksSharedHistory {
+		if s.ack.First.Position > latest.Position && !s.lacksSharedLog {
 			latest = s.ack.First
 		}
 	}
@@ -155,4 +155,9 @@ func (n *Node) finishRepair(now time.Time, start ids.Point, byteCount int, err e
 	default:
 		n.halt(now, err) // Like a failed flush, a failed write is final.
 	}
+}
+
+// hasDetachedDamage reports whether a detached range has known damage.
+func (n *Node) hasDetachedDamage() bool {
+	return !slices.Equal(n.log.ListIntactRanges(0), n.log.ListDetached())
 }

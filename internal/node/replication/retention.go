@@ -1,10 +1,11 @@
 package replication
 
 import (
-	"slices"
+	"reflect"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -12,60 +13,74 @@ import (
 // maxCopyStaleness is the staleness above which a node measures no window from the end of the log.
 const maxCopyStaleness = 500 * time.Millisecond
 
-// retentionState decides which log a node keeps.
+// retentionState is a node's part in retention: it reports what it has, and releases what the primary allows.
 type retentionState struct {
-	// minRetainedPosition is the position from which some member still needs the log.
-	minRetainedPosition ids.Position
-	// sharedFirst is where the cluster's log started when this node's did. It is nil once the
-	// node has the part of that which every member should keep.
-	sharedFirst *ids.Point
-	// holds is what a primary, this node or another, last published.
-	holds []wire.Hold
+	// limits and ledger are the latest from a primary, this node or another. ledger may be nil.
+	limits wire.Limits
+	ledger *wire.Ledger
 	// ages describes the local log, and primaryAges the log that has yet to arrive.
 	ages, primaryAges ageIndex
-	// logCopy is the result of describeCopy after the last release of log.
-	logCopy topology.Copy
+	// windowFirst is the first offset of its windows, as of the last release of log.
+	windowFirst ids.Offset
 	// retentionStoredAt is when Identity.Retention was last replaced.
 	retentionStoredAt time.Time
 }
 
-// releaseLog releases the log that no member needs and that is outside the
-// history windows. Every node keeps the log from the lowest hold, so any new
-// primary can supply every member.
-func (n *Node) releaseLog(now time.Time) {
-	n.updateAges(now)
-	if n.primary != nil {
-		n.primary.publishHolds()
+// maintainHistory releases log, backfills, and reports the result.
+func (n *Node) maintainHistory(now time.Time) {
+	if n.member != nil && !n.follower.isDiscarding {
+		n.updateAges(now)
+		if n.primary != nil {
+			n.primary.updatePlan(now)
+		}
+		start := n.listWindows(now).GetStart()
+		if n.windowFirst = start.Offset; n.limits.Epoch == n.getEpoch() { // A newer epoch may have a further claim.
+			n.log.Release(min(n.limits.KeepFrom, n.saved.Position, start.Position))
+		}
+		n.updateStoredRetention(now)
 	}
-	n.log.Release(min(n.minRetainedPosition, n.saved.Position, n.findWindowStart(now, n.saved.Position).Position))
-	n.logCopy = n.describeCopy(now)
-	n.updateStoredRetention(now)
+	n.reviewBackfill(now)
+	n.follower.reportHolding()
 }
 
-// findWindowStart returns where this node's history begins in a log that ends at
-// end: the position up to which it may release, and the first offset that it must
-// keep. Both are lower bounds, and may precede the local log.
-func (n *Node) findWindowStart(now time.Time, end ids.Position) ids.Point {
-	configuration := n.GetConfiguration()
-	if configuration.LogKind == topology.LogKindUnknown {
+// findWindowPosition returns a lower bound for the start of window in a log that ends at end.
+func (n *Node) findWindowPosition(now time.Time, end ids.Position, window topology.HistoryWindow) ids.Position {
+	switch {
+	case window.Bytes > 0:
+		return end - min(end, ids.Position(window.Bytes))
+	case window.Age > 0:
+		return n.ages.findLimit(now.Add(-window.Age))
+	default:
+		return 0
+	}
+}
+
+// locateWindow returns the start of a window that begins at position, or else at trimOffset.
+func (n *Node) locateWindow(position ids.Position, trimOffset ids.Offset) ids.Point {
+	if n.GetConfiguration().LogKind == topology.LogKindUnknown {
 		return ids.Point{} // It may be WAL, to which no window applies.
 	}
-	start := n.findStartOfWindow(now, end, configuration.Policy.History, configuration.TrimOffset)
-	if own := n.member.History; own != nil {
-		ownStart := n.findStartOfWindow(now, end, *own, configuration.GetTrimOffset(n.member))
-		start = ids.Point{Position: min(start.Position, ownStart.Position), Offset: min(start.Offset, ownStart.Offset)}
-	}
-	return start
+	return ids.Point{Position: max(position, n.log.FindReleaseLimit(trimOffset)), Offset: max(n.findOffsetBefore(position), trimOffset)}
 }
 
-func (n *Node) findStartOfWindow(now time.Time, end ids.Position, window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
-	var position ids.Position
-	if window.Bytes > 0 {
-		position = end - min(end, ids.Position(window.Bytes))
-	} else if window.Age > 0 {
-		position = n.ages.findLimit(now.Add(-window.Age))
+func (n *Node) newLocator(now time.Time, end ids.Position) retention.Locator {
+	return func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		return n.locateWindow(n.findWindowPosition(now, end, window), trimOffset)
 	}
-	return ids.Point{Position: max(position, n.log.FindReleaseLimit(trimOffset)), Offset: max(n.findOffsetBefore(position), trimOffset)}
+}
+
+// listWindows returns the log that this node keeps for its windows: what they cover by its own
+// measure or by the primary's. So a node never releases log that the primary counts on.
+func (n *Node) listWindows(now time.Time) retention.Claim {
+	limits := []ids.Position{n.limits.PolicyFrom, n.limits.OwnFrom}
+	return retention.ListWindows(n.GetConfiguration(), n.member, func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		position := n.findWindowPosition(now, n.saved.Position, window)
+		if n.limits.Epoch >= n.backfill.windowsEpoch && n.limits.Epoch != 0 {
+			position = min(position, limits[0])
+		}
+		limits = limits[1:]
+		return n.locateWindow(position, trimOffset)
+	})
 }
 
 // findOffsetBefore returns an offset below which every record precedes position.
@@ -80,37 +95,52 @@ func (n *Node) findOffsetBefore(position ids.Position) ids.Offset {
 	}
 }
 
-// describeCopy returns the saved log that this member keeps for its windows. A
-// window in bytes is measured from the primary's end, however far behind this node is.
+// describeHolding returns what this node tells the primary about its history.
+func (n *Node) describeHolding() *wire.Holding {
+	b, state := &n.backfill, n.log.GetState()
+	limit := min(n.saved.Position, state.Durable.Position)
+	holding := &wire.Holding{Epoch: n.getEpoch(), Ranges: ids.NewRangeSet(n.log.ListIntactRanges(limit)...), Tail: n.log.FindSegmentStart(limit), IsImporting: b.isImporting()}
+	if len(b.missing) > 0 && !b.isStuck {
+		holding.Backfill = b.missing[len(b.missing)-1]
+	}
+	return holding
+}
+
+// getIntactRanges returns the log that this node has, up to end.
+func (n *Node) getIntactRanges(end ids.Point) ids.RangeSet {
+	holding := n.describeHolding()
+	return holding.Ranges.Union(ids.NewRangeSet(ids.Range{First: holding.Tail, End: end}))
+}
+
+func (f *follower) reportHolding() {
+	if f.link == nil {
+		return
+	}
+	if holding := f.node.describeHolding(); !reflect.DeepEqual(holding, f.sentHolding) {
+		f.sentHolding = holding
+		f.link.send(holding)
+	}
+}
+
+// describeCopy returns this member's evidence for a change. A window in bytes is measured from
+// the primary's end, however far behind this node is.
 func (n *Node) describeCopy(now time.Time) topology.Copy {
 	configuration, state := n.GetConfiguration(), n.log.GetState()
-	first, end, oldest := state.First, max(n.saved.Position, n.follower.primarySaved.Position), state.First.Position
-	start := n.findWindowStart(now, end).Offset
-	var detached, storedDetached []topology.OffsetRange
-	for _, stored := range slices.Backward(n.log.ListDetached()) {
-		oldest = stored.First.Position
-		storedDetached = slices.Insert(storedDetached, 0, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
-		if covered := (topology.OffsetRange{First: max(stored.First.Offset, start), End: stored.End.Offset}); !covered.IsEmpty() {
-			detached = slices.Insert(detached, 0, covered)
-		}
-	}
-	latestEnd := max(end, state.End.Position) // Its last batches may be saved before it hears of that.
+	end := max(n.saved.Position, n.follower.primarySaved.Position)
+	windows := retention.ListWindows(configuration, n.member, n.newLocator(now, end))
 	described := topology.Copy{
-		Detached:       detached,
-		IsBackfilling:  n.sharedFirst != nil || state.End.Position == 0,
-		Member:         n.member.ID,
-		Epoch:          configuration.Epoch,
-		OffsetRange:    topology.OffsetRange{First: max(first.Offset, start), End: n.saved.Offset},
-		StoredFirst:    first.Offset,
-		StoredDetached: storedDetached,
-		StoredEnd:      state.End.Offset,
-		IsComplete:     start >= first.Offset && state.End.Position > 0,
-		IsCurrent:      slices.Contains(configuration.CommitSet, n.getProcess()),
-		PolicyFirst:    max(first.Offset, n.findStartOfWindow(now, latestEnd, configuration.Policy.History, configuration.TrimOffset).Offset),
-		Span:           topology.HistoryWindow{Bytes: measureDistance(oldest, latestEnd), Age: n.ages.measureAge(now, oldest)},
+		Member: n.member.ID, Epoch: configuration.Epoch, Ranges: n.getIntactRanges(state.End), Saved: n.saved,
+		IsCurrent: n.isInCommitSet(), PolicyStart: windows[0], OwnStart: windows[len(windows)-1],
 	}
+	if described.Held = described.Ranges; n.limits.Epoch == configuration.Epoch {
+		described.Held = described.Ranges.SelectFrom(ids.Point{Position: n.limits.KeepFrom})
+	}
+	end = max(end, state.End.Position) // Its last batches may be saved before it hears of that.
+	described.LatestPolicyStart = n.newLocator(now, end)(configuration.Policy.History, configuration.TrimOffset)
+	oldest := min(described.Ranges.GetFirst().Position, state.First.Position)
+	described.Span = topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: n.ages.measureAge(now, oldest)}
 	if n.GetReadView(now).Lag.Staleness > maxCopyStaleness || !n.caughtUp {
-		described.PolicyFirst, described.Span.Bytes = topology.UnboundedOffset, int64(topology.UnboundedOffset)
+		described.Span.Bytes = int64(topology.UnboundedOffset)
 	}
 	return described
 }
@@ -122,5 +152,5 @@ func (n *Node) getFirstOffset() ids.Offset {
 		return first
 	}
 	configuration := n.GetConfiguration()
-	return max(first, configuration.GetTrimOffset(n.member), min(configuration.TrimOffset, n.logCopy.First))
+	return max(first, configuration.GetTrimOffset(n.member), min(configuration.TrimOffset, n.windowFirst))
 }

@@ -116,7 +116,7 @@ func (p *primary) takeShip(now time.Time, s *standby) *Frame {
 	s.shippedAt, s.announcedSaved = now, p.node.saved.Position
 	frame.ship = wire.Ship{
 		Stamp: p.node.getStamp(now), Urgent: s.isFedAtOnce(), IsLinkTest: s.linkTest != nil,
-		MinRetainedPosition: p.node.minRetainedPosition, First: p.copyStart.Position,
+		Limits: s.limits, First: p.copyStart.Position,
 	}
 	if p.isSavedKnown() {
 		frame.ship.Saved = p.node.saved

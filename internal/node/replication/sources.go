@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -27,8 +28,6 @@ const (
 	transferTimeout     = 5 * time.Second
 	sourceRetryDelay    = 100 * time.Millisecond
 	maxFailureDoublings = 6
-	// archiveMember is the archive's ID as a holder. No member has it.
-	archiveMember ids.MemberID = 0
 )
 
 // distance orders holders, nearest first. The commit set's disks and links are the last to be loaded.
@@ -49,7 +48,9 @@ type holder struct {
 	endpoint wire.Endpoint
 	distance distance
 	isLocal  bool
-	ranges   []ids.Range
+	ranges   ids.RangeSet
+	// tail starts the log that it has not finished, if it is caught up. Otherwise it is unbounded.
+	tail ids.Point
 }
 
 // sourceFailure describes the consecutive failures of one source.
@@ -61,41 +62,37 @@ type sourceFailure struct {
 	cause        error
 }
 
-// listHolders leaves out any that is no longer a member.
+// listHolders leaves out any that is no longer a member, and an archive that this node cannot read.
 func (n *Node) listHolders() (holders []holder) {
-	b, configuration := &n.backfill, n.GetConfiguration()
-	if b.holdings == nil {
+	directory, configuration := n.backfill.directory, n.GetConfiguration()
+	if directory == nil {
 		return nil
 	}
-	for _, holding := range b.holdings.Holdings {
-		member := configuration.FindMember(holding.Member)
-		if member == nil {
+	for _, source := range directory.Sources {
+		entry := holder{source.Member, wire.Endpoint{Name: "archive"}, distanceArchive, false, source.Ranges, ids.UnboundedPoint}
+		if member := configuration.FindMember(source.Member); member != nil {
+			entry.endpoint, entry.isLocal = wire.Endpoint{Name: member.Name, Address: member.Address}, member.Site == n.member.Site
+			if entry.distance = distanceRemote; entry.isLocal {
+				entry.distance = distanceLocal
+			}
+			if member.ID == configuration.Primary().Member {
+				entry.distance = distancePrimary
+			} else if configuration.IsInCommitSet(member.ID) {
+				entry.distance++
+			}
+		} else if source.Member != topology.ArchiveHolder || n.getArchive() == nil || len(n.archive.terms) == 0 {
 			continue
 		}
-		entry := holder{member.ID, wire.Endpoint{Name: member.Name, Address: member.Address}, distanceRemote, member.Site == n.member.Site, holding.Ranges}
-		if entry.isLocal {
-			entry.distance = distanceLocal
-		}
-		if member.ID == configuration.Primary().Member {
-			entry.distance = distancePrimary
-		} else if configuration.IsInCommitSet(member.ID) {
-			entry.distance++
+		if source.IsCaughtUp {
+			entry.tail = source.Tail
 		}
 		holders = append(holders, entry)
-	}
-	if archived := n.findArchivedRanges(holders); len(archived) > 0 {
-		holders = append(holders, holder{archiveMember, wire.Endpoint{Name: "archive"}, distanceArchive, false, archived})
 	}
 	return holders
 }
 
-// findRangeEndingAfter returns the holder's range with the byte before position.
-func (h *holder) findRangeEndingAfter(position ids.Position) (ids.Range, bool) {
-	if index := slices.IndexFunc(h.ranges, func(stored ids.Range) bool { return stored.Contains(position - 1) }); index >= 0 {
-		return h.ranges[index], true
-	}
-	return ids.Range{}, false
-}
+// getReadable returns the log that the holder can serve to a reader.
+func (h *holder) getReadable() ids.RangeSet { return h.ranges.Union(ids.NewSuffix(h.tail)) }
 
 // startTransfers asks for the newest stripes that nothing covers yet.
 func (n *Node) startTransfers(now time.Time) {
@@ -103,6 +100,9 @@ func (n *Node) startTransfers(now time.Time) {
 	b.obstacle, b.isStuck = "", false
 	frontier, found := n.getFrontier()
 	if !found {
+		if b.mayAdopt && b.missing.GetFirst().Position < n.log.GetState().First.Position {
+			b.obstacle, b.isStuck = "only the archive has that log, and this node cannot read it", true
+		}
 		return
 	}
 	holders, segmentBytes := n.listHolders(), n.getPolicy().SegmentBytes
@@ -131,7 +131,7 @@ func (n *Node) startTransfers(now time.Time) {
 			Request: wire.Fetch{Member: n.member.ID, From: from, To: to, IsCompressed: !source.isLocal && n.getPolicy().WANCompression},
 			source:  source.member, isLocal: source.isLocal, progressedAt: now,
 		}
-		if source.member == archiveMember {
+		if source.member == topology.ArchiveHolder {
 			transfer.Archive = n.getArchive().GetLog(ids.DefaultLog, n.archive.terms)
 		}
 		b.transfers, n.ready.Transfers = append(b.transfers, transfer), append(n.ready.Transfers, transfer)
@@ -148,23 +148,24 @@ func (b *backfillState) measureRunning(matches func(*Transfer) bool) (count int,
 }
 
 // findUncovered returns the newest part of frontier that is neither fetched nor requested.
-func (b *backfillState) findUncovered(frontier missingRange) (from, to ids.Position) {
-	uncovered := subtractRange([]ids.Range{{First: ids.Point{Position: frontier.floor}, End: frontier.End}}, b.adopting)
+func (b *backfillState) findUncovered(frontier ids.Range) (from, to ids.Position) {
+	covered := []ids.Range{b.adopting}
 	for _, transfer := range b.transfers {
-		uncovered = subtractRange(uncovered, ids.Range{First: ids.Point{Position: transfer.Request.From}, End: ids.Point{Position: transfer.Request.To}})
+		covered = append(covered, ids.Range{First: ids.Point{Position: transfer.Request.From}, End: ids.Point{Position: transfer.Request.To}})
 	}
 	for _, segment := range b.fetched {
-		uncovered = subtractRange(uncovered, segment.GetRange())
+		covered = append(covered, segment.GetRange())
 	}
+	uncovered := ids.RangeSet{frontier}.Subtract(ids.NewRangeSet(covered...))
 	if len(uncovered) == 0 {
 		return 0, 0
 	}
-	return uncovered[len(uncovered)-1].First.Position, uncovered[len(uncovered)-1].End.Position
+	return uncovered[len(uncovered)-1].First.Position, uncovered.GetEnd().Position
 }
 
 // findStripeFloor returns where source's range starts, or where that of a nearer holder ends.
 func findStripeFloor(holders []holder, source *holder, to ids.Position) ids.Position {
-	own, _ := source.findRangeEndingAfter(to)
+	own, _ := source.ranges.Find(to - 1)
 	floor := own.First.Position
 	for _, other := range holders {
 		for _, stored := range other.ranges {
@@ -191,7 +192,7 @@ func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (b
 	maxDistance := distancePrimary
 	for index := range holders {
 		candidate := &holders[index]
-		if _, found := candidate.findRangeEndingAfter(to); !found {
+		if _, found := candidate.ranges.Find(to - 1); !found {
 			continue
 		}
 		if failure := b.failures[candidate.member]; now.Before(failure.retryAt) {
@@ -205,6 +206,11 @@ func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (b
 	if best == nil || best.distance > maxDistance {
 		return nil, err
 	}
+	for _, nearer := range holders {
+		if nearer.isLocal && nearer.tail.Position < to && best.distance > distanceLocalSync && nearer.distance <= distanceLocalSync {
+			return nil, fmt.Errorf("%w, %s", errAwaitsImporter, nearer.endpoint.Name) // It is about to flush that segment.
+		}
+	}
 	if importer := n.findImporter(to); best.distance > distanceArchive && importer != "" {
 		return nil, fmt.Errorf("%w, %s", errAwaitsImporter, importer)
 	}
@@ -215,7 +221,7 @@ func (n *Node) selectSource(now time.Time, holders []holder, to ids.Position) (b
 // this node. Whoever has begun goes on, and otherwise the lowest ID begins.
 func (n *Node) findImporter(to ids.Position) string {
 	isImporting := n.backfill.isImporting()
-	for _, peer := range n.backfill.holdings.Holdings {
+	for _, peer := range n.backfill.directory.Sources {
 		member := n.GetConfiguration().FindMember(peer.Member)
 		hasPriority := peer.IsImporting && !isImporting || peer.IsImporting == isImporting && peer.Member < n.member.ID
 		if member != nil && hasPriority && peer.Backfill.Contains(to-1) {
@@ -235,7 +241,7 @@ func (n *Node) retireTransfers(now time.Time) {
 	frontier, found := n.getFrontier()
 	holders, end := n.listHolders(), frontier.End.Position
 	b.dropFetched(func(segment fetchedSegment) bool {
-		return !found || segment.GetRange().End.Position > end || segment.GetRange().End.Position <= frontier.floor
+		return !found || segment.GetRange().End.Position > end || segment.GetRange().End.Position <= frontier.First.Position
 	})
 	hasNextSegment := b.adopting != (ids.Range{}) || slices.ContainsFunc(b.fetched, func(segment fetchedSegment) bool { return segment.GetRange().End == frontier.End })
 	b.dropTransfers(func(transfer *Transfer) bool {
@@ -245,7 +251,7 @@ func (n *Node) retireTransfers(now time.Time) {
 		from, to := transfer.Request.From, transfer.Request.To
 		var err error
 		switch timeout := transferTimeout << min(b.failures[transfer.source].silenceCount, maxFailureDoublings); {
-		case !found || from >= end || to <= frontier.floor:
+		case !found || from >= end || to <= frontier.First.Position:
 		case transfer.hasEnded && (to < end || hasNextSegment):
 			return false
 		case transfer.hasEnded:

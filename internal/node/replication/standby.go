@@ -53,8 +53,9 @@ type standby struct {
 	trialState
 	probationState
 	logCheckState
-	holdState
-	holdingState
+	accountState
+	// feeder is the peer from which it catches up, or nil.
+	feeder *standby
 	archivePeer
 	rejoinState
 	shippingState
@@ -65,7 +66,7 @@ type standby struct {
 
 func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
-	s.holdState = node.primary.inheritHold(member)
+	s.accountState = node.primary.inheritAccount(member)
 	s.deferLinkTest(now, minRejoinDelay)
 	s.observeCommitSet(now)
 	s.maintainLink(now)
@@ -107,7 +108,6 @@ func (s *standby) maintainLink(now time.Time) {
 		Stamp:         s.node.getStamp(now),
 		Terms:         s.node.log.GetState().Terms,
 		First:         s.node.primary.copyStart,
-		SharedFirst:   s.node.getSharedFirst(),
 		Start:         s.node.primary.findStart(),
 		IsRestart:     s.isRestartDue,
 		Ages:          s.node.ages.encode(now),
@@ -142,11 +142,10 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	if s.relayLink != nil {
 		s.cancelRelayOrder() // It may name another start.
 	}
-	s.holdingState = holdingState{holding: attached.Holding}
+	s.feeder, s.accountState = nil, accountState{holding: &attached.Holding, archiveID: s.archiveID, isFinishProposed: s.isFinishProposed}
 	if s.ack.Received.Position == 0 {
 		s.start = start
 	}
-	s.holdState = holdState{hold: max(s.ack.Durable.Position, s.start.Position), isFinishProposed: s.isFinishProposed}
 	if isJoining || s.ack.Received.Position == 0 {
 		s.missingFrom = s.node.saved.Position // It is not at fault for what it lacks at first.
 	}
@@ -157,13 +156,14 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	s.isAwaited = false // It may be another process; reviewCommitSet decides.
 	s.shippingState = shippingState{shipped: s.link.cursor, limit: s.node.saved.Position}
 	s.node.logger.Info("standby attached", "standby", s.member.Name, "end_offset", s.ack.Received.Offset)
+	s.node.primary.updatePlan(now)
 	s.restartLogIfDue(now)
 }
 
 // restartLogIfDue closes the link of a standby that detaches its log at the next Attach. One
 // with a full disk keeps its link, on which it learns what it may release.
 func (s *standby) restartLogIfDue(now time.Time) {
-	if !s.isFull() && (s.isRestartDue || s.hasLogGap && s.node.mayCopyLog(s.member)) {
+	if !s.isFull() && (s.isRestartDue || s.hasLogGap && s.member.State != topology.StateNeedsResync) {
 		s.disconnect(now, errors.New("its log is to start again at the newest checkpoint"))
 	}
 }
@@ -182,7 +182,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 		s.progressedAt = now
 	}
 	wasFull := s.isFull()
-	s.ack, s.ackedAt, s.hold = *ack, now, max(ack.Durable.Position, s.start.Position)
+	s.ack, s.ackedAt = *ack, now
 	s.link.extendCredit(ack.Durable.Position)
 	s.node.primary.observeDurable(now, &s.meter, ack.Durable.Position, s.roundTrip)
 	if wasFull {
@@ -194,7 +194,7 @@ func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 	wasAwaited := s.isAwaited
 	if s.isAwaited = isAwaited; isAwaited && !wasAwaited && s.attached {
 		s.progressedAt, s.behindSince = now, time.Time{}
-		s.sendHolds()
+		s.sendLedger()
 		s.link.markDue()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -53,6 +54,12 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		Archive:             p.getArchiveStatus(now),
 		Bottleneck:          p.findBottleneck(now),
 	}
+	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
+		status.ArchiveCopy = new(p.plan.DescribeCopy(archive, p.node.getEpoch()))
+	}
+	if status.SavedKnown {
+		status.Unavailable, status.Lost = p.plan.Unavailable, p.plan.Lost
+	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message
 	} else if !status.SavedKnown {
@@ -65,6 +72,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		}
 		// An empty standby, or one not heard from in this term, lacks at most the retained log.
 		received := cmp.Or(s.ack.Received, p.node.log.GetState().First)
+		assignment := p.plan.Find(s.member.ID)
 		status.Standbys = append(status.Standbys, wire.StandbyStatus{
 			Name:                  s.member.Name,
 			Member:                s.member.ID,
@@ -75,13 +83,14 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			First:                 s.ack.First,
 			Durable:               s.ack.Durable,
 			Lag:                   measureLag(received, p.node.saved, staleness),
-			HeldBytes:             s.getHeldBytes(),
+			HeldBytes:             p.getHeldBytes(s),
 			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
 			RoundTrip:             s.roundTrip,
 			IsWarm:                s.isWarm,
 			FlushTime:             s.ack.FlushTime,
 			RemainingProbation:    s.getRemainingProbation(now),
-			Copy:                  s.describeCopy(),
+			Copy:                  p.plan.DescribeCopy(assignment, p.node.getEpoch()),
+			IsHeldInArchive:       assignment.IsInArchive && assignment.End < p.getPolicyStart(),
 			RejoinObstacle:        s.rejoinObstacle,
 		})
 	}

@@ -51,7 +51,7 @@ func describeArchive(status *Status) *ArchiveStatus {
 		return nil
 	}
 	for _, member := range status.Configuration.Members {
-		if member.ArchiveHold != nil {
+		if view := status.findStandbyView(member.ID); view != nil && view.IsHeldInArchive {
 			described.HeldMembers = append(described.HeldMembers, member.Name)
 		}
 	}
@@ -143,11 +143,6 @@ func (p planner) describeArchiveChange() {
 	switch {
 	case p.change.Kind == topology.KindSkipArchive:
 		p.addRisk("the log before offset %d may be released without being archived, and nothing can be restored across such a gap", p.change.Offset)
-		for _, member := range p.previous.Members {
-			if member.ArchiveHold != nil {
-				p.addRisk("%s, whose hold is in the archive, needs a resync", member.Name)
-			}
-		}
 	case p.change.Kind.IsOverride() && previous.URL != "":
 		p.addNote("the archive may reach further than any node knows; 'epochlog archive show %s' says where it ends", previous.URL)
 	case previous.URL != next.URL && previous.URL != "":

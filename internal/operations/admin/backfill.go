@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -57,6 +58,7 @@ func (b *Backfill) String() string {
 }
 
 func (l *findingList) diagnoseHistory(status *Status) {
+	l.diagnoseLosses(status)
 	isCommitSetIncomplete := false
 	for _, member := range status.Members {
 		switch {
@@ -64,18 +66,18 @@ func (l *findingList) diagnoseHistory(status *Status) {
 			continue
 		case member.node.Backfill.IsStuck:
 			l.add(SeverityWarning, "backfill_blocked", "", "%s cannot copy its history: %s", member.Name, member.Backfill.Obstacle)
-		case member.Backfill != nil:
+		case member.Backfill != nil && len(member.node.Backfill.Missing) > 0:
 			l.add(SeverityOK, "backfilling", "", "%s is copying its history: %s", member.Name, member.Backfill)
 		}
-		isCommitSetIncomplete = isCommitSetIncomplete || member.Readable && member.node.Copy.IsBackfilling && status.Configuration.IsInCommitSet(member.ID)
+		isCommitSetIncomplete = isCommitSetIncomplete || member.Readable && !member.Complete && status.Configuration.IsInCommitSet(member.ID)
 	}
 	if !isCommitSetIncomplete {
 		return
 	}
 	var scarce []string
-	requiredCount, policyFirst := status.Configuration.Policy.SyncStandbys+1, status.findPolicyFirst()
-	for _, part := range status.listCoverage(policyFirst, status.MinSavedOffset) {
-		if len(part.holders) < requiredCount && part.End < status.MinSavedOffset { // The commit set has the end.
+	requiredCount := status.Configuration.Policy.SyncStandbys + 1
+	for _, part := range status.listCoverage(status.findPolicyFirst(), status.MinSavedOffset) {
+		if len(part.holders) > 0 && len(part.holders) < requiredCount && part.End < status.MinSavedOffset { // The commit set has the end.
 			scarce = append(scarce, part.String())
 		}
 	}
@@ -84,12 +86,37 @@ func (l *findingList) diagnoseHistory(status *Status) {
 	}
 }
 
-// findPolicyFirst returns the first offset of the policy's window that a complete member has, or 0.
-func (s *Status) findPolicyFirst() (first ids.Offset) {
-	for _, entry := range s.listCopies(nil) {
-		if !entry.IsBackfilling && entry.PolicyFirst != topology.UnboundedOffset {
-			first = max(first, entry.PolicyFirst)
+// lossFindingAge is for how long a recorded loss is a finding. The history of changes keeps it.
+const lossFindingAge = 24 * time.Hour
+
+func (l *findingList) diagnoseLosses(status *Status) {
+	advice := "a restore that needs them fails, so take a new base backup"
+	for _, loss := range status.Configuration.Losses {
+		if status.Time.Sub(loss.Time) < lossFindingAge {
+			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s",
+				topology.FormatRanges(topology.ListOffsetRanges(loss.Ranges)), loss.Epoch, loss.Cause, advice)
 		}
+	}
+	if status.primary == nil {
+		return
+	}
+	if lost := status.primary.Primary.Lost; len(lost) > 0 {
+		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(lost)), advice)
+	}
+	if unavailable := status.primary.Primary.Unavailable; len(unavailable) > 0 {
+		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window covers; start the members that are down, and repair the archive",
+			topology.FormatRanges(topology.ListOffsetRanges(unavailable)))
+	}
+}
+
+func (s *Status) isHistoryBeingCopied() bool {
+	return slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Backfill != nil && member.Backfill.RemainingBytes > 0 })
+}
+
+// findPolicyFirst returns the best bound that a reachable member has for the first offset of the policy's window.
+func (s *Status) findPolicyFirst() (first ids.Offset) {
+	for _, entry := range s.listCopies(topology.ArchiveHolder) {
+		first = max(first, entry.PolicyStart.Offset)
 	}
 	return first
 }
@@ -112,17 +139,16 @@ func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
 		held = append(held, coveredRange{stored, []string{name}})
 		bounds = append(bounds, min(max(stored.First, first), end), min(max(stored.End, first), end))
 	}
-	for _, entry := range s.listCopies(nil) {
-		name := s.Configuration.FindMember(entry.Member).Name
-		if entry.End = max(entry.End, entry.StoredEnd); entry.IsCurrent {
-			entry.End = end
+	for _, entry := range s.listCopies(topology.ArchiveHolder) {
+		name := "the archive"
+		if member := s.Configuration.FindMember(entry.Member); member != nil {
+			name = member.Name
+		} else if entry.IsSilent {
+			continue
 		}
-		for _, stored := range append(slices.Clone(entry.Detached), entry.OffsetRange) {
+		for _, stored := range topology.ListOffsetRanges(entry.Ranges.Union(entry.GetSavedRanges())) {
 			addHolder(name, stored)
 		}
-	}
-	if archive := s.Archive; archive != nil && archive.FirstOffset != nil && archive.EndOffset != nil {
-		addHolder("the archive", topology.OffsetRange{First: *archive.FirstOffset, End: *archive.EndOffset})
 	}
 	slices.Sort(bounds)
 	bounds = slices.Compact(bounds)
@@ -144,7 +170,7 @@ func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
 
 // describeSurvivingHistory says which records before end the reachable members have after an override.
 func (p planner) describeSurvivingHistory(end ids.Offset) {
-	mayLackEarlier := !slices.ContainsFunc(p.status.listCopies(nil), func(entry topology.Copy) bool { return !entry.IsBackfilling })
+	policyFirst := p.status.findPolicyFirst()
 	archived := p.status.findArchivedRange()
 	if archived.End > end {
 		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archived.End, end)
@@ -155,7 +181,7 @@ func (p planner) describeSurvivingHistory(end ids.Offset) {
 			p.addNote("kept: %s", part)
 		case archived.First <= part.First && part.End <= archived.End:
 			p.addNote("kept: %s", coveredRange{part.OffsetRange, []string{"the archive"}})
-		case index > 0 || mayLackEarlier:
+		case index > 0 || part.End > policyFirst:
 			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",
 				topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
 		}

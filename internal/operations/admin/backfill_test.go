@@ -15,8 +15,8 @@ func newCoverageStatus() *Status {
 		CommitSet: []topology.Process{{Member: 1}, {Member: 2}}, Policy: topology.Policy{SyncStandbys: 1},
 	}}
 	for index, stored := range []topology.Copy{
-		{Member: 1, OffsetRange: topology.OffsetRange{First: 900, End: 1000}, IsBackfilling: true},
-		{Member: 2, OffsetRange: topology.OffsetRange{First: 600, End: 1000}, PolicyFirst: 600, Detached: []topology.OffsetRange{{First: 100, End: 300}}},
+		{Member: 1, Ranges: ids.RangeSet{newRange(900, 1000)}, Saved: newRange(0, 1000).End},
+		{Member: 2, Ranges: ids.RangeSet{newRange(100, 300), newRange(600, 1000)}, Saved: newRange(0, 1000).End, PolicyStart: newRange(0, 600).End},
 	} {
 		member := topology.Member{ID: stored.Member, Name: []string{"east-1", "east-2"}[index]}
 		status.Configuration.Members = append(status.Configuration.Members, member)
@@ -27,7 +27,7 @@ func newCoverageStatus() *Status {
 
 func TestOverrideShowsRangesAndGaps(t *testing.T) {
 	plan := planner{Outcome: &Outcome{}, status: newCoverageStatus()}
-	plan.status.Archive = &ArchiveStatus{FirstOffset: new(ids.Offset(100)), EndOffset: new(ids.Offset(400))}
+	plan.status.primary = &wire.NodeStatus{Primary: &wire.PrimaryStatus{ArchiveCopy: &topology.Copy{Ranges: ids.RangeSet{newRange(100, 400)}}}}
 	plan.describeSurvivingHistory(1000)
 	expectEqual(t, "notes", "kept: offsets 100 to 299 (east-2, the archive); kept: offsets 300 to 399 (the archive); "+
 		"kept: offsets 600 to 899 (east-2); kept: offsets 900 to 999 (east-1, east-2)", strings.Join(plan.Notes, "; "))
@@ -42,4 +42,8 @@ func TestStatusNamesTheRangesWithTooFewCopies(t *testing.T) {
 	if len(findings) != 1 || !strings.HasSuffix(findings[0].Message, "fewer than 2 reachable nodes have offsets 600 to 899 (east-2)") {
 		t.Errorf("the findings are %+v", findings)
 	}
+}
+
+func newRange(first, end ids.Offset) ids.Range {
+	return ids.Range{First: ids.Point{Position: ids.Position(10 * first), Offset: first}, End: ids.Point{Position: ids.Position(10 * end), Offset: end}}
 }

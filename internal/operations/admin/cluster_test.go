@@ -69,12 +69,12 @@ func newFakeCluster(t *testing.T, memberNames ...string) *fakeCluster {
 		cluster.addProcess(member.Name).Node = &wire.NodeStatus{
 			Name: member.Name, Term: 2, Readable: true, FreeBytes: 100 * units.GiB, FirstOffset: 9_000_000,
 			Copy: topology.Copy{
-				Member: member.ID, Epoch: 2, OffsetRange: topology.OffsetRange{First: 9_000_000, End: savedPoint.Offset},
-				IsComplete: true, IsCurrent: configuration.IsInCommitSet(member.ID),
+				Member: member.ID, Epoch: 2, Ranges: ids.RangeSet{{First: firstPoint, End: savedPoint}}, Saved: savedPoint,
+				PolicyStart: firstPoint, IsCurrent: configuration.IsInCommitSet(member.ID),
 			},
 			Report: topology.Report{
 				Process: topology.Process{Member: member.ID, Boot: "boot"}, Epoch: 2, LastTerm: 2,
-				First: ids.Point{Position: 9 * units.GiB, Offset: 9_000_000}, End: savedPoint, Saved: savedPoint,
+				First: firstPoint, End: savedPoint, Saved: savedPoint,
 			},
 		}
 	}
@@ -230,3 +230,5 @@ func expectContains(t *testing.T, actual any, expected string) {
 		t.Errorf("expected text that contains %q, actual %q", expected, fmt.Sprint(actual))
 	}
 }
+
+var firstPoint = ids.Point{Position: 9 * units.GiB, Offset: 9_000_000}

@@ -4,25 +4,29 @@ import (
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// listCopies returns the log that the reachable members keep. subject, which may
-// be nil, is listed even if its log is unfit to replace another's.
-func (s *Status) listCopies(subject *topology.Member) []topology.Copy {
+// listCopies returns the log that the reachable holders have. The primary's view stands in for
+// subject if that does not answer.
+func (s *Status) listCopies(subject ids.MemberID) []topology.Copy {
 	var copies []topology.Copy
 	for index := range s.Members {
 		member := &s.Members[index]
-		isSubject := subject != nil && member.ID == subject.ID
 		switch node, view := member.node, s.findStandbyView(member.ID); {
 		case node != nil && node.Copy.Member == member.ID:
-			isSound := !node.HasDamagedHistory && !node.Report.Damaged && node.Report.LastTerm >= s.Configuration.ForcedTerm
-			if isSound || isSubject {
+			// What it has may have been given up by an override, or have damage after its last finished segment.
+			if !node.Report.Damaged && node.Report.LastTerm >= s.Configuration.ForcedTerm || member.ID == subject {
 				copies = append(copies, node.Copy)
 			}
-		case isSubject && view != nil && view.Copy.Member == member.ID && (view.Connected || subject.History != nil):
-			copies = append(copies, view.Copy) // Its last report to the primary.
+		case member.ID == subject && view != nil && view.Copy.Member == member.ID:
+			copies = append(copies, view.Copy)
+			copies[len(copies)-1].IsSilent = true
 		}
+	}
+	if s.primary != nil && s.primary.Primary.ArchiveCopy != nil {
+		copies = append(copies, *s.primary.Primary.ArchiveCopy)
 	}
 	return copies
 }
@@ -30,26 +34,44 @@ func (s *Status) listCopies(subject *topology.Member) []topology.Copy {
 // attachCopies returns change with the evidence on which topology.Apply decides
 // whether it removes a last copy.
 func attachCopies(status *Status, configuration *topology.Configuration, change topology.Change) topology.Change {
-	change.Copies = nil
-	if subject := configuration.FindHistorySubject(change); subject != nil {
-		change.Copies = configuration.SelectEvidence(subject, status.listCopies(subject))
-	}
+	subject, _ := configuration.FindHistorySubject(change)
+	change.Copies = configuration.SelectEvidence(change, status.listCopies(subject))
 	return change
 }
 
-func findHistoryLoss(status *Status, configuration *topology.Configuration, change topology.Change) []topology.OffsetRange {
+func findHistoryLoss(status *Status, configuration *topology.Configuration, change topology.Change) ids.RangeSet {
 	return configuration.FindHistoryLoss(attachCopies(status, configuration, change))
 }
 
-// describeMissingHistory returns a clause if the windows of a complete member cover records that no connected member has.
+// hasFullEvidence reports whether no further answer could alter what change does to history. The
+// subject of a removal may still answer for as long as the primary is connected to it.
+func hasFullEvidence(status *Status, configuration *topology.Configuration, change topology.Change) bool {
+	if len(findHistoryLoss(status, configuration, change)) > 0 {
+		return false
+	}
+	member := configuration.FindMemberByName(change.Name)
+	if member == nil || change.Kind != topology.KindRemoveStandby {
+		return true
+	}
+	copies := status.listCopies(member.ID)
+	if view := status.findStandbyView(member.ID); view != nil && view.Connected {
+		for index := range copies {
+			copies[index].IsSilent = copies[index].IsSilent && copies[index].Member != member.ID
+		}
+	}
+	return configuration.MayLeave(member, copies, len(configuration.Members)-1)
+}
+
+// describeMissingHistory returns a clause if the windows of a complete member reach into log that no longer exists.
 func describeMissingHistory(member *MemberStatus) string {
-	switch stored := member.node.Copy; {
-	case stored.IsComplete:
+	stored := &member.node.Copy
+	switch absent := ids.NewSuffix(ids.Point{}).Subtract(stored.Ranges.Union(ids.NewSuffix(member.node.Report.First))); {
+	case len((retention.Claim{stored.PolicyStart, stored.OwnStart}).Select(absent)) == 0:
 		return ""
-	case len(stored.Detached) > 0:
-		return fmt.Sprintf("; it has %s, then a gap that no connected member can fill, and all from offset %d on", topology.FormatRanges(stored.Detached), stored.First)
+	case len(member.Detached) > 0:
+		return fmt.Sprintf("; it has %s, then a gap that no holder can fill, and all from offset %d on", topology.FormatRanges(member.Detached), member.node.Report.First.Offset)
 	default:
-		return fmt.Sprintf("; its history starts at offset %d, and no connected member has earlier records", stored.First)
+		return fmt.Sprintf("; its history starts at offset %d, and no holder has earlier records", member.node.Report.First.Offset)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -15,9 +16,9 @@ func newHistoryCluster(t *testing.T) *fakeCluster {
 		cluster.commitChange(topology.Change{Kind: topology.KindSetMember, Name: name, Key: "history", Value: "30d"})
 	}
 	for _, member := range cluster.configuration.Members {
-		reported := topology.Copy{Member: member.ID, Epoch: cluster.configuration.Epoch, IsComplete: true}
-		if reported.End = savedPoint.Offset; member.History == nil {
-			reported.First, reported.IsCurrent = 9_000_000, true
+		reported := topology.Copy{Member: member.ID, Epoch: cluster.configuration.Epoch, Ranges: ids.RangeSet{{End: savedPoint}}, Saved: savedPoint, PolicyStart: firstPoint}
+		if member.History == nil {
+			reported.Ranges[0].First, reported.IsCurrent = firstPoint, true
 		}
 		cluster.processes[member.Name].Node.Copy = reported
 	}
@@ -28,7 +29,7 @@ func TestHistoryGuardTrustsOnlyItsOwnEvidence(t *testing.T) {
 	faults := map[string]func(*fakeCluster){
 		"unreachable": func(c *fakeCluster) { c.killProcesses("east-2") },
 		"frozen":      func(c *fakeCluster) { c.processes["east-2"].isFrozen = true },
-		"damaged":     func(c *fakeCluster) { c.processes["east-2"].Node.HasDamagedHistory = true },
+		"damaged":     func(c *fakeCluster) { c.processes["east-2"].Node.Report.Damaged = true },
 		"old epoch":   func(c *fakeCluster) { c.processes["east-2"].Node.Copy.Epoch-- },
 	}
 	for name, injectFault := range faults {

@@ -36,6 +36,9 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 		if err != nil {
 			return nil, err
 		}
+		if member := result.Previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby && member != nil && member.Retiring && !change.AllowHistoryLoss {
+			result.AlreadyDone, result.Current = true, result.Previous // Only the plan's permission was new.
+		}
 		var status *Status
 		if !result.AlreadyDone {
 			if status, err = c.guardChange(ctx, change, result); err != nil {

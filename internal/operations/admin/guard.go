@@ -61,7 +61,7 @@ func findObstacle(status *Status, change topology.Change, previous, next *topolo
 // safe and can be planned, so that a frozen process need not delay it.
 func isDecided(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
 	return status.primary != nil && !change.Kind.IsOverride() && countSpareMembers(status, next) >= 0 && findObstacle(status, change, previous, next) == "" &&
-		len(findHistoryLoss(status, previous, change)) == 0
+		hasFullEvidence(status, previous, change)
 }
 
 func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {

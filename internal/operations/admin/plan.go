@@ -110,10 +110,10 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 }
 
 func (p planner) describeHistoryLoss() {
-	if p.HistoryLoss = p.previous.FindHistoryLoss(p.change); len(p.HistoryLoss) == 0 {
+	if p.HistoryLoss = topology.ListOffsetRanges(p.previous.FindHistoryLoss(p.change)); len(p.HistoryLoss) == 0 {
 		return
 	}
-	p.addRisk("%s has the last reachable copy of %s, which may be lost", p.change.Name, topology.FormatRanges(p.HistoryLoss))
+	p.addRisk("%s has the last reachable copy of %s, which may be lost", cmp.Or(p.change.Name, "the archive"), topology.FormatRanges(p.HistoryLoss))
 	if !p.change.AllowHistoryLoss {
 		p.addRisk("the change is refused without --allow-history-loss")
 	}
@@ -172,6 +172,9 @@ func (p planner) describeRemoval() {
 	}
 	if p.previous.IsInCommitSet(member.ID) && p.countEligibleInSite(member.Site) <= p.next.Policy.SyncStandbys {
 		p.addNote("site %s has no spare sync-eligible node, so writes will wait for a link between sites", member.Site)
+	}
+	if p.next.FindMember(member.ID) != nil && !p.previous.IsInCommitSet(member.ID) {
+		p.addNote("%s stays until the policy's window has its full number of copies on other members", member.Name)
 	}
 	p.addRisk("%s stops serving reads, and can return only by a resync", member.Name)
 

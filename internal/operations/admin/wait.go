@@ -189,6 +189,8 @@ func assessJoin(status *Status, name string) Progress {
 func assessRemoval(status *Status, name string, committed *topology.Configuration) Progress {
 	if member := status.FindMember(name); member != nil && member.Retiring {
 		switch {
+		case !status.Configuration.IsInCommitSet(member.ID), status.isHistoryBeingCopied():
+			return newPending("the other members to copy the log of %s", name)
 		case !status.Writable:
 			return newPending("%s to be replaced: %s", name, status.Reason)
 		case member.Role == topology.RolePrimary:

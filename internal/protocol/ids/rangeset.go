@@ -103,3 +103,20 @@ func (s RangeSet) CountBytes() (byteCount int64) {
 	}
 	return byteCount
 }
+
+// SelectFrom returns the part of s in a window. Both fields of start are lower bounds, so the
+// result for a set whose ends are batch boundaries has every record of the window.
+func (s RangeSet) SelectFrom(start Point) (selected RangeSet) {
+	for _, r := range s {
+		if r.End.Position > start.Position && r.End.Offset > start.Offset {
+			r.First = Point{Position: max(r.First.Position, start.Position), Offset: max(r.First.Offset, start.Offset)}
+			selected = append(selected, r)
+		}
+	}
+	return selected
+}
+
+// SelectRecords returns the ranges of s that have a record.
+func (s RangeSet) SelectRecords() RangeSet {
+	return slices.DeleteFunc(slices.Clone(s), func(r Range) bool { return r.First.Offset >= r.End.Offset })
+}

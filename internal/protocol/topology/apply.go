@@ -65,8 +65,8 @@ var rules = map[Kind]rule{
 	KindSetLogKind:       {OriginPrimary, setLogKind},
 	KindConfirmArchive:   {OriginPrimary, confirmArchive},
 	KindDropArchiveHold:  {OriginPrimary, skipArchive},
-	KindMoveHold:         {OriginPrimary, moveHold},
-	KindReturnHold:       {OriginPrimary, returnHold},
+	KindFinishRemoval:    {OriginPrimary, finishRemoval},
+	KindRecordLoss:       {OriginPrimary, recordLoss},
 	KindSwitchover:       {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover: {OriginPrimary, cancelSwitchover},
 
@@ -88,10 +88,9 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	if err := rules[change.Kind].apply(next, change); err != nil {
 		return nil, err
 	}
-	if err := current.checkHistoryLoss(change); err != nil {
+	if err := current.guardHistory(next, change); err != nil {
 		return nil, err
 	}
-	next.clearArchiveHolds()
 	next.Epoch++
 	return next, nil
 }

@@ -4,7 +4,6 @@ import (
 	"net/url"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -70,6 +69,11 @@ func (p ArchivePolicy) GetInterval() time.Duration {
 	return p.Interval
 }
 
+// GetWindow returns archive_age as a history window.
+func (p ArchivePolicy) GetWindow() HistoryWindow {
+	return HistoryWindow{Age: p.Age, UntilTrim: p.Age == 0}
+}
+
 // GetLagLimit returns the lag from which the archive counts as slow.
 func (p ArchivePolicy) GetLagLimit() time.Duration { return 2*p.GetInterval() + 10*time.Second }
 
@@ -126,16 +130,6 @@ func (p ArchivePolicy) addValues(values map[string]string) {
 	}
 }
 
-// changeArchive follows a change of archive_url.
-func (c *Configuration) changeArchive() error {
-	if index := slices.IndexFunc(c.Members, func(member Member) bool { return member.ArchiveHold != nil }); index >= 0 {
-		return Refuse("archive_url cannot change while the hold of %s is in the archive; wait until it has caught up, or run `epochlog standby resync %[1]s` or `epochlog standby remove %[1]s`",
-			c.Members[index].Name)
-	}
-	c.Archive = Archive{Generation: c.Epoch + 1}
-	return nil
-}
-
 func confirmArchive(c *Configuration, change Change) error {
 	if c.Policy.Archive.URL == "" || c.Archive.ID != "" || change.Value == "" {
 		return Refuse("no archive awaits its identity")
@@ -144,7 +138,6 @@ func confirmArchive(c *Configuration, change Change) error {
 	return nil
 }
 
-// skipArchive may leave a gap, across which no standby can catch up, so it drops the holds in the archive too.
 func skipArchive(c *Configuration, change Change) error {
 	switch {
 	case c.Policy.Archive.URL == "":
@@ -155,37 +148,5 @@ func skipArchive(c *Configuration, change Change) error {
 		return ErrAlreadyDone
 	}
 	c.Archive.StartOffset = change.Offset
-	for index := range c.Members {
-		if member := &c.Members[index]; member.ArchiveHold != nil {
-			member.State = StateNeedsResync
-		}
-	}
 	return nil
-}
-
-func moveHold(c *Configuration, change Change) error {
-	member := c.FindMemberByName(change.Name)
-	if member == nil || member.State != StateActive || c.IsInCommitSet(member.ID) || member.ArchiveHold != nil || c.Archive.ID == "" {
-		return Refuse("%q is not an active asynchronous standby whose hold can move to the archive", change.Name)
-	}
-	member.ArchiveHold = new(change.Position)
-	return nil
-}
-
-func returnHold(c *Configuration, change Change) error {
-	member := c.FindMemberByName(change.Name)
-	if member == nil || member.ArchiveHold == nil {
-		return Refuse("the hold of %q is not in the archive", change.Name)
-	}
-	member.ArchiveHold = nil
-	return nil
-}
-
-// clearArchiveHolds follows every change: only an active asynchronous standby has such a hold.
-func (c *Configuration) clearArchiveHolds() {
-	for index := range c.Members {
-		if member := &c.Members[index]; member.State != StateActive || c.IsInCommitSet(member.ID) {
-			member.ArchiveHold = nil
-		}
-	}
 }

@@ -14,7 +14,7 @@ const (
 	// KindAddStandby adds Member as joining, under a new ID.
 	KindAddStandby Kind = "add_standby"
 	// KindRemoveStandby removes Name, or marks it retiring if it is in the
-	// commit set.
+	// commit set or the policy's window still needs its copy.
 	KindRemoveStandby Kind = "remove_standby"
 	// KindResyncStandby makes Name, a member or a tombstone, join again under
 	// a new ID.
@@ -49,7 +49,8 @@ const (
 
 // Changes that only the primary, named in Proposer, proposes.
 const (
-	// KindSetCommitSet replaces the commit set with CommitSet.
+	// KindSetCommitSet replaces the commit set with CommitSet, and removes the
+	// retiring members outside it, other than Retained.
 	KindSetCommitSet Kind = "set_commit_set"
 	// KindFinishJoin makes the joining member Name active.
 	KindFinishJoin Kind = "finish_join"
@@ -63,10 +64,10 @@ const (
 	KindConfirmArchive Kind = "confirm_archive"
 	// KindDropArchiveHold is KindSkipArchive under archive_on_full = "gap".
 	KindDropArchiveHold Kind = "drop_archive_hold"
-	// KindMoveHold moves the hold of member Name, which is at Position, to the archive.
-	KindMoveHold Kind = "move_hold"
-	// KindReturnHold takes the hold of member Name back from the archive.
-	KindReturnHold Kind = "return_hold"
+	// KindFinishRemoval removes the retiring member Name, which is not in the commit set.
+	KindFinishRemoval Kind = "finish_removal"
+	// KindRecordLoss records that no holder has Lost.
+	KindRecordLoss Kind = "record_loss"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
 	// KindCancelSwitchover clears a switchover target that is not healthy.
@@ -127,25 +128,26 @@ type Change struct {
 	// ByWriter is set, likewise, if the certificate's role is below admin.
 	ByWriter bool `json:"by_writer,omitempty"`
 
-	Name       string       `json:"name,omitempty"`
-	Member     Member       `json:"member,omitzero"`
-	Witness    Witness      `json:"witness,omitzero"`
-	Key        string       `json:"key,omitempty"`
-	Value      string       `json:"value,omitempty"`
-	Offset     ids.Offset   `json:"offset,omitempty"`
-	Position   ids.Position `json:"position,omitempty"`
-	Until      time.Time    `json:"until,omitzero"`
-	Revocation Revocation   `json:"revocation,omitzero"`
-	Proposer   Process      `json:"proposer,omitzero"`
-	CommitSet  []Process    `json:"commit_set,omitempty"`
-	Successor  Process      `json:"successor,omitzero"`
+	Name       string         `json:"name,omitempty"`
+	Member     Member         `json:"member,omitzero"`
+	Witness    Witness        `json:"witness,omitzero"`
+	Key        string         `json:"key,omitempty"`
+	Value      string         `json:"value,omitempty"`
+	Offset     ids.Offset     `json:"offset,omitempty"`
+	Lost       ids.RangeSet   `json:"lost,omitempty"`
+	Retained   []ids.MemberID `json:"retained,omitempty"`
+	Until      time.Time      `json:"until,omitzero"`
+	Revocation Revocation     `json:"revocation,omitzero"`
+	Proposer   Process        `json:"proposer,omitzero"`
+	CommitSet  []Process      `json:"commit_set,omitempty"`
+	Successor  Process        `json:"successor,omitzero"`
 	// Database is nil to detach the database.
 	Database *Database `json:"database,omitempty"`
 	// LogKind, in a trim, is the kind of log for which Offset was computed.
 	LogKind LogKind `json:"log_kind,omitempty"`
 	// AllowHistoryLoss lets the change remove the last copy of log that a window or a hold covers.
 	AllowHistoryLoss bool `json:"allow_history_loss,omitempty"`
-	// Copies is the evidence that it does not. A witness or the primary sets it, never the operator.
+	// Copies is the evidence that it does not. A witness sets it, never the operator.
 	Copies []Copy `json:"copies,omitempty"`
 	// Evidence is set by a witness, for changes that depose a primary or start a log over.
 	Evidence *Evidence `json:"evidence,omitempty"`

@@ -34,7 +34,7 @@ func setCommitSet(c *Configuration, change Change) error {
 		}
 	}
 	c.CommitSet = slices.Clone(proposed)
-	c.completeRemovals()
+	c.completeRemovals(func(member Member) bool { return !slices.Contains(change.Retained, member.ID) })
 	return nil
 }
 

@@ -31,6 +31,8 @@ type Configuration struct {
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
 	// ForcedTrimOffset is the part of that trim which overrides the members' own windows too.
 	ForcedTrimOffset ids.Offset `json:"forced_trim_offset,omitempty"`
+	// Losses holds the latest losses of history, oldest first. It is never modified.
+	Losses []Loss `json:"losses,omitempty"`
 	// SwitchoverTarget is the member to which an operator asked the primary to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
@@ -86,13 +88,12 @@ type Member struct {
 	Address      string       `json:"address"`
 	State        State        `json:"state"`
 	SyncEligible bool         `json:"sync_eligible"`
-	// Retiring marks a commit set member that an operator removed. The change
-	// that takes it out of the commit set also completes the removal.
-	Retiring bool `json:"retiring,omitempty"`
+	// Retiring marks a member that an operator removed, until it has left the commit
+	// set and others have its log. MayLoseHistory is that request's AllowHistoryLoss.
+	Retiring       bool `json:"retiring,omitempty"`
+	MayLoseHistory bool `json:"may_lose_history,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
-	// ArchiveHold, if set, is the position from which the archive keeps log for this member, in place of the nodes.
-	ArchiveHold *ids.Position `json:"archive_hold,omitempty"`
 }
 
 // Witness is a member of the Raft group.

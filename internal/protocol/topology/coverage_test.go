@@ -19,22 +19,44 @@ func newHistoryConfiguration(t *testing.T) *Configuration {
 	return current
 }
 
-func makeCopy(member ids.MemberID, first, end ids.Offset, isComplete bool) Copy {
+func makePoint(offset ids.Offset) ids.Point {
+	return ids.Point{Position: ids.Position(10 * offset), Offset: offset}
+}
+
+func makeRanges(bounds ...ids.Offset) (set ids.RangeSet) {
+	for pair := range slices.Chunk(bounds, 2) {
+		set = set.Union(ids.RangeSet{{First: makePoint(pair[0]), End: makePoint(pair[1])}})
+	}
+	return set
+}
+
+// makeCopy starts the policy's window at offset 900. Members 1 to 3 are the commit set.
+func makeCopy(member ids.MemberID, bounds ...ids.Offset) Copy {
+	ranges := makeRanges(bounds...)
 	return Copy{
-		Member: member, Epoch: 1, OffsetRange: OffsetRange{first, end}, IsComplete: isComplete, IsCurrent: member <= 3,
-		PolicyFirst: 900, Span: HistoryWindow{Bytes: 10 * units.GiB, Age: 10 * units.Day},
+		Member: member, Epoch: 1, Ranges: ranges, Saved: ranges.GetEnd(), IsCurrent: member <= 3,
+		PolicyStart: makePoint(900), LatestPolicyStart: makePoint(900), Span: HistoryWindow{Bytes: 10 * units.GiB, Age: 10 * units.Day},
 	}
 }
 
+func editCopy(original Copy, edit func(*Copy)) Copy {
+	edit(&original)
+	return original
+}
+
+func formatLoss(configuration *Configuration, change Change) string {
+	return strings.TrimPrefix(FormatRanges(ListOffsetRanges(configuration.FindHistoryLoss(change))), "offsets ")
+}
+
 func TestChangesKeepTheLastCopy(t *testing.T) {
-	primary, subject := makeCopy(1, 900, 1000, true), makeCopy(5, 100, 1000, true)
-	synchronous, lagging := subject, subject
-	synchronous.IsCurrent, lagging.End, lagging.PolicyFirst = true, 200, 100
+	primary, subject := makeCopy(1, 900, 1000), makeCopy(5, 100, 1000)
+	synchronous := editCopy(subject, func(c *Copy) { c.IsCurrent = true })
+	lagging := editCopy(makeCopy(5, 100, 200), func(c *Copy) { c.PolicyStart, c.LatestPolicyStart = makePoint(100), makePoint(100) })
 	remove, resync := Change{Kind: KindRemoveStandby}, Change{Kind: KindResyncStandby}
-	withGap := makeCopy(5, 950, 1000, false)
-	withGap.Detached = []OffsetRange{{100, 300}}
-	replacement := withGap
-	replacement.Member = 4
+	withGap, replacement := makeCopy(5, 100, 300, 950, 1000), makeCopy(4, 100, 300, 950, 1000)
+	makeComplete := func(first ids.Offset) Copy {
+		return editCopy(makeCopy(4, first, 990), func(c *Copy) { c.OwnStart = makePoint(first) })
+	}
 	setWindow := func(value string) Change { return Change{Kind: KindSetMember, Key: "history", Value: value} }
 	for _, test := range []struct {
 		name   string
@@ -43,7 +65,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		lost   string
 	}{
 		{"removal", remove, []Copy{primary, subject}, "offsets 100 to 899"},
-		{"node that knows no saved offset", remove, []Copy{primary, {Member: 5, Epoch: 1, StoredEnd: 50}}, "offsets 0 to 49"},
+		{"node that knows no saved offset", remove, []Copy{primary, {Member: 5, Epoch: 1, Ranges: makeRanges(0, 50)}}, "offsets 0 to 49"},
 		{"resync, which detaches the log", resync, []Copy{primary, subject}, ""},
 		{"detached range", remove, []Copy{primary, withGap}, "offsets 100 to 299"},
 		{"detached range that the replacement has", remove, []Copy{primary, withGap, replacement}, ""},
@@ -54,12 +76,12 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		{"window in another unit", setWindow("2GiB"), []Copy{primary, subject}, "offsets 100 to 899"},
 		{"shorter window that releases nothing yet", setWindow("20d"), []Copy{primary, subject}, ""},
 		{"longer window without evidence", setWindow("60d"), nil, ""},
-		{"replacement that joined later", remove, []Copy{primary, subject, makeCopy(4, 600, 1000, false)}, "offsets 100 to 599"},
-		{"replacement that lags", remove, []Copy{primary, subject, makeCopy(4, 100, 700, true)}, "offsets 700 to 899"},
-		{"equal window that expired a segment earlier", remove, []Copy{primary, subject, makeCopy(4, 110, 990, true)}, ""},
+		{"replacement that joined later", remove, []Copy{primary, subject, makeCopy(4, 600, 1000)}, "offsets 100 to 599"},
+		{"replacement that lags", remove, []Copy{primary, subject, makeCopy(4, 100, 700)}, "offsets 700 to 899"},
+		{"equal window that expired a segment earlier", remove, []Copy{primary, subject, makeComplete(110)}, ""},
 		{"unreachable subject", remove, []Copy{primary}, "offsets 0 to 899"},
-		{"unreachable subject with a complete peer", remove, []Copy{primary, makeCopy(4, 100, 990, true)}, ""},
-		{"report from before the window grew", remove, []Copy{primary, {Member: 5, OffsetRange: OffsetRange{50, 50}, IsComplete: true}}, "offsets 0 to 49"},
+		{"unreachable subject with a complete peer", remove, []Copy{primary, makeComplete(100)}, ""},
+		{"report from before the window grew", remove, []Copy{primary, {Member: 5, Ranges: makeRanges(0, 50), OwnStart: makePoint(50)}}, "offsets 0 to 49"},
 		{"no evidence", remove, nil, "offsets 0 to the end"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -78,7 +100,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 
 func TestTwoChangesCannotCountOnEachOther(t *testing.T) {
 	for _, first := range []Change{{Kind: KindRemoveStandby}, {Kind: KindSetMember, Key: "history", Value: "default"}} {
-		copies := []Copy{makeCopy(1, 900, 1000, true), makeCopy(4, 100, 1000, true), makeCopy(5, 100, 1000, true)}
+		copies := []Copy{makeCopy(1, 900, 1000), makeCopy(4, 100, 1000), makeCopy(5, 100, 1000)}
 		first.Name, first.Copies = "east-1", copies
 		next, err := Apply(newHistoryConfiguration(t), first)
 		if err != nil {
@@ -90,23 +112,22 @@ func TestTwoChangesCannotCountOnEachOther(t *testing.T) {
 	}
 }
 
-func TestAssessCopiesAgreesWithCountingEachOffset(t *testing.T) {
-	current, random := newHistoryConfiguration(t), rand.New(rand.NewPCG(1, 2))
+func TestHistoryLossAgreesWithCountingEachOffset(t *testing.T) {
+	current := newHistoryConfiguration(t)
 	const offsetCount = 12
 	for range 2000 {
-		var copies []Copy
+		change := Change{Kind: KindRemoveStandby, Name: current.Members[0].Name}
 		for _, member := range current.Members {
-			bounds := OffsetRange{ids.Offset(random.IntN(offsetCount)), ids.Offset(random.IntN(offsetCount))}
-			copies = append(copies, Copy{Member: member.ID, Epoch: current.Epoch, OffsetRange: bounds})
+			ranges := makeRanges(rand.N[ids.Offset](offsetCount), rand.N[ids.Offset](offsetCount))
+			change.Copies = append(change.Copies, Copy{Member: member.ID, Epoch: current.Epoch, Ranges: ranges, Saved: ranges.GetEnd()})
 		}
-		lost, evidence := current.AssessCopies(&current.Members[0], copies)
-		if repeated, _ := current.AssessCopies(&current.Members[0], evidence); !slices.Equal(repeated, lost) {
-			t.Fatalf("copies %v lose %v, but their evidence %v loses %v", copies, lost, evidence, repeated)
+		copies, lost := change.Copies, current.FindHistoryLoss(change)
+		if change.Copies = current.SelectEvidence(change, copies); !slices.Equal(current.FindHistoryLoss(change), lost) {
+			t.Fatalf("copies %v lose %v, but their evidence %v loses %v", copies, lost, change.Copies, current.FindHistoryLoss(change))
 		}
 		for offset := range ids.Offset(offsetCount) {
-			contains := func(r OffsetRange) bool { return r.First <= offset && offset < r.End }
-			expected := contains(copies[0].OffsetRange) && !slices.ContainsFunc(copies[1:], func(other Copy) bool { return contains(other.OffsetRange) })
-			if slices.ContainsFunc(lost, contains) != expected {
+			has := func(entry Copy) bool { _, found := entry.Ranges.FindOffset(offset); return found }
+			if _, isLost := lost.FindOffset(offset); isLost != (has(copies[0]) && !slices.ContainsFunc(copies[1:], has)) {
 				t.Fatalf("copies %v lose %v, which is wrong for offset %d", copies, lost, offset)
 			}
 		}
@@ -132,61 +153,67 @@ func TestWindowNeedsItsUnit(t *testing.T) {
 	}
 }
 
-func TestLongerPolicyDoesNotReplaceTheHistoryOfAnUnreachableMember(t *testing.T) {
-	current := newHistoryConfiguration(t)
-	current.Policy.History = HistoryWindow{UntilTrim: true}
-	for isComplete, expected := range map[bool][]OffsetRange{false: {{0, 900}}, true: nil} {
-		change := Change{Kind: KindRemoveStandby, Name: "west-1", Copies: []Copy{makeCopy(1, 900, 1000, isComplete)}}
-		if actual := current.FindHistoryLoss(change); !slices.Equal(actual, expected) {
-			t.Errorf("with IsComplete %t on the primary, the removal loses %v, expected %v", isComplete, actual, expected)
-		}
-	}
-}
-
 func TestRemovalKeepsTheLastCopyOfHeldLog(t *testing.T) {
 	// Every window starts at offset 900, and main-2 stores the log from offset 100 for a hold.
-	subject, complete := makeCopy(2, 900, 1000, true), makeCopy(1, 900, 1000, true)
-	subject.StoredFirst, complete.StoredFirst = 100, 200
-	joiner, paused, detached := complete, makeCopy(4, 300, 300, true), subject
-	joiner.StoredFirst, joiner.IsBackfilling = 800, true
-	detached.StoredFirst, detached.StoredDetached = 850, []OffsetRange{{100, 400}}
+	hold := func(c *Copy) { c.Held = c.Ranges }
+	subject, joiner := editCopy(makeCopy(2, 100, 1000), hold), makeCopy(1, 800, 1000)
+	longer := editCopy(makeCopy(1, 900, 1000), func(c *Copy) { c.PolicyStart = ids.Point{} })
 	for name, test := range map[string]struct {
 		reports  []Copy
-		expected []OffsetRange
+		expected string
 	}{
-		"complete peer":                   {[]Copy{subject, complete}, nil},
-		"peer that backfills":             {[]Copy{subject, joiner}, []OffsetRange{{100, 800}}},
-		"complete peer that lags":         {[]Copy{subject, joiner, paused}, []OffsetRange{{300, 800}}},
-		"detached range":                  {[]Copy{detached, joiner}, []OffsetRange{{100, 400}}},
-		"silent subject":                  {[]Copy{joiner, makeCopy(4, 0, 1000, true)}, nil},
-		"silent subject and lagging peer": {[]Copy{paused}, []OffsetRange{{300, UnboundedOffset}}},
+		"complete peer":                   {[]Copy{subject, makeCopy(1, 100, 1000)}, ""},
+		"peer that backfills":             {[]Copy{subject, joiner}, "100 to 799"},
+		"complete peer that lags":         {[]Copy{subject, joiner, makeCopy(4, 100, 300)}, "300 to 799"},
+		"detached range":                  {[]Copy{editCopy(makeCopy(2, 100, 400, 850, 1000), hold), joiner}, "100 to 399"},
+		"log that nobody claims":          {[]Copy{makeCopy(2, 100, 1000), joiner}, ""},
+		"report of an earlier epoch":      {[]Copy{editCopy(makeCopy(2, 100, 1000), func(c *Copy) { c.Epoch = 0 }), joiner}, "100 to 799"},
+		"silent subject":                  {[]Copy{joiner}, ""},
+		"silent subject, longer window":   {[]Copy{longer}, "0 to 899"},
+		"silent subject and lagging peer": {[]Copy{makeCopy(4, 100, 300)}, "900 to the end"},
+		"no report":                       {nil, "0 to the end"},
 	} {
 		current := newHistoryConfiguration(t)
-		change := Change{Kind: KindRemoveStandby, Name: current.Members[1].Name, Copies: current.SelectEvidence(&current.Members[1], test.reports)}
-		if actual := current.FindHistoryLoss(change); !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: the removal loses %v, expected %v", name, actual, test.expected)
+		change := Change{Kind: KindRemoveStandby, Name: current.Members[1].Name}
+		if change.Copies = current.SelectEvidence(change, test.reports); formatLoss(current, change) != test.expected {
+			t.Errorf("%s: the removal loses %q, expected %q", name, formatLoss(current, change), test.expected)
 		}
 	}
 }
 
-func TestMemberThatMayLoseItsLogIsNoCopy(t *testing.T) {
-	copies := []Copy{makeCopy(1, 0, 1000, true), makeCopy(4, 600, 1000, false), makeCopy(5, 100, 1000, true)}
+func TestCopyCountsOnlyIfSomeoneGoesOnClaimingIt(t *testing.T) {
 	current := newHistoryConfiguration(t)
-	if lost, _ := current.AssessCopies(&current.Members[4], copies); !slices.Equal(lost, []OffsetRange{{100, 600}}) {
-		t.Errorf("the removal loses %v, expected what the replacement lacks although a shorter window still has it", lost)
+	change := Change{Kind: KindRemoveStandby, Name: "west-1", Copies: []Copy{makeCopy(1, 0, 1000), makeCopy(4, 600, 1000), makeCopy(5, 100, 1000)}}
+	if actual := formatLoss(current, change); actual != "" {
+		t.Errorf("the removal loses %s, although the primary keeps that until the replacement has it", actual)
 	}
-	current.Members[3].Retiring, copies[0].First, copies[1].First = true, 900, 100
-	if lost, _ := current.AssessCopies(&current.Members[4], copies); len(lost) == 0 {
-		t.Error("the copy of a retiring member was counted")
+	current.Members[3].Retiring = true
+	if actual := formatLoss(current, change); actual != "100 to 999" {
+		t.Errorf("the removal loses %q, expected all of a window that no other member has", actual)
+	}
+	change.AllowHistoryLoss = true
+	next, err := Apply(current, change)
+	if err != nil || !slices.Equal(next.GetLostRanges(), makeRanges(100, 900)) {
+		t.Errorf("the removal ends with %v and records %+v, expected the offsets outside the policy's window", err, next.Losses)
 	}
 }
 
-func TestUnreachableMemberNeedsAPeerThatHasFinishedItsBackfill(t *testing.T) {
-	current, peer := newHistoryConfiguration(t), makeCopy(1, 900, 1000, false)
-	for isBackfilling, expected := range map[bool][]OffsetRange{true: {{0, 900}}, false: nil} {
-		peer.IsBackfilling = isBackfilling
-		if actual, _ := current.AssessCopies(&current.Members[2], current.SelectEvidence(&current.Members[2], []Copy{peer})); !slices.Equal(actual, expected) {
-			t.Errorf("with IsBackfilling %t, the removal loses %v, expected %v", isBackfilling, actual, expected)
+func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
+	subject, complete, backfilling := makeCopy(4, 900, 1000), makeCopy(1, 900, 1000), makeCopy(2, 950, 1000)
+	for name, test := range map[string]struct {
+		reports   []Copy
+		isRemoved bool
+	}{
+		"two copies": {[]Copy{subject, complete, makeCopy(2, 900, 1000)}, true},
+		"one copy":   {[]Copy{subject, complete, backfilling}, false},
+		"silent":     {[]Copy{complete, backfilling}, true},
+	} {
+		current := newHistoryConfiguration(t)
+		current.FindMember(4).History = nil
+		change := Change{Kind: KindRemoveStandby, Name: current.FindMember(4).Name}
+		change.Copies = current.SelectEvidence(change, test.reports)
+		if next, err := Apply(current, change); err != nil || (next.FindMember(4) == nil) != test.isRemoved {
+			t.Errorf("%s: the removal ends with %v, expected it to be complete: %t", name, err, test.isRemoved)
 		}
 	}
 }

@@ -105,7 +105,6 @@ func appointBestLog(c *Configuration, change Change) error {
 	c.startTerm(commitSet)
 	appointee := c.FindMember(best.Process.Member)
 	appointee.State = StateActive
-	c.completeRemovals()
 	if change.Kind.IsOverride() {
 		c.ForcedTerm, c.Archive.StartOffset = c.Term, min(c.Archive.StartOffset, best.End.Offset)
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)

@@ -81,10 +81,10 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("started the archive at offset %d", current.Archive.StartOffset)
 	case KindSkipArchive, KindDropArchiveHold:
 		return fmt.Sprintf("released the archive's hold before offset %d", change.Offset)
-	case KindMoveHold:
-		return "moved the hold of " + change.Name + " to the archive"
-	case KindReturnHold:
-		return "took the hold of " + change.Name + " back from the archive"
+	case KindFinishRemoval:
+		return "other members have the log of " + change.Name
+	case KindRecordLoss:
+		return "recorded the loss of " + FormatRanges(ListOffsetRanges(change.Lost))
 	case KindFinishJoin:
 		return change.Name + " finished joining"
 	case KindDropHold:

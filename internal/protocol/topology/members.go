@@ -34,8 +34,11 @@ func removeStandby(c *Configuration, change Change) error {
 	if err != nil {
 		return err
 	}
-	if member.Retiring {
+	if member.Retiring && (member.MayLoseHistory || !change.AllowHistoryLoss) {
 		return ErrAlreadyDone
+	}
+	if member.MayLoseHistory = change.AllowHistoryLoss; member.Retiring {
+		return nil
 	}
 	if member.ID == c.Primary().Member && c.Policy.SyncStandbys == 0 {
 		return errNoSuccessor
@@ -43,8 +46,18 @@ func removeStandby(c *Configuration, change Change) error {
 	if err := c.checkSyncSetWithout(member); err != nil {
 		return err
 	}
+	otherCount := len(slices.DeleteFunc(slices.Clone(c.Members), func(other Member) bool { return other.Retiring })) - 1
+	id, mayLeave := member.ID, c.MayLeave(member, change.Copies, otherCount)
 	member.Retiring = true
-	c.completeRemovals()
+	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
+	return nil
+}
+
+func finishRemoval(c *Configuration, change Change) error {
+	if member := c.FindMemberByName(change.Name); member == nil || !member.Retiring || c.IsInCommitSet(member.ID) {
+		return Refuse("%.80q is not a retiring member outside the commit set", change.Name)
+	}
+	c.completeRemovals(func(member Member) bool { return member.Name == change.Name })
 	return nil
 }
 
@@ -58,6 +71,9 @@ func resyncStandby(c *Configuration, change Change) error {
 	}
 	if c.IsInCommitSet(member.ID) {
 		return Refuse("%s is in the commit set; run `epochlog standby remove %[1]s` first", member.Name)
+	}
+	if member.Retiring {
+		return Refuse("%s is being removed; resync it once the removal is complete", member.Name)
 	}
 	if member.State == StateJoining {
 		return ErrAlreadyDone
@@ -166,20 +182,20 @@ func (c *Configuration) insertMember(member Member, state State) error {
 		}
 		member.History = &window
 	}
-	member.ID, member.State, member.Retiring = ids.MemberID(c.allocateID()), state, false
+	member.ID, member.State, member.Retiring, member.MayLoseHistory = ids.MemberID(c.allocateID()), state, false, false
 	c.Members = append(c.Members, member)
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil
 }
 
-// completeRemovals turns retiring members outside the commit set into
+// completeRemovals turns the retiring members outside the commit set that may leave into
 // tombstones. Dropping the oldest tombstones is safe: a node is refused because
 // it is not a member, and its tombstone only improves the message.
-func (c *Configuration) completeRemovals() {
+func (c *Configuration) completeRemovals(mayLeave func(Member) bool) {
 	var remaining []Member
 	for _, member := range c.Members {
-		if member.Retiring && !c.IsInCommitSet(member.ID) {
-			member.Retiring = false
+		if member.Retiring && !c.IsInCommitSet(member.ID) && mayLeave(member) {
+			member.Retiring, member.MayLoseHistory = false, false
 			c.Tombstones = append(c.Tombstones, Tombstone{Member: member, Removed: c.Epoch + 1})
 		} else {
 			remaining = append(remaining, member)

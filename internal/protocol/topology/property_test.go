@@ -200,7 +200,7 @@ func evaluateInvariants(current, next *Configuration, change Change) map[string]
 			return current.FindMember(member.ID) == nil && uint64(member.ID) < current.NextID || uint64(member.ID) >= next.NextID
 		}),
 		"the commit set is active, and holds every retiring member": !slices.ContainsFunc(next.Members, func(member Member) bool {
-			return next.IsInCommitSet(member.ID) && member.State != StateActive || member.Retiring && !next.IsInCommitSet(member.ID)
+			return next.IsInCommitSet(member.ID) && member.State != StateActive
 		}),
 		"no member has a tombstone": !slices.ContainsFunc(next.Members, func(member Member) bool { return next.FindTombstone(member.Name) != nil }),
 	}

@@ -88,7 +88,7 @@ func setPolicy(c *Configuration, change Change) error {
 	}
 	c.clearUnusableSwitchoverTarget()
 	if c.Policy.Archive.URL != previous.Archive.URL {
-		return c.changeArchive()
+		c.Archive = Archive{Generation: c.Epoch + 1}
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestCompressedShipIsParsedAsTheOriginal(t *testing.T) {
-	expected := &Ship{Stamp: 1, MinRetainedPosition: 2, First: 3, FreshAt: 4, Batches: bytes.Repeat(makeBatch(), 100)}
+	expected := &Ship{Stamp: 1, Limits: Limits{KeepFrom: 2}, First: 3, FreshAt: 4, Batches: bytes.Repeat(makeBatch(), 100)}
 	frame := expected.AppendCompressedFrame(nil, CompressBatches(expected.Batches))
 	if len(frame) > len(expected.Batches)/10 {
 		t.Errorf("the frame has %d bytes for %d bytes of repeated batches", len(frame), len(expected.Batches))

@@ -58,18 +58,19 @@ const (
 	TypeRelayAttach
 
 	TypeCloseProducer
-	TypeHolds
+	TypeLedger
 	TypeControlPart
 
 	TypeStriped // No body. The connection's next frame is on its stripes.
 	TypeStripeJoin
 	TypeStripePiece // The body is the next bytes of the striped frames.
-	TypeHoldings
+	TypeHolding
 	TypeFetch
 	TypeSegmentData
 
 	TypeArchiveOrder
 	TypeArchiveReport
+	TypeDirectory
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

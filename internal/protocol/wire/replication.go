@@ -24,8 +24,6 @@ type Attach struct {
 	// Terms ends with the sender's term.
 	Terms record.TermHistory `json:"terms"`
 	First ids.Point          `json:"first"`
-	// SharedFirst is where the log starts that every member should keep. It precedes First while the sender backfills.
-	SharedFirst ids.Point `json:"shared_first"`
 	// Start is the newest saved checkpoint. An empty log starts there or later.
 	Start ids.Point `json:"start"`
 	// IsRestart tells a joining standby that is far behind to detach its log, and so start there too.
@@ -64,8 +62,7 @@ type Ship struct {
 	Stamp Stamp
 	// Urgent is true if writes wait for this standby's flush, or may be about to.
 	Urgent bool
-	// MinRetainedPosition is the position from which some member still needs the log.
-	MinRetainedPosition ids.Position
+	Limits Limits
 	// First is the position from which the primary can supply the log.
 	First ids.Position
 	// Saved is zero until the primary's term start marker is saved.
@@ -82,8 +79,8 @@ type Ship struct {
 const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
-	shipFixedBytes       = 1 + 9*8
-	ackFixedBytes        = 1 + 23*8
+	shipFixedBytes       = 1 + 12*8
+	ackFixedBytes        = 1 + 17*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -99,7 +96,8 @@ func (s *Ship) AppendPrefix(buffer []byte, batchBytes int) []byte {
 
 func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte {
 	return appendFields(appendBinaryHeader(buffer, frameType, shipFixedBytes, dataBytes, s.Log),
-		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.MinRetainedPosition), uint64(s.First),
+		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Limits.Epoch), uint64(s.Limits.KeepFrom), uint64(s.Limits.PolicyFrom), uint64(s.Limits.OwnFrom),
+		uint64(s.First),
 		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest))
 }
 
@@ -109,15 +107,18 @@ func parseShip(body []byte, isCompressed bool) (*Ship, error) {
 		return nil, err
 	}
 	ship := &Ship{
-		Log:                 ids.LogID(fields.ReadUint64()),
-		Stamp:               Stamp(fields.ReadUint64()),
-		Urgent:              fields.ReadUint64() != 0,
-		MinRetainedPosition: ids.Position(fields.ReadUint64()),
-		First:               ids.Position(fields.ReadUint64()),
-		Saved:               fields.ReadPoint(),
-		FreshAt:             Stamp(fields.ReadUint64()),
-		IsLinkTest:          fields.ReadUint64() != 0,
-		Batches:             batches,
+		Log:    ids.LogID(fields.ReadUint64()),
+		Stamp:  Stamp(fields.ReadUint64()),
+		Urgent: fields.ReadUint64() != 0,
+		Limits: Limits{
+			Epoch: ids.Epoch(fields.ReadUint64()), KeepFrom: ids.Position(fields.ReadUint64()),
+			PolicyFrom: ids.Position(fields.ReadUint64()), OwnFrom: ids.Position(fields.ReadUint64()),
+		},
+		First:      ids.Position(fields.ReadUint64()),
+		Saved:      fields.ReadPoint(),
+		FreshAt:    Stamp(fields.ReadUint64()),
+		IsLinkTest: fields.ReadUint64() != 0,
+		Batches:    batches,
 	}
 	if isCompressed {
 		if ship.Batches, err = decompressBatches(ship.Batches); err != nil {
@@ -152,9 +153,6 @@ type Ack struct {
 	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
-	// Copy is the log that the standby keeps for its history windows. The binary
-	// form ends with IsComplete.
-	Copy topology.Copy `json:"copy,omitzero"`
 }
 
 // AppendFrame implements Message.
@@ -165,8 +163,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk),
-		uint64(a.Copy.Member), uint64(a.Copy.Epoch), uint64(a.Copy.First), uint64(a.Copy.End), uint64(a.Copy.StoredEnd), encodeFlag(a.Copy.IsComplete))
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk))
 }
 
 func parseAck(body []byte) (*Ack, error) {
@@ -187,13 +184,6 @@ func parseAck(body []byte) (*Ack, error) {
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
 		IsYieldingDisk:  fields.ReadUint64() != 0,
-		Copy: topology.Copy{
-			Member:      ids.MemberID(fields.ReadUint64()),
-			Epoch:       ids.Epoch(fields.ReadUint64()),
-			OffsetRange: topology.OffsetRange{First: ids.Offset(fields.ReadUint64()), End: ids.Offset(fields.ReadUint64())},
-			StoredEnd:   ids.Offset(fields.ReadUint64()),
-			IsComplete:  fields.ReadUint64() != 0,
-		},
 	}, err
 }
 
@@ -263,10 +253,12 @@ func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[Attached](body)
 	case TypeAnnounce:
 		return ParseJSON[Announce](body)
-	case TypeHoldings:
-		return ParseJSON[Holdings](body)
-	case TypeHolds:
-		return ParseJSON[Holds](body)
+	case TypeHolding:
+		return ParseJSON[Holding](body)
+	case TypeDirectory:
+		return ParseJSON[Directory](body)
+	case TypeLedger:
+		return ParseJSON[Ledger](body)
 	case TypeArchiveOrder:
 		return ParseJSON[ArchiveOrder](body)
 	case TypeArchiveReport:

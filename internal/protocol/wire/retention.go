@@ -4,30 +4,62 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// Holds gives the wait set the primary's hold for each member, so that a
-// successor continues every one of them.
-type Holds struct {
+// Holding is a standby's report of the log that it has. It replaces the previous one.
+type Holding struct {
 	Log   ids.LogID `json:"log,omitempty"`
-	Holds []Hold    `json:"holds"`
+	Epoch ids.Epoch `json:"epoch"`
+	// Ranges holds the intact and saved segments that a peer can copy.
+	Ranges ids.RangeSet `json:"ranges,omitempty"`
+	// Tail starts the log after them, which ends where its acknowledgements say.
+	Tail ids.Point `json:"tail,omitzero"`
+	// Backfill is the range that it is copying, or is ready to.
+	Backfill ids.Range `json:"backfill,omitzero"`
+	// IsImporting is true while it copies from another site.
+	IsImporting bool `json:"is_importing,omitempty"`
 }
 
 // AppendFrame implements Message.
-func (h *Holds) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeHolds, h) }
+func (h *Holding) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeHolding, h) }
 
-func (h *Holds) getLog() ids.LogID { return h.Log }
+func (h *Holding) getLog() ids.LogID { return h.Log }
 
-// Hold is the log that is kept for one member.
-type Hold struct {
+// Source is a reachable holder of log that another member lacks.
+type Source struct {
+	// Member is topology.ArchiveHolder for the archive.
 	Member ids.MemberID `json:"member"`
-	// Position is the end of the saved log that the member has durably.
-	Position ids.Position `json:"position"`
-	// MissingBytes is the saved log that the member is known to lack.
-	MissingBytes int64 `json:"missing_bytes,omitempty"`
-	// Archive is the archive that the member has shown it can read, if any.
-	Archive topology.ArchiveID `json:"archive,omitempty"`
+	Holding
+	// IsCaughtUp is true if it is about to finish every segment from Tail on that the primary has finished.
+	IsCaughtUp bool `json:"is_caught_up,omitempty"`
+}
+
+// Directory tells a member where the claimed log is that it does not have. It is sent when it changes.
+type Directory struct {
+	Log     ids.LogID `json:"log,omitempty"`
+	Epoch   ids.Epoch `json:"epoch"`
+	Sources []Source  `json:"sources,omitempty"`
+	// SharedFrom starts the holds, if the member lacks some of them. Otherwise it is unbounded.
+	SharedFrom ids.Position `json:"shared_from"`
+	// Unavailable is the log of any window that no reachable holder has.
+	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
+}
+
+// AppendFrame implements Message.
+func (d *Directory) AppendFrame(buffer []byte) []byte {
+	return appendJSONFrame(buffer, TypeDirectory, d)
+}
+
+func (d *Directory) getLog() ids.LogID { return d.Log }
+
+// Limits bounds what a member releases. It moves with the log, so each Ship has it.
+type Limits struct {
+	// Epoch is the configuration for which the other fields hold, or 0.
+	Epoch ids.Epoch
+	// KeepFrom is the position from which another holder needs the member's log.
+	KeepFrom ids.Position
+	// PolicyFrom and OwnFrom start its windows by the primary's measure of size and age, before any trim.
+	PolicyFrom, OwnFrom ids.Position
 }
 
 // LogAge says that the log before Position has been saved for at least Age.

@@ -28,7 +28,7 @@ type NodeStatus struct {
 	// HasDamagedHistory is true if there is damage in log that this node keeps
 	// for longer than its peers, so that they cannot repair it.
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
-	// Copy is the log that the node keeps for its history windows. It is zero
+	// Copy is the log that the node has. It is zero
 	// unless the node is a confirmed member.
 	Copy     topology.Copy  `json:"copy,omitzero"`
 	Backfill BackfillStatus `json:"backfill"`
@@ -53,6 +53,12 @@ type PrimaryStatus struct {
 	WriteBytesPerSecond int64           `json:"write_bytes_per_second"`
 	Standbys            []StandbyStatus `json:"standbys"`
 	Archive             *ArchiveStatus  `json:"archive,omitempty"`
+	// ArchiveCopy is the archive as a holder of log.
+	ArchiveCopy *topology.Copy `json:"archive_copy,omitempty"`
+	// Unavailable is log of a window that only a silent holder can have. Lost is what
+	// none has, until the configuration records that.
+	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
+	Lost        ids.RangeSet `json:"lost,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }
@@ -104,7 +110,9 @@ type StandbyStatus struct {
 	FlushTime time.Duration `json:"flush_time_ns"`
 	// RemainingProbation is how much longer it must stay healthy before it returns to the commit set.
 	RemainingProbation time.Duration `json:"remaining_probation_ns,omitempty"`
-	// Copy is the standby's last report in this term.
+	// IsHeldInArchive is true if the nodes have left log that it lacks to the archive.
+	IsHeldInArchive bool `json:"is_held_in_archive,omitempty"`
+	// Copy is the log that it has, or may have if it is silent.
 	Copy topology.Copy `json:"copy,omitzero"`
 	// RejoinObstacle says why a standby that needs a resync is not joining.
 	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`

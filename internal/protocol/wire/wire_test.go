@@ -68,13 +68,12 @@ func listSampleMessages() []Message {
 	ack := Ack{
 		Stamp: 1, Echo: 2, First: ids.Point{Position: 3, Offset: 4}, Received: ids.Point{Position: 5, Offset: 6},
 		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
-		Copy: topology.Copy{Member: 12, Epoch: 13, OffsetRange: topology.OffsetRange{First: 14, End: 15}, StoredEnd: 16, IsComplete: true},
 	}
 	return []Message{
 		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
 		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
-		&Ship{Stamp: 2, Urgent: true, MinRetainedPosition: 3, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Batches: makeBatch()},
+		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Batches: makeBatch()},
 		&ack,
 		&CloseProducer{Log: 9, Producer: ids.ProducerID{1, 15: 2}},
 		&GetBounds{Log: 9},
@@ -90,7 +89,7 @@ func listSampleMessages() []Message {
 		&Announce{Configuration: configuration},
 		&Attach{Configuration: configuration, Standby: 4, Stamp: 5},
 		&Attached{Process: process, Ack: ack},
-		&Holds{Holds: []Hold{{Member: 1, Position: 2, MissingBytes: 3}}},
+		&Ledger{Accounts: []Account{{Member: 1, End: 2}}, Saved: 3},
 		&RelayOrder{Target: 4, Assignment: 5},
 		&RelayAttach{Term: 2, RelayOrder: RelayOrder{Target: 4, Assignment: 5}},
 		&Locate{MinTerm: 2},

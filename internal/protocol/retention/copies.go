@@ -1,0 +1,33 @@
+package retention
+
+import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// DescribeCopy returns the primary's view of a holder, as evidence for a change. A silent holder is
+// assumed to have all that is owed of its own window, since its account may be older than its log.
+func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
+	described := topology.Copy{Member: a.Member, Epoch: epoch, Ranges: a.Has, Saved: a.Has.GetEnd(), IsSilent: a.Contact < Reachable}
+	described.Saved.Position = max(described.Saved.Position, a.End)
+	if a.Member != topology.ArchiveHolder {
+		if described.PolicyStart = a.Windows[0]; len(a.Windows) > 1 {
+			described.OwnStart = a.Windows[1]
+		}
+		if len(a.Windows) > 1 && described.IsSilent {
+			described.Ranges = described.Ranges.Union(p.Owed.Subtract(p.Lost).SelectFrom(described.OwnStart))
+		}
+	}
+	if a.Contact == Unknown {
+		described.Ranges = everything
+	}
+	for index := range p.Assignments {
+		if other := &p.Assignments[index]; other != a && a.Member == topology.ArchiveHolder {
+			described.Held = described.Held.Union(other.Missing)
+		} else if other != a {
+			described.Held = described.Held.Union(other.Held)
+		}
+	}
+	described.Held = described.Held.Intersect(described.Ranges)
+	return described
+}

@@ -1,0 +1,177 @@
+package retention
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// The test's log has one record for each byte. It ends at logEnd, and position logEnd stands for all later log.
+const logEnd = 24
+
+func makePoint(position int) ids.Point {
+	return ids.Point{Position: ids.Position(position), Offset: ids.Offset(position)}
+}
+
+func drawRanges() (set ids.RangeSet) {
+	for range rand.N(3) {
+		set = set.Union(ids.NewRangeSet(ids.Range{First: makePoint(rand.N(logEnd)), End: makePoint(rand.N(logEnd + 1))}))
+	}
+	return set
+}
+
+func drawWindow() topology.HistoryWindow {
+	if rand.N(4) == 0 {
+		return topology.HistoryWindow{UntilTrim: true}
+	}
+	return topology.HistoryWindow{Bytes: 1 + rand.N[int64](logEnd)}
+}
+
+func locateWindow(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+	if window.Bytes == 0 {
+		return makePoint(int(trimOffset))
+	}
+	return makePoint(max(logEnd-int(window.Bytes), int(trimOffset)))
+}
+
+func drawInput() *Input {
+	configuration := &topology.Configuration{Policy: topology.Policy{History: drawWindow()}, TrimOffset: rand.N[ids.Offset](logEnd / 2)}
+	configuration.Losses = []topology.Loss{{Ranges: drawRanges()}}
+	input := &Input{Configuration: configuration, Locate: locateWindow, Owed: drawRanges()}
+	states := []topology.State{topology.StateActive, topology.StateActive, topology.StateJoining, topology.StateNeedsResync}
+	for id := range ids.MemberID(2 + rand.N(4)) {
+		holder := Holder{Account: wire.Account{Member: id}, Contact: rand.N(Confirmed + 1), HasNoHold: id > 1 && rand.N(5) == 0, IsOverLimit: rand.N(3) == 0}
+		if holder.Contact != Unknown {
+			holder.Has = drawRanges()
+			holder.End = holder.Has.GetEnd().Position
+		}
+		if id == topology.ArchiveHolder || rand.N(2) == 0 {
+			holder.Archive = "archive"
+		}
+		member := topology.Member{ID: id, State: states[rand.N(len(states))]}
+		if rand.N(3) == 0 {
+			member.History = new(drawWindow())
+		}
+		if id == 1 {
+			holder.Has, holder.End, holder.Contact, member.State = holder.Has.Union(ids.NewSuffix(makePoint(rand.N(logEnd)))), logEnd, Confirmed, topology.StateActive
+		}
+		if id != topology.ArchiveHolder {
+			configuration.Members = append(configuration.Members, member)
+		} else if configuration.Archive = (topology.Archive{ID: "archive", StartOffset: rand.N[ids.Offset](logEnd)}); rand.N(2) == 0 {
+			continue
+		}
+		input.Holders = append(input.Holders, holder)
+	}
+	return input
+}
+
+// oracle states the rules of the package for one position.
+type oracle struct {
+	*Input
+	position ids.Position
+}
+
+func (o oracle) isIn(set ids.RangeSet) bool {
+	_, found := set.Find(o.position)
+	return found
+}
+
+func (o oracle) hasHolder(matches func(Holder) bool) bool {
+	return slices.ContainsFunc(o.Holders, matches)
+}
+
+func (o oracle) isInWindow(h Holder) bool {
+	c := o.Configuration
+	member := c.FindMember(h.Member)
+	if member == nil {
+		return o.position >= ids.Position(c.Archive.StartOffset) // Its window is forever.
+	}
+	return o.position >= locateWindow(c.Policy.History, c.TrimOffset).Position ||
+		member.History != nil && o.position >= locateWindow(*member.History, c.GetTrimOffset(member)).Position
+}
+
+func (o oracle) isInHold(h Holder) bool {
+	return !h.HasNoHold && o.position >= h.End && (h.Member != topology.ArchiveHolder || o.isInWindow(h))
+}
+
+func (o oracle) isStored(minContact, maxContact Contact) bool {
+	return o.hasHolder(func(h Holder) bool { return h.Contact >= minContact && h.Contact <= maxContact && o.isIn(h.Has) })
+}
+
+func (o oracle) isAbsent() bool {
+	return o.isIn(o.Owed) && o.hasHolder(o.isInWindow) && !o.isStored(Reachable, Confirmed) && !o.isIn(o.Configuration.GetLostRanges())
+}
+
+func (o oracle) isLost() bool {
+	return o.isAbsent() && !o.isStored(Silent, Silent) && !o.hasHolder(func(h Holder) bool {
+		return h.Contact == Unknown || h.Contact == Silent && !isAbandoned(o.Configuration.FindMember(h.Member))
+	})
+}
+
+func (o oracle) isUnavailable() bool {
+	mayHave := func(h Holder) bool {
+		member := o.Configuration.FindMember(h.Member)
+		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining)
+	}
+	return o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isInWindow(h) }) && !o.isStored(Reachable, Confirmed) &&
+		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
+}
+
+func (o oracle) isMissing(h Holder) bool {
+	return (o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && (o.isStored(Silent, Confirmed) || o.isAbsent())
+}
+
+func (o oracle) isHeld(h Holder) bool {
+	isArchived := o.hasHolder(func(a Holder) bool {
+		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has)
+	})
+	isShipped := o.isInHold(h) && h.Contact >= Reachable && !h.IsOverLimit
+	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!isArchived || h.Archive == "" || isShipped)
+}
+
+func (o oracle) findMismatch(plan *Plan) string {
+	results := map[string][2]bool{
+		"lost":        {o.isIn(plan.Lost), o.isLost()},
+		"unavailable": {o.isIn(plan.Unavailable), o.isUnavailable()},
+		"owed":        {o.isIn(plan.Owed), o.isAbsent() || o.hasHolder(o.isInWindow) && (o.isStored(Confirmed, Confirmed) || o.isIn(o.Owed) && o.isStored(Reachable, Confirmed))},
+	}
+	for index, h := range o.Holders {
+		a := &plan.Assignments[index]
+		results[fmt.Sprint("missing from ", h.Member)] = [2]bool{o.isIn(a.Missing), o.isMissing(h)}
+		results[fmt.Sprint("held for ", h.Member)] = [2]bool{o.isIn(a.Held), o.isHeld(h)}
+		isNeeded := o.hasHolder(o.isHeld)
+		if h.Member == topology.ArchiveHolder {
+			isNeeded = o.hasHolder(o.isInWindow)
+		}
+		if isNeeded && o.isIn(h.Has) {
+			results[fmt.Sprint("kept by ", h.Member)] = [2]bool{o.position >= a.KeepFrom, true}
+		}
+		// Nothing is pinned without a reason.
+		if h.Member != topology.ArchiveHolder && o.position == a.KeepFrom && o.position != h.End {
+			results[fmt.Sprint("pinned on ", h.Member)] = [2]bool{true, o.hasHolder(o.isMissing)}
+		}
+	}
+	for name, result := range results {
+		if result[0] != result[1] {
+			return fmt.Sprintf("position %d is %s: %t, expected %t", o.position, name, result[0], result[1])
+		}
+	}
+	return ""
+}
+
+func TestDecideAgreesWithTheRulesForEachPosition(t *testing.T) {
+	for range 20_000 {
+		input := drawInput()
+		plan := Decide(input)
+		for position := range ids.Position(logEnd + 1) {
+			if mismatch := (oracle{input, position}).findMismatch(plan); mismatch != "" {
+				t.Fatalf("%s\ninput: %+v\nconfiguration: %+v\nplan: %+v", mismatch, input, input.Configuration, plan)
+			}
+		}
+	}
+}

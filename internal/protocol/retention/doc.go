@@ -1,0 +1,19 @@
+// Package retention is the cluster's one account of who has which log, and who must keep it.
+//
+// A holder is a member or the archive. It has the saved log that it stores and does not know to
+// be damaged. It claims its windows, and its hold: all log after its last durable acknowledgement.
+// What it claims and lacks, it is missing.
+//
+// Decide is a pure function from the configuration and the holders' reports to a Plan:
+//
+//  1. A node keeps its own windows, and whatever any holder is missing. It leaves a member's
+//     missing log to the archive only if the archive has it and that member has read there.
+//  2. A node fetches what it is missing, and the holds of the others.
+//  3. The archive expires only what nobody claims.
+//  4. Unknown is not empty. A silent holder is no copy, and still misses what it last missed and
+//     everything since. One that has never reported may have anything, and misses everything.
+//  5. Log that existed while a window covered it is owed. If no holder has it, it is lost.
+//
+// The primary runs Decide, and sends each member its part. It also sends a wire.Ledger to the wait
+// set, from which the next primary comes. See journal/retention.md.
+package retention

@@ -1,0 +1,100 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// UnboundedOffset is the end of a range that extends to the end of the log.
+const UnboundedOffset = ids.UnboundedOffset
+
+// MaxLosses bounds Configuration.Losses. An older loss is already subtracted from what the holders owe.
+const MaxLosses = 32
+
+// OffsetRange is the records from First up to, but not including, End.
+type OffsetRange struct {
+	First ids.Offset `json:"first_offset"`
+	End   ids.Offset `json:"end_offset"`
+}
+
+// ListOffsetRanges returns the records of set, as operators see them.
+func ListOffsetRanges(set ids.RangeSet) (ranges []OffsetRange) {
+	for _, r := range set.SelectRecords() {
+		ranges = append(ranges, OffsetRange{r.First.Offset, r.End.Offset})
+	}
+	return ranges
+}
+
+// FormatRanges returns text such as "offsets 0 to 41, 80 to 99". Both bounds are inclusive.
+func FormatRanges(ranges []OffsetRange) string {
+	parts := make([]string, len(ranges))
+	for index, r := range ranges {
+		if parts[index] = fmt.Sprintf("%d to %d", r.First, r.End-1); r.End == UnboundedOffset {
+			parts[index] = fmt.Sprintf("%d to the end", r.First)
+		}
+	}
+	return "offsets " + strings.Join(parts, ", ")
+}
+
+// Loss records that log which a window or a hold covered has lost its last copy.
+type Loss struct {
+	Ranges ids.RangeSet `json:"ranges"`
+	Epoch  ids.Epoch    `json:"epoch"`
+	Time   time.Time    `json:"time,omitzero"`
+	Cause  string       `json:"cause"`
+}
+
+// GetLostRanges returns the union of the recorded losses.
+func (c *Configuration) GetLostRanges() (lost ids.RangeSet) {
+	for _, loss := range c.Losses {
+		lost = lost.Union(loss.Ranges)
+	}
+	return lost
+}
+
+func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string) {
+	c.Losses = append(slices.Clip(c.Losses), Loss{ranges, c.Epoch + 1, change.Time, cause})
+	c.Losses = c.Losses[max(0, len(c.Losses)-MaxLosses):]
+}
+
+func recordLoss(c *Configuration, change Change) error {
+	if len(change.Lost) == 0 || len(change.Lost) > MaxLosses {
+		return Refuse("a loss has %d ranges, expected 1 to %d", len(change.Lost), MaxLosses)
+	}
+	c.addLoss(change.Lost, change, change.Reason)
+	return nil
+}
+
+// guardHistory refuses a change that may remove a last copy, or records in next what it was allowed to.
+func (c *Configuration) guardHistory(next *Configuration, change Change) error {
+	lost := c.FindHistoryLoss(change)
+	if len(lost) > 0 && !change.AllowHistoryLoss {
+		return RefuseHistoryLoss(change.Name, ListOffsetRanges(lost))
+	}
+	if len(lost) == 0 || len(change.Copies) == 0 {
+		return nil
+	}
+	// What a reachable member has of the policy's window is still copied, before it leaves or while it stays.
+	subject, _ := c.FindHistorySubject(change)
+	if a := c.assessCopies(subject, change.Copies); next.FindMember(subject) != nil && !a.subject.IsSilent {
+		lost = lost.Intersect(a.findWindowLoss()).Subtract(ids.NewSuffix(a.policyStart))
+	} else {
+		lost = lost.Subtract(a.covered.SelectFrom(a.policyStart))
+	}
+	if lost = slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint }); len(lost) > 0 {
+		next.addLoss(lost, change, "an operator allowed it: "+summarizeChange(c, next, change))
+	}
+	return nil
+}
+
+// RefuseHistoryLoss returns the refusal of a change that may remove the last copy of lost
+// from the member name, or from the archive if name is empty.
+func RefuseHistoryLoss(name string, lost []OffsetRange) error {
+	return Refuse("the change may remove the last copy of %s, which %s keeps for a history window or a hold, and no other reachable member keeps for as long; "+
+		"start a member that keeps them, wait until they are copied or expire, or pass --allow-history-loss to give them up", FormatRanges(lost), cmp.Or(name, "the archive"))
+}
