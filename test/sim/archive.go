@@ -185,8 +185,8 @@ func (n *nodeShell) checkArchiveHold(last *batch) {
 	}
 }
 
-// isHeldInArchive reports whether member can get the log from its durable end up to last from the archive.
-func (s *simulation) isHeldInArchive(member *topology.Member, durable ids.Position, last *batch) bool {
+// isHeldInArchive reports whether the archive has the log from durable up to last.
+func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 	for last.getEnd().Position > durable {
 		var covering *archive.Segment
 		for _, segment := range s.store.segments {

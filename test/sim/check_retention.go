@@ -32,7 +32,7 @@ func (n *nodeShell) checkRelease(first ids.Position) {
 	n.checkArchiveHold(n.tip.findPrefix(first))
 	for _, member := range s.getNewest().Members {
 		durable := s.hostsByAddress[member.Address].disk.durable.getEnd()
-		if s.isProtected(&member) && durable.Position < first && durable.Position > 0 && !s.isHeldInArchive(&member, durable.Position, n.tip.findPrefix(first)) { // An empty log starts anywhere.
+		if s.isProtected(&member) && durable.Position < first && durable.Position > 0 && !s.isHeldInArchive(durable.Position, n.tip.findPrefix(first)) { // An empty log starts anywhere.
 			s.fail(checkHolds, "%s released log up to position %d, but %s has flushed only up to %d", n.boot, first, member.Name, durable.Position)
 		}
 	}
