@@ -180,9 +180,9 @@ func TestWarmTargetsGetTheirBacklogFromTheRelay(t *testing.T) {
 	})
 }
 
-// measureCopyRate returns the bytes per second of one of the three copies that the primary sends under configureOneRemoteSite.
+// measureCopyRate returns the bytes per second of one copy of the log. It averages over the whole
+// run, because half a second of this load can be 20% above the mean.
 func (c *scenario) measureCopyRate() int {
-	sentBytes := c.n1.egress.sentBytes
-	c.runFor(500 * time.Millisecond)
-	return 2 * (c.n1.egress.sentBytes - sentBytes) / 3
+	t := c.getNewestTimeline()
+	return int(float64(t.getTip().End().Position) / (c.now - t.savedAt[0]).Seconds())
 }

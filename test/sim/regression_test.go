@@ -151,7 +151,11 @@ func TestDelayedQueryOfAnEmptyWitnessTakesNoVoteFromItsSuccessor(t *testing.T) {
 }
 
 func TestStandbyThatIsAppointedDuringADiscardFinishesItFirst(t *testing.T) {
-	runScenario(t, func(p *parameters) { p.policy.FailureTimeout = 10 * time.Second }, func(c *scenario) {
+	configure := func(p *parameters) {
+		forbidRemoteSync(p) // A replacement for the second successor would be appointed in its place.
+		p.policy.FailureTimeout = 10 * time.Second
+	}
+	runScenario(t, configure, func(c *scenario) {
 		heal, node := c.cutRoutes([]*host{c.n1}, []*host{c.sync1}), c.sync2.getNode()
 		c.runFor(5 * time.Millisecond)
 		c.writers[0].submitCall(false)

@@ -37,18 +37,15 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 		t.Skip("short mode is for the race detector, and a scenario runs on one goroutine")
 	}
 	t.Parallel()
-	for seed := *firstSeedFlag; seed < *firstSeedFlag+*scenarioSeedCountFlag; seed++ {
+	runSeeds(t, func(seed uint64) *violation {
 		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
-		failure := c.catchViolation(func() {
+		return c.catchViolation(func() {
 			c.start(configure)
 			script(c)
 			c.healCluster()
 			c.checkProgress()
 		})
-		if failure != nil {
-			t.Fatalf("seed %d: %v", seed, failure)
-		}
-	}
+	})
 }
 
 func (c *scenario) start(configure func(*parameters)) {

@@ -8,12 +8,10 @@ import (
 	"io"
 	"maps"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -103,24 +101,14 @@ func (w *sweep) formatReport() string {
 func runSweep(t *testing.T, firstSeed, seedCount uint64) *sweep {
 	t.Helper()
 	outcome := &sweep{seedCounts: map[string]int{}, totalCounts: map[string]int{}}
-	var startedCount atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for index := startedCount.Add(1); index <= seedCount; index = startedCount.Add(1) {
-				seed := firstSeed + index - 1
-				s := newSimulation(seed, newFlagTracer())
-				failure := s.catchViolation(s.runSeed)
-				if failure != nil {
-					t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace-events -seed %[1]d", seed, failure)
-				}
-				if !outcome.recordRun(s, failure) {
-					return
-				}
-			}
-		})
-	}
-	workers.Wait()
+	forEachSeed(firstSeed, seedCount, func(seed uint64) bool {
+		s := newSimulation(seed, newFlagTracer())
+		failure := s.catchViolation(s.runSeed)
+		if failure != nil {
+			t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace-events -seed %[1]d", seed, failure)
+		}
+		return outcome.recordRun(s, failure)
+	})
 	return outcome
 }
 
