@@ -10,6 +10,9 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
+// maxWithheldBytes bounds the memory of a Decoder. Only a logical message or a huge commit is a larger WAL record.
+const maxWithheldBytes = 32 << 20
+
 // Snapshot describes the saved WAL that one node holds at one moment. It needs
 // no primary, so its end may be behind the log's.
 type Snapshot struct{ archive *archive }
@@ -68,12 +71,18 @@ func (s *Snapshot) Seek(ctx context.Context, start Position) (*Decoder, client.O
 
 // Decoder extracts from consecutive records the WAL that one timeline sees: that
 // of each ancestor up to where it was left, and then its own.
+//
+// It withholds a WAL record until the log has all of it, since a promotion would abandon the part.
+// A replica that has read that part waits for the rest, until the new timeline has grown as far.
 type Decoder struct {
-	database
+	// pageBytes is 0 until the start of a segment was decoded.
+	walFormat
 	// history includes the timeline at index. It grows when the log leaves that timeline.
 	history history
 	index   int
-	next    LSN
+	// next is the end of the decoded WAL, of which withheld is the last part.
+	next     LSN
+	withheld []byte
 	// sectionOffsets has the first record that is needed of each timeline that Seek knew.
 	sectionOffsets map[Timeline]client.Offset
 }
@@ -86,11 +95,11 @@ func newDecoder(source database, known history, start Position) (*Decoder, error
 	if end := known[index].end; start.LSN > end {
 		return nil, fmt.Errorf("requested starting point %s is not in the log's history, which left that timeline at %s", start, end)
 	}
-	return &Decoder{database: source, history: known, index: index, next: start.LSN}, nil
+	return &Decoder{walFormat: walFormat{database: source}, history: known, index: index, next: start.LSN}, nil
 }
 
 // GetNextLSN returns the LSN of the next byte that Decode returns.
-func (d *Decoder) GetNextLSN() LSN { return d.next }
+func (d *Decoder) GetNextLSN() LSN { return d.next - LSN(len(d.withheld)) }
 
 // IsFinished reports whether all WAL of the timeline was returned.
 func (d *Decoder) IsFinished() bool { return d.next >= d.history[d.index].end }
@@ -113,8 +122,8 @@ func (d *Decoder) GetNeededOffset() client.Offset {
 }
 
 // Decode returns the part of record that continues the WAL, which may be empty.
-// It requires !IsFinished. The result ends where a walsender's message, a segment or
-// a timeline did, so never within a page of a WAL record, as a walreceiver requires.
+// It requires !IsFinished. The result ends where a walsender's message or a WAL
+// record did, so never within a page of a WAL record, as a walreceiver requires.
 func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 	current, err := parseChunk(record)
 	switch {
@@ -125,8 +134,10 @@ func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 	case current.database != d.database:
 		return nil, fmt.Errorf("%w: the record at offset %d holds the WAL of another database, with system ID %d instead of %d", ErrMismatch, record.Offset, current.systemID, d.systemID)
 	case current.kind == kindSection && current.Timeline > d.history.getTimeline():
-		if err := d.extendHistory(&current); err != nil || d.IsFinished() {
+		if err := d.extendHistory(&current); err != nil {
 			return nil, err
+		} else if d.IsFinished() {
+			return d.releaseWAL(nil), nil
 		}
 	}
 	part := d.history.findOwner(d.next)
@@ -137,8 +148,34 @@ func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 	if current.Timeline < part.timeline || end <= begin {
 		return nil, nil // It is before the start, or after the point where its timeline was left.
 	}
-	d.next = end
-	return current.data[begin-current.LSN : end-current.LSN], nil
+	wal := current.data[begin-current.LSN : end-current.LSN]
+	if d.pageBytes == 0 && begin%d.segmentBytes == 0 {
+		if format, isValid := d.parseFormat(wal); isValid {
+			d.walFormat = format
+		}
+	}
+	return d.releaseWAL(wal), nil
+}
+
+// releaseWAL adds wal to the decoded WAL, and returns the part that need not be withheld.
+func (d *Decoder) releaseWAL(wal []byte) []byte {
+	begin := d.GetNextLSN()
+	if d.next += LSN(len(wal)); len(d.withheld) > 0 {
+		wal = append(d.withheld, wal...)
+	}
+	end := d.next
+	if d.IsFinished() {
+		end = max(begin, d.history[d.index].end)
+		wal, d.next = wal[:end-begin], end
+	} else if d.pageBytes != 0 && len(wal) < maxWithheldBytes {
+		end = d.findIncompleteRecord(begin, wal)
+	}
+	if end > begin || len(d.withheld) == 0 {
+		d.withheld = bytes.Clone(wal[end-begin:])
+	} else {
+		d.withheld = wal
+	}
+	return wal[:end-begin]
 }
 
 // extendHistory adopts the history in the first section of a new timeline.

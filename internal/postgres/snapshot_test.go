@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -43,6 +45,42 @@ func TestDecoderReturnsTheWALOfOneTimeline(t *testing.T) {
 		}
 		require.Equal(t, fmt.Sprintf("the WAL from %s, with timeline %d known", test.start, test.newestTimeline), actual, test.expected)
 	}
+}
+
+func TestDecoderWithholdsAnIncompleteRecord(t *testing.T) {
+	const start, pageBytes, longLSN, shortLSN = 1 << 20, 8192, 1<<20 + 104, 1<<20 + 2*8192 + 1024
+	wal := make([]byte, 3*pageBytes)
+	putField := func(lsn, value LSN) { binary.NativeEndian.PutUint32(wal[lsn-start:], uint32(value)) }
+	putField(start+pageBytesIndex, pageBytes)
+	for index, remainder := range []LSN{0, pageBytes - pageHeaderBytes + 1000, 1000} {
+		putField(start+LSN(index)*pageBytes+pageAddressIndex, start+LSN(index)*pageBytes)
+		putField(start+LSN(index)*pageBytes+pageRemainderIndex, remainder)
+	}
+	putField(start+longPageHeaderBytes, 64)
+	putField(longLSN, shortLSN-longLSN-2*pageHeaderBytes)
+	putField(shortLSN, pageBytes)
+	known, _ := parseHistory(1, nil)
+	decoder, err := newDecoder(testDatabase, known, Position{1, start})
+	require.NoError(t, err)
+	var decoded []byte
+	for index, step := range []struct {
+		record      []byte
+		expectedEnd LSN
+	}{
+		{encodeTestChunk(kindWAL, 1, start, string(wal[:pageBytes])), longLSN},
+		{encodeTestChunk(kindWAL, 1, start+pageBytes, string(wal[pageBytes:2*pageBytes])), longLSN},
+		{encodeTestChunk(kindWAL, 1, start+2*pageBytes, string(wal[2*pageBytes:])), shortLSN},
+		{encodeTestChunk(kindSection, 2, shortLSN, fmt.Sprintf("1\t%s\n", LSN(shortLSN))), shortLSN},
+	} {
+		part, err := decoder.Decode(client.Record{Data: step.record})
+		require.NoError(t, err)
+		if decoded = append(decoded, part...); !bytes.Equal(decoded, wal[:step.expectedEnd-start]) || decoder.GetNextLSN() != step.expectedEnd {
+			t.Fatalf("step %d: %d bytes were decoded, up to %s, expected the WAL up to %s", index, len(decoded), decoder.GetNextLSN(), step.expectedEnd)
+		}
+	}
+	require.Equal(t, "IsFinished", decoder.IsFinished(), true)
+	putField(start+longPageHeaderBytes, pageBytes)
+	require.Equal(t, "the end before a page's first record", decoder.findIncompleteRecord(start, wal[:pageBytes]), start)
 }
 
 func TestDecoderRefusesWALThatDoesNotContinue(t *testing.T) {

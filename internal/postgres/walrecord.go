@@ -159,6 +159,38 @@ func (f walFormat) listRecords(begin LSN, wal []byte) iter.Seq[recordHeader] {
 	}
 }
 
+// findIncompleteRecord returns where the last record in wal starts, if it continues after wal, and otherwise the
+// end of wal. wal starts at begin, which is that of a page or a record, and ends as a walsender's message does.
+func (f walFormat) findIncompleteRecord(begin LSN, wal []byte) LSN {
+	end, lsn := begin+LSN(len(wal)), begin
+	if end%f.pageBytes != 0 {
+		return end
+	}
+	for page := end; page >= begin+f.pageBytes; {
+		page -= f.pageBytes
+		header, isValid := f.parsePage(page, wal[page-begin:])
+		if !isValid {
+			return end
+		} else if header.firstRecordLSN <= end+f.getPageHeaderBytes(end) {
+			lsn = header.firstRecordLSN
+			break
+		}
+	}
+	for lsn%f.pageBytes != 0 && lsn+recordLengthBytes <= end {
+		length := LSN(binary.NativeEndian.Uint32(wal[lsn-begin:]))
+		if length == 0 {
+			return end // The rest is padding.
+		} else if f.skipBytes(lsn, length) > end {
+			break
+		}
+		lsn = f.getNextRecordLSN(lsn, length)
+	}
+	if page := lsn - lsn%f.pageBytes; lsn == page+f.getPageHeaderBytes(page) {
+		lsn = max(page, begin) // PostgreSQL expects a record after a page's header.
+	}
+	return min(lsn, end)
+}
+
 // hasRecordAfter reports whether the log's last timeline has more after lsn, at
 // which a WAL record starts, than an incomplete record.
 func (a *archive) hasRecordAfter(ctx context.Context, lsn, pageBytes LSN) (bool, error) {
