@@ -7,10 +7,11 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 func TestCursorTextRoundTripsAndRejectsOtherText(t *testing.T) {
-	for _, expected := range []client.Cursor{{}, {Offset: 0, Term: 1}, {Offset: 41, Term: 2}} {
+	for _, expected := range []client.Cursor{{}, {Offset: 0, Term: 1}, {Offset: 41, Term: 2}, {Offset: 41, Term: 2, Cluster: ids.NewClusterID()}} {
 		var actual client.Cursor
 		text, err := json.Marshal(expected)
 		require.Equal(t, "error", errors.Join(err, json.Unmarshal(text, &actual)), nil)

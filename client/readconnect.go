@@ -130,12 +130,14 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 		return err
 	}
 	r.failedNode = node
-	if !isRejection(err) && !session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
+	answer, isAnswer := errors.AsType[*wire.Error](err)
+	isLost := isAnswer && answer.NextOffset > 0
+	if !isLost && !isRejection(err) && !session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
 		attempt.hasTransientFailure = true
 	} else if !errors.Is(attempt.refusal, ErrReleased) {
 		attempt.refusal = err
 	}
-	if _, isAnswer := errors.AsType[*wire.Error](err); isAnswer || attempt.refusal == nil {
+	if isAnswer || attempt.refusal == nil {
 		attempt.lastErr = err
 	}
 	return nil
@@ -237,7 +239,7 @@ func (r *Reader) buildRequest() *wire.ReadRequest {
 	request := &wire.ReadRequest{
 		From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
 		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
-		Since: options.Since, IncludeArchive: options.IncludeArchive,
+		Since: options.Since, IncludeArchive: options.IncludeArchive, PreviousCluster: r.previousCluster,
 	}
 	// The node must have the records before required.
 	required := r.end

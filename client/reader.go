@@ -21,7 +21,7 @@ type ReadOptions struct {
 	From *Offset
 	// After, unless it is zero, replaces From: the read resumes after that record.
 	// It fails with [ErrDiverged] if a failover with data loss removed the record,
-	// where From would skip the new records at the offsets that were reused.
+	// or it is another cluster's, where From would skip the new records at the offsets that were reused.
 	After Cursor
 	// Since, if From and After are not set, starts at the first record whose Time is not before it.
 	// It fails with [ErrReleased] if records of that time may have been released, and are not archived.
@@ -62,6 +62,8 @@ type Record struct {
 	Time time.Time
 	// Data is valid until the next call of Next or Close.
 	Data []byte
+
+	cluster ClusterID
 }
 
 // Lag is how far a node is behind the primary: Records, Bytes, and Staleness,
@@ -83,6 +85,8 @@ type Reader struct {
 	hasStarted bool
 	// previousTerm is the term of the record before next, or 0 if unknown.
 	previousTerm Term
+	// previousCluster is that of ReadOptions.After, until a record has been read.
+	previousCluster ClusterID
 	// The spans from spanIndex on hold the bufferedCount records before next.
 	spans         []span
 	spanIndex     int
@@ -110,7 +114,7 @@ func (c *Client) NewReader(options ReadOptions) *Reader {
 	if options.After != (Cursor{}) {
 		options.From = new(options.After.Offset + 1)
 	}
-	return &Reader{client: c, options: options, end: unbounded, previousTerm: options.After.Term}
+	return &Reader{client: c, options: options, end: unbounded, previousTerm: options.After.Term, previousCluster: options.After.Cluster}
 }
 
 // Next returns the next record, or io.EOF at the end of the read. It blocks
@@ -123,7 +127,7 @@ func (r *Reader) Next(ctx context.Context) (Record, error) {
 		}
 	}
 	current := &r.spans[r.spanIndex]
-	result := Record{Offset: r.next - Offset(r.bufferedCount), Term: current.term, Time: current.time}
+	result := Record{Offset: r.next - Offset(r.bufferedCount), Term: current.term, Time: current.time, cluster: r.client.cluster.options.Cluster}
 	result.Data, current.payload = current.payload.Cut()
 	r.bufferedCount--
 	if current.recordCount--; current.recordCount == 0 {
@@ -238,6 +242,9 @@ func (r *Reader) decodeMessage(data wire.ReadData) error {
 	}
 	if next < end {
 		return fmt.Errorf("%w: the message lacks offset %d", record.ErrCorrupt, next)
+	}
+	if next > r.next {
+		r.previousCluster = ""
 	}
 	r.bufferedCount, r.next, r.previousTerm = int(next-r.next), next, term
 	return nil

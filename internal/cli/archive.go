@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,18 +59,56 @@ type archiveReport struct {
 	FirstOffset ids.Offset       `json:"first_offset"`
 	EndOffset   ids.Offset       `json:"end_offset"`
 	EndTime     time.Time        `json:"end_time"`
+	// Ranges holds the parts of those offsets that can be read, and Cold those in cold storage.
+	Ranges []topology.OffsetRange `json:"ranges"`
+	Cold   []topology.OffsetRange `json:"cold,omitempty"`
+	// Omissions describes the log that the clusters it was restored from saved afterwards.
+	Omissions []string `json:"omissions,omitempty"`
+	// OtherClusters describes the other clusters at the URL that were considered.
+	OtherClusters []string `json:"other_clusters,omitempty"`
 }
 
-func describeSnapshot(snapshot *archive.Snapshot) *archiveReport {
-	return &archiveReport{
-		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind,
-		FirstOffset: snapshot.First, EndOffset: snapshot.Last.End.Offset, EndTime: time.Unix(0, snapshot.Last.UnixNano).UTC(),
+// describeSnapshot gives as FirstOffset the start of the last range, from which a restore reaches the end.
+func describeSnapshot(ctx context.Context, snapshot *archive.Snapshot) (*archiveReport, error) {
+	readable, cold, err := snapshot.ListRanges(ctx)
+	if err != nil {
+		return nil, err
 	}
+	listVisible := func(set ids.RangeSet) []topology.OffsetRange {
+		ranges := slices.DeleteFunc(admin.ListOffsetRanges(set), func(part topology.OffsetRange) bool { return part.End <= snapshot.First })
+		if len(ranges) > 0 {
+			ranges[0].First = max(ranges[0].First, snapshot.First)
+		}
+		return ranges
+	}
+	report := &archiveReport{
+		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind, Ranges: listVisible(readable), Cold: listVisible(cold), Omissions: snapshot.ListOmissions(),
+		FirstOffset: snapshot.Last.End.Offset, EndOffset: snapshot.Last.End.Offset, EndTime: time.Unix(0, snapshot.Last.UnixNano).UTC(),
+	}
+	if last := len(report.Ranges) - 1; last >= 0 && report.Ranges[last].End == report.EndOffset {
+		report.FirstOffset = report.Ranges[last].First
+	}
+	for _, other := range snapshot.Others {
+		report.OtherClusters = append(report.OtherClusters, other.Describe())
+	}
+	return report, nil
 }
 
 func (r *archiveReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "The archive of cluster %s starts at offset %d and ends at offset %d, as of %s.\nIt lacks any record that was saved after that.\n",
 		sanitizeText(string(r.Cluster)), r.FirstOffset, r.EndOffset, r.EndTime.Format(time.RFC3339))
+	if earlier := slices.DeleteFunc(slices.Clone(r.Ranges), func(part topology.OffsetRange) bool { return part.First >= r.FirstOffset }); len(earlier) > 0 {
+		fmt.Fprintf(output, "Before a gap it also has %s. Nothing can be restored across a gap.\n", topology.FormatRanges(earlier))
+	}
+	if len(r.Cold) > 0 {
+		fmt.Fprintf(output, "It has %s in cold storage, where they must be restored before a read.\n", topology.FormatRanges(r.Cold))
+	}
+	for _, omission := range r.Omissions {
+		fmt.Fprintf(output, "WARNING: %s.\n", sanitizeText(omission))
+	}
+	for _, other := range r.OtherClusters {
+		fmt.Fprintf(output, "Also at this URL: cluster %s.\n", sanitizeText(other))
+	}
 }
 
 func newArchiveShowCommand() *cobra.Command {
@@ -83,7 +123,10 @@ func newArchiveShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report := describeSnapshot(snapshot)
+			report, err := describeSnapshot(command.Context(), snapshot)
+			if err != nil {
+				return err
+			}
 			return printReport(command, report, report.writeText)
 		},
 	}
@@ -97,7 +140,8 @@ func newArchiveReleaseCommand() *cobra.Command {
 		Use:   "release",
 		Short: "Stop holding the saved log for an archive that cannot take it",
 		Long: `Let the nodes release the log that is saved now, although it is not archived. Use it
-when the store is down or full, and the archive's hold is filling the disks.
+when the store is down or full, and the archive's hold is filling the disks, or to
+accept the loss of objects that no node can upload again.
 
 What the nodes still have when the store returns is uploaded. The rest is recorded as
 a gap, across which nothing can be restored: take a new base backup.`,
@@ -122,6 +166,9 @@ func describeArchive(status *admin.ArchiveStatus) string {
 	if status.EndOffset != nil {
 		text += fmt.Sprintf(", offsets %d to %d, %s behind, %s held", *status.FirstOffset, *status.EndOffset,
 			admin.FormatSeconds(*status.LagSeconds), units.FormatBytes(*status.HeldBytes))
+	}
+	if len(status.Missing)+len(status.Inherited) > 0 {
+		text += ", incomplete"
 	}
 	if status.Uploader != "" {
 		text += ", uploaded by " + status.Uploader

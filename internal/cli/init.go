@@ -58,6 +58,11 @@ Records that were saved after the archive's end are lost, and their offsets are 
 				findings = append(findings, admin.Finding{Message: directory + " is in memory, so a reboot erases the certificate " +
 					"authority and every data directory that stays in it; move it to a disk"})
 			}
+			if origin != nil {
+				for _, omission := range origin.Omissions {
+					findings = append(findings, admin.Finding{Message: fmt.Sprintf("cluster %s may have been a drill: %s", origin.Cluster, omission)})
+				}
+			}
 			for _, finding := range findings {
 				report.Warnings = append(report.Warnings, finding.Message)
 				printProgress(command, "warning: %s", finding.Message)
@@ -88,8 +93,7 @@ func createCluster(command *cobra.Command, topologyPath, directory, rootsPath st
 		cluster, err = provision.InitWithAuthority(description, directory, rootsPEM)
 	} else if snapshot, openError := source.openSnapshot(command); openError != nil {
 		err = openError
-	} else {
-		origin = describeSnapshot(snapshot)
+	} else if origin, err = describeSnapshot(command.Context(), snapshot); err == nil {
 		cluster, err = provision.InitFromArchive(command.Context(), description, directory, rootsPEM, source.url, snapshot)
 	}
 	if err != nil {

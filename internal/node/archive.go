@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"time"
 
@@ -51,7 +50,7 @@ func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
 
 // GetArchiveView implements reads.Replica.
 func (r *replica) GetArchiveView() replication.ArchiveView {
-	if configuration := r.GetConfiguration(); configuration == nil || configuration.Archive.ID == "" {
+	if configuration := r.GetConfiguration(); configuration == nil || configuration.Policy.Archive.URL == "" {
 		return replication.ArchiveView{}
 	}
 	result := make(chan replication.ArchiveView, 1)
@@ -61,13 +60,12 @@ func (r *replica) GetArchiveView() replication.ArchiveView {
 
 // ReportArchiveRead implements reads.Replica.
 func (r *replica) ReportArchiveRead(err error) {
-	r.post(func(time.Time) { r.core.HandleArchiveRead(err) })
+	r.post(func(now time.Time) { r.core.HandleArchiveRead(now, err) })
 }
 
 // VerifyArchive rereads the archive from an offset on, for about duration. A refusal is a *wire.Error.
 func (r *replica) VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error) {
-	view := r.GetArchiveView()
-	log := view.GetLog()
+	log := r.GetArchiveView().Log
 	if log == nil {
 		return wire.ArchiveCheck{}, wire.NewError(wire.CodeUnavailable, "%s has no access to an archive", r.host.process.Name)
 	}
@@ -76,9 +74,7 @@ func (r *replica) VerifyArchive(ctx context.Context, from ids.Offset, duration t
 	if err != nil {
 		return check, wire.NewError(wire.CodeUnavailable, "%s cannot read the archive: %v", r.host.process.Name, err)
 	}
-	if len(check.Problems) > 0 {
-		r.ReportArchiveRead(fmt.Errorf("%w at offset %d: %s", archive.ErrDamaged, check.Problems[0].First, check.Problems[0].Reason))
-	} else if from == 0 {
+	if len(check.Problems) == 0 && from == 0 {
 		r.ReportArchiveRead(nil)
 	}
 	return check, nil

@@ -144,16 +144,16 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
       - alert: EpochlogArchiveFailing
-        expr: epochlog_archive_failure{fault!="damaged"} == 1
+        expr: epochlog_archive_failure{fault!~"damaged|log_missing"} == 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive: {{ $labels.fault }}"
       - alert: EpochlogArchiveDamaged
-        expr: epochlog_archive_failure{fault="damaged"} == 1
+        expr: epochlog_archive_failure{fault=~"damaged|log_missing"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} found a damaged object in the archive; run epochlog verify"
+          summary: "{{ $labels.instance }} found a damaged or missing object in the archive; run epochlog verify"
       - alert: EpochlogArchiveSlow
         expr: epochlog_archive_lag_seconds > epochlog_archive_lag_limit_seconds
         for: 2m

@@ -265,7 +265,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: epochlog, instance: main-1, fault: damaged, severity: critical}
             exp_annotations:
-              summary: "main-1 found a damaged object in the archive; run epochlog verify"
+              summary: "main-1 found a damaged or missing object in the archive; run epochlog verify"
       - {eval_time: 1m, alertname: EpochlogArchiveSlow}
       - eval_time: 6m
         alertname: EpochlogArchiveSlow

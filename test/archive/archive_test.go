@@ -56,7 +56,7 @@ func TestEveryNodeServesArchivedLogByOffsetAndTime(t *testing.T) {
 	}
 	f.requireResult(0, "The archive is intact from offset 0 to "+fmt.Sprint(f.end), "verify")
 
-	f.MustRun("", "trim", "10", "--yes", "--wait")
+	f.requireResult(0, "the archive still serves them", "trim", "10", "--yes", "--wait")
 	f.requireRead(0, "--from", "0")
 	f.MustRun("", "trim", "20", "--allow-history-loss", "--yes", "--wait")
 	f.requireResult(3, "released", "read", "--from", "19")
@@ -114,6 +114,9 @@ func TestAbsentStandbyReturnsWithoutAResync(t *testing.T) {
 	f.AwaitHealthy()
 	f.requireRead(0, "--node", "east-1", "--min-offset", fmt.Sprint(f.end-1))
 	require.Equal(t, "dropped holds", f.countChanges(topology.KindDropHold), 0)
+	f.appendRecords(1)
+	f.awaitComplete() // The archive expires nothing that a member's window covers.
+	f.MustRun("", "standby", "set", "east-1", "history", "default", "--allow-history-loss", "--yes")
 	clustertest.WaitUntil(t, func() error {
 		f.appendRecords(1) // The store's clock is read from the last upload.
 		if status := f.GetStatus().Archive; len(status.HeldMembers) > 0 || *status.FirstOffset < 19*windowRecords {
@@ -151,11 +154,7 @@ func TestDamagedObjectIsFoundAndNeverServed(t *testing.T) {
 	f.awaitArchived()
 	f.awaitReleased(windowRecords, nodeNames...)
 	path := f.listSegmentFiles()[1]
-	content, err := os.ReadFile(path)
-	f.Must(err)
-	content[len(content)/2] ^= 1
-	f.Must(os.Remove(path))
-	f.Must(os.WriteFile(path, content, 0o600))
+	f.damageFile(path)
 
 	result := f.Run("", "read", "--from", "0", "--timeout", "1s")
 	if result.Status == 0 || !strings.Contains(result.Stderr, "damaged") || !strings.HasPrefix(f.formatRecords(0, f.end), result.Stdout) {
@@ -165,6 +164,20 @@ func TestDamagedObjectIsFoundAndNeverServed(t *testing.T) {
 	f.requireResult(1, "The archive is damaged between offsets", "verify")
 	f.Must(os.Remove(path))
 	f.requireResult(1, "the objects are missing", "verify")
+	f.awaitFinding("archive_log_missing")
+	f.requireResult(0, "Before a gap it also has offsets 0 to", "archive", "show", f.url)
+	f.requireResult(3, "its object is lost", "read", "--include-archive")
+
+	// Neither a read that succeeds nor another uploader clears the finding.
+	f.requireRead(windowRecords, "--from", fmt.Sprint(windowRecords))
+	f.Must(f.Kill(f.GetStatus().Archive.Uploader))
+	f.appendRecords(1)
+	f.awaitArchived()
+	f.requireResult(2, "the archive has no object for offsets", "check")
+	f.MustRun("", "archive", "release", "--yes")
+	f.awaitFinding("archive_gap")
+	f.requireResult(3, "is not in the archive, whose next offset is", "read", "--from", "0")
+	require.Equal(t, "missing ranges", len(f.GetStatus().Archive.Missing), 0)
 }
 
 func TestReadersFollowTheBranchOfAnOverride(t *testing.T) {
@@ -233,8 +246,8 @@ func TestUnmountedDirectoryIsNotWrittenTo(t *testing.T) {
 	f.awaitFinding("archive_gap")
 	f.requireResult(0, "recorded gap between offsets 10 and", "verify")
 	f.requireResult(3, "offset 10 is not in the archive", "read", "--from", "0")
-	first, err := strconv.Atoi(strings.TrimSpace(f.MustRun("", "read", "--include-archive", "--count", "1")))
-	f.Must(err)
-	f.requireRead(first, "--include-archive")
+	f.requireResult(3, "offset 10 is not in the archive", "read", "--include-archive")
+	first := int(f.GetStatus().Archive.Ranges[1].First)
+	f.requireRead(first, "--from", strconv.Itoa(first))
 	f.AwaitFullStatus("every node has access again", func(status *admin.Status) bool { return len(status.Findings) == 1 })
 }

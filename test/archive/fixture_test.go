@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -77,8 +78,26 @@ func (f *fixture) appendRecords(count int) {
 func (f *fixture) awaitArchived() {
 	f.t.Helper()
 	f.AwaitFullStatus("the log is archived", func(status *admin.Status) bool {
-		return status.Archive != nil && status.Archive.EndOffset != nil && int(*status.Archive.EndOffset) == f.end
+		return status.Archive != nil && len(status.Archive.Ranges) > 0 && int(status.Archive.Ranges[len(status.Archive.Ranges)-1].End) == f.end
 	})
+}
+
+// awaitComplete waits until the archive has every record, and says so.
+func (f *fixture) awaitComplete() {
+	f.t.Helper()
+	f.AwaitFullStatus("the archive is complete", func(status *admin.Status) bool {
+		return status.Archive != nil && status.Archive.IsComplete && slices.Equal(status.Archive.Ranges, []topology.OffsetRange{{End: ids.Offset(f.end)}})
+	})
+}
+
+func (f *fixture) getDirectory() string { return strings.TrimPrefix(f.url, "file://") }
+
+// damageFile replaces the file, which is read-only.
+func (f *fixture) damageFile(path string) {
+	content, err := os.ReadFile(path)
+	f.Must(err)
+	content[len(content)/2] ^= 1
+	f.Must(errors.Join(os.WriteFile(path+".new", content, 0o600), os.Rename(path+".new", path)))
 }
 
 // awaitReleased waits until the nodes no longer have the record at offset.

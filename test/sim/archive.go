@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"path"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
@@ -152,7 +152,7 @@ func (s *simulation) checkStore(n *nodeShell) {
 	}
 }
 
-// checkNewSegment requires saved log, which follows its predecessor unless the configuration permits a gap.
+// checkNewSegment requires saved log, which follows its predecessor if the uploader has that.
 func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.Segment {
 	segment, err := archive.ParseSegment(string(clusterID)+"/log-0", entry)
 	last := s.batches[batchKey{segment.End.Position, segment.Checksum}]
@@ -160,7 +160,8 @@ func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.
 		s.fail(checkArchive, "%s archived %s, which is not saved log (%v)", n.boot, entry.Key, err)
 	}
 	if before := last.findPrefix(segment.Start.Position); before != nil && !s.store.archived[before] {
-		if s.count("archive has a gap"); segment.Start.Offset > s.findHighestStartOffset() {
+		_, isLocal := ids.NewRangeSet(n.log.ListIntactRanges(segment.End.Position)...).Find(segment.Start.Position - 1)
+		if s.count("archive has a gap"); isLocal && segment.Start.Offset > s.findHighestStartOffset() {
 			s.fail(checkArchive, "%s archived the log from %+v without the segment before it", n.boot, segment.Start)
 		}
 	}
@@ -209,7 +210,7 @@ func (s *simulation) releaseArchiveHold() {
 	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" || !s.hasLostDisk && len(s.timelines) == 1 {
 		return
 	}
-	if status := n.getStatus().Primary.Archive; status != nil && (status.Failure.Fault == wire.ArchiveLogMissing || strings.Contains(status.Failure.Message, "log is damaged")) {
+	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && len(status.Extent.Missing) > 0 || strings.Contains(status.Failure.Message, "log is damaged")) {
 		s.count("operator released the archive's hold")
 		s.submitChange(s.drawRunningWitness(), topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
 	}
@@ -228,16 +229,35 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	if snapshot.Last.End.Offset != t.getSavedOffset() || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
 		return "the archive ends at " + path.Base(snapshot.Last.Key)
 	}
-	reader := snapshot.NewReader(ctx, snapshot.First, snapshot.Last.End.Offset, nil)
+	claim, err := snapshot.ReadClaim(ctx)
+	readable, _, listError := snapshot.ListRanges(ctx)
+	if err := errors.Join(err, listError); err != nil {
+		return err.Error()
+	}
+	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst() != snapshot.Last.End {
+		return fmt.Sprintf("the archive lacks %+v", missing[0])
+	}
+	for _, gap := range claim.Gaps {
+		if gap.To.Offset > s.findHighestStartOffset() {
+			s.fail(checkArchive, "the archive recorded a gap up to %+v, which nobody gave up", gap.To)
+		}
+	}
+	for _, run := range readable {
+		s.checkArchivedRun(t, snapshot, run)
+	}
+	return ""
+}
+
+func (s *simulation) checkArchivedRun(t *timeline, snapshot *archive.Snapshot, run ids.Range) {
+	reader := snapshot.NewReader(context.Background(), run.First.Offset, run.End.Offset, nil)
 	defer reader.Close()
-	for next := snapshot.First; next < snapshot.Last.End.Offset; {
+	for next := run.First.Offset; next < run.End.Offset; {
 		batches, err := reader.Next()
 		if err != nil {
 			s.fail(checkArchive, "cannot read offset %d of the archive: %v", next, err)
 		}
 		next = s.checkArchivedBatches(t, batches)
 	}
-	return ""
 }
 
 func (s *simulation) checkArchivedBatches(t *timeline, batches []byte) (end ids.Offset) {

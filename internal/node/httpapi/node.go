@@ -33,8 +33,9 @@ type Node interface {
 }
 
 type nodeAPI struct {
-	node   Node
-	bodies bodyBudget
+	node    Node
+	cluster ids.ClusterID
+	bodies  bodyBudget
 }
 
 // NewNodeHandler returns the handler of a data node's TLS port.
@@ -43,7 +44,7 @@ func NewNodeHandler(node Node, process *config.Process) http.Handler {
 }
 
 func listNodeRoutes(node Node, process *config.Process) []route {
-	api := &nodeAPI{node: node, bodies: newBodyBudget()}
+	api := &nodeAPI{node: node, cluster: process.Cluster, bodies: newBodyBudget()}
 	routes := []route{
 		{http.MethodPost, "/v1/producers", pki.RoleWriter, api.handleCreateProducer},
 		{http.MethodPost, "/v1/records", pki.RoleWriter, api.handleAppend},

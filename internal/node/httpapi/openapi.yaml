@@ -114,6 +114,10 @@ paths:
           in: query
           schema: {type: integer, format: int64}
           description: The term of the record before from. The code is diverged if a failover with data loss replaced that record.
+        - name: previous_cluster
+          in: query
+          schema: {type: string}
+          description: The header Epochlog-Cluster of the response that had the record before from. The code is diverged if this is another cluster, which did not inherit that record.
         - $ref: "#/components/parameters/MinOffset"
         - $ref: "#/components/parameters/MaxLag"
         - $ref: "#/components/parameters/AllowUnconfirmed"

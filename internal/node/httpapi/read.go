@@ -28,7 +28,7 @@ func newLagReport(lag wire.Lag) lagReport {
 // handleReadStream streams records as JSON lines. The last line has the type
 // "end" or "error".
 func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Request) error {
-	parameters := newQuery(request, "from", "since", "count", "follow", "previous_term", "encoding",
+	parameters := newQuery(request, "from", "since", "count", "follow", "previous_term", "previous_cluster", "encoding",
 		"min_offset", "max_lag", "allow_unconfirmed")
 	message := parseFreshness(parameters)
 	message.From = getOptionalOffset(parameters, "from")
@@ -40,6 +40,9 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 	}
 	message.Follow = parameters.getBool("follow")
 	message.PreviousTerm = ids.Term(parameters.getUint("previous_term"))
+	if message.PreviousCluster = ids.ClusterID(parameters.getString("previous_cluster")); parameters.has("previous_cluster") && message.From == nil {
+		parameters.recordError("query parameter previous_cluster requires from")
+	}
 	if message.Count = parameters.getUint("count"); message.Count == 0 && parameters.has("count") {
 		parameters.recordError("query parameter count is 0, expected a positive integer")
 	}
@@ -51,6 +54,7 @@ func (a *nodeAPI) handleReadStream(writer http.ResponseWriter, request *http.Req
 		return parameters.err
 	}
 
+	writer.Header().Set("Epochlog-Cluster", string(a.cluster))
 	stream := &recordStream{responseSender: responseSender{writer}, prefersText: encoding == "text"}
 	err := a.node.Read(request.Context(), message, stream)
 	switch {

@@ -25,6 +25,10 @@ var archiveGauges = newGaugeGroup(nil, []gauge[archiveSample]{
 		func(s archiveSample) float64 { return s.Lag.Seconds() }},
 	{"archive_lag_limit_seconds", "The lag from which the archive counts as slow, by archive_interval.",
 		func(s archiveSample) float64 { return s.policy.GetLagLimit().Seconds() }},
+	{"archive_missing_bytes", "Log that the archive should have, and whose objects are missing or damaged.",
+		func(s archiveSample) float64 { return float64(s.extent.Missing.Union(s.extent.Damaged).CountBytes()) }},
+	{"archive_inherited_bytes", "Log of the archive's window that is only under the prefix of the cluster that this one was restored from.",
+		func(s archiveSample) float64 { return float64(s.extent.Inherited.CountBytes()) }},
 	{"archive_second_uploader", "1 if another process has lately stored segments before the elected uploader.",
 		func(s archiveSample) float64 { return convertBool(s.HasSecondUploader) }},
 	{"archive_gap_timestamp_seconds", "When the latest gap was recorded, or 0.",
@@ -34,8 +38,10 @@ var archiveGauges = newGaugeGroup(nil, []gauge[archiveSample]{
 })
 
 var archiveFaultGauges = newGaugeGroup([]string{"fault"}, []gauge[bool]{
-	{"archive_failure", "1 while the node cannot use the archive or, on the primary, uploads fail. The fault is no_access, unreachable, full, damaged or log_missing.", convertBool},
+	{"archive_failure", "1 while the node cannot use the archive or, on the primary, uploads or expiry fail or objects are lost. The fault is no_access, unreachable, full, damaged, cold, log_missing or expiry.", convertBool},
 })
+
+const expiryFault wire.ArchiveFault = "expiry"
 
 func convertEventTime(event *wire.ArchiveRange) float64 {
 	if event == nil || event.First.Position == 0 {
@@ -48,13 +54,16 @@ func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, co
 	if status.Archive == nil {
 		return
 	}
-	var upload wire.ArchiveFailure
+	isPresent := map[wire.ArchiveFault]bool{status.Archive.Access.Fault: true, status.Archive.Read.Fault: true}
 	if status.Primary != nil && status.Primary.Archive != nil {
 		view := status.Primary.Archive
-		upload = view.Failure
-		archiveGauges.collect(output, archiveSample{view, cmp.Or(view.Extent, new(wire.ArchiveExtent)), configuration.Policy.Archive})
+		extent := cmp.Or(view.Extent, new(wire.ArchiveExtent))
+		archiveGauges.collect(output, archiveSample{view, extent, configuration.Policy.Archive})
+		isPresent[view.Failure.Fault], isPresent[expiryFault] = true, extent.ExpiryFailure != ""
+		isPresent[wire.ArchiveDamaged] = isPresent[wire.ArchiveDamaged] || len(extent.Damaged) > 0
+		isPresent[wire.ArchiveLogMissing] = isPresent[wire.ArchiveLogMissing] || len(extent.Missing) > 0
 	}
-	for _, fault := range []wire.ArchiveFault{wire.ArchiveNoAccess, wire.ArchiveUnreachable, wire.ArchiveFull, wire.ArchiveDamaged, wire.ArchiveLogMissing} {
-		archiveFaultGauges.collect(output, fault == upload.Fault || fault == status.Archive.Access.Fault || fault == status.Archive.Read.Fault, string(fault))
+	for _, fault := range []wire.ArchiveFault{wire.ArchiveNoAccess, wire.ArchiveUnreachable, wire.ArchiveFull, wire.ArchiveDamaged, wire.ArchiveCold, wire.ArchiveLogMissing, expiryFault} {
+		archiveFaultGauges.collect(output, isPresent[fault], string(fault))
 	}
 }

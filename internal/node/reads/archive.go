@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -14,141 +15,213 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
-// findArchive returns the archive, and the first offset that it may serve. Without an error, nil
-// means that the node has none, so that log which it lacks counts as released.
-func (s *Service) findArchive() (log *archive.Log, minOffset ids.Offset, err error) {
-	view := s.replica.GetArchiveView()
-	if view.Refusal != nil {
-		return nil, 0, view.Refusal
+// readAheadTimeout is how long a reader may take over one message before it loses what was read ahead for it.
+const readAheadTimeout = 250 * time.Millisecond
+
+// findFirstArchived makes a read start at the first record that the archive should have, if that precedes the node's.
+func (s *Service) findFirstArchived(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
+	archived := s.replica.GetArchiveView()
+	switch {
+	case view.FirstOffset <= archived.TrimOffset:
+		return nil
+	case archived.Refusal != nil:
+		return archived.Refusal
+	case archived.Log == nil:
+		return nil
 	}
-	return view.GetLog(), view.TrimOffset, nil
+	first, err := archived.Log.FindFirstClaimed(ctx, archived.TrimOffset)
+	if err != nil {
+		return s.explainArchiveFailure(ctx, &archived, view, err)
+	}
+	request.From = new(min(first, view.FirstOffset))
+	return nil
 }
 
-// findFirstArchived makes a read start at the archive's first record, if that precedes the node's.
-func (s *Service) findFirstArchived(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
-	log, minOffset, err := s.findArchive()
-	if log == nil {
-		return err
+func (s *Service) findArchivedTime(ctx context.Context, since time.Time, view *replication.ReadView) (ids.Offset, error) {
+	archived := s.replica.GetArchiveView()
+	if archived.Refusal != nil {
+		return 0, archived.Refusal
+	} else if archived.Log == nil {
+		return 0, errNoHolder
 	}
-	first, err := log.FindFirstOffset(ctx, minOffset)
-	if errors.Is(err, archive.ErrNotFound) {
-		return nil
-	} else if err == nil && first < view.FirstOffset {
-		request.From = &first
-	}
-	return s.explainArchiveFailure(ctx, err, view)
+	offset, err := archived.Log.FindTime(ctx, convertToUnixNano(since))
+	return offset, s.explainArchiveFailure(ctx, &archived, view, err)
 }
 
 // explainArchiveFailure returns the refusal for err, which may be nil, and tells the replica.
-func (s *Service) explainArchiveFailure(ctx context.Context, err error, view *replication.ReadView) error {
-	switch {
-	case ctx.Err() != nil:
+func (s *Service) explainArchiveFailure(ctx context.Context, archived *replication.ArchiveView, view *replication.ReadView, err error) error {
+	if absent, isAbsent := errors.AsType[*archive.AbsentError](err); isAbsent {
+		var claim archive.Claim
+		if claim, err = archived.Log.ReadClaim(ctx); err == nil {
+			return explainAbsence(ctx, archived, view, absent, &claim)
+		}
+	}
+	if ctx.Err() != nil {
 		return ctx.Err()
-	case errors.Is(err, archive.ErrNotFound):
-		return wire.NewError(wire.CodeReleased, "%v; the node's first retained offset is %d", err, view.FirstOffset)
 	}
 	s.replica.ReportArchiveRead(err)
-	switch {
+	switch unreadable, isUnreadable := errors.AsType[*archive.UnreadableError](err); {
 	case err == nil:
 		return nil
-	case errors.Is(err, archive.ErrDamaged):
-		return wire.NewError(wire.CodeDamaged, "the archive has a %v", err)
-	default:
+	case !isUnreadable || errors.Is(err, archive.ErrNotFound): // The next attempt lists the store again.
 		return wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
+	default:
+		refusal := wire.NewError(wire.CodeUnavailable, "the archive cannot serve offsets %d to %d: %v", unreadable.Segment.Start.Offset, unreadable.Segment.End.Offset-1, err)
+		if refusal.NextOffset = unreadable.Segment.End.Offset; errors.Is(err, archive.ErrDamaged) {
+			refusal.Code = wire.CodeDamaged
+		}
+		return refusal
 	}
 }
 
-// runWithArchive takes from the archive whatever the node has released, or releases during the read.
-func (r *readStream) runWithArchive(ctx context.Context, view replication.ReadView, startsInArchive bool) error {
-	var refusal error
-	for isInArchive := startsInArchive; ; isInArchive = true {
-		if next, end := r.cursor.GetRange(); isInArchive {
-			log, minOffset, err := r.service.findArchive()
-			if log == nil || next < minOffset || next >= view.FirstOffset {
-				return cmp.Or(err, refusal, error(wire.NewError(wire.CodeUnavailable, "the node has lost its access to offset %d of the archive", next)))
-			}
-			if err := r.sendArchived(ctx, log.NewReader(ctx, next, min(end, view.FirstOffset), r.service.limits.ArchiveBudget), refusal != nil); err != nil {
-				return err
-			}
+// explainAbsence says released only of log that the archive has given up.
+func explainAbsence(ctx context.Context, archived *replication.ArchiveView, view *replication.ReadView, absent *archive.AbsentError, claim *archive.Claim) *wire.Error {
+	refusal := wire.NewError(wire.CodeReleased, "%v; the node's first retained offset is %d", absent, view.FirstOffset)
+	if refusal.NextOffset = absent.Next; view.FirstOffset > absent.Offset && (absent.Next == 0 || view.FirstOffset < absent.Next) {
+		refusal.NextOffset = view.FirstOffset
+	}
+	if _, isClaimed := claim.GetRanges().FindOffset(absent.Offset); !isClaimed {
+		return refusal
+	}
+	refusal.Code, refusal.Message = wire.CodeUnavailable, refusal.Message+"; the archive should have that record, so its object is lost or not uploaded yet"
+	extent := cmp.Or(archived.Extent, new(wire.ArchiveExtent))
+	if _, isReported := extent.Ranges.FindOffset(absent.Offset); isReported {
+		archived.Log.ReportAbsent(ctx, absent.Offset)
+	} else if _, isMissing := extent.Missing.FindOffset(absent.Offset); !isMissing && absent.Next == 0 {
+		refusal.NextOffset = 0
+	}
+	return refusal
+}
+
+// explainNoAccess serves a node that cannot read the archive, but may have heard what that has given up.
+func explainNoAccess(archived *replication.ArchiveView, offset ids.Offset) error {
+	if extent := archived.Extent; extent != nil && !extent.IsPartial && offset < extent.End.Offset {
+		if _, isClaimed := extent.GetListed().Union(extent.Missing).FindOffset(offset); !isClaimed {
+			return errNoHolder
 		}
-		if isInArchive {
-			view = r.service.getView()
+	}
+	return archived.Refusal
+}
+
+// sendArchived sends archived records, up to the node's own or until the reader proves slow.
+func (r *readStream) sendArchived(ctx context.Context, view *replication.ReadView) error {
+	archived := r.service.replica.GetArchiveView()
+	next, end := r.cursor.GetRange()
+	switch {
+	case next < archived.TrimOffset || archived.Log == nil && archived.Refusal == nil:
+		return errNoHolder
+	case archived.Log == nil:
+		return explainNoAccess(&archived, next)
+	}
+	if view.FirstOffset > next {
+		end = min(end, view.FirstOffset)
+	} else if first := r.service.log.GetState().First.Offset; first > next {
+		end = min(end, first)
+	}
+	reader := &archiveReader{reader: archived.Log.NewReader(ctx, next, end, r.service.limits.ArchiveBudget)}
+	defer reader.close()
+	for {
+		batches, err := r.awaitArchived(reader.reader)
+		if errors.Is(err, io.EOF) {
+			return r.service.explainArchiveFailure(ctx, &archived, view, nil)
+		} else if _, isBroken := errors.AsType[*brokenStreamError](err); isBroken {
+			return err
+		} else if err != nil {
+			return r.service.explainArchiveFailure(ctx, &archived, view, err)
 		}
-		refusal = r.run(ctx, view)
-		if view = r.service.getView(); !errors.Is(refusal, &wire.Error{Code: wire.CodeReleased}) {
-			return refusal
+		for piece := r.cutMessage(&batches); len(piece) > 0; piece = r.cutMessage(&batches) {
+			if err := r.sendArchivedMessage(ctx, archived.Log, reader, piece); err != nil {
+				return &brokenStreamError{err}
+			}
+			if reader.isClosed {
+				return nil
+			}
 		}
 	}
 }
 
-// sendArchived sends nothing before the archive has answered, unless hasStarted,
-// so that a read of released log is refused like any other.
-func (r *readStream) sendArchived(ctx context.Context, reader *archive.Reader, hasStarted bool) error {
-	type result struct {
-		batches []byte
-		err     error
-	}
-	results := make(chan result, 1)
+// awaitArchived sends nothing before the archive has answered, unless the read has
+// started, so that a read of released log is refused like any other.
+func (r *readStream) awaitArchived(reader *archive.Reader) (batches []byte, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		batches, err = reader.Next()
+	}()
 	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
 	defer heartbeat.Stop()
-	r.sink.isRecent.Store(false)
-	defer reader.Close()
-	for {
-		go func() {
-			batches, err := reader.Next()
-			results <- result{batches, err}
-		}()
-		var next result
-		for next.batches == nil && next.err == nil {
-			select {
-			case next = <-results:
-			case <-heartbeat.C:
-				if !hasStarted {
-					continue
-				}
-				if err := r.sendHeartbeat(new(r.service.getView())); err != nil {
-					reader.Interrupt()
-					<-results
-					return err
-				}
+	for isDone := false; !isDone; {
+		select {
+		case <-done:
+			isDone = true
+		case <-heartbeat.C:
+		}
+		if isDone && !r.hasStarted && err == nil || !isDone && r.hasStarted {
+			if sendError := r.sendHeartbeat(new(r.service.getView())); sendError != nil {
+				reader.Interrupt()
+				<-done
+				return nil, &brokenStreamError{sendError}
 			}
-		}
-		view := r.service.getView()
-		if errors.Is(next.err, io.EOF) {
-			return r.service.explainArchiveFailure(ctx, nil, &view)
-		} else if next.err != nil {
-			return r.service.explainArchiveFailure(ctx, next.err, &view)
-		}
-		if !hasStarted {
-			if err := r.sendHeartbeat(&view); err != nil {
-				return err
-			}
-		}
-		hasStarted = true
-		if err := r.sendBatches(next.batches); err != nil {
-			return err
 		}
 	}
+	return batches, err
 }
 
-// sendBatches sends the batches that have records of the read, in messages of about readChunkBytes.
-func (r *readStream) sendBatches(batches []byte) error {
+// cutMessage takes about readChunkBytes from batches, starting with the batch that has the read's next record.
+func (r *readStream) cutMessage(batches *[]byte) (message []byte) {
+	next, _ := r.cursor.GetRange()
 	start, end := 0, 0
-	for batch := range record.CheckedBatches(batches) {
-		next, _ := r.cursor.GetRange()
-		if end += batch.Length; r.cursor.IsFinished() || batch.End().Offset <= next && end-start == batch.Length {
-			start = end
-		} else if end-start >= readChunkBytes || end == len(batches) {
-			message, refusal := r.cursor.Deliver(new(r.service.getView()), batches[start:end])
-			if refusal != nil {
-				return refusal
-			}
-			r.service.metrics.Bytes.Add(float64(len(message.Batches)))
-			if err := r.output.finish(r.output.encode(&message, readLease{})); err != nil {
-				return err
-			}
+	for batch := range record.CheckedBatches(*batches) {
+		if r.cursor.IsFinished() || start < end && end-start+batch.Length > readChunkBytes {
+			break
+		}
+		if end += batch.Length; batch.End().Offset <= next {
 			start = end
 		}
 	}
-	return nil
+	message, *batches = (*batches)[start:end], (*batches)[end:]
+	return message
+}
+
+// archiveReader may be closed by a timer while its stream sends.
+type archiveReader struct {
+	reader   *archive.Reader
+	once     sync.Once
+	isClosed bool
+}
+
+func (a *archiveReader) close() {
+	a.once.Do(func() {
+		a.isClosed = true
+		a.reader.Close()
+	})
+}
+
+// sendArchivedMessage copies batches to a lease, so a slow reader holds no more than it would of the node's own log.
+func (r *readStream) sendArchivedMessage(ctx context.Context, log *archive.Log, reader *archiveReader, batches []byte) error {
+	first, err := record.ParseHeader(batches)
+	if err != nil {
+		return err
+	}
+	var timer *time.Timer
+	var batchBytes int
+	err = r.encodeLeased(ctx, len(batches), func(buffer []byte) error {
+		err := r.deliver(buffer[:copy(buffer, batches)])
+		batchBytes, timer = len(r.message.Batches), time.AfterFunc(readAheadTimeout, reader.close)
+		return err
+	})
+	for errors.Is(err, errLeaseRevoked) {
+		if err = r.output.awaitSend(); err == nil {
+			err = r.encodeLeased(ctx, batchBytes, func(buffer []byte) error {
+				ctx, cancel := context.WithTimeout(ctx, forwardTimeout) // Other readers wait for this lease.
+				defer cancel()
+				r.message.Batches = buffer
+				return log.Reread(ctx, first.Start, buffer)
+			})
+		}
+	}
+	if err = r.output.finish(err); timer != nil && !timer.Stop() {
+		reader.close() // It waits for the timer's call.
+	}
+	return err
 }

@@ -48,7 +48,7 @@ func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
 
 // answerRead returns an error if the connection must end.
 func (s *Service) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
-	err := s.read(ctx, *request, &frameSink{conn: conn}, true)
+	err := s.read(ctx, *request, &frameSink{conn: conn}, true, false)
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		last = refusal

@@ -25,7 +25,7 @@ func TestNativeReaderOfLargeRecordsNeedsNoBudget(t *testing.T) {
 	for _, span := range [][2]int{{0, 5}, {1, 3}, {2, 4}} {
 		var output bytes.Buffer
 		request := wire.ReadRequest{From: new(ids.Offset(span[0])), Count: uint64(span[1] - span[0])}
-		require.NoError(t, n.read(t.Context(), request, &stallingSink{hasStalled: true, received: &output}, true))
+		require.NoError(t, n.read(t.Context(), request, &stallingSink{hasStalled: true, received: &output}, true, false))
 		if actual := decodeRecords(t, &output); !slices.EqualFunc(actual, expected[span[0]:span[1]], bytes.Equal) {
 			t.Errorf("the %d records of offsets %v differ from those saved", len(actual), span)
 		}
@@ -48,7 +48,7 @@ func TestLargeBatchThatIsReleasedEndsTheStreamWithoutARefusal(t *testing.T) {
 		if len(piece) == sendPieceBytes {
 			n.log.Release(start.Position)
 		}
-	})}, true)
+	})}, true, false)
 	require.ErrorIs(t, err, wire.ErrIncompleteMessage)
 	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
 		t.Errorf("the refusal %v would follow half a message", refusal)
@@ -85,8 +85,8 @@ func TestReaderOfRecentLogNeedsNoGrant(t *testing.T) {
 	n := startNode(t)
 	n.saveRecord(makeRecord(200 << 10))
 	n.credit.interval.Store(&savedInterval{startedAt: time.Now().Add(testTimeout)})
-	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true))
+	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true, false))
 	require.Equal(t, "granted bytes", n.limits.bandwidth.Network.GetUsage(traffic.ClassRead).GrantedBytes, 0)
-	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true))
+	require.NoError(t, n.read(t.Context(), wire.ReadRequest{}, &stallingSink{hasStalled: true, received: io.Discard}, true, false))
 	require.Equal(t, "a second copy needs grants", n.limits.bandwidth.Network.GetUsage(traffic.ClassRead).GrantedBytes > 100<<10, true)
 }

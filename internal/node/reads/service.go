@@ -100,10 +100,10 @@ func (s *Service) getView() replication.ReadView { return s.replica.GetReadView(
 // Read streams saved records to sink. A refusal is a *wire.Error, and follows
 // whole messages.
 func (s *Service) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
-	return s.read(ctx, request, sink, false)
+	return s.read(ctx, request, sink, false, false)
 }
 
-func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink, isNative bool) error {
+func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink, isNative, isForwarded bool) error {
 	s.streamCount.Add(1)
 	defer s.streamCount.Add(-1)
 	s.metrics.StreamCount.Inc()
@@ -112,17 +112,16 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	if err != nil {
 		return err
 	}
-	scheduled := s.newScheduledSink(ctx, sink)
-	if isFinished, err := s.forwardRead(ctx, &request, &view, scheduled); isFinished || err != nil {
-		return err
-	}
-	cursor, isArchived, err := s.openCursor(ctx, request, &view)
+	cursor, err := s.openCursor(ctx, request, &view, isForwarded)
 	if err != nil {
 		return err
 	}
-
+	scheduled := s.newScheduledSink(ctx, sink)
 	stream := &readStream{service: s, cursor: cursor, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes}
-	return stream.runWithArchive(ctx, view, isArchived)
+	if isForwarded {
+		return stream.run(ctx, view)
+	}
+	return stream.runWithAllHolders(ctx, view)
 }
 
 // awaitReadable returns the view at which a read starts.

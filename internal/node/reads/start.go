@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -17,41 +16,39 @@ import (
 // freshnessPollInterval is the period at which a read of the future looks at the node's staleness.
 const freshnessPollInterval = 20 * time.Millisecond
 
-// openCursor resolves where a read starts, and reports whether that is in the archive. It may replace view.
-func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view *replication.ReadView) (_ *replication.Cursor, isArchived bool, err error) {
+// openCursor resolves where a read starts. It may replace view. A read that another member has
+// forwarded gets only this node's log, so it is never passed on again.
+func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view *replication.ReadView, isForwarded bool) (_ *replication.Cursor, err error) {
 	switch {
 	case request.From != nil:
 	case !request.Since.IsZero():
-		err = s.findTime(ctx, &request, view)
+		err = s.findTime(ctx, &request, view, isForwarded)
 	case request.IncludeArchive:
 		err = s.findFirstArchived(ctx, &request, view)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	start := view
-	if request.From != nil && *request.From < view.FirstOffset {
-		log, minOffset, err := s.findArchive()
-		if err != nil {
-			return nil, false, err
-		}
-		if isArchived = log != nil && *request.From >= minOffset; isArchived {
-			start = view.IncludeArchive()
-		}
+	if !isForwarded {
+		start = view.IncludeAllHolders()
 	}
 	cursor, refusal := replication.NewCursor(s.log, start, request)
 	if refusal != nil {
-		return nil, false, refusal
+		return nil, refusal
 	}
-	return cursor, isArchived, nil
+	return cursor, nil
 }
 
 // findTime sets request.From. A read that follows may start at the log's end only once the node
 // has every record from before that time, or it would deliver those that arrive later.
-func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
+func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView, isForwarded bool) error {
 	for deadline := time.Now().Add(minOffsetTimeout); ; *view = s.getView() {
 		isFresh := view.Lag.Staleness != wire.UnknownStaleness && time.Since(request.Since) >= view.Lag.Staleness
-		offset, err := s.seekTime(ctx, request.Since, view)
+		offset, err := s.seekTime(ctx, request.Since)
+		if errors.Is(err, errReleased) && !isForwarded {
+			offset, err = s.findEarlierTime(ctx, request.Since, view, err)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -67,25 +64,44 @@ func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view 
 	}
 }
 
-func (s *Service) seekTime(ctx context.Context, since time.Time, view *replication.ReadView) (ids.Offset, error) {
-	unixNano := int64(since.Sub(time.Unix(0, 0))) // Unlike UnixNano, it saturates.
+func (s *Service) seekTime(ctx context.Context, since time.Time) (ids.Offset, error) {
 	if err := s.limits.diskReads.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	offset, err := s.log.SeekTime(min(unixNano, math.MaxInt64-1))
+	offset, err := s.log.SeekTime(convertToUnixNano(since))
 	s.limits.diskReads.Release(1)
 	switch {
 	case err == nil:
 		return offset, nil
 	case errors.Is(err, wal.ErrDamaged):
 		return 0, wire.NewError(wire.CodeDamaged, "the node's log of that time awaits repair: %v", err)
-	case !errors.Is(err, wal.ErrReleased):
+	case errors.Is(err, wal.ErrReleased):
+		return 0, wire.NewError(wire.CodeReleased, "%v", err)
+	default:
 		return 0, wire.NewError(wire.CodeInternal, "cannot search the log by time: %v", err)
 	}
-	log, _, refusal := s.findArchive()
-	if log == nil {
-		return 0, cmp.Or(refusal, error(wire.NewError(wire.CodeReleased, "%v", err)))
+}
+
+// convertToUnixNano saturates, unlike UnixNano.
+func convertToUnixNano(since time.Time) int64 {
+	return min(int64(since.Sub(time.Unix(0, 0))), math.MaxInt64-1)
+}
+
+// findEarlierTime asks the other holders for a time before the local log, which absence reports.
+func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *replication.ReadView, absence error) (ids.Offset, error) {
+	offset, forwardError := s.findTimeAtHolder(ctx, since, view)
+	if forwardError == nil {
+		return offset, nil
 	}
-	offset, err = log.FindTime(ctx, unixNano)
-	return offset, s.explainArchiveFailure(ctx, err, view)
+	offset, archiveError := s.findArchivedTime(ctx, since, view)
+	if archiveError == nil {
+		return offset, nil
+	}
+	if first := s.log.GetState().First.Offset; first > view.FirstOffset {
+		absence = view.ExplainAbsence(first - 1)
+		if errors.Is(forwardError, errReleased) {
+			absence = forwardError
+		}
+	}
+	return 0, chooseRefusal(absence, forwardError, archiveError)
 }

@@ -21,6 +21,8 @@ type readStream struct {
 	output  readOutput
 	// isNative is set if sink takes frames of the native protocol.
 	isNative bool
+	// hasStarted is true once a message has been sent.
+	hasStarted bool
 	// message is the current message. It has batches only during a lease.
 	message wire.ReadData
 	// chunkBytes is the memory for the next message, if that much log is pending.
@@ -55,6 +57,7 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 	if r.message, refusal = r.cursor.MakeHeartbeat(view); refusal != nil {
 		return refusal
 	}
+	r.hasStarted = true
 	return r.output.finish(r.output.encode(&r.message, readLease{}))
 }
 

@@ -111,9 +111,10 @@ func (p *primary) describeArchiveHolder() retention.Holder {
 	agreed, a := &p.node.GetConfiguration().Archive, &p.archive
 	holder := retention.Holder{Account: wire.Account{Member: topology.ArchiveHolder, Archive: agreed.ID}}
 	if a.isExtentCurrent && a.generation == agreed.Generation {
-		if holder.Has, holder.End, holder.Contact = a.extent.Ranges, a.extent.End.Position, retention.Silent; a.failure.Fault == "" {
+		if holder.Has, holder.End, holder.Contact = a.extent.Ranges, a.extent.End.Position, retention.Silent; a.failure.Fault == "" && !a.extent.IsPartial {
 			holder.Contact = retention.Confirmed
 		}
+		holder.Cold = a.extent.Cold
 	} else if account := p.node.ledger.FindAccount(topology.ArchiveHolder); account != nil && account.Archive == agreed.ID {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -16,6 +17,8 @@ import (
 const (
 	// accessCheckInterval is the period at which every node reads the archive's identity.
 	accessCheckInterval = 5 * time.Second
+	// readFailureDuration is for how long a node reports a failed read. The uploader reports what lasts.
+	readFailureDuration = 2 * accessCheckInterval
 	// archiveRetryDelay follows a failure of the store.
 	archiveRetryDelay = time.Second
 )
@@ -23,10 +26,11 @@ const (
 // archiveState is a node's use of the archive: every node proves its access, and one uploads.
 type archiveState struct {
 	// handle is nil until the identity object has been read.
-	handle     *archive.Archive
-	report     wire.ArchiveReport
-	isChecking bool
-	checkAt    time.Time
+	handle       *archive.Archive
+	report       wire.ArchiveReport
+	isChecking   bool
+	checkAt      time.Time
+	readFailedAt time.Time
 
 	// order is the primary's latest, and terms its history. reportedOn was last sent sentReport.
 	order      wire.ArchiveOrder
@@ -73,6 +77,9 @@ func (n *Node) tendArchive(now time.Time) {
 	if n.getPolicy().Archive.URL == "" {
 		return
 	}
+	if a := n.archive; now.Sub(a.readFailedAt) > readFailureDuration {
+		a.report.Read = wire.ArchiveFailure{}
+	}
 	n.checkArchiveAccess(now)
 	n.startUpload(now)
 	if a, link := n.archive, n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
@@ -81,8 +88,8 @@ func (n *Node) tendArchive(now time.Time) {
 	}
 }
 
-// checkArchiveAccess creates the identity object only until the cluster has agreed on one. After
-// that, a store without it is the wrong one: another machine's directory, or an unmounted volume.
+// checkArchiveAccess creates a new identity only until the cluster has agreed on one. After that, a store
+// with no trace of it is the wrong one: another machine's directory, or an unmounted volume.
 func (n *Node) checkArchiveAccess(now time.Time) {
 	a, configuration := n.archive, n.GetConfiguration()
 	isStale := a.handle != nil && configuration.Archive.ID != "" && a.handle.ID != configuration.Archive.ID
@@ -90,11 +97,11 @@ func (n *Node) checkArchiveAccess(now time.Time) {
 		return
 	}
 	a.isChecking = true
-	var handle *archive.Archive
+	handle := a.handle
 	n.startDiskRequest(&DiskRequest{
 		Kind: DiskArchive,
 		run: func(disk *Disk) (err error) {
-			handle, err = openArchive(&disk.Archive, configuration)
+			handle, err = openArchive(&disk.Archive, configuration, handle)
 			return err
 		},
 		complete: func(now time.Time, err error) {
@@ -103,6 +110,9 @@ func (n *Node) checkArchiveAccess(now time.Time) {
 				n.logger.Warn("cannot use the archive", "url", configuration.Policy.Archive.URL, "error", err)
 			}
 			a.isChecking, a.report.Access, a.checkAt = false, failure, now.Add(archiveRetryDelay)
+			if a.uploader != nil {
+				a.report.Progress = a.uploader.GetProgress()
+			}
 			if err == nil {
 				a.handle, a.report.ID, a.checkAt = handle, handle.ID, now.Add(accessCheckInterval)
 			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
@@ -112,9 +122,7 @@ func (n *Node) checkArchiveAccess(now time.Time) {
 	})
 }
 
-var errWrongStore = errors.New("this node's store is not the cluster's archive")
-
-func openArchive(access *archive.Access, configuration *topology.Configuration) (*archive.Archive, error) {
+func openArchive(access *archive.Access, configuration *topology.Configuration, known *archive.Archive) (*archive.Archive, error) {
 	store, err := access.OpenStore(configuration.Policy.Archive.URL)
 	if err != nil {
 		return nil, err
@@ -123,13 +131,7 @@ func openArchive(access *archive.Access, configuration *topology.Configuration) 
 	if agreed.ID == "" {
 		return archive.Create(access.Lifetime, store, configuration.Cluster, agreed.Ancestors)
 	}
-	handle, err := archive.Open(access.Lifetime, store, configuration.Cluster)
-	if errors.Is(err, archive.ErrNotFound) {
-		return nil, fmt.Errorf("%w: %w", errWrongStore, err)
-	} else if err == nil && handle.ID != agreed.ID {
-		return nil, fmt.Errorf("%w: its identity is %s, expected %s", errWrongStore, handle.ID, agreed.ID)
-	}
-	return handle, err
+	return archive.Reopen(access.Lifetime, store, archive.Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, known)
 }
 
 func describeArchiveFailure(err error) wire.ArchiveFailure {
@@ -137,13 +139,15 @@ func describeArchiveFailure(err error) wire.ArchiveFailure {
 	switch {
 	case err == nil:
 		return wire.ArchiveFailure{}
-	case errors.Is(err, errWrongStore), errors.Is(err, archive.ErrNoCredentials):
+	case errors.Is(err, archive.ErrWrongStore), errors.Is(err, archive.ErrNoCredentials):
 		fault = wire.ArchiveNoAccess
 	case errors.Is(err, archive.ErrFull):
 		fault = wire.ArchiveFull
 	case errors.Is(err, archive.ErrDamaged):
 		fault = wire.ArchiveDamaged
-	case errors.Is(err, archive.ErrLogMissing):
+	case errors.Is(err, archive.ErrCold):
+		fault = wire.ArchiveCold
+	case errors.Is(err, archive.ErrNotFound):
 		fault = wire.ArchiveLogMissing
 	}
 	return wire.ArchiveFailure{Fault: fault, Message: fmt.Sprintf("%.*s", topology.MaxTextBytes, err)}
@@ -156,7 +160,7 @@ func (n *Node) startUpload(now time.Time) {
 		return
 	}
 	if a.report.Assignment != a.order.Assignment || a.uploader == nil {
-		a.uploader, a.uploadAt = new(archive.Uploader), time.Time{}
+		a.uploader, a.uploadAt = archive.NewUploader(a.order.Extent), time.Time{}
 		a.report.Assignment, a.report.Extent, a.report.Upload = a.order.Assignment, nil, wire.ArchiveFailure{}
 	}
 	configuration, uploader := n.GetConfiguration(), a.uploader
@@ -165,6 +169,7 @@ func (n *Node) startUpload(now time.Time) {
 		Branch: archive.Branch{Terms: a.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved:  n.saved.Position, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
 		MaxAge: configuration.Policy.Archive.Age, KeepFrom: a.order.KeepFrom, Now: now.Round(0),
+		AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), archiveRetryDelay), accessCheckInterval),
 	}
 	if now.Before(a.uploadAt) || task.Branch.Kind == topology.LogKindUnknown || !uploader.HasWork(n.log, task) {
 		return
@@ -183,9 +188,8 @@ func (n *Node) startUpload(now time.Time) {
 			if a.report.Upload = describeArchiveFailure(err); err != nil {
 				n.logger.Warn("cannot extend the archive", "error", err)
 				a.uploadAt = now.Add(archiveRetryDelay)
-			} else {
+			} else if !reflect.DeepEqual(a.report.Extent, &uploader.Extent) {
 				a.report.Extent = new(uploader.Extent)
-				a.report.Extent.Ranges = ids.NewRangeSet(ids.Range{First: uploader.Extent.GetContiguousStart(), End: uploader.Extent.End})
 			}
 			if n.member != nil {
 				n.tendArchive(now)
@@ -194,34 +198,33 @@ func (n *Node) startUpload(now time.Time) {
 	})
 }
 
-// HandleArchiveRead takes the result of a client's read of the archive.
-func (n *Node) HandleArchiveRead(err error) { n.archive.report.Read = describeArchiveFailure(err) }
+// HandleArchiveRead takes the result of a read of the archive.
+func (n *Node) HandleArchiveRead(now time.Time, err error) {
+	n.archive.report.Read, n.archive.readFailedAt = describeArchiveFailure(err), now
+}
 
-// ArchiveView is what a node may read of the archive at one moment.
+// ArchiveView is what a node may read of the archive at one moment. Its zero value says that the cluster has none.
 type ArchiveView struct {
-	archive *archive.Archive
-	terms   record.TermHistory
+	// Log is nil if the cluster has no archive, or if Refusal says why the node cannot read it.
+	Log     *archive.Log
+	Refusal *wire.Error
+	// Extent is the last that the node heard of, or nil.
+	Extent *wire.ArchiveExtent
 	// TrimOffset hides the archived records before it.
 	TrimOffset ids.Offset
-	// Refusal is set while the node has not reached an archive that it may have access to.
-	Refusal *wire.Error
 }
 
 // GetArchiveView gives the node's own terms, which reach back to offset 0.
 func (n *Node) GetArchiveView() ArchiveView {
-	handle := n.getArchive()
-	if access := n.archive.report.Access; handle == nil && access.Fault != wire.ArchiveNoAccess {
-		return ArchiveView{Refusal: wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", n.self.Name, cmp.Or(access.Message, "it is trying"))}
-	} else if handle == nil {
+	configuration := n.GetConfiguration()
+	if configuration.Policy.Archive.URL == "" {
 		return ArchiveView{}
 	}
-	return ArchiveView{archive: handle, terms: n.log.GetState().Terms, TrimOffset: n.GetConfiguration().ForcedTrimOffset}
-}
-
-// GetLog returns nil if the node has no access to an archive.
-func (v *ArchiveView) GetLog() *archive.Log {
-	if v.archive == nil {
-		return nil
+	view := ArchiveView{Extent: n.archive.order.Extent, TrimOffset: configuration.ForcedTrimOffset}
+	if handle, terms := n.getArchive(), n.log.GetState().Terms; handle != nil && len(terms) > 0 {
+		view.Log = handle.GetLog(ids.DefaultLog, terms)
+	} else {
+		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", n.self.Name, cmp.Or(n.archive.report.Access.Message, "it is trying"))
 	}
-	return v.archive.GetLog(ids.DefaultLog, v.terms)
+	return view
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -16,10 +17,11 @@ const (
 	electionDelay = 500 * time.Millisecond
 	// maxUploaderLag is how far behind the primary an uploader may be, if a better node exists.
 	maxUploaderLag = 2 * time.Second
-	// uploadStallTimeout without progress, while a segment waits, counts as a failure.
-	uploadStallTimeout = time.Minute
-	// uploadFailureMemory is how long a failure ranks a node last.
-	uploadFailureMemory = time.Minute
+	// uploadStallTimeout without an answer from the store counts as a failure.
+	uploadStallTimeout = 30 * time.Second
+	// A node that failed while the store worked ranks last for a time that doubles, up to maxUploadPenalty.
+	minUploadPenalty = 2 * time.Second
+	maxUploadPenalty = 5 * time.Minute
 	// secondUploaderMemory is how long status reports segments that another process stored first.
 	secondUploaderMemory = 10 * time.Minute
 )
@@ -35,13 +37,21 @@ type archiveLead struct {
 	// uploader was elected at electedAt. It is 0 if there is none.
 	uploader     ids.MemberID
 	electedAt    time.Time
+	progress     uint64
 	progressedAt time.Time
+	// failure is empty only while the uploader reaches the store, or has yet to try.
 	failure      wire.ArchiveFailure
-	failedAt     map[ids.MemberID]time.Time
+	failures     map[ids.MemberID]uploadFailure
 	duplicatedAt time.Time
 	// The last segment, which starts at checkpoint, had no record at emptyAt. visitedAt is when that was last reviewed.
 	checkpoint         ids.Point
 	emptyAt, visitedAt time.Time
+}
+
+// uploadFailure is the last failure of one uploader.
+type uploadFailure struct {
+	at      time.Time
+	penalty time.Duration
 }
 
 // archivePeer is the primary's view of one standby's use of the archive.
@@ -56,7 +66,8 @@ type archivePeer struct {
 type uploaderCandidate struct {
 	member *topology.Member
 	report *wire.ArchiveReport
-	first  ids.Point
+	// stored is the log that it could upload.
+	stored ids.RangeSet
 	isLate bool
 }
 
@@ -70,7 +81,7 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 func (p *primary) leadArchive(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	if p.archive.startedAt.IsZero() || p.archive.generation != configuration.Archive.Generation {
-		p.archive = archiveLead{generation: configuration.Archive.Generation, startedAt: now, extent: node.archive.order.Extent, failedAt: map[ids.MemberID]time.Time{}}
+		p.archive = archiveLead{generation: configuration.Archive.Generation, startedAt: now, extent: node.archive.order.Extent, failures: map[ids.MemberID]uploadFailure{}}
 	}
 	if configuration.Policy.Archive.URL == "" {
 		return
@@ -132,10 +143,11 @@ func (p *primary) listUploaderCandidates() (candidates []uploaderCandidate) {
 			candidates = append(candidates, candidate)
 		}
 	}
-	add(uploaderCandidate{member: node.member, report: &node.archive.report, first: node.log.GetState().First})
+	own := node.describeHolding()
+	add(uploaderCandidate{member: node.member, report: &node.archive.report, stored: own.Ranges.Union(ids.NewSuffix(own.Tail))})
 	for _, s := range p.standbys {
 		if s.attached && s.isShippable() && s.ack.Received != s.ack.First {
-			add(uploaderCandidate{member: s.member, report: &s.archiveReport, first: s.ack.First, isLate: s.ack.Staleness > maxUploaderLag})
+			add(uploaderCandidate{member: s.member, report: &s.archiveReport, stored: s.holding.Ranges.Union(ids.NewSuffix(s.getTail())), isLate: s.ack.Staleness > maxUploaderLag})
 		}
 	}
 	return candidates
@@ -155,38 +167,78 @@ func (p *primary) observeUploader(now time.Time) {
 		if a.isExtentCurrent && extent.DuplicateCount > a.extent.DuplicateCount {
 			a.duplicatedAt = now
 		}
-		if a.extent == nil || extent.End != a.extent.End || p.node.log.FindSegmentStart(p.node.saved.Position-1).Position <= extent.End.Position {
-			a.progressedAt, a.failure = now, wire.ArchiveFailure{}
+		if a.isExtentCurrent && extent.End.Position > a.extent.End.Position && now.Sub(a.electedAt) > a.failures[a.uploader].penalty {
+			delete(a.failures, a.uploader)
 		}
-		a.extent, a.isExtentCurrent = extent, true
+		a.extent, a.isExtentCurrent, a.progressedAt, a.failure = extent, true, now, wire.ArchiveFailure{}
 	}
-	if a.isExtentCurrent && p.node.log.FindSegmentStart(p.node.saved.Position-1).Position <= p.findArchiveHold() {
-		a.progressedAt = now
+	if isCurrent && report.Progress != a.progress {
+		a.progress, a.progressedAt = report.Progress, now
 	}
 	switch {
 	case isCurrent && report.Upload.Fault != "":
-		a.failure = report.Upload
-	case now.Sub(a.progressedAt) < uploadStallTimeout || len(p.listUploaderCandidates()) < 2:
-		return
+		a.recordFailure(now, report.Upload, minUploadPenalty)
+	case report.Access.Fault != "":
+		a.recordFailure(now, report.Access, minUploadPenalty)
+	case now.Sub(a.progressedAt) > uploadStallTimeout:
+		a.recordFailure(now, wire.ArchiveFailure{Fault: wire.ArchiveUnreachable, Message: fmt.Sprintf("the store has not answered for %v", uploadStallTimeout)}, 2*uploadStallTimeout)
 	}
-	a.failedAt[a.uploader], a.uploader = now, 0
 }
 
-// electUploader prefers a node that has the log, has not failed lately, and delays no commit.
+// recordFailure adds no penalty during an outage, which says nothing about the node.
+func (a *archiveLead) recordFailure(now time.Time, failure wire.ArchiveFailure, minPenalty time.Duration) {
+	penalty := a.failures[a.uploader].penalty
+	if a.failure.Fault == "" {
+		penalty = min(max(2*penalty, minPenalty), maxUploadPenalty)
+	}
+	a.failures[a.uploader] = uploadFailure{now, penalty}
+	a.failure, a.uploader = failure, 0
+}
+
+// explainLackOfUploader prefers a failure of the store to one node's lack of credentials.
+func (p *primary) explainLackOfUploader() wire.ArchiveFailure {
+	failure := p.node.archive.report.Access
+	for _, s := range p.standbys {
+		if access := s.archiveReport.Access; failure.Fault == wire.ArchiveNoAccess && access.Fault != "" {
+			failure = access
+		}
+	}
+	return failure
+}
+
+// electUploader prefers a node that has not failed lately, has the log that the archive lacks, and delays no commit.
 func (p *primary) electUploader(now time.Time) {
 	a, configuration := &p.archive, p.node.GetConfiguration()
 	candidates := slices.DeleteFunc(p.listUploaderCandidates(), func(c uploaderCandidate) bool { return c.report.ID != configuration.Archive.ID })
 	if !slices.ContainsFunc(candidates, func(c uploaderCandidate) bool { return c.member.ID == a.uploader }) {
 		a.uploader = 0
 	}
-	if len(candidates) == 0 || now.Sub(a.electedAt) < electionDelay {
+	if len(candidates) == 0 {
+		a.failure = cmp.Or(p.explainLackOfUploader(), a.failure)
+		if a.isExtentCurrent && a.failure.Fault == "" {
+			a.failure = wire.ArchiveFailure{Fault: wire.ArchiveNoAccess, Message: "no reachable node has access to it"}
+		}
 		return
 	}
-	needed := max(p.node.log.FindSegmentStart(p.findArchiveHold()).Offset, configuration.Archive.StartOffset)
+	// While the store fails, the nodes take turns, and each keeps its turn until it has a result.
+	isFailing := a.failure.Fault != ""
+	if now.Sub(a.electedAt) < electionDelay || isFailing && a.uploader != 0 {
+		return
+	}
+	lacking := ids.NewSuffix(p.node.log.GetState().First)
+	if a.extent != nil {
+		from := ids.Point{Position: min(a.extent.Expired.Position, p.plan.Find(topology.ArchiveHolder).KeepFrom)}
+		lacking = ids.NewSuffix(from).Subtract(a.extent.Ranges).Subtract(a.extent.Cold)
+	}
 	rank := func(c uploaderCandidate) []int64 {
+		failure := a.failures[c.member.ID]
+		recency := countIf(c.member.ID != a.uploader && now.Sub(failure.at) < failure.penalty)
+		if isFailing {
+			recency = -int64(min(now.Sub(failure.at), maxUploadPenalty))
+		}
 		return []int64{
-			countIf(c.first.Offset > needed),
-			int64(max(0, uploadFailureMemory-now.Sub(a.failedAt[c.member.ID]))) * countIf(c.member.ID != a.uploader),
+			recency,
+			lacking.Subtract(c.stored).CountBytes(),
 			countIf(c.isLate),
 			countIf(c.member == p.node.member) + countIf(configuration.IsInCommitSet(c.member.ID)),
 			countIf(c.member.ID != a.uploader),
@@ -208,7 +260,7 @@ func countIf(condition bool) int64 {
 }
 
 // findArchiveConfirmation chooses the store that the most nodes reach. The archive begins with
-// the oldest log that the primary and one of them still have.
+// the policy's window or the primary's log, whichever is longer, unless it has inherited older log.
 func (p *primary) findArchiveConfirmation(now time.Time) (topology.Change, bool) {
 	configuration, candidates := p.node.GetConfiguration(), p.listUploaderCandidates()
 	isEarly := len(candidates) < len(configuration.Members) && now.Sub(p.archive.startedAt) < electionDelay
@@ -220,10 +272,15 @@ func (p *primary) findArchiveConfirmation(now time.Time) (topology.Change, bool)
 		counts[candidate.report.ID]++
 	}
 	best := slices.MinFunc(candidates, func(left, right uploaderCandidate) int {
-		return cmp.Or(cmp.Compare(counts[right.report.ID], counts[left.report.ID]), cmp.Compare(left.first.Offset, right.first.Offset))
+		return cmp.Or(cmp.Compare(counts[right.report.ID], counts[left.report.ID]), cmp.Compare(left.stored.GetFirst().Offset, right.stored.GetFirst().Offset))
 	})
+	var start ids.Offset
+	if len(configuration.Archive.Ancestors) == 0 {
+		window := retention.Claim{p.plan.Find(p.node.member.ID).Windows[0]}
+		start = min(window.Select(p.plan.Owed).GetFirst().Offset, p.node.log.GetState().First.Offset)
+	}
 	return topology.Change{
-		Kind: topology.KindConfirmArchive, Value: string(best.report.ID), Offset: max(best.first.Offset, p.node.log.GetState().First.Offset),
+		Kind: topology.KindConfirmArchive, Value: string(best.report.ID), Offset: start,
 		Reason: fmt.Sprintf("%d of %d nodes reach it", counts[best.report.ID], len(configuration.Members)),
 	}, true
 }
@@ -235,7 +292,7 @@ func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {
 	}
 	hold := p.findArchiveHold()
 	status := &wire.ArchiveStatus{
-		Extent: a.extent, HeldBytes: measureDistance(hold, node.saved.Position), Failure: a.failure,
+		Extent: a.extent, HeldBytes: measureDistance(max(hold, node.log.GetState().First.Position), node.saved.Position), Failure: a.failure,
 		HasSecondUploader: !a.duplicatedAt.IsZero() && now.Sub(a.duplicatedAt) < secondUploaderMemory,
 	}
 	if start := node.log.FindSegmentStart(hold); start.Offset < node.saved.Offset {
@@ -247,12 +304,7 @@ func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {
 	if uploader := node.GetConfiguration().FindMember(a.uploader); uploader != nil {
 		status.Uploader = uploader.Name
 	} else if len(p.listUploaderCandidates()) == 0 {
-		status.Failure = cmp.Or(node.archive.report.Access, status.Failure)
-		for _, s := range p.standbys {
-			if access := s.archiveReport.Access; status.Failure.Fault == wire.ArchiveNoAccess && access.Fault != "" {
-				status.Failure = access
-			}
-		}
+		status.Failure = cmp.Or(p.explainLackOfUploader(), status.Failure)
 	}
 	return status
 }

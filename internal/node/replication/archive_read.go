@@ -18,9 +18,12 @@ func (c *Cursor) Deliver(view *ReadView, batches []byte) (wire.ReadData, *wire.E
 	return data, refusal
 }
 
-// IncludeArchive returns a view at which a cursor may start at any earlier offset.
-func (v *ReadView) IncludeArchive() *ReadView {
+// ExplainAbsence returns the refusal of an offset that is not stored, if no other holder supplies it.
+func (v *ReadView) ExplainAbsence(offset ids.Offset) *wire.Error { return v.explainAbsence(offset) }
+
+// IncludeAllHolders returns a view at which a cursor may start at any earlier offset.
+func (v *ReadView) IncludeAllHolders() *ReadView {
 	widened := *v
-	widened.FirstOffset, widened.storedFirst = 0, 0
+	widened.storedFirst = 0
 	return &widened
 }

@@ -122,6 +122,9 @@ func NewCursor(log *wal.Log, view *ReadView, request wire.ReadRequest) (*Cursor,
 		c.next = *request.From
 	}
 	switch isAhead := c.next > view.Saved.Offset; {
+	case request.PreviousCluster != "" && !view.configuration.SharesLog(request.PreviousCluster, c.next):
+		return nil, wire.NewError(wire.CodeDiverged, "the record before offset %d was read from cluster %.64s, and cluster %s did not inherit it",
+			c.next, request.PreviousCluster, view.configuration.Cluster)
 	case !view.IsStored(c.next):
 		return nil, view.explainAbsence(c.next)
 	case isAhead && request.From == nil:

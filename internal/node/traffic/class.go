@@ -15,8 +15,9 @@ const (
 	ClassRead
 	// ClassMaintenance deletes and prepares segments. It must keep up with the writes.
 	ClassMaintenance
-	ClassBackfill
+	// ClassArchive outranks backfill, because its backlog ends in refused writes.
 	ClassArchive
+	ClassBackfill
 	// ClassScrub rereads log to check it.
 	ClassScrub
 	// ClassCount is the number of classes.
@@ -34,8 +35,8 @@ var classes = [ClassCount]struct {
 	ClassStandby:     {"standby", 128},
 	ClassRead:        {"read", 16},
 	ClassMaintenance: {"maintenance", 16},
+	ClassArchive:     {"archive", 16},
 	ClassBackfill:    {"backfill", 4},
-	ClassArchive:     {"archive", 4},
 	ClassScrub:       {"scrub", 1},
 }
 

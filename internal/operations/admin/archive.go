@@ -2,6 +2,11 @@ package admin
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -20,6 +25,13 @@ type ArchiveStatus struct {
 	// FirstOffset and EndOffset bound the archived records.
 	FirstOffset *ids.Offset `json:"first_offset"`
 	EndOffset   *ids.Offset `json:"end_offset"`
+	// Ranges holds the parts of those that can be read, and Missing what should be there and is missing or damaged.
+	Ranges  []topology.OffsetRange `json:"ranges"`
+	Missing []topology.OffsetRange `json:"missing,omitempty"`
+	// Inherited holds the records that are only under the prefix of the cluster that this one was restored from.
+	Inherited []topology.OffsetRange `json:"inherited,omitempty"`
+	// IsComplete is true if the archive is known to have its own intact copy of its window.
+	IsComplete bool `json:"complete"`
 	// LagSeconds is for how long the oldest record that is not archived has been saved.
 	LagSeconds *float64 `json:"lag_seconds"`
 	// HeldBytes is the log that no node may release because it is not archived.
@@ -35,14 +47,33 @@ func (s *Status) getArchiveView() *wire.ArchiveStatus {
 	return s.primary.Primary.Archive
 }
 
-// findArchivedRange returns the offsets that a reachable member knows to be archived, without a gap.
-func (s *Status) findArchivedRange() (archived topology.OffsetRange) {
+// findArchivedRanges returns the longest account of the archived log that a reachable member has.
+func (s *Status) findArchivedRanges() (archived ids.RangeSet) {
 	for _, member := range s.Members {
-		if node := member.node; node != nil && node.ArchiveExtent != nil && node.ArchiveExtent.End.Offset > archived.End {
-			archived = topology.OffsetRange{First: node.ArchiveExtent.GetContiguousStart().Offset, End: node.ArchiveExtent.End.Offset}
+		if node := member.node; node != nil && node.ArchiveExtent != nil && node.ArchiveExtent.Ranges.GetEnd().Offset > archived.GetEnd().Offset {
+			archived = node.ArchiveExtent.Ranges
 		}
 	}
 	return archived
+}
+
+// ListOffsetRanges returns the records of set. The result is not nil.
+func ListOffsetRanges(set ids.RangeSet) []topology.OffsetRange {
+	ranges := []topology.OffsetRange{}
+	for _, part := range set {
+		ranges = append(ranges, topology.OffsetRange{First: part.First.Offset, End: part.End.Offset})
+	}
+	return ranges
+}
+
+// formatArchiveRanges keeps a finding short.
+func formatArchiveRanges(set ids.RangeSet) string {
+	const maxCount = 4
+	text := topology.FormatRanges(ListOffsetRanges(set[:min(len(set), maxCount)]))
+	if len(set) > maxCount {
+		text += fmt.Sprintf(", and %d later ranges", len(set)-maxCount)
+	}
+	return text
 }
 
 func describeArchive(status *Status) *ArchiveStatus {
@@ -57,8 +88,10 @@ func describeArchive(status *Status) *ArchiveStatus {
 	}
 	if view := status.getArchiveView(); view != nil {
 		described.Uploader, described.HeldBytes, described.LagSeconds = view.Uploader, new(view.HeldBytes), new(view.Lag.Seconds())
-		if view.Extent != nil {
-			described.FirstOffset, described.EndOffset = new(view.Extent.First.Offset), new(view.Extent.End.Offset)
+		if extent := view.Extent; extent != nil {
+			described.FirstOffset, described.EndOffset = new(extent.First.Offset), new(extent.End.Offset)
+			described.Ranges, described.Missing, described.Inherited = ListOffsetRanges(extent.Ranges), ListOffsetRanges(extent.Missing.Union(extent.Damaged)), ListOffsetRanges(extent.Inherited)
+			described.IsComplete = !extent.IsPartial && view.Failure.Fault == "" && len(described.Missing)+len(described.Inherited) == 0
 		}
 	}
 	return described
@@ -82,11 +115,13 @@ func (l *findingList) diagnoseArchive(status *Status) {
 		l.add(SeverityWarning, "archive_second_uploader", "epochlog verify",
 			"another process has been storing the segments of %s first; they are identical, and nothing was overwritten; look for a node that is cut off from the primary", view.Uploader)
 	}
+	l.diagnoseInheritance(status, view.Extent)
 	if view.Extent == nil {
 		return
 	}
+	l.diagnoseObjects(view.Extent)
 	if gap := view.Extent.Gap; gap != nil && gap.First.Position > 0 && status.Time.Sub(gap.Time) < archiveEventAge {
-		l.add(SeverityWarning, "archive_gap", "", "offsets %d to %d were released before they were archived, and nothing can be restored across them; take a new base backup",
+		l.add(SeverityWarning, "archive_gap", "", "offsets %d to %d were given up while the archive lacked them, and nothing can be restored across them; take a new base backup",
 			gap.First.Offset, gap.End.Offset-1)
 	}
 	if fork := view.Extent.Fork; fork != nil && status.Time.Sub(fork.Time) < archiveEventAge {
@@ -95,10 +130,43 @@ func (l *findingList) diagnoseArchive(status *Status) {
 	}
 }
 
+// diagnoseObjects reports what the uploader has not replaced, which it does within seconds if a node has the log.
+func (l *findingList) diagnoseObjects(extent *wire.ArchiveExtent) {
+	const remedy = "unless a node has them, restore the objects from the bucket's versions or a backup, or take a new base backup and accept the gap"
+	if len(extent.Missing) > 0 {
+		l.add(SeverityCritical, "archive_log_missing", "epochlog archive release", "the archive has no object for %s; %s", formatArchiveRanges(extent.Missing), remedy)
+	}
+	if len(extent.Damaged) > 0 {
+		l.add(SeverityCritical, "archive_damaged", "epochlog verify", "the archive's objects for %s are damaged; %s", formatArchiveRanges(extent.Damaged), remedy)
+	}
+	if len(extent.Cold) > 0 {
+		l.add(SeverityOK, "archive_cold", "", "the archive's objects for %s are in cold storage, and must be restored there before they can be read", formatArchiveRanges(extent.Cold))
+	}
+	if extent.ExpiryFailure != "" {
+		l.add(SeverityWarning, "archive_expiry", "", "log that is older than archive_age is not deleted (%s); permit the nodes to delete, or set archive_age to forever; uploads go on", extent.ExpiryFailure)
+	}
+}
+
+// diagnoseInheritance warns until a restored cluster needs no object of its ancestors. extent may be nil.
+func (l *findingList) diagnoseInheritance(status *Status, extent *wire.ArchiveExtent) {
+	ancestors := status.Configuration.Archive.Ancestors
+	if len(ancestors) == 0 || status.primary == nil {
+		return
+	}
+	lacking := "the log that it inherited"
+	if extent != nil && !extent.IsPartial {
+		if len(extent.Inherited) == 0 {
+			return
+		}
+		lacking = formatArchiveRanges(extent.Inherited)
+	}
+	l.add(SeverityWarning, "archive_inherited", "", "the archive has no copy of its own of %s yet; until it has, keep the objects of cluster %s", lacking, ancestors[len(ancestors)-1].Cluster)
+}
+
 // diagnoseArchiveAccess leaves out a failure that diagnoseUploads reports for the whole cluster.
 func (l *findingList) diagnoseArchiveAccess(name string, report *wire.ArchiveReport, view *wire.ArchiveStatus) {
 	switch failure := cmp.Or(report.Access, report.Read); failure.Fault {
-	case "", view.Failure.Fault:
+	case "", view.Failure.Fault, wire.ArchiveCold:
 	case wire.ArchiveDamaged:
 		l.add(SeverityCritical, "archive_damaged", "epochlog verify", "%s read from the archive: %s", name, failure.Message)
 	case wire.ArchiveNoAccess:
@@ -129,9 +197,7 @@ func (l *findingList) diagnoseUploads(status *Status, view *wire.ArchiveStatus) 
 	case "":
 		l.add(severity, "archive_slow", command, "the archive is %s behind, and archive_interval is %s; %s", FormatSeconds(view.Lag.Seconds()), units.Duration(policy.GetInterval()), outlook)
 	case wire.ArchiveDamaged:
-		l.add(SeverityCritical, "archive_damaged", "epochlog verify", "uploads have stopped (%s); nothing is overwritten, so delete that object for it to be uploaded again; %s", failure.Message, outlook)
-	case wire.ArchiveLogMissing:
-		l.add(severity, "archive_log_missing", "epochlog archive release", "uploads have stopped (%s); start a node that has that log, or accept a gap; %s", failure.Message, outlook)
+		l.add(SeverityCritical, "archive_damaged", "epochlog verify", "the store returns other bytes than were uploaded (%s); %s", failure.Message, outlook)
 	default:
 		l.add(severity, "archive_"+string(failure.Fault), command, "uploads to the archive fail (%s); %s", failure.Message, outlook)
 	}
@@ -140,9 +206,14 @@ func (l *findingList) diagnoseUploads(status *Status, view *wire.ArchiveStatus) 
 // describeArchiveChange adds what any change means for the archive.
 func (p planner) describeArchiveChange() {
 	previous, next, view := p.previous.Policy.Archive, p.next.Policy.Archive, p.status.getArchiveView()
+	if location, err := url.Parse(next.URL); err == nil && location.Scheme == "file" && next.URL != previous.URL {
+		if _, err := os.Stat(location.Path); errors.Is(err, fs.ErrNotExist) {
+			p.addNote("%s does not exist on this machine; the nodes create it if its parent exists, so check that it is on the shared volume", location.Path)
+		}
+	}
 	switch {
 	case p.change.Kind == topology.KindSkipArchive:
-		p.addRisk("the log before offset %d may be released without being archived, and nothing can be restored across such a gap", p.change.Offset)
+		p.addRisk("the log before offset %d that the archive lacks is given up, and nothing can be restored across such a gap", p.change.Offset)
 	case p.change.Kind.IsOverride() && previous.URL != "":
 		p.addNote("the archive may reach further than any node knows; 'epochlog archive show %s' says where it ends", previous.URL)
 	case previous.URL != next.URL && previous.URL != "":

@@ -171,15 +171,15 @@ func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
 // describeSurvivingHistory says which records before end the reachable members have after an override.
 func (p planner) describeSurvivingHistory(end ids.Offset) {
 	policyFirst := p.status.findPolicyFirst()
-	archived := p.status.findArchivedRange()
-	if archived.End > end {
-		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archived.End, end)
+	archived := p.status.findArchivedRanges()
+	if archivedEnd := archived.GetEnd().Offset; archivedEnd > end {
+		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archivedEnd, end)
 	}
 	for index, part := range p.status.listCoverage(0, end) {
-		switch {
+		switch run, isArchived := archived.FindOffset(part.First); {
 		case len(part.holders) > 0:
 			p.addNote("kept: %s", part)
-		case archived.First <= part.First && part.End <= archived.End:
+		case isArchived && part.End <= run.End.Offset:
 			p.addNote("kept: %s", coveredRange{part.OffsetRange, []string{"the archive"}})
 		case index > 0 || part.End > policyFirst:
 			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",

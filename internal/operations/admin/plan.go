@@ -249,9 +249,13 @@ func (p planner) describeMemberHistory() {
 }
 
 func (p planner) describeTrim() {
-	if keepers := listMembersKeeping(p.next, p.change.Offset); len(keepers) == 0 {
+	switch keepers := listMembersKeeping(p.next, p.change.Offset); {
+	case p.next.Policy.Archive.URL != "" && p.next.ForcedTrimOffset < p.change.Offset:
+		p.addRisk("the nodes release the records before offset %d that no history window covers; the archive still serves them until archive_age, "+
+			"and --allow-history-loss hides them there too", p.change.Offset)
+	case len(keepers) == 0:
 		p.addRisk("the records before offset %d become unreadable on every node", p.change.Offset)
-	} else {
+	default:
 		p.addRisk("the records before offset %d become unreadable, except those in the history window of %s; "+
 			"--allow-history-loss discards those too", p.change.Offset, formatNames(keepers))
 	}

@@ -51,7 +51,7 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 			}
 		}
 		if result.IsFinished {
-			result.compareExtent(&expected, status.Configuration.Policy.Archive.Age > 0)
+			result.compareExtent(&expected)
 			break
 		}
 	}
@@ -67,13 +67,9 @@ func (v *ArchiveVerification) addStep(step *wire.ArchiveCheck) {
 	v.Problems, v.Gaps = append(v.Problems, step.Problems...), append(v.Gaps, step.Gaps...)
 }
 
-// compareExtent finds objects that have vanished from either end, which leaves no hole.
-func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent, mayExpire bool) {
-	const reason = "the objects were uploaded, and are missing"
-	if v.First > expected.First.Offset && expected.End.Position > 0 && !mayExpire {
-		v.Problems = append(v.Problems, wire.ArchiveProblem{First: expected.First.Offset, End: v.First, Reason: reason})
-	}
-	if v.End < expected.End.Offset {
-		v.Problems = append(v.Problems, wire.ArchiveProblem{First: v.End, End: expected.End.Offset, Reason: reason})
+// compareExtent finds objects that have vanished from the end, which leaves no hole.
+func (v *ArchiveVerification) compareExtent(expected *wire.ArchiveExtent) {
+	if end := max(expected.End.Offset, expected.Missing.GetEnd().Offset); v.End < end {
+		v.Problems = append(v.Problems, wire.ArchiveProblem{First: max(v.End, expected.Expired.Offset), End: end, Reason: "the objects are missing"})
 	}
 }

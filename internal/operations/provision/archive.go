@@ -13,8 +13,8 @@ import (
 )
 
 // InitFromArchive is InitWithAuthority for a cluster that continues the log of snapshot, which is at url.
-// Every node starts with the last segment, and reads earlier log from the archive. The new cluster
-// archives under its own ID, so it does no harm to an old one that is alive after all.
+// Every node starts with the last segment, and copies its window from the archive. The new cluster
+// archives under its own ID, inherited log included, so it does no harm to an old one that is alive after all.
 func InitFromArchive(ctx context.Context, description *config.Topology, directory string, rootsPEM []byte, url string, snapshot *archive.Snapshot) (*Cluster, error) {
 	described := *description
 	policy := &described.Policy
@@ -37,7 +37,7 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	}
 	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
-	genesis.Archive.Ancestors = continuation.Ancestors
+	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(snapshot.First, snapshot.Last.Start.Offset)
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
 }
 

@@ -32,6 +32,8 @@ type Holder struct {
 	// IsOverLimit is true for a reachable member whose hold costs the nodes too much. Any other
 	// is still being shipped its hold, so that is not left to the archive.
 	IsOverLimit bool
+	// Cold is log that it has in cold storage. That counts as no copy, but is not lost.
+	Cold ids.RangeSet
 }
 
 // Input is all that Decide depends on.
@@ -159,7 +161,7 @@ func (d *decision) findOwed() {
 	isExhaustive := true
 	for _, holder := range d.Holders {
 		member := d.Configuration.FindMember(holder.Member)
-		switch holder.Contact {
+		switch silent = silent.Union(holder.Cold); holder.Contact {
 		case Confirmed:
 			confirmed = confirmed.Union(holder.Has)
 		case Reachable:

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,6 +45,13 @@ type Archive struct {
 type Ancestor struct {
 	Cluster ids.ClusterID `json:"cluster"`
 	End     ids.Point     `json:"end"`
+}
+
+// SharesLog reports whether the records before end are known to be the same in this cluster and in cluster.
+func (c *Configuration) SharesLog(cluster ids.ClusterID, end ids.Offset) bool {
+	return cluster == c.Cluster || slices.ContainsFunc(c.Archive.Ancestors, func(ancestor Ancestor) bool {
+		return ancestor.Cluster == cluster && end <= ancestor.End.Offset
+	})
 }
 
 var bucketPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)

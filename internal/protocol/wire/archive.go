@@ -7,15 +7,28 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// ArchiveExtent is what an uploader found in the archive, or has added to it.
+// ArchiveExtent is what an uploader found in the archive, or has added to it. It is immutable once reported.
 type ArchiveExtent struct {
 	// Ranges is the saved log that the archive has on this branch, its ancestors' objects
 	// included, and does not know to be damaged or unreadable.
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
-	// First and End are zero while the archive has no segment.
+	// First and End bound the objects, readable or not. They are zero while there is none.
 	First   ids.Point `json:"first"`
 	End     ids.Point `json:"end"`
 	EndTime time.Time `json:"end_time,omitzero"`
+	// Expired starts the archive's own window. It should have all later log, except in recorded gaps.
+	Expired ids.Point `json:"expired"`
+	// ReleasedOffset is the last topology.Archive.StartOffset whose gaps are recorded.
+	ReleasedOffset ids.Offset `json:"released_offset,omitempty"`
+	// Missing, Damaged and Cold are the parts of that window with no object, with one that fails
+	// its checks, and with one that the store must restore before it can be read.
+	Missing ids.RangeSet `json:"missing,omitempty"`
+	Damaged ids.RangeSet `json:"damaged,omitempty"`
+	Cold    ids.RangeSet `json:"cold,omitempty"`
+	// Inherited is the part of that window which is only under an ancestor's prefix.
+	Inherited ids.RangeSet `json:"inherited,omitempty"`
+	// IsPartial is true until the first listing has ended. The sets may then omit old log.
+	IsPartial bool `json:"partial,omitempty"`
 	// Gap is the latest log that was released without being archived. If it begins
 	// at position 0, that log precedes the archive.
 	Gap *ArchiveRange `json:"gap,omitempty"`
@@ -23,6 +36,8 @@ type ArchiveExtent struct {
 	Fork *ArchiveRange `json:"fork,omitempty"`
 	// DuplicateCount is how many of its segments the uploader found stored already.
 	DuplicateCount int `json:"duplicate_count,omitempty"`
+	// ExpiryFailure is the error of the last attempt to delete expired objects, or empty.
+	ExpiryFailure string `json:"expiry_failure,omitempty"`
 }
 
 // ArchiveRange is a range of log, and the time of the event that concerns it. It is immutable.
@@ -32,13 +47,8 @@ type ArchiveRange struct {
 	Time  time.Time `json:"time"`
 }
 
-// GetContiguousStart returns the point from which the archive has all log up to End.
-func (e *ArchiveExtent) GetContiguousStart() ids.Point {
-	if e.Gap != nil && e.Gap.End.Position > e.First.Position {
-		return e.Gap.End
-	}
-	return e.First
-}
+// GetListed returns the log that has an object, readable or not.
+func (e *ArchiveExtent) GetListed() ids.RangeSet { return e.Ranges.Union(e.Damaged).Union(e.Cold) }
 
 // ArchiveFault classifies a failure to use the archive.
 type ArchiveFault string
@@ -50,7 +60,9 @@ const (
 	ArchiveUnreachable ArchiveFault = "unreachable"
 	ArchiveFull        ArchiveFault = "full"
 	ArchiveDamaged     ArchiveFault = "damaged"
-	// ArchiveLogMissing: the node lacks the log that the archive needs next.
+	// ArchiveCold: the object is in a storage class that must be restored before a read.
+	ArchiveCold ArchiveFault = "cold"
+	// ArchiveLogMissing: the archive has no object for log that it should have.
 	ArchiveLogMissing ArchiveFault = "log_missing"
 )
 
@@ -91,7 +103,9 @@ type ArchiveReport struct {
 	Assignment Stamp          `json:"assignment,omitempty"`
 	Extent     *ArchiveExtent `json:"extent,omitempty"`
 	Upload     ArchiveFailure `json:"upload,omitzero"`
-	// Read is the result of its last read, for a client or to catch up.
+	// Progress changes every few seconds while the store answers the uploader.
+	Progress uint64 `json:"progress,omitempty"`
+	// Read is the failure of a recent read, unless a later one succeeded.
 	Read ArchiveFailure `json:"read,omitzero"`
 }
 

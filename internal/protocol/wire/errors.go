@@ -88,6 +88,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Log is the log of the refused request, if it named one.
 	Log ids.LogID `json:"log,omitempty"`
+	// NextOffset, if positive, ends the range that a read has met and that no holder is known to have intact.
+	NextOffset ids.Offset `json:"next_offset,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.

@@ -38,6 +38,9 @@ type ReadRequest struct {
 	// PreviousTerm, if positive, is the term of the record before From, as a
 	// resuming reader saw it. A mismatch gives CodeDiverged.
 	PreviousTerm ids.Term `json:"previous_term,omitempty"`
+	// PreviousCluster, if set, is the cluster from which the reader got that record. Another
+	// than this one gives CodeDiverged, unless this one inherited the record from it.
+	PreviousCluster ids.ClusterID `json:"previous_cluster,omitempty"`
 }
 
 // AppendFrame implements Message.

@@ -6,9 +6,10 @@
 //   - An object is written once, conditionally, and holds saved log only.
 //   - A segment's name ends a prefix of the log: it has the last batch's term and checksum.
 //     So the branches that an override leaves share no name, and a term history selects one.
-//   - A segment is committed only after its predecessor on its branch, or after a Gap that
-//     ends where it starts. So the last segment is the archive's end.
+//   - An uploader commits its segments in order, so a crash leaves no hole.
 //   - The history of a term is stored before any segment that ends in it.
+//   - No segment needs another object to be read, and the uploader writes every other object
+//     again if it is lost. A key that is not ours is ignored.
 package archive
 
 import (
@@ -16,14 +17,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"path"
-	"strings"
 	"sync"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
@@ -33,8 +30,6 @@ const (
 	FormatVersion = 1
 
 	identityDirectory = "clusters"
-	// maxPageEntries is the most that S3 lists in one request.
-	maxPageEntries = 1000
 	// maxDocumentBytes holds the history of 200,000 terms.
 	maxDocumentBytes = 16 << 20
 )
@@ -48,27 +43,14 @@ type Identity struct {
 	Ancestors []topology.Ancestor `json:"ancestors,omitempty"`
 }
 
-// Branch is what a reader without a cluster needs to know about a log.
-type Branch struct {
-	Terms record.TermHistory `json:"terms"`
-	Kind  topology.LogKind   `json:"kind"`
-	// TrimOffset hides the records before it.
-	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
-}
-
-// Gap records that the log from From to To was released before it was archived.
-type Gap struct {
-	From       ids.Point `json:"from"`
-	To         ids.Point `json:"to"`
-	RecordedAt time.Time `json:"recorded_at"`
-	// Term wrote the batch that starts at To.
-	Term ids.Term `json:"term"`
-}
-
 // Archive is one cluster's part of a store. It is safe for concurrent use.
 type Archive struct {
 	Identity
 	store Store
+	// isOwn is true for the archive of the caller's cluster. No other is ever written to.
+	isOwn bool
+	// fingerprint is that of the store in which the identity was last confirmed.
+	fingerprint string
 
 	mutex sync.Mutex
 	// indexes holds the segments that were read last.
@@ -98,6 +80,11 @@ func Open(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, er
 // Create is Open, but first writes an identity if there is none. It then writes that a
 // second time, and so refuses a store that ignores the condition.
 func Create(ctx context.Context, store Store, cluster ids.ClusterID, ancestors []topology.Ancestor) (*Archive, error) {
+	if directory, isDirectory := store.(*fileStore); isDirectory {
+		if err := directory.createRoot(); err != nil {
+			return nil, err
+		}
+	}
 	a, err := Open(ctx, store, cluster)
 	if errors.Is(err, ErrNotFound) {
 		identity := Identity{ID: topology.ArchiveID(rand.Text()), Cluster: cluster, Ancestors: ancestors}
@@ -111,57 +98,44 @@ func Create(ctx context.Context, store Store, cluster ids.ClusterID, ancestors [
 	if err = writeDocument(ctx, store, getIdentityKey(cluster), a.Identity); err == nil {
 		return nil, errors.New("the store overwrote an object although the request had If-None-Match; the archive needs conditional writes")
 	}
+	a.isOwn, a.fingerprint = true, store.GetFingerprint()
 	return a, ignoreExisting(err)
 }
 
-// OpenOnly is Open for a store with the archive of one cluster, unless cluster is set.
-func OpenOnly(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, error) {
-	if cluster != "" {
-		return Open(ctx, store, cluster)
+// Reopen opens the archive that a cluster has agreed on, or returns ErrWrongStore. known, which may
+// be nil, is an earlier result.
+func Reopen(ctx context.Context, store Store, identity Identity, known *Archive) (*Archive, error) {
+	a := &Archive{Identity: identity, store: store, isOwn: true}
+	if known != nil && known.ID == identity.ID {
+		a.fingerprint = known.fingerprint
 	}
-	entries, err := store.List(ctx, identityDirectory, "", maxPageEntries)
-	if err != nil {
+	if err := a.CheckIdentity(ctx); err != nil {
 		return nil, err
 	}
-	var clusters []string
-	for _, entry := range entries {
-		clusters = append(clusters, strings.TrimSuffix(path.Base(entry.Key), ".json"))
-	}
-	switch len(clusters) {
-	case 0:
-		return nil, fmt.Errorf("found no archive: there is no object under %s/", identityDirectory)
-	case 1:
-		return Open(ctx, store, ids.ClusterID(clusters[0]))
-	default:
-		return nil, fmt.Errorf("found the archives of the clusters %s; choose one with --archive-cluster", strings.Join(clusters, ", "))
-	}
+	a.fingerprint = store.GetFingerprint()
+	return a, nil
 }
 
-// CheckIdentity fails unless the store still holds this archive.
+// CheckIdentity fails unless the store still holds this archive. It writes a lost identity again
+// if the store is the one that had it, or has other objects of the cluster.
 func (a *Archive) CheckIdentity(ctx context.Context) error {
-	current, err := Open(ctx, a.store, a.Cluster)
-	if err == nil && current.ID != a.ID {
-		return fmt.Errorf("the store now holds archive %s, expected %s", current.ID, a.ID)
+	current, cause := Open(ctx, a.store, a.Cluster)
+	if cause == nil && current.ID != a.ID {
+		return fmt.Errorf("%w: its identity is %s, expected %s", ErrWrongStore, current.ID, a.ID)
+	} else if !isUnreadable(cause) {
+		return cause
 	}
-	return err
-}
-
-// getKey sorts the newest branch first. Within a term, a trim only grows, and the kind
-// only changes from records to postgres.
-func (b *Branch) getKey(logDirectory string) string {
-	return fmt.Sprintf("%s/branches/%016x-%016x-%s.json", logDirectory, math.MaxUint64-uint64(b.Terms.LastTerm()), math.MaxUint64-uint64(b.TrimOffset), b.Kind)
-}
-
-// FindNewestBranch returns the branch with the highest term.
-func (a *Archive) FindNewestBranch(ctx context.Context, log ids.LogID) (branch Branch, err error) {
-	entries, err := a.store.List(ctx, getLogDirectory(a.Cluster, log)+"/branches", "", 1)
-	if err != nil {
-		return branch, err
+	if a.fingerprint == "" || a.fingerprint != a.store.GetFingerprint() {
+		if entries, err := a.store.List(ctx, string(a.Cluster), "", 1); err != nil {
+			return err
+		} else if len(entries) == 0 { // The cause is not wrapped, or it would pass for absent log.
+			return fmt.Errorf("%w: %s", ErrWrongStore, cause.Error())
+		}
 	}
-	if len(entries) == 0 {
-		return branch, fmt.Errorf("the term history of cluster %s is %w yet", a.Cluster, ErrNotFound)
+	if !errors.Is(cause, ErrNotFound) {
+		return nil // An object is never overwritten, and readers manage without this one.
 	}
-	return branch, readDocument(ctx, a.store, entries[0].Key, &branch)
+	return ignoreExisting(writeDocument(ctx, a.store, getIdentityKey(a.Cluster), a.Identity))
 }
 
 func writeDocument(ctx context.Context, store Store, key string, value any) error {

@@ -21,7 +21,7 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 	if first == nil {
 		return fmt.Errorf("position %d is %w", request.From, ErrNotFound)
 	}
-	// A segment's file names its predecessor, so that must be known too. The log's first names itself.
+	// A segment's file names its predecessor, or itself if that is unknown.
 	segments := []Segment{{}}
 	if previous != nil {
 		segments[0] = *previous
@@ -37,10 +37,14 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 	}
 	end := request.To
 	for index, segment := range slices.Backward(segments[1:]) {
-		if segment.End.Position != end || segments[index].End != segment.Start {
-			return fmt.Errorf("the log before position %d is %w", end, ErrNotFound)
+		if segment.End.Position != end {
+			break
 		}
-		if err := l.sendSegment(ctx, &segment, wire.SegmentData{Previous: segments[index].Start.Position}, budget, write); err != nil {
+		data := wire.SegmentData{Previous: segment.Start.Position}
+		if segments[index].End == segment.Start {
+			data.Previous = segments[index].Start.Position
+		}
+		if err := l.sendSegment(ctx, &segment, data, budget, write); err != nil {
 			return err
 		}
 		end = segment.Start.Position

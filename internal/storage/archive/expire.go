@@ -14,47 +14,79 @@ const (
 )
 
 func (u *Uploader) isExpiryDue(task *Task) bool {
-	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt) >= min(task.MaxAge/8, maxExpiryInterval)
+	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt).Abs() >= min(task.MaxAge/8, maxExpiryInterval)
 }
 
-// expireSegments deletes from the start, in order, so it leaves no hole. It never deletes
-// the last segment, or one of an ancestor, which may be alive.
-//
-// A segment must be old by two clocks: the cluster's, and the store's as of the last upload.
-// So one clock that jumps ahead deletes nothing.
-func (u *Uploader) expireSegments(ctx context.Context, l *Log, task *Task) error {
+// expireSegments never fails, since a store that refuses deletions must still get uploads.
+func (u *Uploader) expireSegments(ctx context.Context, l *Log, _ Source, task *Task) error {
 	if !u.isExpiryDue(task) {
 		return nil
 	}
-	// After an override, the holds that a deposed primary knows do not count.
-	if newest, err := l.archive.FindNewestBranch(ctx, l.id); err != nil || newest.Terms.LastTerm() > l.terms.LastTerm() {
+	hasMore, err := u.advanceExpiry(ctx, l, task)
+	if u.expiryError = err; err != nil || !hasMore {
 		u.expiredAt = task.Now
-		return err
 	}
+	return nil
+}
+
+// advanceExpiry records the new start before it deletes, so that nobody takes expired log for lost.
+// It records another only once all before the last is deleted.
+func (u *Uploader) advanceExpiry(ctx context.Context, l *Log, task *Task) (hasMore bool, err error) {
+	// After an override, the claims that a deposed primary knows do not count.
+	if newest, err := l.findNewestBranch(ctx); err != nil || newest.lastTerm > l.terms.LastTerm() {
+		return false, err
+	}
+	if hasMore, err = u.deleteExpired(ctx, l, task); hasMore || err != nil {
+		return hasMore, err
+	}
+	next := u.start
+	if next.expired, err = u.findExpiredEnd(ctx, l, task); err != nil || next == u.start {
+		return false, err
+	}
+	return true, u.replaceStart(ctx, l, next)
+}
+
+// isExpired spares the last segment, from which a cluster is restored.
+func (u *Uploader) isExpired(segment *Segment, task *Task) bool {
+	return task.Now.Sub(time.Unix(0, segment.UnixNano)) > task.MaxAge && segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
+}
+
+// findExpiredEnd requires that log is old by two clocks: the cluster's, and the store's as of the last
+// upload. So one clock that jumps ahead deletes nothing. A segment that was stored again is as old as any after it.
+func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end ids.Point, err error) {
 	var storeTime time.Time
 	for last, err := range l.ListSegments(ctx, u.last.Start.Offset) {
-		if err != nil {
-			return err
+		if storeTime = last.StoredAt; err != nil {
+			return end, err
 		}
-		storeTime = last.StoredAt
 		break
 	}
-	deletedCount := 0
-	for segment, err := range l.listObjects(ctx, l.archive.Cluster, ids.Offset(0)) {
-		if err != nil {
-			return err
+	end = u.start.expired
+	count := 0
+	for segment, err := range l.ListSegments(ctx, end.Offset) {
+		if count++; err != nil || !u.isExpired(&segment, task) || count > auditSegmentCount {
+			return end, err
 		}
-		isOld := storeTime.Sub(segment.StoredAt) > task.MaxAge && task.Now.Sub(time.Unix(0, segment.UnixNano)) > task.MaxAge
-		if !isOld || segment.End.Position > min(task.KeepFrom, u.last.Start.Position) || deletedCount == maxPassDeletions {
-			break
+		if storeTime.Sub(segment.StoredAt) > task.MaxAge {
+			end = segment.End
+		}
+	}
+	return end, nil
+}
+
+// deleteExpired deletes from the start, in order, on every branch. It never deletes an object of an ancestor, which may be alive.
+func (u *Uploader) deleteExpired(ctx context.Context, l *Log, task *Task) (hasMore bool, err error) {
+	deletedCount := 0
+	for segment, err := range l.listObjects(ctx, l.archive.Cluster, 0) {
+		if err != nil || !u.isExpired(&segment, task) || segment.End.Position > u.start.expired.Position || deletedCount == maxPassDeletions {
+			return deletedCount == maxPassDeletions, err
 		}
 		if err := l.archive.store.Delete(ctx, segment.Key); err != nil {
-			return err
+			return false, err
 		}
-		deletedCount++
+		if deletedCount++; l.isOnBranch(&segment) {
+			u.listed = u.listed.Subtract(ids.RangeSet{segment.GetRange()})
+		}
 	}
-	if deletedCount < maxPassDeletions {
-		u.expiredAt = task.Now
-	}
-	return u.findFirst(ctx, l)
+	return false, nil
 }

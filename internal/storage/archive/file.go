@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,7 +11,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,14 +25,24 @@ const (
 	uploadDirectoryName = ".uploads"
 	// fileSyncBytes bounds the dirty pages that a flush of the log can queue behind.
 	fileSyncBytes = 4 << 20
+	// The group of the root directory can read the archive, whatever the umask, and nobody else can.
+	directoryMode = 0o750 | fs.ModeSetgid
+	fileMode      = 0o440
 )
+
+// ownDirectoryPattern leaves out the directories of other programs, such as lost+found, which may be unreadable.
+var ownDirectoryPattern = regexp.MustCompile(`^[\w-]+$`)
 
 // fileStore keeps each object in the file at its key. A hard link creates it,
 // because a link never replaces a file, on NFS either.
 type fileStore struct {
 	root  string
 	limit func(context.Context, io.Writer) io.Writer
+	// pinnedRoot is the first directory that was seen at root.
+	pinnedRoot atomic.Pointer[rootIdentity]
 }
+
+type rootIdentity struct{ device, inode uint64 }
 
 type fileUpload struct {
 	store *fileStore
@@ -43,11 +56,76 @@ type fileUpload struct {
 
 func (s *fileStore) getPath(key string) string { return filepath.Join(s.root, filepath.FromSlash(key)) }
 
+// checkRoot fails once root is not the directory that it was, as after an unmount. So the
+// directory under a mount point is never written to, or taken for an archive that lost its objects.
+func (s *fileStore) checkRoot() (group int, err error) {
+	var status syscall.Stat_t
+	switch err := syscall.Stat(s.root, &status); {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, fmt.Errorf("%w: the directory %s does not exist", ErrWrongStore, s.root)
+	case err != nil:
+		return 0, &fs.PathError{Op: "stat", Path: s.root, Err: err}
+	}
+	current := rootIdentity{status.Dev, status.Ino}
+	if s.pinnedRoot.CompareAndSwap(nil, &current); *s.pinnedRoot.Load() != current {
+		return 0, fmt.Errorf("%w: %s was unmounted or replaced", ErrWrongStore, s.root)
+	}
+	return int(status.Gid), nil
+}
+
+func (s *fileStore) GetFingerprint() string {
+	if _, err := s.checkRoot(); err != nil {
+		return ""
+	}
+	return fmt.Sprint(*s.pinnedRoot.Load())
+}
+
+// createRoot creates no parent, so a mistyped or unmounted path is an error.
+func (s *fileStore) createRoot() error {
+	switch err := os.Mkdir(s.root, directoryMode); {
+	case errors.Is(err, fs.ErrExist):
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: the directory %s does not exist; mount it, or correct archive_url", ErrWrongStore, filepath.Dir(s.root))
+	case err != nil:
+		return err
+	}
+	return errors.Join(os.Chmod(s.root, directoryMode), vfs.OS.SyncDirectory(filepath.Dir(s.root)))
+}
+
+// createDirectory creates the directory of a key, and its parents below root.
+func (s *fileStore) createDirectory(directory string, group int) error {
+	target := s.getPath(directory)
+	if _, err := os.Stat(target); directory == "." || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.createDirectory(path.Dir(directory), group); err != nil {
+		return err
+	}
+	if err := os.Mkdir(target, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	shareWithGroup(target, directoryMode, group)
+	return vfs.OS.SyncDirectory(filepath.Dir(target))
+}
+
+// shareWithGroup is best effort: the node may not be in group, and some file systems have no modes.
+func shareWithGroup(path string, mode fs.FileMode, group int) {
+	_ = os.Chown(path, -1, group)
+	_ = os.Chmod(path, mode)
+}
+
 func (s *fileStore) Create(ctx context.Context, key string) Upload {
 	u := &fileUpload{store: s, key: key}
-	directory := s.getPath(uploadDirectoryName)
-	if u.err = vfs.OS.MkdirAll(directory); u.err == nil {
-		u.file, u.err = os.OpenFile(filepath.Join(directory, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
+	group, err := s.checkRoot()
+	if u.err = err; err == nil {
+		u.err = s.createDirectory(uploadDirectoryName, group)
+	}
+	if u.err == nil {
+		u.file, u.err = os.OpenFile(s.getPath(uploadDirectoryName+"/"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	}
+	if u.err == nil {
+		shareWithGroup(u.file.Name(), fileMode, group)
 	}
 	if u.output = u.file; s.limit != nil {
 		u.output = s.limit(ctx, u.file)
@@ -69,12 +147,16 @@ func (u *fileUpload) Commit() error {
 	defer u.Abort()
 	target := u.store.getPath(u.key)
 	if u.err == nil {
-		u.err = errors.Join(u.file.Sync(), vfs.OS.MkdirAll(filepath.Dir(target)))
+		u.err = u.file.Sync()
+	}
+	group, err := u.store.checkRoot()
+	if u.err = cmp.Or(err, u.err); u.err == nil {
+		u.err = u.store.createDirectory(path.Dir(u.key), group)
 	}
 	if u.err != nil {
 		return classifyFileError(u.err)
 	}
-	err := os.Link(u.file.Name(), target)
+	err = os.Link(u.file.Name(), target)
 	if err == nil || errors.Is(err, fs.ErrExist) {
 		// The creator of an existing link may have died before this sync.
 		if err := vfs.OS.SyncDirectory(filepath.Dir(target)); err != nil {
@@ -103,8 +185,8 @@ func classifyFileError(err error) error {
 
 func (s *fileStore) Read(_ context.Context, key string, offset int64, buffer []byte) (int, error) {
 	file, err := os.Open(s.getPath(key))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%s is %w", key, ErrNotFound)
+	if _, rootError := s.checkRoot(); errors.Is(err, fs.ErrNotExist) {
+		return 0, cmp.Or(rootError, fmt.Errorf("%s is %w", key, ErrNotFound))
 	} else if err != nil {
 		return 0, err
 	}
@@ -118,13 +200,19 @@ func (s *fileStore) Read(_ context.Context, key string, offset int64, buffer []b
 
 // List reads only the directories on the path to after, and those of its results.
 func (s *fileStore) List(_ context.Context, directory, after string, limit int) (entries []Entry, err error) {
+	if _, err := s.checkRoot(); err != nil {
+		return nil, err
+	}
+	directory = cmp.Or(directory, ".")
 	err = fs.WalkDir(os.DirFS(s.root), directory, func(key string, entry fs.DirEntry, err error) error {
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return nil
 		case err != nil:
-			return err
-		case entry.IsDir() && key+"/" < after && !strings.HasPrefix(after, key+"/"):
+			return fmt.Errorf("list %s: %w", s.root, err)
+		case key == directory:
+			return nil
+		case entry.IsDir() && (key+"/" < after && !strings.HasPrefix(after, key+"/") || !ownDirectoryPattern.MatchString(entry.Name())):
 			return fs.SkipDir
 		case entry.IsDir() || key <= after:
 			return nil
@@ -140,7 +228,8 @@ func (s *fileStore) List(_ context.Context, directory, after string, limit int) 
 		}
 		return nil
 	})
-	return entries, err
+	_, rootError := s.checkRoot()
+	return entries, cmp.Or(rootError, err)
 }
 
 func (s *fileStore) Delete(_ context.Context, key string) error {

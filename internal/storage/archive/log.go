@@ -1,20 +1,20 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
-
-// firstPageEntries keeps a lookup cheap. Each further page of a listing is longer.
-const firstPageEntries = 16
 
 // Log is one branch of an archived log, with the part that it inherits from the
 // cluster's ancestors. It is safe for concurrent use.
@@ -47,47 +47,72 @@ func (l *Log) isOnBranch(s *Segment) bool { return l.terms.FindTermBefore(s.End.
 func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, offset ids.Offset) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
 		directory := getLogDirectory(cluster, l.id)
-		after := formatSegmentPrefix(directory, offset+1)
-		for limit := firstPageEntries; ; limit = min(8*limit, maxPageEntries) {
-			entries, err := l.archive.store.List(ctx, directory+"/segments", after, limit)
-			if err != nil {
-				yield(Segment{}, err)
-				return
+		for entry, err := range listEntries(ctx, l.archive.store, directory+"/segments", formatSegmentPrefix(directory, offset+1)) {
+			var segment Segment
+			if err == nil {
+				segment, err = ParseSegment(directory, entry)
 			}
-			for _, entry := range entries {
-				segment, err := ParseSegment(directory, entry)
-				if after = entry.Key; !yield(segment, err) || err != nil {
-					return
-				}
-			}
-			if len(entries) < limit {
+			if !errors.Is(err, errForeignKey) && (!yield(segment, err) || err != nil) {
 				return
 			}
 		}
 	}
 }
 
-// ListSegments iterates, in order, over the segments that end after offset. It stops after an error.
+// ListSegments iterates, in order, over the segments that end after offset. Of several objects
+// with one segment it gives the newest copy of the latest owner. It stops after an error.
 func (l *Log) ListSegments(ctx context.Context, offset ids.Offset) iter.Seq2[Segment, error] {
+	var merged iter.Seq2[Segment, error] = func(func(Segment, error) bool) {}
+	for _, owner := range l.listOwners() {
+		if owner.End.Offset > offset {
+			merged = mergeSegments(l.listOwnedSegments(ctx, owner, offset), merged)
+		}
+	}
+	return merged
+}
+
+func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, offset ids.Offset) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		for _, owner := range l.listOwners() {
-			if owner.End.Offset <= offset {
-				continue
-			}
-			for segment, err := range l.listObjects(ctx, owner.Cluster, offset) {
-				if err != nil {
-					yield(Segment{}, err)
-					return
-				}
-				if segment.End.Offset > owner.End.Offset {
-					break
-				}
-				if l.isOnBranch(&segment) && !yield(segment, nil) {
-					return
-				}
+		for segment, err := range l.listObjects(ctx, owner.Cluster, offset) {
+			if segment.End.Offset > owner.End.Offset || (err != nil || l.isOnBranch(&segment)) && !yield(segment, err) {
+				return
 			}
 		}
 	}
+}
+
+// mergeSegments gives each end once, from preferred if that has it.
+func mergeSegments(preferred, other iter.Seq2[Segment, error]) iter.Seq2[Segment, error] {
+	return func(yield func(Segment, error) bool) {
+		var end ids.Position
+		emit := func(segment Segment, err error) bool {
+			isRepeated := err == nil && segment.End.Position <= end
+			end = max(end, segment.End.Position)
+			return isRepeated || yield(segment, err) && err == nil
+		}
+		pull, stop := iter.Pull2(other)
+		defer stop()
+		next, nextError, hasNext := pull()
+		emitOthers := func(before ids.Position) bool {
+			for ; hasNext && next.End.Position < before; next, nextError, hasNext = pull() {
+				if !emit(next, nextError) {
+					return false
+				}
+			}
+			return true
+		}
+		for segment, err := range preferred {
+			if !emitOthers(segment.End.Position) || !emit(segment, err) {
+				return
+			}
+		}
+		emitOthers(math.MaxUint64)
+	}
+}
+
+// isInherited reports whether segment is under an ancestor's prefix.
+func (l *Log) isInherited(segment *Segment) bool {
+	return !strings.HasPrefix(segment.Key, l.getDirectory()+"/")
 }
 
 // FindNext returns the first segment that ends after offset, or nil.
@@ -142,30 +167,34 @@ func (l *Log) FindLast(ctx context.Context) (*Segment, error) {
 	return last, err
 }
 
-// FindTime returns the offset of the first record whose time is at least unixNano, or the
-// archive's end. It returns ErrNotFound if such a record may be missing from the archive.
+// FindTime returns the offset of the first record whose time is at least unixNano. It returns an
+// *AbsentError if the archive may lack that record.
 func (l *Log) FindTime(ctx context.Context, unixNano int64) (ids.Offset, error) {
 	before, found, err := l.searchSegments(ctx, func(s *Segment) bool { return s.UnixNano >= unixNano })
 	if err != nil {
 		return 0, err
 	}
+	absent := new(AbsentError)
+	if before != nil {
+		absent.Offset = before.End.Offset
+	}
 	if found == nil {
-		return 0, fmt.Errorf("the log of that time is %w", ErrNotFound)
+		return 0, absent
 	}
 	x, err := l.archive.loadIndex(ctx, *found)
 	if err != nil {
-		return 0, err
+		return 0, l.handleReadFailure(ctx, found, err)
 	}
 	next := sort.Search(len(x.entries)-1, func(index int) bool { return x.entries[index].unixNano >= unixNano })
-	if next == 0 && found.Start.Offset > 0 && (before == nil || before.End != found.Start) {
-		return 0, fmt.Errorf("the log before offset %d, of %s, is %w", found.Start.Offset, record.FormatTime(x.entries[0].unixNano), ErrNotFound)
+	if absent.Next = found.Start.Offset; next == 0 && absent.Offset < absent.Next {
+		return 0, absent
 	} else if next == 0 {
 		return found.Start.Offset, nil
 	}
 	start, end := x.entries[next-1].Point, x.entries[next].Point
 	buffer := make([]byte, end.Position-start.Position)
 	if _, err := l.archive.readBatches(ctx, found, start, buffer); err != nil {
-		return 0, err
+		return 0, l.handleReadFailure(ctx, found, err)
 	}
 	if offset, isFound := record.FindTime(buffer, unixNano); isFound {
 		return offset, nil
@@ -173,47 +202,72 @@ func (l *Log) FindTime(ctx context.Context, unixNano int64) (ids.Offset, error) 
 	return end.Offset, nil
 }
 
-// ListGaps returns the gaps of the branch, in order.
-func (l *Log) ListGaps(ctx context.Context) (gaps []Gap, err error) {
-	for _, owner := range l.listOwners() {
-		for after, isLast := "", false; !isLast; {
-			entries, err := l.archive.store.List(ctx, getLogDirectory(owner.Cluster, l.id)+"/gaps", after, maxPageEntries)
-			if err != nil {
-				return nil, err
-			}
-			for _, entry := range entries {
-				var gap Gap
-				if err := readDocument(ctx, l.archive.store, entry.Key, &gap); err != nil {
-					return nil, err
-				}
-				if after = entry.Key; gap.To.Offset < owner.End.Offset && l.terms.FindTermBefore(gap.To.Position+1) == gap.Term {
-					gaps = append(gaps, gap)
-				}
-			}
-			isLast = len(entries) < maxPageEntries
-		}
-	}
-	return gaps, nil
+// AbsentError reports that no object has the record at Offset. It matches ErrNotFound.
+type AbsentError struct {
+	// Next is the next offset that an object has, or 0 if there is none.
+	Offset, Next ids.Offset
 }
 
-// FindFirstOffset returns the lowest offset, from minOffset on, after which the archive has no gap.
-// It returns ErrNotFound if there is none.
+func (e *AbsentError) Error() string {
+	if e.Next == 0 {
+		return fmt.Sprintf("offset %d is %v, which ends before it", e.Offset, ErrNotFound)
+	}
+	return fmt.Sprintf("offset %d is %v, whose next offset is %d", e.Offset, ErrNotFound, e.Next)
+}
+
+func (e *AbsentError) Unwrap() error { return ErrNotFound }
+
+// UnreadableError reports an object that is damaged, cold, or gone since it was listed.
+type UnreadableError struct {
+	Segment Segment
+	Cause   error
+}
+
+func (e *UnreadableError) Error() string { return e.Cause.Error() }
+
+func (e *UnreadableError) Unwrap() error { return e.Cause }
+
+// handleReadFailure returns the error for a failed read of segment, and tells the uploader if the object is at fault.
+func (l *Log) handleReadFailure(ctx context.Context, segment *Segment, err error) error {
+	if !isUnreadable(err) {
+		return err
+	}
+	l.archive.forgetIndex(segment)
+	if !segment.IsCold {
+		_ = l.markSuspect(ctx, segment.GetRange()) // The caller reports the failure, and the next one tries again.
+	}
+	return &UnreadableError{*segment, err}
+}
+
+// findContaining returns the segment that has the record at offset, or an *AbsentError.
+func (l *Log) findContaining(ctx context.Context, offset ids.Offset) (*Segment, error) {
+	segment, err := l.FindNext(ctx, offset)
+	return segment, cmp.Or(err, checkContains(segment, offset))
+}
+
+// checkContains takes the first segment that ends after offset, or nil.
+func checkContains(segment *Segment, offset ids.Offset) error {
+	if segment == nil {
+		return &AbsentError{Offset: offset}
+	} else if segment.Start.Offset > offset {
+		return &AbsentError{offset, segment.Start.Offset}
+	}
+	return nil
+}
+
+// Reread fills buffer with batches that a Reader has returned. The first starts at start, and has a record.
+func (l *Log) Reread(ctx context.Context, start ids.Point, buffer []byte) error {
+	segment, err := l.findContaining(ctx, start.Offset)
+	if err == nil {
+		_, err = l.archive.readBatches(ctx, segment, start, buffer)
+	}
+	return err
+}
+
+// FindFirstOffset returns the lowest offset, from minOffset on, that an object has, or an *AbsentError.
 func (l *Log) FindFirstOffset(ctx context.Context, minOffset ids.Offset) (ids.Offset, error) {
-	gaps, err := l.ListGaps(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for _, gap := range slices.Backward(gaps) {
-		// A gap counts once the segment after it exists: its uploader may have died before that.
-		if next, err := l.FindNext(ctx, gap.To.Offset); err != nil {
-			return 0, err
-		} else if next != nil {
-			minOffset = max(minOffset, gap.To.Offset)
-			break
-		}
-	}
 	for first, err := range l.ListSegments(ctx, minOffset) {
 		return max(first.Start.Offset, minOffset), err
 	}
-	return 0, fmt.Errorf("offset %d is %w", minOffset, ErrNotFound)
+	return 0, &AbsentError{Offset: minOffset}
 }

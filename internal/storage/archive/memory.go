@@ -25,6 +25,7 @@ type MemoryStore struct {
 type memoryObject struct {
 	content  []byte
 	storedAt time.Time
+	isCold   bool
 }
 
 type memoryUpload struct {
@@ -81,6 +82,9 @@ func (s *MemoryStore) Read(_ context.Context, key string, offset int64, buffer [
 	if !exists {
 		return 0, fmt.Errorf("%s is %w", key, ErrNotFound)
 	}
+	if found.isCold {
+		return 0, fmt.Errorf("%s is %w", key, ErrCold)
+	}
 	return copy(buffer, found.content[min(offset, int64(len(found.content))):]), nil
 }
 
@@ -91,7 +95,7 @@ func (s *MemoryStore) List(_ context.Context, directory, after string, limit int
 	}
 	defer s.mutex.Unlock()
 	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
-		if key > after && strings.HasPrefix(key, directory+"/") && len(entries) < limit {
+		if key > after && strings.HasPrefix(key, strings.TrimPrefix(directory+"/", "/")) && len(entries) < limit {
 			entries = append(entries, Entry{Key: key, StoredAt: s.objects[key].storedAt})
 		}
 	}
@@ -110,3 +114,6 @@ func (s *MemoryStore) Delete(_ context.Context, key string) error {
 
 // AbortUploads implements Store.
 func (*MemoryStore) AbortUploads(context.Context, string, time.Time) error { return nil }
+
+// GetFingerprint implements Store.
+func (*MemoryStore) GetFingerprint() string { return "memory" }

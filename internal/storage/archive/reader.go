@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,7 +22,8 @@ const (
 	maxWindowBytes = 64 << 20
 	// BudgetBytes is a size for a Reader's budget: it lets two read at full speed.
 	BudgetBytes = 2*maxWindowBytes + reservedBytes
-	// reservedBytes of a budget are never used to read ahead, so slow readers cannot stop others.
+	// reservedBytes of a budget go only to the smallest requests of readers that have none, so that
+	// a new reader does not wait for others to use up their windows.
 	reservedBytes = 32 << 20
 )
 
@@ -32,6 +34,8 @@ var chunkBuffers [bits.UintSize]sync.Pool
 // whenever Next has to wait, so a short or slow read takes little memory. It is not safe
 // for concurrent use.
 type Reader struct {
+	archive *Archive
+	// log is nil for a reader of one given object.
 	log    *Log
 	budget *semaphore.Weighted
 	ctx    context.Context //nolint:containedctx // It is the lifetime of the read-ahead.
@@ -68,10 +72,16 @@ type chunk struct {
 // NewReader returns a Reader of the records from the offset from up to end. Readers that
 // share budget, which may be nil, take at most that many bytes. The caller must close it.
 func (l *Log) NewReader(ctx context.Context, from, end ids.Offset, budget *semaphore.Weighted) *Reader {
-	r := &Reader{log: l, budget: budget, next: from, end: end, windowBytes: indexInterval}
+	r := &Reader{archive: l.archive, log: l, budget: budget, next: from, end: end, windowBytes: indexInterval}
 	if r.ctx, r.cancel = context.WithCancel(ctx); budget == nil {
 		r.budget = semaphore.NewWeighted(BudgetBytes)
 	}
+	return r
+}
+
+func newSegmentReader(ctx context.Context, a *Archive, x *segmentIndex) *Reader {
+	r := &Reader{archive: a, budget: semaphore.NewWeighted(BudgetBytes), index: x, next: x.Start.Offset, end: x.End.Offset, windowBytes: maxWindowBytes}
+	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
 }
 
@@ -90,8 +100,8 @@ func (l *Log) NewReaderAt(ctx context.Context, start ids.Point, budget *semaphor
 }
 
 // Next returns whole batches, which may begin before the first offset and go beyond the last.
-// They are valid until the next call. It returns io.EOF after the last offset, and
-// ErrNotFound at a gap or at the archive's end. Any error is final.
+// They are valid until the next call. It returns io.EOF after the last offset, an *AbsentError at a
+// hole or at the archive's end, and an *UnreadableError at a bad object. Any error is final.
 func (r *Reader) Next() ([]byte, error) {
 	r.releaseChunk(r.current)
 	r.current = nil
@@ -108,7 +118,9 @@ func (r *Reader) Next() ([]byte, error) {
 	if c.err == nil && r.last != nil && (r.last.end != c.start || r.last.last != c.chain.previous) {
 		c.err = fmt.Errorf("%w %s: the batch at offset %d does not continue the log before it", ErrDamaged, c.segment.Key, c.start.Offset)
 	}
-	if c.err != nil {
+	if c.err != nil && r.log != nil {
+		return nil, r.log.handleReadFailure(r.ctx, c.segment, c.err)
+	} else if c.err != nil {
 		return nil, c.err
 	}
 	r.queue, r.queuedBytes, r.current, r.last = r.queue[1:], r.queuedBytes-len(*c.buffer), c, &c.chain
@@ -133,10 +145,11 @@ func (r *Reader) fillQueue() {
 		}
 		sizeClass := bits.Len(uint(measure(count) - 1))
 		switch {
-		case len(r.queue) == 0:
-			r.failure = r.budget.Acquire(r.ctx, 1<<sizeClass)
 		case r.budget.TryAcquire(1<<sizeClass + reservedBytes):
 			r.budget.Release(reservedBytes)
+		case len(r.queue) == 0:
+			count, sizeClass = 1, bits.Len(uint(measure(1)-1))
+			r.failure = r.budget.Acquire(r.ctx, 1<<sizeClass)
 		default:
 			return
 		}
@@ -156,7 +169,7 @@ func (r *Reader) startChunk(start ids.Point, byteCount, sizeClass int) {
 	r.queue, r.queuedBytes = append(r.queue, c), r.queuedBytes+byteCount
 	go func() {
 		defer close(c.done)
-		c.chain, c.err = r.log.archive.readBatches(r.ctx, c.segment, start, *c.buffer)
+		c.chain, c.err = r.archive.readBatches(r.ctx, c.segment, start, *c.buffer)
 	}()
 }
 
@@ -202,16 +215,11 @@ func (r *Reader) advanceSegment() error {
 
 // loadIndex takes the result of a search for the segment that holds offset.
 func (r *Reader) loadIndex(segment *Segment, offset ids.Offset, err error) (*segmentIndex, error) {
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, checkContains(segment, offset)); err != nil {
 		return nil, err
-	case segment == nil:
-		return nil, fmt.Errorf("offset %d is %w, which ends before it", offset, ErrNotFound)
-	case segment.Start.Offset > offset:
-		return nil, fmt.Errorf("offset %d is %w, whose next offset is %d", offset, ErrNotFound, segment.Start.Offset)
-	default:
-		return r.log.archive.loadIndex(r.ctx, *segment)
 	}
+	x, err := r.archive.loadIndex(r.ctx, *segment)
+	return x, r.log.handleReadFailure(r.ctx, segment, err)
 }
 
 // Interrupt makes Next fail. Unlike the other methods, it may overlap a call.

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -62,7 +63,8 @@ type s3Store struct {
 	client *s3.Client
 	bucket *string
 	// prefix is empty or ends with a slash.
-	prefix string
+	prefix   string
+	endpoint string
 	// partSlots bounds the parts in flight, across uploads.
 	partSlots chan struct{}
 }
@@ -102,7 +104,7 @@ func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) 
 		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1,
 	})
-	return &s3Store{client: client, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"), partSlots: make(chan struct{}, maxConcurrentParts)}, nil
+	return &s3Store{client: client, endpoint: settings.Endpoint, bucket: &bucket, prefix: strings.TrimPrefix(prefix+"/", "/"), partSlots: make(chan struct{}, maxConcurrentParts)}, nil
 }
 
 // classifyS3Error adds the sentinel that err stands for. A 409, for a conflicting
@@ -121,6 +123,8 @@ func classifyS3Error(key string, err error) error {
 		return nil
 	case code == "NoSuchKey":
 		return fmt.Errorf("%s is %w", key, ErrNotFound)
+	case code == "InvalidObjectState":
+		return fmt.Errorf("%s is %w", key, ErrCold)
 	case status == http.StatusPreconditionFailed || code == "PreconditionFailed":
 		return fmt.Errorf("%w: %s", ErrExists, key)
 	case status == http.StatusInsufficientStorage || strings.Contains(code, "QuotaExceeded"):
@@ -130,7 +134,26 @@ func classifyS3Error(key string, err error) error {
 	}
 }
 
-func (s *s3Store) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+func (s *s3Store) GetFingerprint() string { return s.endpoint }
+
+// errInterrupted reports a response whose body was cut short, which the library does not retry.
+var errInterrupted = errors.New("the download was interrupted")
+
+// Read resumes an interrupted download, until maxRequestAttempts in a row have brought no byte.
+func (s *s3Store) Read(ctx context.Context, key string, offset int64, buffer []byte) (filledBytes int, err error) {
+	for attemptCount := 0; attemptCount < maxRequestAttempts; attemptCount++ {
+		var byteCount int
+		byteCount, err = s.readRange(ctx, key, offset+int64(filledBytes), buffer[filledBytes:])
+		if filledBytes += byteCount; !errors.Is(err, errInterrupted) || ctx.Err() != nil {
+			break
+		} else if byteCount > 0 {
+			attemptCount = 0
+		}
+	}
+	return filledBytes, err
+}
+
+func (s *s3Store) readRange(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
 	response, err := s.client.GetObject(ctx, &s3.GetObjectInput{
 		Bucket: s.bucket, Key: new(s.prefix + key), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)),
 	})
@@ -144,12 +167,19 @@ func (s *s3Store) Read(ctx context.Context, key string, offset int64, buffer []b
 	if length <= 0 || length > int64(len(buffer)) {
 		return 0, fmt.Errorf("the store answered a read of %d bytes of %s with a length of %d", len(buffer), key, length)
 	}
-	return io.ReadFull(response.Body, buffer[:length])
+	byteCount, err := io.ReadFull(response.Body, buffer[:length])
+	if err != nil { // The cause is not wrapped, or io.EOF would pass for the end of a Reader.
+		err = fmt.Errorf("%w after %d of %d bytes of %s: %s", errInterrupted, byteCount, length, key, err.Error())
+	}
+	return byteCount, err
 }
 
 // List continues after a short page, which a server may return at any time.
 func (s *s3Store) List(ctx context.Context, directory, after string, limit int) (entries []Entry, err error) {
-	input := &s3.ListObjectsV2Input{Bucket: s.bucket, Prefix: new(s.prefix + directory + "/"), MaxKeys: new(int32(limit))}
+	input := &s3.ListObjectsV2Input{
+		Bucket: s.bucket, Prefix: new(s.prefix + strings.TrimPrefix(directory+"/", "/")), MaxKeys: new(int32(limit)),
+		OptionalObjectAttributes: []types.OptionalObjectAttributes{types.OptionalObjectAttributesRestoreStatus},
+	}
 	if after != "" {
 		input.StartAfter = new(s.prefix + after)
 	}
@@ -164,11 +194,17 @@ func (s *s3Store) List(ctx context.Context, directory, after string, limit int) 
 				return nil, fmt.Errorf("the store listed %s after %s, expected ascending keys", key, after)
 			}
 			if after = key; !strings.HasSuffix(key, "/") {
-				entries = append(entries, Entry{Key: key, StoredAt: aws.ToTime(object.LastModified)})
+				entries = append(entries, Entry{Key: key, StoredAt: aws.ToTime(object.LastModified), IsCold: isCold(&object)})
 			}
 		}
 	}
 	return entries[:min(limit, len(entries))], nil
+}
+
+// isCold misses the archive tiers of Intelligent-Tiering, which a listing does not show.
+func isCold(object *types.Object) bool {
+	isRestored := object.RestoreStatus != nil && object.RestoreStatus.RestoreExpiryDate != nil
+	return !isRestored && (object.StorageClass == types.ObjectStorageClassGlacier || object.StorageClass == types.ObjectStorageClassDeepArchive)
 }
 
 func (s *s3Store) Delete(ctx context.Context, key string) error {

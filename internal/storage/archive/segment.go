@@ -3,9 +3,13 @@ package archive
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -14,7 +18,9 @@ import (
 )
 
 const (
-	segmentNameFormat = "%016x-%016x-%016x-%016x-%016x-%08x-%016x.v1.log"
+	segmentNameFormat = "%016x-%016x-%016x-%016x-%016x-%08x-%016x"
+	// maxCopyNumber bounds how often a segment is stored again beside unreadable objects.
+	maxCopyNumber = 0xff
 	// indexInterval is the least distance between indexed batches.
 	indexInterval   = 256 << 10
 	indexEntryBytes = 24
@@ -23,7 +29,12 @@ const (
 	cachedIndexCount = 64
 )
 
-// Segment is an archived segment. All of it but StoredAt is in its key. The object holds
+var (
+	segmentNamePattern = regexp.MustCompile(`^(?:[0-9a-f]{16}-){5}[0-9a-f]{8}-[0-9a-f]{16}(?:-([0-9a-f]{2}))?\.v(\d+)\.log$`)
+	errForeignKey      = errors.New("not the key of a segment")
+)
+
+// Segment is an archived segment, as its listing describes it. The object holds
 // the batches from Start to End, and then an index.
 type Segment struct {
 	Key        string
@@ -33,11 +44,17 @@ type Segment struct {
 	Checksum record.Checksum
 	// UnixNano is the time of the checkpoint that follows it.
 	UnixNano int64
-	StoredAt time.Time
+	// CopyNumber is above that of each unreadable object that this one replaces.
+	CopyNumber int
+	StoredAt   time.Time
+	IsCold     bool
 }
 
 // GetBytes returns the length of the segment's batches.
 func (s *Segment) GetBytes() int64 { return int64(s.End.Position - s.Start.Position) }
+
+// GetRange returns the log that the segment holds.
+func (s *Segment) GetRange() ids.Range { return ids.Range{First: s.Start, End: s.End} }
 
 // formatSegmentPrefix returns what the keys of the segments that end at endOffset start with.
 // Below the first level, a directory has at most 4,096 entries of a branch, so a lookup is
@@ -47,19 +64,32 @@ func formatSegmentPrefix(logDirectory string, endOffset ids.Offset) string {
 	return path.Join(logDirectory, "segments", digits[:7], digits[7:10], digits[10:13], digits)
 }
 
+// formatKey sorts the newest copy of a segment first.
 func (s *Segment) formatKey(logDirectory string) string {
 	name := fmt.Sprintf(segmentNameFormat, s.End.Offset, s.End.Position, s.Start.Offset, s.Start.Position, s.Term, s.Checksum, uint64(s.UnixNano))
-	return path.Join(path.Dir(formatSegmentPrefix(logDirectory, s.End.Offset)), name)
+	if s.CopyNumber > 0 {
+		name += fmt.Sprintf("-%02x", maxCopyNumber-s.CopyNumber)
+	}
+	return path.Join(path.Dir(formatSegmentPrefix(logDirectory, s.End.Offset)), name+".v1.log")
 }
 
 // ParseSegment decodes the key of a segment.
 func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
-	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt}
+	match := segmentNamePattern.FindStringSubmatch(path.Base(entry.Key))
+	if match == nil {
+		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
+	} else if match[2] != "1" {
+		return Segment{}, fmt.Errorf("%s has archive format version %s, and this build reads version %d", entry.Key, match[2], FormatVersion)
+	}
+	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt, IsCold: entry.IsCold}
+	if complement, err := strconv.ParseUint(match[1], 16, 8); err == nil {
+		s.CopyNumber = maxCopyNumber - int(complement)
+	}
 	var unixNano uint64
-	_, err := fmt.Sscanf(path.Base(entry.Key), segmentNameFormat, &s.End.Offset, &s.End.Position, &s.Start.Offset, &s.Start.Position, &s.Term, &s.Checksum, &unixNano)
+	_, err := fmt.Sscanf(match[0], segmentNameFormat, &s.End.Offset, &s.End.Position, &s.Start.Offset, &s.Start.Position, &s.Term, &s.Checksum, &unixNano)
 	s.UnixNano = int64(unixNano)
 	if err != nil || s.formatKey(logDirectory) != entry.Key || s.GetBytes() <= 0 || s.GetBytes() > maxSegmentBytes {
-		return Segment{}, fmt.Errorf("%s is not named as a segment of archive format version %d", entry.Key, FormatVersion)
+		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
 	}
 	return s, nil
 }
@@ -144,6 +174,13 @@ func (a *Archive) findCachedIndex(matches func(*Segment) bool) *segmentIndex {
 	return nil
 }
 
+// forgetIndex makes the next lookup list the store, which may have a newer copy of segment.
+func (a *Archive) forgetIndex(segment *Segment) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.indexes = slices.DeleteFunc(a.indexes, func(x *segmentIndex) bool { return x.Key == segment.Key })
+}
+
 // chain is a verified run of batches.
 type chain struct {
 	end ids.Point
@@ -172,4 +209,33 @@ func (a *Archive) readBatches(ctx context.Context, segment *Segment, start ids.P
 		return chain{}, fmt.Errorf("%w %s: no valid batch at offset %d, position %d", ErrDamaged, segment.Key, verified.end.Offset, verified.end.Position)
 	}
 	return verified, nil
+}
+
+// visitBatches passes all verified batches of segment to visit, in pieces. It uses no cache.
+// It returns the checksum that the first batch follows.
+func (a *Archive) visitBatches(ctx context.Context, segment *Segment, visit func(batches []byte) error) (previous record.Checksum, err error) {
+	x, err := a.readIndex(ctx, *segment)
+	if err != nil {
+		return 0, err
+	}
+	reader := newSegmentReader(ctx, a, x)
+	defer reader.Close()
+	for {
+		batches, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return previous, nil
+		} else if err == nil {
+			err = visit(batches)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if reader.current.start == segment.Start {
+			previous = reader.current.chain.previous
+		}
+	}
+}
+
+func (a *Archive) verifySegment(ctx context.Context, segment *Segment) (previous record.Checksum, err error) {
+	return a.visitBatches(ctx, segment, func([]byte) error { return nil })
 }

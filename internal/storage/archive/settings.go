@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -35,10 +36,11 @@ func loadSettings(path string) (Settings, error) {
 		}
 	case err != nil:
 		return Settings{}, err
-	case toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&settings) != nil || settings.Version != FormatVersion:
-		// The parser's message could quote a secret.
-		return Settings{}, fmt.Errorf("%s is invalid: expected version = %d, and the strings endpoint, region, access_key_id, secret_access_key and session_token",
-			path, FormatVersion)
+	default:
+		if err := settings.parse(content); err != nil {
+			return Settings{}, fmt.Errorf("%s is invalid: %w; expected version = %d, and the strings endpoint, region, access_key_id, secret_access_key and session_token",
+				path, err, FormatVersion)
+		}
 	}
 	if settings.Endpoint == "" || settings.AccessKeyID == "" || settings.SecretAccessKey == "" {
 		return Settings{}, fmt.Errorf("%w: set endpoint, access_key_id and secret_access_key in %s, or AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
@@ -49,4 +51,26 @@ func loadSettings(path string) (Settings, error) {
 	}
 	settings.Region = cmp.Or(settings.Region, "us-east-1") // It only enters the signature.
 	return settings, nil
+}
+
+// parse names the line of an error, because the parser's message could quote a secret.
+func (s *Settings) parse(content []byte) error {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF")) // Some editors add a byte order mark.
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(s)
+	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d has an unknown key", line)
+	}
+	switch malformed, found := errors.AsType[*toml.DecodeError](err); {
+	case err != nil && (!utf8.Valid(content) || bytes.IndexByte(content, 0) >= 0):
+		return errors.New("its encoding is not UTF-8")
+	case found:
+		line, column := malformed.Position()
+		return fmt.Errorf("line %d has a syntax error or a value of the wrong type, at column %d", line, column)
+	case err != nil:
+		return errors.New("a key is repeated, or its value has the wrong type")
+	case s.Version != FormatVersion:
+		return fmt.Errorf("version is %d", s.Version)
+	}
+	return nil
 }

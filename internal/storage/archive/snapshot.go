@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,12 +18,15 @@ import (
 type Snapshot struct {
 	*Log
 	Branch Branch
-	// First is the first offset from which the log is contiguous up to Last.
+	// First is the first offset that an object has. There may be holes before Last.
 	First ids.Offset
 	Last  Segment
+	// Others holds the other clusters in the store, if ReadSnapshot chose this one, and otherwise its ancestors.
+	Others []*Snapshot
 }
 
-// OpenSnapshot finds the ends of the log "default" in the store at url. cluster may be empty, as for OpenOnly.
+// OpenSnapshot finds the ends of the log "default" in the store at url. cluster may be empty, if the store
+// has one cluster, or one whose log is plainly the main line.
 func OpenSnapshot(ctx context.Context, url string, options StoreOptions, cluster ids.ClusterID) (*Snapshot, error) {
 	store, err := OpenStore(url, options)
 	if err != nil {
@@ -37,21 +41,38 @@ func OpenSnapshot(ctx context.Context, url string, options StoreOptions, cluster
 
 // ReadSnapshot is OpenSnapshot for a store that is open.
 func ReadSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Snapshot, error) {
-	a, err := OpenOnly(ctx, store, cluster)
+	if cluster == "" {
+		return chooseSnapshot(ctx, store)
+	}
+	s, err := readClusterSnapshot(ctx, store, cluster)
 	if err != nil {
 		return nil, err
 	}
-	s := new(Snapshot)
-	if s.Branch, err = a.FindNewestBranch(ctx, ids.DefaultLog); err != nil {
+	for _, ancestor := range s.archive.Ancestors {
+		if other, err := readClusterSnapshot(ctx, store, ancestor.Cluster); err == nil { // It may be gone, and is not needed.
+			s.Others = append(s.Others, other)
+		}
+	}
+	return s, nil
+}
+
+var errNoSegment = errors.New("has archived no segment")
+
+// readClusterSnapshot needs only the segments. With errNoSegment, the result has the cluster's identity, if there is one.
+func readClusterSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Snapshot, error) {
+	a, err := Open(ctx, store, cluster)
+	if isUnreadable(err) {
+		a = &Archive{Identity: Identity{Cluster: cluster}, store: store}
+	} else if err != nil {
 		return nil, err
 	}
-	s.Log = a.GetLog(ids.DefaultLog, s.Branch.Terms)
-	last, err := s.FindLast(ctx)
+	s := new(Snapshot)
+	last, err := s.openBranch(ctx, a)
 	if err != nil {
 		return nil, err
 	}
 	if last == nil {
-		return nil, fmt.Errorf("cluster %s has archived no segment yet", a.Cluster)
+		return s, fmt.Errorf("cluster %s %w", cluster, errNoSegment)
 	}
 	s.Last = *last
 	if s.First, err = s.FindFirstOffset(ctx, s.Branch.TrimOffset); errors.Is(err, ErrNotFound) {
@@ -60,14 +81,67 @@ func ReadSnapshot(ctx context.Context, store Store, cluster ids.ClusterID) (*Sna
 	return s, err
 }
 
+// openBranch selects the newest branch, and returns its last segment or nil.
+func (s *Snapshot) openBranch(ctx context.Context, a *Archive) (last *Segment, err error) {
+	s.Branch, err = a.GetLog(ids.DefaultLog, nil).readNewestBranch(ctx)
+	if err != nil && !isUnreadable(err) {
+		return nil, err
+	}
+	if s.Log = a.GetLog(ids.DefaultLog, s.Branch.Terms); a.ID == "" {
+		a.Ancestors = s.Branch.Ancestors
+	}
+	var after ids.Offset
+	if err == nil {
+		if last, err = s.FindLast(ctx); err != nil {
+			return nil, err
+		} else if last != nil {
+			after = last.End.Offset
+		}
+	}
+	// A segment of a later term shows that the newest history is lost.
+	terms, err := s.recoverTerms(ctx, after)
+	if err != nil || terms == nil {
+		return last, err
+	}
+	s.Branch.Terms, s.terms = terms, terms
+	return s.FindLast(ctx)
+}
+
+// ListRanges returns the log that can be read, and that in cold storage. It lists every object,
+// and rereads those that a node has failed to read.
+func (s *Snapshot) ListRanges(ctx context.Context) (readable, cold ids.RangeSet, err error) {
+	var listed inventory
+	if _, err := listed.refresh(ctx, s.Log, ids.Point{}, math.MaxInt); err != nil {
+		return nil, nil, err
+	}
+	suspects, err := s.listSuspects(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, suspect := range suspects {
+		if err := listed.checkSuspect(ctx, s.Log, nil, suspect); err != nil {
+			return nil, nil, err
+		}
+	}
+	visible := ids.NewRangeSet(ids.Range{End: s.Last.End})
+	return listed.getReadable().Intersect(visible), listed.getUnreadable(ErrCold).Intersect(visible), nil
+}
+
 // GetCluster returns the cluster whose archive this is.
 func (s *Snapshot) GetCluster() ids.ClusterID { return s.archive.Cluster }
+
+// A continuation starts at a random one of termStrideCount multiples of termStride, so that
+// a term of the lost cluster or of another continuation does not identify a record of this one.
+const (
+	termStride      = 1_000_000
+	termStrideCount = 1000
+)
 
 // Continuation is the first log and configuration of a cluster that continues a Snapshot.
 type Continuation struct {
 	// Batches holds the last segment, and a checkpoint of Term that ends it.
 	Batches []byte
-	// Term is above every term of the archive.
+	// Term is above every term of the lost cluster, archived or not.
 	Term      ids.Term
 	Ancestors []topology.Ancestor
 }
@@ -76,19 +150,16 @@ type Continuation struct {
 // append to the lost cluster ends as unknown rather than being stored twice.
 func (s *Snapshot) Continue(ctx context.Context, now time.Time) (*Continuation, error) {
 	c := &Continuation{
-		Term:      s.Branch.Terms.LastTerm() + 1,
+		Term:      (s.Branch.Terms.LastTerm()/termStride + 2 + rand.N[ids.Term](termStrideCount)) * termStride, //nolint:gosec // It needs no secrecy.
 		Ancestors: append(slices.Clip(s.archive.Ancestors), topology.Ancestor{Cluster: s.archive.Cluster, End: s.Last.End}),
 	}
-	reader := s.NewReader(ctx, s.Last.Start.Offset, s.Last.End.Offset, nil)
-	defer reader.Close()
-	for {
-		batches, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
+	if _, err := s.archive.visitBatches(ctx, &s.Last, func(batches []byte) error {
 		c.Batches = append(c.Batches, batches...)
+		return nil
+	}); isUnreadable(err) {
+		return nil, fmt.Errorf("%w; restore that object, or move it away to give up offsets %d to %d", err, s.Last.Start.Offset, s.Last.End.Offset-1)
+	} else if err != nil {
+		return nil, err
 	}
 	terms := slices.DeleteFunc(slices.Clone(s.Branch.Terms), func(term record.TermStart) bool { return term.Start.Position >= s.Last.End.Position })
 	checkpoint := record.Checkpoint{Terms: terms, ExpiredBefore: s.Last.End.Offset}

@@ -3,12 +3,21 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 	"net/url"
+	"path"
 	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// firstPageEntries keeps a lookup cheap, and maxPageEntries is the most that S3 lists in one request.
+	firstPageEntries = 16
+	maxPageEntries   = 1000
 )
 
 var (
@@ -20,6 +29,10 @@ var (
 	ErrFull = errors.New("the store is full")
 	// ErrDamaged reports an object that fails its checksums or contradicts its name.
 	ErrDamaged = errors.New("damaged object")
+	// ErrCold reports an object in a storage class that must be restored before a read.
+	ErrCold = errors.New("in cold storage")
+	// ErrWrongStore reports an unmounted volume, or another directory or bucket than the archive's.
+	ErrWrongStore = errors.New("the store is not the cluster's archive")
 	// ErrNoCredentials reports an s3:// URL without an endpoint or keys.
 	ErrNoCredentials = errors.New("no S3 endpoint or credentials")
 )
@@ -31,13 +44,15 @@ type Store interface {
 	Create(ctx context.Context, key string) Upload
 	// Read fills buffer from the byte at offset. It returns less only at the object's end.
 	Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error)
-	// List returns, in order, the keys that are under directory and sort after the key
-	// after. It returns fewer than limit only if there are no more.
+	// List returns, in order, the keys that are under directory, which may be empty, and sort
+	// after the key after. It returns fewer than limit only if there are no more.
 	List(ctx context.Context, directory, after string, limit int) ([]Entry, error)
 	// Delete succeeds if the object is missing.
 	Delete(ctx context.Context, key string) error
 	// AbortUploads removes what unfinished uploads under directory have left, if they began before cutoff.
 	AbortUploads(ctx context.Context, directory string, cutoff time.Time) error
+	// GetFingerprint tells apart the places that one URL can name. It is empty if there is none.
+	GetFingerprint() string
 }
 
 // Upload is an object in the making. It must be committed or aborted.
@@ -55,6 +70,8 @@ type Entry struct {
 	Key string
 	// StoredAt is by the store's clock.
 	StoredAt time.Time
+	// IsCold is true if a read would give ErrCold. Not every such object is listed so.
+	IsCold bool
 }
 
 // StoreOptions configures OpenStore.
@@ -89,4 +106,52 @@ func createObject(ctx context.Context, store Store, key string, content []byte) 
 		return err
 	}
 	return upload.Commit()
+}
+
+// listEntries iterates over the keys that List gives, in pages that grow from firstPageEntries.
+func listEntries(ctx context.Context, store Store, directory, after string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for limit := firstPageEntries; ; limit = maxPageEntries {
+			entries, err := store.List(ctx, directory, after, limit)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, entry := range entries {
+				if after = entry.Key; !yield(entry, nil) {
+					return
+				}
+			}
+			if len(entries) < limit {
+				return
+			}
+		}
+	}
+}
+
+// listDocuments iterates over the documents in directory whose names have the hexadecimal
+// fields of format, and gives those fields. Any other file is not ours.
+func listDocuments(ctx context.Context, store Store, directory, format string) iter.Seq2[[]uint64, error] {
+	return func(yield func([]uint64, error) bool) {
+		for entry, err := range listEntries(ctx, store, directory, "") {
+			fields := make([]uint64, strings.Count(format, "%"))
+			pointers := make([]any, len(fields))
+			for index := range fields {
+				pointers[index] = &fields[index]
+			}
+			_, _ = fmt.Sscanf(path.Base(entry.Key), format, pointers...) // The comparison below finds a mismatch.
+			values := make([]any, len(fields))
+			for index, field := range fields {
+				values[index] = field
+			}
+			if (err != nil || entry.Key == directory+"/"+fmt.Sprintf(format, values...)) && !yield(fields, err) {
+				return
+			}
+		}
+	}
+}
+
+// isUnreadable reports a failure of one object, as opposed to one of the store.
+func isUnreadable(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrCold)
 }

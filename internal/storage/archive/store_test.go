@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func openTestS3Store(t testing.TB, endpoint string) Store {
 }
 
 func openTestFileStore(t testing.TB) Store {
-	store, err := OpenStore("file://"+t.TempDir()+"/archive", StoreOptions{})
+	store, err := OpenStore("file://"+t.TempDir(), StoreOptions{})
 	require.NoError(t, err)
 	return store
 }
@@ -105,6 +106,30 @@ var storeChecks = map[string]func(*testing.T, Store){
 				require.Equal(t, "keys after "+after, fmt.Sprint(actual), fmt.Sprint(expected[:min(limit, len(expected))]))
 			}
 		}
+	},
+	"clusters are found without their identities": func(t *testing.T, store Store) {
+		for index := range 2 * firstPageEntries {
+			for _, directory := range []string{"A/log-0", "B/log-0", "other"} {
+				require.NoError(t, createObject(t.Context(), store, fmt.Sprint(directory, "/", index), []byte("x")))
+			}
+		}
+		require.NoError(t, createObject(t.Context(), store, "z/log-0/a", []byte("x")))
+		clusters, err := listClusters(t.Context(), store)
+		require.NoError(t, err)
+		require.Equal(t, "clusters", fmt.Sprint(clusters), "[A B z]")
+	},
+	"a lost segment is stored again": func(t *testing.T, store Store) {
+		f, uploader := newFixture(t, store), new(Uploader)
+		f.appendSegments(3, 2, 10)
+		f.upload(uploader)
+		segments := f.listSegments()
+		require.NoError(t, errors.Join(store.Delete(t.Context(), segments[0].Key), store.Delete(t.Context(), segments[2].Key), store.Delete(t.Context(), getIdentityKey("cluster"))))
+		require.NoError(t, createObject(t.Context(), store, segments[0].Key, []byte("other content")))
+		require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 6), ErrDamaged)
+		f.audit(uploader)
+		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		require.NoError(t, err)
+		f.requireRead(snapshot.Log, 0, 6)
 	},
 	"a log is read back": func(t *testing.T, store Store) {
 		f := newFixture(t, store)
@@ -196,6 +221,19 @@ func TestS3Store(t *testing.T) {
 		_, err := Create(t.Context(), store, "cluster", nil)
 		require.ErrorContains(t, err, "needs conditional writes")
 	})
+	runWithFault("an interrupted download is resumed", func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+		if request.Method == http.MethodGet {
+			writer = &truncatingWriter{writer, 1 << 20}
+		}
+		server.ServeHTTP(writer, request)
+	}, requireStored)
+	runWithFault("cold storage is reported", answerAsColdStorage, func(t *testing.T, store Store) {
+		entries, err := store.List(t.Context(), "a", "", 10)
+		require.NoError(t, err)
+		require.Equal(t, "which objects are cold", [4]bool{entries[0].IsCold, entries[1].IsCold, entries[2].IsCold, entries[3].IsCold}, [4]bool{false, true, true, false})
+		_, err = store.Read(t.Context(), "a/1", 0, make([]byte, 1))
+		require.ErrorIs(t, err, ErrCold)
+	})
 	var redirectedCount atomic.Int64
 	runWithFault("a redirect is not followed", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 		if request.URL.Path == "/elsewhere" {
@@ -207,6 +245,36 @@ func TestS3Store(t *testing.T) {
 		require.ErrorContains(t, err, "307")
 		require.Equal(t, "redirected requests", redirectedCount.Load(), 0)
 	})
+}
+
+// answerAsColdStorage follows the S3 documentation, since SeaweedFS has no such storage classes.
+func answerAsColdStorage(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+	if !request.URL.Query().Has("list-type") {
+		s3test.WriteError(writer, http.StatusForbidden, "InvalidObjectState")
+		return
+	}
+	restored := "<RestoreStatus><IsRestoreInProgress>false</IsRestoreInProgress><RestoreExpiryDate>2030-01-01T00:00:00.000Z</RestoreExpiryDate></RestoreStatus>"
+	if request.Header.Get("X-Amz-Optional-Object-Attributes") != "RestoreStatus" {
+		restored = ""
+	}
+	fmt.Fprint(writer, "<ListBucketResult>")
+	for index, rest := range []string{"GLACIER_IR</StorageClass>", "GLACIER</StorageClass>", "DEEP_ARCHIVE</StorageClass>", "GLACIER</StorageClass>" + restored} {
+		fmt.Fprintf(writer, "<Contents><Key>%s%d</Key><StorageClass>%s</Contents>", request.URL.Query().Get("prefix"), index, rest)
+	}
+	fmt.Fprint(writer, "</ListBucketResult>")
+}
+
+// truncatingWriter ends a response after remainingBytes.
+type truncatingWriter struct {
+	http.ResponseWriter
+	remainingBytes int
+}
+
+func (w *truncatingWriter) Write(data []byte) (int, error) {
+	if w.remainingBytes -= len(data); w.remainingBytes < 0 {
+		panic(http.ErrAbortHandler)
+	}
+	return w.ResponseWriter.Write(data)
 }
 
 // statusRewriter reports success for a failed condition.
@@ -253,4 +321,64 @@ func TestErrorsRepeatNoSecret(t *testing.T) {
 			t.Errorf("the result for %s is %v, expected an error without the secret", url, err)
 		}
 	}
+}
+
+func TestSettingsErrorNamesItsCause(t *testing.T) {
+	const valid = "version = 1\r\nendpoint = \"http://127.0.0.1:1\"\r\naccess_key_id = \"a\"\r\nsecret_access_key = \"b\"\r\n"
+	for content, expected := range map[string]string{
+		"\uFEFF" + valid: "", valid + "regoin = \"a\"": "line 5 has an unknown key", valid + "region = a": "line 5 has a syntax error",
+		"\xff\xfev\x00": "not UTF-8", strings.Replace(valid, "1", "2", 1): "version is 2",
+	} {
+		path := filepath.Join(t.TempDir(), "archive.toml")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if _, err := loadSettings(path); expected == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expected)
+		}
+	}
+}
+
+func TestOnlyTheRootsGroupCanReadADirectory(t *testing.T) {
+	for _, umask := range []int{0, 0o077} {
+		root, group := t.TempDir(), os.Getgid()
+		if os.Getuid() == 0 {
+			group = 65534
+		}
+		require.NoError(t, os.Chown(root, -1, group))
+		store, err := OpenStore("file://"+root, StoreOptions{})
+		require.NoError(t, err)
+		previous := syscall.Umask(umask)
+		err = createObject(t.Context(), store, "a/b/c", []byte("x"))
+		syscall.Umask(previous)
+		require.NoError(t, err)
+		for key, expected := range map[string]os.FileMode{"a": 0o750, "a/b": 0o750, "a/b/c": 0o440} {
+			info, err := os.Stat(filepath.Join(root, key))
+			require.NoError(t, err)
+			require.Equal(t, "mode of "+key, info.Mode().Perm(), expected)
+			require.Equal(t, "group of "+key, int(info.Sys().(*syscall.Stat_t).Gid), group)
+		}
+	}
+}
+
+func TestMissingOrReplacedDirectoryIsNotUsed(t *testing.T) {
+	open := func(root string) Store {
+		store, err := OpenStore("file://"+root, StoreOptions{})
+		require.NoError(t, err)
+		return store
+	}
+	root := filepath.Join(t.TempDir(), "archive")
+	_, err := Create(t.Context(), open(root+"/mistyped"), "cluster", nil)
+	require.ErrorContains(t, err, root+" does not exist")
+
+	f, uploader := newFixture(t, open(root)), new(Uploader)
+	f.appendSegments(1, 2, 10)
+	f.upload(uploader)
+	require.NoError(t, errors.Join(os.Rename(root, root+".unmounted"), os.Mkdir(root, 0o700)))
+	f.appendSegments(1, 2, 10)
+	require.ErrorIs(t, f.advance(uploader), ErrWrongStore)
+	require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 2), ErrWrongStore)
+	_, err = Reopen(t.Context(), open(root), f.archive.Identity, f.archive)
+	require.ErrorIs(t, err, ErrWrongStore)
+	require.NoError(t, os.Remove(root)) // It fails unless the directory is empty.
 }

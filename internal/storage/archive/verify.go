@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -15,31 +14,15 @@ import (
 // maxCheckProblems bounds the result of one call of Verify.
 const maxCheckProblems = 100
 
-// verifySegment reads a whole object, and its index from the store rather than the cache.
-// It returns the checksum that the first batch follows.
-func (l *Log) verifySegment(ctx context.Context, segment *Segment) (previous record.Checksum, err error) {
-	if _, err := l.archive.readIndex(ctx, *segment); err != nil {
-		return 0, err
-	}
-	reader := l.NewReader(ctx, segment.Start.Offset, segment.End.Offset, nil)
-	defer reader.Close()
-	reader.windowBytes = maxWindowBytes
-	for {
-		if _, err := reader.Next(); errors.Is(err, io.EOF) {
-			return previous, nil
-		} else if err != nil {
-			return 0, err
-		}
-		if reader.current.start == segment.Start {
-			previous = reader.current.chain.previous
-		}
-	}
-}
-
 // Verify rereads the segments from the one that starts at the offset from, until isLate says so.
-// It checks each against its predecessor, and against the local log where that has it.
+// It checks each against its predecessor, and against the local log where that has it. The uploader
+// learns of each object that fails, and of each that no longer does.
 func (l *Log) Verify(ctx context.Context, local Source, from ids.Offset, isLate func() bool) (check wire.ArchiveCheck, err error) {
-	gaps, err := l.ListGaps(ctx)
+	claim, err := l.ReadClaim(ctx)
+	if err != nil {
+		return check, err
+	}
+	suspects, err := l.listSuspects(ctx)
 	if err != nil {
 		return check, err
 	}
@@ -58,21 +41,31 @@ func (l *Log) Verify(ctx context.Context, local Source, from ids.Offset, isLate 
 		addProblem := func(first, end ids.Offset, reason string) {
 			check.Problems = append(check.Problems, wire.ArchiveProblem{First: first, End: end, Reason: reason})
 		}
-		isContiguous := previous != nil && previous.End == segment.Start
-		if isRecorded := slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.To == segment.Start }); previous != nil && !isContiguous && isRecorded {
-			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: previous.End.Offset, End: segment.Start.Offset, Reason: "released before it was archived"})
-		} else if previous != nil && !isContiguous {
-			addProblem(previous.End.Offset, segment.Start.Offset, "the objects are missing")
+		hole := ids.Range{First: claim.Expired, End: segment.Start}
+		if previous != nil {
+			hole.First = previous.End
 		}
-		switch checksum, err := l.verifySegment(ctx, &segment); {
+		missing := ids.NewRangeSet(hole).Intersect(claim.GetRanges())
+		for _, lost := range missing {
+			addProblem(lost.First.Offset, lost.End.Offset, "the objects are missing")
+		}
+		for _, gap := range ids.NewRangeSet(hole).Subtract(missing) {
+			if previous != nil {
+				check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: gap.First.Offset, End: gap.End.Offset, Reason: "released before it was archived"})
+			}
+		}
+		checksum, err := l.verifyAgainstLocal(ctx, &segment, local)
+		switch {
 		case errors.Is(err, ErrNotFound) && previous == nil:
 			continue // It has just expired.
-		case errors.Is(err, ErrDamaged), errors.Is(err, ErrNotFound):
-			addProblem(segment.Start.Offset, segment.End.Offset, err.Error())
+		case isUnreadable(err):
+			addProblem(segment.Start.Offset, segment.End.Offset, l.handleReadFailure(ctx, &segment, err).Error())
 		case err != nil:
 			return check, err
-		case isContiguous && checksum != previous.Checksum || differsFromLocal(&segment, local):
-			addProblem(segment.Start.Offset, segment.End.Offset, fmt.Sprintf("%s is not part of this log", segment.Key))
+		case previous != nil && previous.End == segment.Start && checksum != previous.Checksum:
+			addProblem(segment.Start.Offset, segment.End.Offset, fmt.Sprintf("%s does not continue %s", segment.Key, previous.Key))
+		case slices.Contains(suspects, segment.GetRange()):
+			l.clearSuspect(ctx, segment.GetRange())
 		}
 		if check.SegmentCount++; check.SegmentCount == 1 {
 			check.First = segment.Start.Offset
@@ -80,12 +73,17 @@ func (l *Log) Verify(ctx context.Context, local Source, from ids.Offset, isLate 
 		previous, check.End, check.ReadBytes = &segment, segment.End.Offset, check.ReadBytes+segment.GetBytes()
 	}
 	check.IsFinished = true
-	return check, nil
+	return check, l.archive.CheckIdentity(ctx)
 }
 
-// differsFromLocal compares one checksum, which covers all earlier log.
-func differsFromLocal(segment *Segment, local Source) bool {
+// verifyAgainstLocal is verifySegment, and also compares one checksum, which covers all earlier log.
+func (l *Log) verifyAgainstLocal(ctx context.Context, segment *Segment, local Source) (previous record.Checksum, err error) {
+	if previous, err = l.archive.verifySegment(ctx, segment); err != nil || local == nil {
+		return previous, err
+	}
 	batch, err := local.Read(nil, segment.End.Position, segment.End.Position+record.MaxBatchBytes, 0)
-	next, parseError := record.ParseHeader(batch)
-	return err == nil && parseError == nil && next.PreviousChecksum != segment.Checksum
+	if next, parseError := record.ParseHeader(batch); err == nil && parseError == nil && next.PreviousChecksum != segment.Checksum {
+		return 0, fmt.Errorf("%w %s: it is not part of this log", ErrDamaged, segment.Key)
+	}
+	return previous, nil
 }

@@ -61,11 +61,15 @@ func (l *Log) seekTimeInSegment(view *snapshot, owner extent, unixNano int64) (i
 	return points[after].Offset, nil
 }
 
-// FindSegmentAfter returns the lowest segment start that is above position. It does no I/O.
+// FindSegmentAfter returns the lowest segment start that is above position, or the end of the
+// detached range whose last segment has position. It does no I/O.
 func (l *Log) FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool) {
-	segments := l.getSnapshot().segments
-	if index := countSegmentsBefore(segments, position+1); index < len(segments) {
-		return segments[index].start, true
+	view := l.getSnapshot()
+	owner := view.selectPosition(position)
+	if index := countSegmentsBefore(owner.segments, position+1); index < len(owner.segments) {
+		return owner.segments[index].start, true
+	} else if owner.isDetached {
+		return owner.End, true
 	}
 	return ids.Point{}, false
 }

@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+const (
+	// auditSegmentCount takes two requests to list.
+	auditSegmentCount = firstPageEntries + maxPageEntries
+	// abandonedUploadAge is when an unfinished upload is taken for that of a dead process.
+	abandonedUploadAge = 24 * time.Hour
+	// A suspect is checked again after a delay that doubles up to maxRecheckDelay, since an operator may restore its object.
+	maxRecheckDelay = time.Hour
+)
+
+// auditState is the progress of listing the store again and again, at a cost that does not grow with it.
+type auditState struct {
+	auditedAt time.Time
+	// localCursor cycles over the log that the node could store again, and cursor over all log.
+	localCursor, cursor ids.Point
+	// While isUrgent, cursor does not wait for the interval. isComplete is true once it has reached the end.
+	isUrgent, isComplete bool
+	// isStartKnown is false until Uploader.start is that of the store, or of an earlier uploader.
+	isStartKnown bool
+	checks       map[ids.Range]suspectCheck
+	// unchecked holds the suspects that await their first check.
+	unchecked ids.RangeSet
+}
+
+type suspectCheck struct {
+	at    time.Time
+	delay time.Duration
+}
+
+func (u *Uploader) isAuditDue(task *Task) bool {
+	return u.audit.isUrgent || len(u.audit.unchecked) > 0 || task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
+}
+
+// auditStore writes lost documents again, and finds lost and damaged segments.
+func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *Task) error {
+	if u.isSurveyed && u.branch == task.Branch.getName() && !u.isAuditDue(task) {
+		return nil
+	}
+	if err := l.archive.CheckIdentity(ctx); err != nil {
+		return err
+	}
+	if err := u.storeBranch(ctx, l, task); err != nil {
+		return err
+	}
+	if !u.isSurveyed {
+		if err := u.surveyStore(ctx, l, source, task); err != nil {
+			return err
+		}
+	}
+	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.storeClaim, u.listNextSegments, u.checkSuspects} {
+		if err := step(ctx, l, source, task); err != nil {
+			return err
+		}
+	}
+	u.audit.auditedAt, u.blocked = task.Now, nil
+	return nil
+}
+
+func (u *Uploader) storeBranch(ctx context.Context, l *Log, task *Task) error {
+	branch := task.Branch
+	newest, err := l.findNewestBranch(ctx)
+	if err == nil && newest != branch.getName() {
+		branch.Ancestors = l.archive.Ancestors
+		err = ignoreExisting(writeDocument(ctx, l.archive.store, branch.getName().getKey(l), branch))
+	}
+	if err == nil {
+		u.branch = branch.getName()
+	}
+	return err
+}
+
+// surveyStore lists all that the node could upload. It reads an unknown last segment whole, because
+// its uploader may have died between finding it damaged and saying so.
+func (u *Uploader) surveyStore(ctx context.Context, l *Log, source Source, task *Task) (err error) {
+	if u.last, err = l.FindLast(ctx); err != nil {
+		return err
+	}
+	from := task.listLocalRanges(source).GetFirst()
+	if u.last == nil {
+		from = ids.Point{}
+	} else if _, isKnown := u.listed.Find(u.last.Start.Position); !isKnown && !u.last.IsCold {
+		if _, err := l.verifyAgainstLocal(ctx, u.last, source); err != nil && !isUnreadable(l.handleReadFailure(ctx, u.last, err)) {
+			return err
+		}
+	}
+	if u.last != nil && u.last.Start.Position < from.Position {
+		from = u.last.Start
+	}
+	for from != ids.UnboundedPoint && err == nil {
+		from, err = u.refresh(ctx, l, from, 8*auditSegmentCount)
+		u.progress.Add(1)
+	}
+	if err != nil {
+		return err
+	}
+	u.audit.isUrgent = true
+	// Leftovers cost only space, and the credentials may not permit this.
+	_ = l.archive.store.AbortUploads(ctx, l.getDirectory(), task.Now.Add(-abandonedUploadAge))
+	u.fork, err = l.findFork(ctx, task.ForcedTerm)
+	return err
+}
+
+// storeClaim merges the store's claim with the known one, and writes what the store has lost.
+func (u *Uploader) storeClaim(ctx context.Context, l *Log, _ Source, task *Task) error {
+	newest, isFound, err := l.findNewestStart(ctx)
+	if err != nil {
+		return err
+	}
+	u.start.forcedTerm = task.ForcedTerm
+	if isFound && newest.forcedTerm == task.ForcedTerm {
+		if u.start.releasedOffset = max(u.start.releasedOffset, newest.releasedOffset); newest.expired.Position > u.start.expired.Position {
+			u.start.expired = newest.expired
+		}
+	} else if !u.audit.isStartKnown {
+		if u.start.expired, err = l.findFirstPoint(ctx); err != nil {
+			return err
+		}
+	}
+	u.audit.isStartKnown = true
+	if err := u.storeGaps(ctx, l, !isFound); err != nil || isFound && newest == u.start {
+		return err
+	}
+	return u.replaceStart(ctx, l, u.start)
+}
+
+// storeGaps also copies the ancestors' gaps if isFirst, since their prefixes may be deleted.
+func (u *Uploader) storeGaps(ctx context.Context, l *Log, isFirst bool) error {
+	gaps, err := l.listGaps(ctx)
+	if err != nil {
+		return err
+	}
+	storedCount := len(gaps)
+	for _, gap := range u.gaps {
+		if gap.To.Position > u.start.expired.Position && !slices.ContainsFunc(gaps, func(other Gap) bool { return other.From == gap.From && other.To == gap.To }) {
+			gaps = append(gaps, gap)
+		}
+	}
+	for index, gap := range gaps {
+		if index >= storedCount || isFirst && len(l.archive.Ancestors) > 0 {
+			if err := l.writeGap(ctx, gap); err != nil {
+				return err
+			}
+		}
+	}
+	u.gaps = gaps
+	return nil
+}
+
+// listNextSegments moves both cursors. Objects are seldom lost alone, so a loss makes the rest urgent.
+func (u *Uploader) listNextSegments(ctx context.Context, l *Log, source Source, task *Task) (err error) {
+	a, previous := &u.audit, u.listed
+	from, maxCount := a.cursor, auditSegmentCount
+	if a.isUrgent {
+		maxCount *= maxPassSegments
+	}
+	if a.cursor, err = u.refresh(ctx, l, from, maxCount); err != nil {
+		return err
+	}
+	isWhole := from == ids.Point{} && a.cursor == ids.UnboundedPoint
+	if a.cursor == ids.UnboundedPoint {
+		a.cursor, a.isUrgent, a.isComplete = ids.Point{}, false, true
+	}
+	if first := task.listLocalRanges(source).GetFirst(); a.localCursor.Position < first.Position || a.localCursor == ids.UnboundedPoint {
+		a.localCursor = first
+	}
+	if isWhole || a.localCursor == ids.UnboundedPoint {
+		return nil
+	}
+	a.localCursor, err = u.refresh(ctx, l, a.localCursor, auditSegmentCount)
+	if len(previous.Subtract(u.listed).Intersect(ids.NewSuffix(u.start.expired))) > 0 {
+		a.isUrgent = true
+	}
+	return err
+}
+
+// checkSuspects checks the new suspects first. Until then they count as damaged, and are not replaced.
+func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, task *Task) error {
+	suspects, err := l.listSuspects(ctx)
+	if err != nil {
+		return err
+	}
+	a, checks := &u.audit, map[ids.Range]suspectCheck{}
+	var unchecked, due []ids.Range
+	for _, suspect := range suspects {
+		check, isKnown := a.checks[suspect]
+		if !isKnown {
+			unchecked = append(unchecked, suspect)
+		} else if checks[suspect] = check; task.Now.Sub(check.at) >= check.delay {
+			due = append(due, suspect)
+		}
+	}
+	maps.DeleteFunc(u.failures, func(suspect ids.Range, _ error) bool { return !slices.Contains(suspects, suspect) })
+	a.checks, a.unchecked = checks, ids.NewRangeSet(unchecked[min(len(unchecked), maxPassSegments):]...)
+	for _, suspect := range slices.Concat(unchecked[:min(len(unchecked), maxPassSegments)], due[:min(len(due), 1)]) {
+		if err := u.checkSuspect(ctx, l, source, suspect); err != nil {
+			return err
+		}
+		u.progress.Add(1)
+		checks[suspect] = suspectCheck{task.Now, min(max(2*checks[suspect].delay, task.AuditInterval), maxRecheckDelay)}
+		if u.failures[suspect] == nil {
+			u.clearSuspect(ctx, l, suspect)
+		}
+	}
+	return nil
+}
+
+// clearSuspect remembers the check of a marker that cannot be deleted, so that it is not new at every audit.
+func (u *Uploader) clearSuspect(ctx context.Context, l *Log, suspect ids.Range) {
+	if u.setFailure(suspect, nil); l.clearSuspect(ctx, suspect) {
+		delete(u.audit.checks, suspect)
+	}
+}

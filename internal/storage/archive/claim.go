@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// startNameFormat has the complements of the fields of a start, so that the newest sorts first.
+const startNameFormat = "%016x-%016x-%016x-%016x.json"
+
+var gapNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\.json$`)
+
+// Claim is the log that an archive should have. It tells log that was given up from log that is lost.
+type Claim struct {
+	// Expired is the end of the log that archive_age has given up.
+	Expired ids.Point
+	Gaps    []Gap
+}
+
+// Gap records that the log from From to To was given up by `archive release` or archive_on_full.
+type Gap struct {
+	From       ids.Point `json:"from"`
+	To         ids.Point `json:"to"`
+	RecordedAt time.Time `json:"recorded_at"`
+	// Term wrote the batch that starts at To.
+	Term ids.Term `json:"term"`
+}
+
+func (g *Gap) getRanges() ids.RangeSet { return ids.NewRangeSet(ids.Range{First: g.From, End: g.To}) }
+
+// GetRanges returns the claimed log, which has no end.
+func (c *Claim) GetRanges() ids.RangeSet {
+	claimed := ids.NewSuffix(c.Expired)
+	for _, gap := range c.Gaps {
+		claimed = claimed.Subtract(gap.getRanges())
+	}
+	return claimed
+}
+
+// start is all in the key of its object. Between two overrides, its fields only grow.
+type start struct {
+	forcedTerm ids.Term
+	expired    ids.Point
+	// releasedOffset is the last Task.StartOffset whose gaps are all recorded.
+	releasedOffset ids.Offset
+}
+
+func (s start) getKey(l *Log) string {
+	const highest = math.MaxUint64
+	return l.getDirectory() + "/starts/" + fmt.Sprintf(startNameFormat,
+		highest-uint64(s.forcedTerm), highest-uint64(s.expired.Offset), highest-uint64(s.expired.Position), highest-uint64(s.releasedOffset))
+}
+
+func (l *Log) findNewestStart(ctx context.Context) (newest start, isFound bool, err error) {
+	for fields, err := range listDocuments(ctx, l.archive.store, l.getDirectory()+"/starts", startNameFormat) {
+		expired := ids.Point{Offset: ids.Offset(^fields[1]), Position: ids.Position(^fields[2])}
+		return start{ids.Term(^fields[0]), expired, ids.Offset(^fields[3])}, err == nil, err
+	}
+	return start{}, false, nil
+}
+
+// ReadClaim takes an archive without a record of its start to begin at its first object.
+func (l *Log) ReadClaim(ctx context.Context) (claim Claim, err error) {
+	newest, isFound, err := l.findNewestStart(ctx)
+	if claim.Expired = newest.expired; err == nil && !isFound {
+		claim.Expired, err = l.findFirstPoint(ctx)
+	}
+	if err != nil {
+		return Claim{}, err
+	}
+	claim.Gaps, err = l.listGaps(ctx)
+	return claim, err
+}
+
+// findFirstPoint returns the start of the first object, or the zero Point.
+func (l *Log) findFirstPoint(ctx context.Context) (ids.Point, error) {
+	for first, err := range l.ListSegments(ctx, 0) {
+		return first.Start, err
+	}
+	return ids.Point{}, nil
+}
+
+// listGaps returns the gaps of the branch. Without its record, a gap counts as lost log.
+func (l *Log) listGaps(ctx context.Context) (gaps []Gap, err error) {
+	for _, owner := range l.listOwners() {
+		directory := getLogDirectory(owner.Cluster, l.id) + "/gaps"
+		for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
+			var gap Gap
+			if err == nil && gapNamePattern.MatchString(strings.TrimPrefix(entry.Key, directory+"/")) {
+				err = readDocument(ctx, l.archive.store, entry.Key, &gap)
+			}
+			if err != nil && !isUnreadable(err) {
+				return nil, err
+			}
+			if err == nil && gap.To.Position > 0 && gap.To.Offset < owner.End.Offset && l.terms.FindTermBefore(gap.To.Position+1) == gap.Term {
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	return gaps, nil
+}
+
+func (l *Log) writeGap(ctx context.Context, gap Gap) error {
+	key := fmt.Sprintf("%s/gaps/%016x-%016x-%016x.json", l.getDirectory(), gap.To.Offset, gap.Term, gap.From.Offset)
+	return ignoreExisting(writeDocument(ctx, l.archive.store, key, gap))
+}
+
+// FindFirstClaimed returns the lowest offset, from minOffset on, that an object has or should have.
+func (l *Log) FindFirstClaimed(ctx context.Context, minOffset ids.Offset) (ids.Offset, error) {
+	first, err := l.FindFirstOffset(ctx, minOffset)
+	if errors.Is(err, ErrNotFound) {
+		first = ids.UnboundedOffset
+	} else if err != nil {
+		return 0, err
+	}
+	claim, err := l.ReadClaim(ctx)
+	for _, claimed := range claim.GetRanges() {
+		if claimed.End.Offset > minOffset {
+			return min(first, max(claimed.First.Offset, minOffset)), err
+		}
+	}
+	return first, err
+}

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+// suspectNameFormat has the offset and position of the start and the end of a range.
+const suspectNameFormat = "%016x-%016x-%016x-%016x.json"
+
+// inventory is which log a store has. Its size grows with the holes, not with the objects.
+type inventory struct {
+	// listed has every object. inherited and cold are parts of it.
+	listed, inherited, cold ids.RangeSet
+	// last is the last object, or nil.
+	last *Segment
+	// failures holds the error of each suspect that did not pass its check.
+	failures map[ids.Range]error
+}
+
+// refresh replaces what is known from the segment boundary from on with a listing of up to
+// maxCount segments. It returns the end of that part, which is unbounded at the archive's end.
+func (v *inventory) refresh(ctx context.Context, l *Log, from ids.Point, maxCount int) (end ids.Point, err error) {
+	var found inventory
+	end = ids.UnboundedPoint
+	for segment, err := range l.ListSegments(ctx, from.Offset) {
+		if err != nil {
+			return from, err
+		}
+		found.add(l, &segment)
+		if maxCount--; maxCount == 0 {
+			end = segment.End
+			break
+		}
+	}
+	covered := ids.NewRangeSet(ids.Range{First: from, End: end})
+	v.listed, v.inherited, v.cold = v.listed.Subtract(covered).Union(found.listed), v.inherited.Subtract(covered).Union(found.inherited), v.cold.Subtract(covered).Union(found.cold)
+	if found.last != nil && found.last.End == v.listed.GetEnd() {
+		v.last = found.last
+	} else if v.last != nil && v.last.End != v.listed.GetEnd() {
+		v.last, err = l.FindLast(ctx)
+	}
+	return end, err
+}
+
+// add takes a segment that is the preferred copy of its range.
+func (v *inventory) add(l *Log, segment *Segment) {
+	added := ids.RangeSet{segment.GetRange()}
+	addIf := func(set ids.RangeSet, isMember bool) ids.RangeSet {
+		if isMember {
+			return set.Union(added)
+		}
+		return set.Subtract(added)
+	}
+	v.listed, v.inherited, v.cold = v.listed.Union(added), addIf(v.inherited, l.isInherited(segment)), addIf(v.cold, segment.IsCold)
+	if v.last == nil || segment.End.Position >= v.last.End.Position {
+		v.last = segment
+	}
+}
+
+// getUnreadable returns the listed log whose objects fail with kind, ErrDamaged or ErrCold.
+func (v *inventory) getUnreadable(kind error) (unreadable ids.RangeSet) {
+	if errors.Is(kind, ErrCold) {
+		unreadable = v.cold
+	}
+	for suspect, err := range v.failures {
+		if errors.Is(err, kind) {
+			unreadable = unreadable.Union(ids.RangeSet{suspect})
+		}
+	}
+	return unreadable.Intersect(v.listed)
+}
+
+func (v *inventory) getReadable() ids.RangeSet {
+	return v.listed.Subtract(v.getUnreadable(ErrDamaged)).Subtract(v.getUnreadable(ErrCold))
+}
+
+// checkSuspect lists the store around a range again, and rereads the object that has its start. local may be nil.
+func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, suspect ids.Range) error {
+	before, found, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Offset > suspect.First.Offset })
+	if err != nil {
+		return err
+	}
+	var from ids.Point
+	if before != nil {
+		from = before.End
+	}
+	if _, err := v.refresh(ctx, l, from, 1); err != nil {
+		return err
+	}
+	if found != nil && found.GetRange() == suspect {
+		_, err = l.verifyAgainstLocal(ctx, found, local)
+	}
+	if err != nil && !isUnreadable(err) {
+		return err
+	}
+	v.setFailure(suspect, err)
+	return nil
+}
+
+func (v *inventory) setFailure(suspect ids.Range, err error) {
+	if v.failures == nil {
+		v.failures = map[ids.Range]error{}
+	}
+	if v.failures[suspect] = err; err == nil {
+		delete(v.failures, suspect)
+	}
+}
+
+// A suspect is a range that some node failed to read. Its marker in the store carries that to the
+// present uploader and to every later one, which check the object before they believe it.
+
+func (l *Log) getSuspectKey(suspect ids.Range) string {
+	return l.getDirectory() + "/suspects/" + fmt.Sprintf(suspectNameFormat, suspect.First.Offset, suspect.First.Position, suspect.End.Offset, suspect.End.Position)
+}
+
+func (l *Log) markSuspect(ctx context.Context, suspect ids.Range) error {
+	if !l.archive.isOwn {
+		return nil
+	}
+	return ignoreExisting(writeDocument(ctx, l.archive.store, l.getSuspectKey(suspect), struct{}{}))
+}
+
+// ReportAbsent tells the uploader that no object has an offset which it reports as archived.
+func (l *Log) ReportAbsent(ctx context.Context, offset ids.Offset) {
+	_ = l.markSuspect(ctx, ids.Range{First: ids.Point{Offset: offset}, End: ids.Point{Offset: offset}}) // Its listing also finds that, later.
+}
+
+// clearSuspect reports whether the marker is gone. One that stays costs only its checks.
+func (l *Log) clearSuspect(ctx context.Context, suspect ids.Range) bool {
+	return l.archive.isOwn && l.archive.store.Delete(ctx, l.getSuspectKey(suspect)) == nil
+}
+
+func (l *Log) listSuspects(ctx context.Context) (suspects []ids.Range, err error) {
+	for fields, err := range listDocuments(ctx, l.archive.store, l.getDirectory()+"/suspects", suspectNameFormat) {
+		if err != nil {
+			return nil, err
+		}
+		suspects = append(suspects, ids.Range{
+			First: ids.Point{Offset: ids.Offset(fields[0]), Position: ids.Position(fields[1])},
+			End:   ids.Point{Offset: ids.Offset(fields[2]), Position: ids.Position(fields[3])},
+		})
+	}
+	return suspects, nil
+}

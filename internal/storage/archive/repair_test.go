@@ -1,0 +1,371 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// audit lets an interval pass.
+func (f *fixture) audit(uploader *Uploader) {
+	f.t.Helper()
+	f.task.Now = f.task.Now.Add(time.Second)
+	require.NoError(f.t, f.advance(uploader))
+}
+
+func (f *fixture) release(offset ids.Offset) { f.log.Release(f.log.FindReleaseLimit(offset)) }
+
+// requireOffsets takes the first offset and the end of each expected range.
+func requireOffsets(t testing.TB, name string, set ids.RangeSet, expected ...ids.Offset) {
+	t.Helper()
+	var actual []ids.Offset
+	for _, part := range set {
+		actual = append(actual, part.First.Offset, part.End.Offset)
+	}
+	require.Equal(t, "offsets of "+name, fmt.Sprint(actual), fmt.Sprint(expected))
+}
+
+// readAll needs no local log.
+func readAll(t testing.TB, log *Log, from, end ids.Offset) error {
+	reader := log.NewReader(t.Context(), from, end, nil)
+	defer reader.Close()
+	for {
+		if _, err := reader.Next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// newArchivedFixture has six archived segments of two records.
+func newArchivedFixture(t *testing.T) (*fixture, *MemoryStore, *Uploader) {
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	f.appendSegments(6, 2, 10)
+	f.upload(uploader)
+	return f, store, uploader
+}
+
+// objectFaults break one object, and give the part of an extent that then has its range.
+var objectFaults = map[string]struct {
+	apply  func(store *MemoryStore, key string)
+	getSet func(*wire.ArchiveExtent) ids.RangeSet
+}{
+	"deleted": {func(store *MemoryStore, key string) { delete(store.objects, key) }, func(e *wire.ArchiveExtent) ids.RangeSet { return e.Missing }},
+	"damaged": {func(store *MemoryStore, key string) { store.objects[key].content[70] ^= 1 }, func(e *wire.ArchiveExtent) ids.RangeSet { return e.Damaged }},
+	"cold": {
+		func(store *MemoryStore, key string) {
+			store.objects[key] = memoryObject{content: store.objects[key].content, isCold: true}
+		},
+		func(e *wire.ArchiveExtent) ids.RangeSet { return e.Cold },
+	},
+}
+
+func TestBadObjectIsStoredAgain(t *testing.T) {
+	for name, fault := range objectFaults {
+		for _, index := range []int{0, 3, 5} {
+			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
+				f, store, uploader := newArchivedFixture(t)
+				for range 2 { // The replacement fails too.
+					fault.apply(store, f.listSegments()[index].Key)
+					require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
+					f.audit(uploader)
+					requireOffsets(t, "the archive", uploader.Extent.Ranges, 0, 12)
+					f.requireRead(f.getArchivedLog(), 0, 12)
+				}
+			})
+		}
+	}
+}
+
+func TestBadObjectCostsOnlyItsRange(t *testing.T) {
+	for name, fault := range objectFaults {
+		t.Run(name, func(t *testing.T) {
+			f, store, uploader := newArchivedFixture(t)
+			f.release(8)
+			segments := f.listSegments()
+			original := slices.Clone(store.objects[segments[1].Key].content)
+			fault.apply(store, segments[1].Key)
+			require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
+			f.appendSegments(1, 2, 10)
+			for _, next := range []*Uploader{uploader, NewUploader(&uploader.Extent), NewUploader(nil)} {
+				f.audit(next)
+				requireOffsets(t, "the archive", next.Extent.Ranges, 0, 2, 4, 14)
+				requireOffsets(t, name+" log", fault.getSet(&next.Extent), 2, 4)
+			}
+			snapshot, err := ReadSnapshot(t.Context(), store, "")
+			require.NoError(t, err)
+			readable, _, err := snapshot.ListRanges(t.Context())
+			require.NoError(t, errors.Join(err, readAll(t, snapshot.Log, 0, 2), readAll(t, snapshot.Log, 4, 14)))
+			requireOffsets(t, "the snapshot", readable, 0, 2, 4, 14)
+
+			var sent []ids.Position
+			request := wire.Fetch{From: segments[2].Start.Position, To: segments[3].End.Position}
+			require.NoError(t, f.getArchivedLog().SendSegments(t.Context(), &request, nil, func(data *wire.SegmentData) error {
+				first, err := record.ParseHeader(data.Batches)
+				sent = append(sent, first.Start.Position)
+				return err
+			}))
+			require.Equal(t, "sent segments", fmt.Sprint(sent), fmt.Sprint([]ids.Position{segments[3].Start.Position, request.From}))
+
+			store.objects[segments[1].Key] = memoryObject{content: original}
+			f.task.Now = f.task.Now.Add(maxRecheckDelay)
+			f.audit(uploader)
+			requireOffsets(t, "the archive with the restored object", uploader.Extent.Ranges, 0, 14)
+		})
+	}
+}
+
+func TestDetachedRangeFillsAHole(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	segments := f.listSegments()
+	batches, err := f.log.Read(nil, 0, f.log.GetState().End.Position, 1<<20)
+	require.NoError(t, err)
+	f.log = openLog(t)
+	require.NoError(t, errors.Join(f.log.Append(batches[:segments[1].End.Position]), f.log.Detach(), f.log.Append(batches[segments[4].Start.Position:])))
+	for _, index := range []int{0, 1, 3} {
+		delete(store.objects, segments[index].Key)
+	}
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.Extent.Missing, 6, 8)
+	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 6))
+}
+
+func TestReleaseGivesUpOnlyEarlierLosses(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(10)
+	segments := f.listSegments()
+	delete(store.objects, segments[3].Key)
+	f.task.StartOffset = 12
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.Extent.Missing)
+	delete(store.objects, segments[0].Key)
+	for _, next := range []*Uploader{uploader, NewUploader(nil)} {
+		f.audit(next)
+		requireOffsets(t, "missing log", next.Extent.Missing, 0, 2)
+	}
+	first, err := f.getArchivedLog().FindFirstClaimed(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, "first claimed offset", first, 0)
+}
+
+func TestEverythingDeletedIsStoredAgain(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(4)
+	clear(store.objects)
+	_, err := Reopen(t.Context(), store, f.archive.Identity, nil)
+	require.ErrorIs(t, err, ErrWrongStore)
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.Extent.Missing, 0, 4)
+	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	require.NoError(t, err)
+	require.Equal(t, "identity", snapshot.archive.ID, f.archive.ID)
+	f.requireRead(snapshot.Log, 4, 12)
+}
+
+func TestSegmentsNeedNoOtherObject(t *testing.T) {
+	for name, fault := range objectFaults {
+		for _, pattern := range []string{".json", "/branches/fffffffffffffffa"} {
+			t.Run(name+pattern, func(t *testing.T) {
+				f, store, uploader := newArchivedFixture(t)
+				f.term = 5
+				f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
+				f.appendSegments(1, 2, 10)
+				f.upload(uploader)
+				keys := slices.Sorted(maps.Keys(store.objects))
+				for _, key := range keys {
+					if strings.Contains(key, pattern) && (name != "damaged" || len(store.objects[key].content) > 70) {
+						fault.apply(store, key)
+					}
+				}
+				snapshot, err := ReadSnapshot(t.Context(), store, "")
+				require.NoError(t, err)
+				require.Equal(t, "terms", fmt.Sprint(snapshot.Branch.Terms), fmt.Sprint(f.log.GetState().Terms))
+				f.requireRead(snapshot.Log, 0, 14)
+
+				f.archive, err = Reopen(t.Context(), store, f.archive.Identity, nil)
+				require.NoError(t, err)
+				f.audit(uploader)
+				for _, key := range keys {
+					_, exists := store.objects[key]
+					require.Equal(t, "whether "+key+" exists or is an old history", exists || strings.Contains(key, "/branches/fffffffffffffffe"), true)
+				}
+			})
+		}
+	}
+}
+
+func TestForeignFilesAreIgnored(t *testing.T) {
+	f, store, _ := newArchivedFixture(t)
+	for _, key := range slices.Collect(maps.Keys(store.objects)) {
+		store.objects[key+".partial"] = memoryObject{content: []byte("x")}
+		for directory := key; directory != "."; {
+			directory = path.Dir(directory)
+			for _, name := range []string{".DS_Store", "Thumbs.db", "notes.json", "0/" + path.Base(key)} {
+				store.objects[path.Join(directory, name)] = memoryObject{content: []byte("x")}
+			}
+		}
+	}
+	f.appendSegments(1, 2, 10)
+	f.task.MaxAge = time.Hour
+	uploader := NewUploader(nil)
+	f.upload(uploader)
+	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "")
+	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	require.NoError(t, err)
+	f.requireRead(snapshot.Log, 0, 14)
+
+	store.objects[strings.Replace(snapshot.Last.Key, ".v1.", ".v2.", 1)] = memoryObject{}
+	_, err = ReadSnapshot(t.Context(), store, "")
+	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestDeniedDeleteStopsOnlyExpiry(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	store.ReadClock = func() time.Time { return f.task.Now }
+	store.Intercept = func(operation, _ string) error {
+		if operation == "delete" {
+			return errors.New("access denied")
+		}
+		return nil
+	}
+	f.task.MaxAge, f.task.KeepFrom = time.Second, 1<<60
+	for range 5 {
+		f.appendSegments(1, 2, 10)
+		f.audit(uploader)
+	}
+	requireOffsets(t, "the archive", uploader.Extent.Ranges, 0, 22)
+	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "access denied")
+	store.Intercept = nil
+	f.audit(uploader)
+	f.audit(uploader)
+	requireOffsets(t, "the archive", uploader.Extent.Ranges, 18, 22)
+	requireOffsets(t, "missing log", uploader.Extent.Missing)
+	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "")
+}
+
+func TestStoreThatDamagesEveryObjectGetsFewCopies(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	for range 2 * maxDamagedCopies {
+		store.objects[f.listSegments()[2].Key].content[70] = 0xee
+		require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 12), ErrDamaged)
+		f.audit(uploader)
+	}
+	require.Equal(t, "copy number", f.listSegments()[2].CopyNumber, maxDamagedCopies)
+	requireOffsets(t, "damaged log", uploader.Extent.Damaged, 4, 6)
+}
+
+func TestAuditHasABoundedCostAndFindsEveryLoss(t *testing.T) {
+	const segmentCount = 3 * auditSegmentCount
+	var requestCount atomic.Int64
+	store, uploader := &MemoryStore{Intercept: func(string, string) error { requestCount.Add(1); return nil }}, new(Uploader)
+	f := newFixture(t, store)
+	f.appendSegments(segmentCount, 1, 1)
+	f.upload(uploader)
+	f.release(segmentCount - 10)
+	segments := f.listSegments()
+	requestCount.Store(0)
+	if f.audit(uploader); requestCount.Load() > 10 {
+		t.Fatalf("an audit took %d requests, expected at most 10", requestCount.Load())
+	}
+	var lost ids.RangeSet
+	for range 20 {
+		segment := segments[rand.N(segmentCount-10)]
+		delete(store.objects, segment.Key)
+		lost = lost.Union(ids.RangeSet{segment.GetRange()})
+	}
+	for range 4 {
+		f.audit(uploader)
+	}
+	require.Equal(t, "missing log", fmt.Sprint(uploader.Extent.Missing), fmt.Sprint(lost))
+
+	segment := segments[slices.IndexFunc(segments, func(s Segment) bool {
+		return s.Start.Offset > 2*auditSegmentCount+100 && store.objects[s.Key].content != nil
+	})]
+	delete(store.objects, segment.Key)
+	uploader.audit.cursor = ids.Point{}
+	f.getArchivedLog().ReportAbsent(t.Context(), segment.Start.Offset)
+	f.audit(uploader)
+	require.Equal(t, "missing log after a failed read", fmt.Sprint(uploader.Extent.Missing), fmt.Sprint(lost.Union(ids.RangeSet{segment.GetRange()})))
+}
+
+// restore returns a cluster that continues the archive of f.
+func (f *fixture) restore(store Store, cluster ids.ClusterID) *fixture {
+	snapshot, err := ReadSnapshot(f.t.Context(), store, f.archive.Cluster)
+	require.NoError(f.t, err)
+	continuation, err := snapshot.Continue(f.t.Context(), time.Unix(0, snapshot.Last.UnixNano))
+	require.NoError(f.t, err)
+	child := &fixture{t: f.t, term: continuation.Term, log: openLog(f.t)}
+	child.archive, err = Create(f.t.Context(), store, cluster, continuation.Ancestors)
+	require.NoError(f.t, errors.Join(err, child.log.Append(continuation.Batches)))
+	return child
+}
+
+func TestRestoredClusterOutlivesItsAncestorsPrefix(t *testing.T) {
+	parent, store, _ := newArchivedFixture(t)
+	first := parent.listSegments()[0].Key
+	store.objects[first].content[70] ^= 1
+	child, uploader := parent.restore(store, "child"), new(Uploader)
+	before := maps.Clone(store.objects)
+	child.audit(uploader)
+	child.audit(uploader)
+	requireOffsets(t, "inherited log", uploader.Extent.Inherited, 0, 2)
+	store.objects[first].content[70] ^= 1
+	child.task.Now = child.task.Now.Add(maxRecheckDelay)
+	child.audit(uploader)
+	requireOffsets(t, "inherited log", uploader.Extent.Inherited)
+
+	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool {
+		_, isOld := before[key]
+		require.Equal(t, "whether the ancestor's prefix got "+key, !isOld && strings.HasPrefix(key, "cluster/"), false)
+		return strings.HasPrefix(key, "cluster/") || key == getIdentityKey("cluster")
+	})
+	snapshot, err := ReadSnapshot(t.Context(), store, "")
+	require.NoError(t, err)
+	parent.requireRead(snapshot.Log, 0, 12)
+}
+
+func TestDrillDoesNotHideItsOrigin(t *testing.T) {
+	parent, store, uploader := newArchivedFixture(t)
+	requireChoice := func() {
+		t.Helper()
+		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		require.NoError(t, err)
+		require.Equal(t, "cluster", snapshot.GetCluster(), "cluster")
+	}
+	drill := parent.restore(store, "a-drill")
+	requireChoice()
+	drill.upload(new(Uploader))
+	requireChoice()
+	drill.appendSegments(1, 2, 10)
+	drill.upload(new(Uploader))
+	_, err := ReadSnapshot(t.Context(), store, "")
+	require.ErrorContains(t, err, "a-drill ends at offset 14, as of 1970-01-01T00:00:14Z; it was restored from cluster at offset 12")
+	parent.appendSegments(3, 2, 10)
+	parent.upload(uploader)
+	delete(store.objects, getIdentityKey("cluster"))
+	requireChoice()
+	snapshot, err := ReadSnapshot(t.Context(), store, "a-drill")
+	require.NoError(t, err)
+	require.Equal(t, "omissions", fmt.Sprint(snapshot.ListOmissions()), "[it lacks the 6 records that cluster cluster saved after the restore at offset 12]")
+
+	// The origin of a real restore may have gone on for a while.
+	drill.appendSegments(5, 2, 10)
+	drill.upload(new(Uploader))
+	_, err = ReadSnapshot(t.Context(), store, "")
+	require.ErrorContains(t, err, "it lacks the 6 records")
+}

@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// SegmentFinder is the part of a Source that does no I/O. Its methods are those of wal.Log.
+type SegmentFinder interface {
+	ListIntactRanges(limit ids.Position) []ids.Range
+	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
+}
+
+// Source is the local log.
+type Source interface {
+	SegmentFinder
+	// Read is wal.Log.Read.
+	Read(buffer []byte, from, to ids.Position, maxBytes int) ([]byte, error)
+}
+
+// Task is what an Uploader knows of the cluster during one call.
+type Task struct {
+	Log    ids.LogID
+	Branch Branch
+	// Saved is the end of the local log that is saved, and so is on Branch.
+	Saved ids.Position
+	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
+	StartOffset ids.Offset
+	// ForcedTerm is the last term that an override began, or 0.
+	ForcedTerm ids.Term
+	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
+	MaxAge   time.Duration
+	KeepFrom ids.Position
+	// AuditInterval is the period at which the store is compared with what it should have.
+	AuditInterval time.Duration
+	Now           time.Time
+}
+
+// listLocalRanges returns the finished segments that source has intact. Until the checkpoint after
+// a segment is saved, a successor may extend that segment.
+func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
+	return ids.NewRangeSet(source.ListIntactRanges(max(t.Saved, 1) - 1)...)
+}
+
+// Uploader keeps one branch of one log in the store: it adds new segments, stores again whatever
+// is lost, and expires old ones. Only GetProgress is safe for concurrent use.
+type Uploader struct {
+	// Extent is the result of the last call of Advance that succeeded.
+	Extent wire.ArchiveExtent
+
+	inventory
+	audit auditState
+	// start and gaps are the archive's claim. They are valid once isSurveyed, which any error clears.
+	start      start
+	gaps       []Gap
+	isSurveyed bool
+	// branch is the last that was stored.
+	branch branchName
+	// blocked is log that cannot be uploaded, until the next audit.
+	blocked        ids.RangeSet
+	fork           *wire.ArchiveRange
+	duplicateCount int
+	expiredAt      time.Time
+	expiryError    error
+	progress       atomic.Uint64
+}
+
+// NewUploader returns an Uploader that reports the old log of known, which may be nil, until it has listed that itself.
+func NewUploader(known *wire.ArchiveExtent) *Uploader {
+	u := new(Uploader)
+	if known != nil {
+		u.listed, u.inherited, u.cold = known.GetListed(), known.Inherited, known.Cold
+		u.start.expired, u.start.releasedOffset = known.Expired, known.ReleasedOffset
+		u.audit.isComplete, u.audit.isStartKnown = !known.IsPartial, true
+	}
+	return u
+}
+
+// GetProgress returns a number that grows while the store answers.
+func (u *Uploader) GetProgress() uint64 { return u.progress.Load() }
+
+// HasWork reports whether Advance is due.
+func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
+	return !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
+		len(u.listUploads(source, task)) > 0 || len(u.listCopies()) > 0
+}
+
+// Advance does a bounded part of each kind of work, and updates Extent.
+func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
+	defer func() { u.isSurveyed = err == nil }()
+	l := a.GetLog(task.Log, task.Branch.Terms)
+	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.uploadSegments, u.expireSegments, u.copyInherited, u.recordGaps} {
+		if err := step(ctx, l, source, task); err != nil {
+			return err
+		}
+		u.progress.Add(1)
+	}
+	u.Extent = u.describeExtent(source, task)
+	return nil
+}
+
+func (u *Uploader) getClaimed() ids.RangeSet {
+	return (&Claim{u.start.expired, u.gaps}).GetRanges()
+}
+
+// listHoles returns the claimed log that is not in present, and is not merely yet to be uploaded.
+func (u *Uploader) listHoles(present ids.RangeSet, source SegmentFinder, task *Task) ids.RangeSet {
+	if !u.audit.isComplete {
+		return nil
+	}
+	end := u.listed.GetEnd()
+	if local := task.listLocalRanges(source); len(local) > 0 && local.GetFirst().Position > end.Position {
+		end = local.GetFirst()
+	}
+	return ids.NewRangeSet(ids.Range{End: end}).Intersect(u.getClaimed()).Subtract(present)
+}
+
+// recordGaps gives up the holes before a new StartOffset. A hole that opens there later is a loss.
+func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *Task) error {
+	if u.start.releasedOffset >= task.StartOffset || !u.audit.isComplete {
+		return nil
+	}
+	isFinished := u.listed.GetEnd().Offset >= task.StartOffset
+	for _, hole := range u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task) {
+		if hole.End.Offset > task.StartOffset {
+			isFinished = isFinished && hole.First.Offset >= task.StartOffset
+			break
+		}
+		gap := Gap{From: hole.First, To: hole.End, RecordedAt: task.Now.UTC(), Term: l.terms.FindTermBefore(hole.End.Position + 1)}
+		if err := l.writeGap(ctx, gap); err != nil {
+			return err
+		}
+		u.gaps = append(u.gaps, gap)
+	}
+	if !isFinished {
+		return nil
+	}
+	return u.replaceStart(ctx, l, start{task.ForcedTerm, u.start.expired, task.StartOffset})
+}
+
+func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {
+	if err := ignoreExisting(writeDocument(ctx, l.archive.store, next.getKey(l), struct{}{})); err != nil {
+		return err
+	}
+	if previous := u.start; previous != next {
+		u.start = next
+		_ = l.archive.store.Delete(ctx, previous.getKey(l)) // One that stays sorts later, and is never read.
+	}
+	return nil
+}
+
+func (u *Uploader) describeExtent(source SegmentFinder, task *Task) wire.ArchiveExtent {
+	claimed, damaged := u.getClaimed(), u.getUnreadable(ErrDamaged).Union(u.audit.unchecked.Intersect(u.listed))
+	extent := wire.ArchiveExtent{
+		Ranges: u.getReadable().Subtract(damaged), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
+		Missing: u.listHoles(u.listed, source, task), Damaged: damaged.Intersect(claimed), Cold: u.getUnreadable(ErrCold).Intersect(claimed),
+		Inherited: u.inherited.Intersect(u.listed).Intersect(claimed), Fork: u.fork, DuplicateCount: u.duplicateCount,
+	}
+	if u.last != nil {
+		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
+	}
+	for _, gap := range u.gaps {
+		if open := gap.getRanges().Subtract(extent.Ranges); len(open) > 0 && (extent.Gap == nil || !gap.RecordedAt.Before(extent.Gap.Time)) {
+			extent.Gap = &wire.ArchiveRange{First: open.GetFirst(), End: open.GetEnd(), Time: gap.RecordedAt}
+		}
+	}
+	if u.expiryError != nil && task.MaxAge > 0 {
+		extent.ExpiryFailure = u.expiryError.Error()
+	}
+	return extent
+}
