@@ -172,6 +172,16 @@ func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.
 	return segment
 }
 
+// isArchived reports whether an object has b now.
+func (s *simulation) isArchived(b *batch) bool {
+	for _, segment := range s.store.segments {
+		if segment.GetRange().Contains(b.Start.Position) && s.batches[batchKey{segment.End.Position, segment.Checksum}].findPrefix(b.End().Position) == b {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
 	for _, e := range s.epochs {
 		highest = max(highest, e.configuration.Archive.StartOffset)

@@ -95,7 +95,7 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 		return s.isCovered(configuration, subject, b, survey.moment) && (!isSilent || !s.hasPolicyWindowChangedSince(b.sealedAt))
 	}
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) &&
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) && !s.isArchived(b) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}
