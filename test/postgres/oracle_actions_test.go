@@ -347,7 +347,7 @@ func (r *oracleRun) removeArchivedObject() {
 				paths = append(paths, path)
 			}
 		}
-		return nil //nolint:nilerr // The node may remove a temporary file meanwhile.
+		return nil // The node may remove a temporary file meanwhile.
 	}))
 	if fraction := r.random.Float64(); len(paths) > 0 {
 		if err := os.Remove(paths[int(fraction*float64(len(paths)))]); !errors.Is(err, fs.ErrNotExist) {
