@@ -37,8 +37,7 @@ type archive struct {
 	// first is the chunk at firstOffset, and last is the last one before endOffset.
 	first, last            chunk
 	firstOffset, endOffset client.Offset
-	// fencedTimeline, if not 0, is the newest timeline whose servers are refused.
-	fencedTimeline Timeline
+	fence                  fence
 	// history is that of the last chunk's timeline. The log may also hold timelines that it abandoned.
 	history history
 	// recoveryStart is the LSN before which the reader, if it is a recovery, replays nothing.
@@ -60,11 +59,11 @@ func openArchiveOf(ctx context.Context, log logReader, source Source) (*archive,
 	if err != nil {
 		return a, err
 	}
-	if a.last, a.fencedTimeline, err = a.readBackward(ctx, a.endOffset); err != nil {
+	if a.last, a.fence, err = a.readBackward(ctx, a.endOffset); err != nil {
 		return a, err
 	}
-	if a.fencedTimeline < a.last.Timeline {
-		a.fencedTimeline = 0 // The receiver moved to a later timeline before the fence was saved.
+	if a.fence.timeline < a.last.Timeline {
+		a.fence = fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
 	for a.database = a.last.database; a.last.sectionOffset < a.firstOffset; {
 		if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
@@ -168,33 +167,33 @@ func (a *archive) readChunk(ctx context.Context, offset client.Offset) (chunk, e
 	return found, err
 }
 
-// readBackward returns the last chunk of a section before end, and the timeline
-// that the records between them leave fenced. Each read is twice as long as the
+// readBackward returns the last chunk of a section before end, and the fence
+// that the records between them leave in force. Each read is twice as long as the
 // previous one, so the cost is linear in the number of those records.
-func (a *archive) readBackward(ctx context.Context, end client.Offset) (chunk, Timeline, error) {
+func (a *archive) readBackward(ctx context.Context, end client.Offset) (chunk, fence, error) {
 	var later tail
 	for count := client.Offset(1); end > a.firstOffset; count *= 2 {
 		start := end - min(count, end-a.firstOffset)
 		current, err := a.readTail(ctx, start, end)
 		if err != nil {
-			return chunk{}, 0, err
+			return chunk{}, fence{}, err
 		}
 		if !later.isLifted {
-			later.fencedTimeline, later.isLifted = max(later.fencedTimeline, current.fencedTimeline), current.isLifted
+			later.fence, later.isLifted = later.fence.merge(current.fence), current.isLifted
 		}
 		if current.last.kind.isWAL() {
-			return current.last, later.fencedTimeline, nil
+			return current.last, later.fence, nil
 		}
 		end = start
 	}
-	return chunk{}, 0, errEmptyLog
+	return chunk{}, fence{}, errEmptyLog
 }
 
 // tail is the last chunk of a section in a range of records, if there is one,
 // and the effect of the fences after it.
 type tail struct {
-	last           chunk
-	fencedTimeline Timeline
+	last  chunk
+	fence fence
 	// isLifted is true if no fence before the range counts.
 	isLifted bool
 }
@@ -212,10 +211,10 @@ func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail,
 		case errors.Is(err, errStrayRecord):
 		case err != nil:
 			return tail{}, err
-		case current.kind == kindFence:
-			found.fencedTimeline = max(found.fencedTimeline, current.Timeline)
+		case current.kind == kindFence || current.kind == kindReplicaFence:
+			found.fence = found.fence.merge(current.getFence())
 		case current.kind == kindLift:
-			found.fencedTimeline, found.isLifted = 0, true
+			found.fence, found.isLifted = fence{}, true
 		default:
 			current.data = append(found.last.data[:0], current.data...)
 			found = tail{last: current}

@@ -98,7 +98,7 @@ func TestArchiveSkipsStrayRecordsAndTracksFences(t *testing.T) {
 	}{{strays, 0}, {[][]byte{fence}, 1}, {strays, 1}, {[][]byte{laterFence, fence}, 2}, {[][]byte{lift}, 0}, {strays, 0}, {[][]byte{fence}, 1}} {
 		appendOthers(step.records...)
 		a, err := openArchive(t.Context(), logClient, Source{})
-		if err != nil || a.fencedTimeline != step.expected || a.last.getEnd() != c.next {
+		if err != nil || a.fence.timeline != step.expected || a.last.getEnd() != c.next {
 			t.Fatalf("step %d: the archive is %+v with error %v, expected fenced timeline %d and the end %s", index, a, err, step.expected, c.next)
 		}
 	}

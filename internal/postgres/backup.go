@@ -32,7 +32,7 @@ const (
 	// and a copy of its record's data at these offsets.
 	controlCheckpointLSNOffset, controlCheckpointOffset = 32, 40
 	// minControlBytes covers the longest such copy.
-	minControlBytes = controlCheckpointOffset + maxCheckpointBytes
+	minControlBytes = controlCheckpointOffset + maxShortDataBytes
 )
 
 // ErrInvalidBackup marks a base backup that cannot be shown to be complete.

@@ -9,8 +9,8 @@
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4
-//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence, 4 lifts it
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5
+//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence, 4 lifts it, 5 is a fence for a replica
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
 //	 7  reserved        u8   zero
 //	 8  system ID       u64
@@ -19,8 +19,8 @@
 //	28  section offset  u64  of the log record that starts this section
 //
 // A fence and its lifting are only a header, whose LSN and section offset are
-// zero; see [Fence]. Readers skip records of other writers, which a log accepted
-// until it had a kind.
+// zero; see [Fence]. A fence for a replica adds that replica's clock, as a u64 of Unix
+// microseconds. Readers skip records of other writers, which a log accepted until it had a kind.
 package postgres
 
 import (
@@ -39,7 +39,8 @@ const (
 	magic       = "PGWL"
 	headerBytes = 36
 	// formatVersion is the newest version. Each kind is written in the version that introduced it.
-	formatVersion = 2
+	formatVersion  = 3
+	fenceTimeBytes = 8
 	// PostgreSQL allows segments of 1 MiB to 1 GiB.
 	minSegmentShift, maxSegmentShift = 20, 30
 )
@@ -94,16 +95,33 @@ const (
 	kindWAL
 	kindFence
 	kindLift
+	kindReplicaFence
 )
 
 // isWAL reports whether the kind belongs to a section.
 func (k kind) isWAL() bool { return k == kindSection || k == kindWAL }
 
 func (k kind) getVersion() byte {
-	if k.isWAL() {
-		return 1
+	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3}[k]
+}
+
+// unixMicroseconds is a time on the clock of a database's host.
+type unixMicroseconds uint64
+
+// fence refuses the servers on timeline and before, unless that is 0.
+type fence struct {
+	timeline Timeline
+	// time, if not 0, is when the replica that the fence is for was still a replica.
+	// A server that was promoted earlier is another one.
+	time unixMicroseconds
+}
+
+// merge returns the effect of two fences, which admits each server that either is for.
+func (f fence) merge(other fence) fence {
+	if f.timeline == 0 || other.timeline == 0 {
+		return cmp.Or(f, other)
 	}
-	return formatVersion
+	return fence{timeline: max(f.timeline, other.timeline), time: min(f.time, other.time)}
 }
 
 // chunk is one record of the log.
@@ -128,6 +146,21 @@ func (c *chunk) getEnd() Position {
 // getSegment returns the start of the chunk's segment, which names its section.
 func (c *chunk) getSegment() Position {
 	return Position{Timeline: c.Timeline, LSN: c.getSegmentStart(c.LSN)}
+}
+
+// getFence requires a kindFence or a kindReplicaFence.
+func (c *chunk) getFence() fence {
+	if c.kind == kindFence {
+		return fence{timeline: c.Timeline}
+	}
+	return fence{timeline: c.Timeline, time: unixMicroseconds(binary.LittleEndian.Uint64(c.data))}
+}
+
+func (d database) encodeFence(encoded fence) []byte {
+	if encoded.time == 0 {
+		return d.encodeMarker(kindFence, encoded.timeline)
+	}
+	return binary.LittleEndian.AppendUint64(d.encodeMarker(kindReplicaFence, encoded.timeline), uint64(encoded.time))
 }
 
 func (c *chunk) appendTo(buffer []byte) []byte {
@@ -155,7 +188,8 @@ func parseChunk(record client.Record) (chunk, error) {
 		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
 		data:          data[headerBytes:],
 	}
-	if parsed.kind < kindSection || parsed.kind > kindLift || data[4] != parsed.kind.getVersion() ||
+	if parsed.kind < kindSection || parsed.kind > kindReplicaFence || data[4] != parsed.kind.getVersion() ||
+		parsed.kind == kindReplicaFence && len(parsed.data) != fenceTimeBytes ||
 		data[6] < minSegmentShift || data[6] > maxSegmentShift ||
 		parsed.sectionOffset > record.Offset || parsed.getEnd().LSN-parsed.getSegment().LSN > parsed.segmentBytes {
 		return chunk{}, fmt.Errorf("%w: the record at offset %d has an invalid header", ErrMismatch, record.Offset)

@@ -40,10 +40,10 @@ type FenceState struct {
 }
 
 func (a *archive) getFenceState() FenceState {
-	return FenceState{Timeline: a.last.Timeline, LSN: a.last.getEnd().LSN.String(), FencedTimeline: a.fencedTimeline}
+	return FenceState{Timeline: a.last.Timeline, LSN: a.last.getEnd().LSN.String(), FencedTimeline: a.fence.timeline}
 }
 
-// encodeMarker returns a record of kindFence or kindLift.
+// encodeMarker returns the header of a record that holds no WAL.
 func (d database) encodeMarker(markerKind kind, timeline Timeline) []byte {
 	return (&chunk{database: d, Position: Position{Timeline: timeline}, kind: markerKind}).appendTo(nil)
 }
@@ -67,17 +67,17 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	if err != nil {
 		return FenceState{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
 	}
-	timeline := a.last.Timeline
+	added := fence{timeline: a.last.Timeline}
 	if candidate != nil {
 		// The replica may follow a promoted server that no receiver has reached yet.
-		timeline = max(timeline, candidate.flushed.Timeline)
+		added = fence{timeline: max(added.timeline, candidate.flushed.Timeline), time: candidate.time}
 	}
-	if a.fencedTimeline < timeline {
-		if _, err := logClient.Append(ctx, a.encodeMarker(kindFence, timeline)); err != nil {
+	if a.fence.merge(added) != a.fence {
+		if _, err := logClient.Append(ctx, a.encodeFence(added)); err != nil {
 			return FenceState{}, fmt.Errorf("save the fence: %w", err)
 		}
 	}
-	state, err := awaitReplay(ctx, logClient, timeline, candidate)
+	state, err := awaitReplay(ctx, logClient, added.timeline, candidate)
 	if err != nil {
 		return state, fmt.Errorf("do not promote: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`", err)
 	}
@@ -95,7 +95,7 @@ func awaitReplay(ctx context.Context, logClient *client.Client, timeline Timelin
 			return FenceState{}, err
 		case a.last.Timeline > timeline:
 			return FenceState{}, fmt.Errorf("another server was promoted, and the log has moved from timeline %d to %d", timeline, a.last.Timeline)
-		case a.fencedTimeline < timeline:
+		case a.fence.timeline < timeline:
 			return FenceState{}, fmt.Errorf("the fence of timeline %d was lifted", timeline)
 		case candidate == nil || replayedEnd == a.last.getEnd():
 			return a.getFenceState(), nil
@@ -115,12 +115,12 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 	if err != nil {
 		return FenceState{}, err
 	}
-	if a.fencedTimeline != 0 {
+	if a.fence.timeline != 0 {
 		// The condition keeps this from lifting a fence that it has not seen.
-		if _, err := logClient.AppendAt(ctx, a.endOffset, a.encodeMarker(kindLift, a.fencedTimeline)); err != nil {
+		if _, err := logClient.AppendAt(ctx, a.endOffset, a.encodeMarker(kindLift, a.fence.timeline)); err != nil {
 			return FenceState{}, fmt.Errorf("lift the fence: %w", err)
 		}
-		a.fencedTimeline = 0
+		a.fence = fence{}
 	}
 	return a.getFenceState(), nil
 }
@@ -129,6 +129,7 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 type replica struct {
 	server
 	replayedLSN LSN
+	time        unixMicroseconds
 }
 
 func connectReplica(ctx context.Context, dsn string) (*replica, error) {
@@ -148,7 +149,7 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 // readProgress reads the replay position before the timeline, so that the
 // position is always within the timeline's history.
 func (r *replica) readProgress(ctx context.Context) error {
-	row, err := r.queryRow(ctx, "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.pg_last_wal_replay_lsn()", 2)
+	row, err := r.queryRow(ctx, "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.pg_last_wal_replay_lsn(), (extract(epoch FROM pg_catalog.now()) * 1000000)::bigint", 3)
 	if err != nil {
 		return err
 	}
@@ -156,6 +157,9 @@ func (r *replica) readProgress(ctx context.Context) error {
 		return errors.New("the server is not in recovery, so it is not a replica that can be promoted")
 	}
 	if r.replayedLSN, err = pglogrepl.ParseLSN(string(row[1])); err != nil {
+		return err
+	}
+	if _, err := fmt.Sscan(string(row[2]), &r.time); err != nil {
 		return err
 	}
 	return r.describe(ctx)
@@ -209,7 +213,11 @@ func (r *replica) hasReplayed(ctx context.Context, a *archive) (bool, error) {
 	last := r.history[len(a.history)-1]
 	if reached := max(min(r.replayedLSN, last.end), last.begin); r.replayedLSN < min(last.begin, last.end) {
 		return false, nil
-	} else if isBehind, err := a.hasRecordAfter(ctx, reached, r.pageBytes); err != nil || !isBehind {
+	} else if isBehind, err := a.hasRecordAfter(ctx, reached, r.pageBytes); err != nil {
+		return false, err
+	} else if !isBehind {
+		// It may have followed another server with the same timeline.
+		_, err := a.compareWAL(ctx, &r.server, Position{Timeline: a.last.Timeline, LSN: min(reached, a.last.getEnd().LSN)})
 		return err == nil, err
 	}
 	if r.replayedLSN >= last.end {

@@ -37,6 +37,17 @@ func TestFenceFormatVersion2(t *testing.T) {
 	}
 }
 
+func TestReplicaFenceFormatVersion3(t *testing.T) {
+	stored, _ := hex.DecodeString("5047574c03051400" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000" + "0201000000000000")
+	expected := fence{timeline: 3, time: 0x0102}
+	if actual, err := parseChunk(client.Record{Data: stored}); err != nil || actual.getFence() != expected || !bytes.Equal(testDatabase.encodeFence(expected), stored) {
+		t.Errorf("chunk is %+v with error %v, expected %+v", actual, err, expected)
+	}
+	if _, err := parseChunk(client.Record{Data: stored[:len(stored)-1]}); !errors.Is(err, ErrMismatch) {
+		t.Errorf("a short time gave error %v, expected ErrMismatch", err)
+	}
+}
+
 func TestCursorStartsASectionAtEachSegment(t *testing.T) {
 	c := cursor{database: testDatabase, next: Position{Timeline: 2, LSN: 1<<20 - 2}, offset: 10, sectionOffset: 4, isInSection: true, historyFile: []byte("history")}
 	var actual []chunk

@@ -19,6 +19,18 @@ const (
 // errUnproven means that a server's WAL neither matches the log's nor differs from it, as far as both still have it.
 var errUnproven = fmt.Errorf("%w: the server cannot prove that it has the log's WAL", ErrMismatch)
 
+var errBrokenLink = errors.New("a WAL record does not name the one before it as its predecessor")
+
+// evidence grades the signs that two pieces of WAL are from one server.
+type evidence int
+
+const (
+	evidenceNone evidence = iota
+	// evidenceConsistent is what two servers can share by writing records of the same lengths.
+	evidenceConsistent
+	evidenceUnique
+)
+
 func newGapError(position Position, cause error) error {
 	return fmt.Errorf("%w: there is a gap, because the server no longer has the WAL after %s: %w", ErrMismatch, position, cause)
 }
@@ -31,7 +43,8 @@ func newDivergenceError(position Position) error {
 // LSN are all equal for two copies that were promoted at one point, or started without a recovery.
 // journal/postgres-timelines.md explains what counts as proof.
 func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Position) error {
-	if isProven, err := a.compareWAL(ctx, source, shared); err != nil || isProven {
+	found, err := a.compareWAL(ctx, source, shared)
+	if err != nil || found == evidenceUnique {
 		return err
 	}
 	if source.slotStart > shared.LSN {
@@ -40,35 +53,34 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 			return logError{cmp.Or(err, errors.New("another receiver has extended the log"))}
 		}
 	}
-	link := linkUnknown
-	if end := min(source.flushed.LSN, shared.LSN+linkHeadBytes, a.getSegmentStart(shared.LSN)+a.segmentBytes); end > shared.LSN {
+	if end := min(source.flushed.LSN, shared.LSN+linkHeadBytes, a.getSegmentStart(shared.LSN)+a.segmentBytes); found == evidenceNone && end > shared.LSN {
 		head, err := source.readWAL(ctx, shared.LSN, end)
 		if hasSQLState(err, stateUndefinedFile) {
 			return newGapError(shared, err)
 		} else if err != nil {
 			return err
 		}
-		if shared.LSN%a.segmentBytes == 0 || source.history.findOwner(shared.LSN).begin == shared.LSN {
-			if link, err = a.checkLink(ctx, source.walFormat, source.history, shared.LSN, head); err != nil {
+		if shared.LSN%a.segmentBytes == 0 {
+			if found, err = a.checkLink(ctx, source.walFormat, source.history, shared.LSN, head); errors.Is(err, errBrokenLink) {
+				return newDivergenceError(shared)
+			} else if err != nil {
 				return logError{err}
 			}
 		}
 	}
-	switch {
-	case link == linkBroken:
-		return newDivergenceError(shared)
-	case source.slotStart != 0 && source.slotStart <= shared.LSN:
+	if source.slotStart != 0 && source.slotStart <= shared.LSN {
 		return nil // The server was accepted before, and all that it has not confirmed since was compared.
-	case link == linkIntact && source.flushed.Timeline > shared.Timeline:
-		return nil // A recovery replayed the log's last record, and its server still has to pass checkSuccession.
+	}
+	if found == evidenceConsistent && source.flushed.Timeline > shared.Timeline {
+		return nil // A recovery has no slot, and may keep no more. Its server still has to pass checkSuccession.
 	}
 	return fmt.Errorf("%w before %s, because it has recycled that WAL and has no slot that confirmed it; if it is the database that wrote it, pass --allow-fork; otherwise %s",
 		errUnproven, shared, adviceToRestore)
 }
 
-// compareWAL compares the WAL backward from shared, and fails at a difference. It reports whether the
-// equal WAL includes a record that no two servers write alike, before either side had no more.
-func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (isProven bool, err error) {
+// compareWAL compares the WAL backward from shared, and fails at a difference. It stops at a record
+// that no two servers write alike, or where either side has no more.
+func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (found evidence, err error) {
 	var recordBytes LSN
 	for to, windowBytes := shared.LSN, LSN(minComparedBytes); to > 0; windowBytes = min(4*windowBytes, maxComparedBytes) {
 		from := max(a.getSegmentStart(to-1), (to-1)&^(windowBytes-1))
@@ -81,77 +93,71 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		if errors.Is(err, errReleasedWAL) || errors.Is(err, errMissingWAL) {
 			break
 		} else if err != nil {
-			return false, logError{err}
+			return evidenceNone, logError{err}
 		}
 		sent, err := source.readWAL(ctx, from, to)
 		switch {
 		case hasSQLState(err, stateUndefinedFile):
-			return isProven, nil
+			return found, nil
 		case err != nil:
-			return false, err
+			return evidenceNone, err
 		case !bytes.Equal(stored, sent):
-			return false, newDivergenceError(shared)
+			return evidenceNone, newDivergenceError(shared)
+		}
+		if len(bytes.Trim(stored, "\x00")) > 0 { // Padding proves nothing.
+			found = max(found, evidenceConsistent)
 		}
 		for record := range source.listRecords(from, stored) {
 			switch recordBytes += record.length; record.recordType {
 			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
-				return true, nil // It holds the time in microseconds.
+				return evidenceUnique, nil // It holds the time in microseconds.
 			case typeShutdownCheckpoint, typeOnlineCheckpoint:
-				isProven = true // It holds the time in seconds, so better evidence is still sought.
+				found = evidenceUnique // It holds the time in seconds, so better evidence is still sought.
 			}
 		}
 		if to = from; recordBytes >= maxComparedBytes {
-			return true, nil // A bulk load must not delay a failover by all of its WAL.
+			return evidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
 		}
 	}
-	return isProven, nil
+	return found, nil
 }
-
-// link says whether a WAL record names the one before it as its predecessor.
-type link int
-
-const (
-	linkUnknown link = iota
-	linkIntact
-	linkBroken
-)
 
 // checkLink follows the first record in head back into the log. head is WAL from begin
 // on, where a segment or a timeline of line begins.
-func (a *archive) checkLink(ctx context.Context, format walFormat, line history, begin LSN, head []byte) (link, error) {
+func (a *archive) checkLink(ctx context.Context, format walFormat, line history, begin LSN, head []byte) (evidence, error) {
 	firstLSN := begin
 	if begin%format.pageBytes == 0 {
 		page, isValid := format.parsePage(begin, head)
 		if !isValid || hasAbortedRecord(format, begin, head[:min(LSN(len(head)), page.firstRecordLSN-begin)]) {
-			return linkUnknown, nil
+			return evidenceNone, nil
 		}
 		firstLSN = page.firstRecordLSN
 	}
 	first, isValid := format.parseRecord(begin, head, firstLSN)
 	if !isValid || first.previous == 0 || first.previous >= begin {
-		return linkUnknown, nil
+		return evidenceNone, nil
 	}
 	wal, err := a.readWAL(ctx, line, first.previous, min(format.skipBytes(first.previous, recordHeaderBytes), begin))
 	if errors.Is(err, errReleasedWAL) || errors.Is(err, errMissingWAL) {
-		return linkUnknown, nil
+		return evidenceNone, nil
 	} else if err != nil {
-		return linkUnknown, err
+		return evidenceNone, err
 	}
 	if first.previous+LSN(len(wal)) == begin {
 		wal = append(wal, head...) // Its header may continue there.
 	}
 	previous, isValid := format.parseRecord(first.previous, wal, first.previous)
 	if !isValid {
-		return linkBroken, nil
+		return evidenceNone, errBrokenLink
 	}
 	expectedLSN := format.getNextRecordLSN(previous.lsn, previous.length)
 	if previous.recordType == typeSwitch {
 		expectedLSN = format.getSegmentStart(format.skipBytes(previous.lsn, previous.length)-1) + format.segmentBytes + longPageHeaderBytes
 	}
 	if expectedLSN != firstLSN {
-		return linkBroken, nil
+		return evidenceNone, errBrokenLink
 	}
-	return linkIntact, nil
+	return evidenceConsistent, nil
 }
 
 // hasAbortedRecord reports whether a page of wal, which starts at the page begin, follows a record that a crash cut off.

@@ -30,9 +30,9 @@ type cursor struct {
 	limit LSN
 	// hasPrefix is true if the log holds the WAL just before next.
 	hasPrefix bool
-	// fencedTimeline, if not 0, is repeated as a fence after each append. A promoted
+	// fence, if in force, is repeated after each append. A promoted
 	// server may send more WAL of the old timeline, which must stay fenced.
-	fencedTimeline Timeline
+	fence fence
 }
 
 // newCursor returns a cursor for the server's WAL from lsn on, which starts a section at offset.
@@ -86,8 +86,8 @@ func (a *archive) continueAt(source *server, shared Position) cursor {
 	if resumed.next.Timeline == a.last.Timeline {
 		resumed.sectionOffset, resumed.isInSection = a.last.sectionOffset, shared.LSN%a.segmentBytes != 0
 	}
-	if a.fencedTimeline != 0 && resumed.next.Timeline < source.flushed.Timeline {
-		resumed.fencedTimeline = max(a.fencedTimeline, resumed.next.Timeline)
+	if a.fence.timeline != 0 && resumed.next.Timeline < source.flushed.Timeline {
+		resumed.fence = fence{timeline: max(a.fence.timeline, resumed.next.Timeline), time: a.fence.time}
 	}
 	return resumed
 }
@@ -100,9 +100,9 @@ func (a *archive) checkDatabase(source *server) error {
 	if a.segmentBytes != source.segmentBytes {
 		return fmt.Errorf("%w: its WAL segments have %d bytes, and the server's %d", ErrMismatch, a.segmentBytes, source.segmentBytes)
 	}
-	if source.flushed.Timeline <= a.fencedTimeline {
+	if source.flushed.Timeline <= a.fence.timeline {
 		return fmt.Errorf("timeline %d is %w, and the server is on timeline %d; connect the receiver to the promoted server, "+
-			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fencedTimeline, errFenced, source.flushed.Timeline)
+			"or if the promotion was aborted, run `epochlog postgres fence --lift`", a.fence.timeline, errFenced, source.flushed.Timeline)
 	}
 	return nil
 }
@@ -175,8 +175,8 @@ func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []
 	encoded.kind, encoded.sectionOffset, encoded.data = kindWAL, c.sectionOffset, data[:count]
 	*buffer = encoded.appendTo((*buffer)[:0])
 	records = append(records, *buffer)
-	if c.fencedTimeline != 0 {
-		records = append(records, c.encodeMarker(kindFence, c.fencedTimeline))
+	if c.fence.timeline != 0 {
+		records = append(records, c.encodeFence(c.fence))
 	}
 	c.next, c.offset = encoded.getEnd(), c.offset+client.Offset(len(records))
 	c.isInSection = c.next.LSN%c.segmentBytes != 0

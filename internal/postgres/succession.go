@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,10 +23,7 @@ func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *serv
 	}
 	var cause error
 	if isNewTimeline {
-		if a.fencedTimeline != 0 {
-			return nil
-		}
-		if isSwitchover, err := source.followsSwitchover(ctx); err != nil || isSwitchover {
+		if isMeant, err := source.isMeantBy(ctx, a.fence); err != nil || isMeant {
 			return err
 		}
 		advice, cause = "run `epochlog postgres fence`", r.checkOtherReceivers(ctx, source)
@@ -72,13 +70,20 @@ func (s *server) checkOtherHosts(ctx context.Context) error {
 	return fmt.Errorf("the database may still be at %s", formatHost(s.otherHosts[index]))
 }
 
-// followsSwitchover reports whether the server is a standby that was promoted after
-// its primary had shut down cleanly, and had sent it that last checkpoint.
-func (s *server) followsSwitchover(ctx context.Context) (bool, error) {
-	first, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0))
+// isMeantBy reports whether a server on a new timeline is one that the fence is for. Without a fence, it must be
+// a standby that was promoted after its primary had shut down cleanly, and had sent it that last checkpoint.
+func (s *server) isMeantBy(ctx context.Context, current fence) (bool, error) {
+	if current.timeline != 0 && current.time == 0 {
+		return true, nil
+	}
+	// The timeline of a promoted standby starts with this record, whose data starts with the time.
+	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0), 8)
 	if err == nil && first.recordType == typeEndOfRecovery {
+		if current.timeline != 0 {
+			return unixMicroseconds(binary.NativeEndian.Uint64(data)+postgresEpochMicroseconds) >= current.time, nil
+		}
 		var previous recordHeader
-		if previous, err = s.readRecord(ctx, first.previous); err == nil {
+		if previous, _, err = s.readRecord(ctx, first.previous, 0); err == nil {
 			return previous.recordType == typeShutdownCheckpoint, nil
 		}
 	}
@@ -88,19 +93,19 @@ func (s *server) followsSwitchover(ctx context.Context) (bool, error) {
 	return false, err
 }
 
-// readRecord returns the header of the server's record at lsn.
-func (s *server) readRecord(ctx context.Context, lsn LSN) (recordHeader, error) {
+// readRecord returns the header of the server's record at lsn. If that refers to no block, it also returns the first dataBytes of its data.
+func (s *server) readRecord(ctx context.Context, lsn, dataBytes LSN) (recordHeader, []byte, error) {
 	var wal []byte
-	for from, end := lsn, s.skipBytes(lsn, recordHeaderBytes); from < end; from = lsn + LSN(len(wal)) {
+	for from, end := lsn, s.skipBytes(lsn, shortDataIndex+dataBytes); from < end; from = lsn + LSN(len(wal)) {
 		part, err := s.readWAL(ctx, from, min(end, s.getSegmentStart(from)+s.segmentBytes))
 		if err != nil {
-			return recordHeader{}, err
+			return recordHeader{}, nil, err
 		}
 		wal = append(wal, part...)
 	}
 	header, isValid := s.parseRecord(lsn, wal, lsn)
 	if !isValid {
-		return recordHeader{}, fmt.Errorf("the server's WAL has no record at %s", lsn)
+		return recordHeader{}, nil, fmt.Errorf("the server's WAL has no record at %s", lsn)
 	}
-	return header, nil
+	return header, s.stripPageHeaders(lsn, wal)[shortDataIndex:], nil
 }

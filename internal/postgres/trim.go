@@ -14,12 +14,8 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-const (
-	// A checkpoint record is a record header, a marker, a one-byte length and that much data.
-	checkpointLengthOffset, checkpointDataOffset, maxCheckpointBytes = 25, 26, 255
-	// catchUpPollInterval spaces the checks of whether the log has reached a backup's end.
-	catchUpPollInterval = 100 * time.Millisecond
-)
+// catchUpPollInterval spaces the checks of whether the log has reached a backup's end.
+const catchUpPollInterval = 100 * time.Millisecond
 
 // TrimPlan says where the WAL that a base backup needs begins.
 type TrimPlan struct {
@@ -98,13 +94,13 @@ func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
 	if err != nil {
 		return err
 	}
-	wal, err := a.readWAL(ctx, a.history, lsn, min(format.skipBytes(lsn, checkpointDataOffset+maxCheckpointBytes), a.last.getEnd().LSN))
+	wal, err := a.readWAL(ctx, a.history, lsn, min(format.skipBytes(lsn, shortDataIndex+maxShortDataBytes), a.last.getEnd().LSN))
 	if err != nil {
 		return err
 	}
-	if record := format.stripPageHeaders(lsn, wal); len(record) > checkpointDataOffset {
-		count, data := int(record[checkpointLengthOffset]), record[checkpointDataOffset:]
-		isWhole := count > 0 && count <= len(data) && int(binary.NativeEndian.Uint32(record)) == checkpointDataOffset+count
+	if record := format.stripPageHeaders(lsn, wal); len(record) > shortDataIndex {
+		count, data := int(record[shortLengthIndex]), record[shortDataIndex:]
+		isWhole := count > 0 && count <= len(data) && int(binary.NativeEndian.Uint32(record)) == shortDataIndex+count
 		if isWhole && bytes.HasPrefix(b.control[controlCheckpointOffset:], data[:count]) {
 			return nil
 		}

@@ -24,6 +24,8 @@ const (
 	recordLengthBytes = 4
 	// Indexes of xl_prev, xl_info and xl_rmid.
 	recordPreviousIndex, recordInfoIndex, recordManagerIndex = 8, 16, 17
+	// A record that refers to no block has a header, a marker, a one-byte length and that much data.
+	shortLengthIndex, shortDataIndex, maxShortDataBytes = 25, 26, 255
 )
 
 // recordType is a WAL record's resource manager in the upper byte, and its operation in the lower.

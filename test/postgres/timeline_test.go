@@ -93,7 +93,10 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 	first := f.startRecovery("backup", "first", "", synchronousSetting, quietSetting).awaitWritable()
 	f.copyDirectory("backup", "second", "recovery.signal")
 	second := f.startServer("second", "restore_command="+f.formatRestoreCommand(""), quietSetting).awaitWritable()
-	second.changeSetting("wal_keep_size", "64MB")
+	second.changeSetting("wal_keep_size", "64MB") // On the command line, it could not be changed.
+	first.takeBackup("unused")
+	second.takeBackup("replica", "--wal-method=stream", "--write-recovery-conf")
+	replica := f.startServer("replica", synchronousSetting, keepWALSetting)
 	receiver = f.startReceiver(first)
 	first.execute("INSERT INTO commits VALUES (2)", "SELECT pg_switch_wal()")
 	first.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
@@ -102,6 +105,8 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 
 	f.startReceiver(second).expectFailure("a copy that diverged")
 	f.startReceiver(second, "--allow-fork").expectFailure("a copy that diverged")
+	replica.awaitCondition("count(*) = 3 FROM commits")
+	f.expectStatus(3, "a copy that diverged", "", "postgres", "fence", "--dsn", replica.dsn)
 	second.takeBackup("child", "--wal-method=stream")
 	second.recycleWAL()
 	f.startReceiver(second).expectFailure("the log does not match the database")
@@ -184,4 +189,26 @@ func TestPostgresFencePutsAListedRestoreIntoService(t *testing.T) {
 	f.startReceiver(joinHosts("", primary.getPort(), restored.getPort())).awaitOutput("run `epochlog postgres fence`")
 	f.cluster.MustRun("", "postgres", "fence")
 	restored.execute("INSERT INTO commits VALUES (2)")
+}
+
+func TestPostgresFenceForAReplicaAdmitsNoEarlierCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	restored := f.startRecovery("backup", "restored", "").awaitWritable()
+	f.copyDirectory("backup", "promoted", "standby.signal")
+	f.copyDirectory("backup", "replica", "standby.signal")
+	promoted, replica := f.restartStandby("promoted", ""), f.restartStandby("replica", "")
+	promoted.awaitCondition("count(*) = 1 FROM commits")
+	promoted.execute("SELECT pg_promote()")
+	replica.awaitCondition("count(*) = 1 FROM commits")
+
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", replica.dsn)
+	receiver = f.startReceiver(joinHosts("", restored.getPort(), promoted.getPort(), primary.getPort(), replica.getPort()))
+	receiver.awaitOutput(promoted.getAddress() + ": the server may be a copy")
+	replica.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (2)")
 }
