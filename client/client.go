@@ -36,7 +36,8 @@ type Bounds = wire.Bounds
 
 // Client is one producer with one connection to the primary, and an idle one to
 // its successor. It is safe for concurrent use, and concurrent appends share
-// requests. An idle Client runs no timer and sends nothing.
+// requests. An idle Client runs no timer and sends nothing, but reconnects if it
+// and its clones have lost every connection, to keep following the members.
 type Client struct {
 	cluster *cluster
 	// lifetime ends when the Client is closed.

@@ -47,6 +47,8 @@ func (driver) CloseLink(link *session.Link, lastMessage wire.Message) {
 	}
 }
 
+func (d driver) FetchConfiguration(witness Endpoint) { go d.fetchConfiguration(d.lifetime, witness) }
+
 func (d driver) ReportConnect(node string) {
 	if hook := d.cluster.options.Hooks.OnConnect; hook != nil {
 		d.hookCalls = append(d.hookCalls, func() { hook(node) })

@@ -35,7 +35,7 @@ type Options struct {
 	TLS     TLSFiles
 	// Nodes lists data nodes to ask first. One that is reachable is enough.
 	Nodes []Endpoint
-	// Witnesses is used only by Trim.
+	// Witnesses are asked for the data nodes if none of Nodes answers, and by Trim.
 	Witnesses []Endpoint
 	// Revocations are certificates that no server may present.
 	Revocations []Revocation

@@ -50,8 +50,13 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 		ctx, cancel = context.WithDeadlineCause(ctx, attempt.deadline, fmt.Errorf("no node served the read for %s: %w", timeout, context.DeadlineExceeded))
 		defer cancel()
 	}
+	stopSearch := func() {}
+	defer func() { stopSearch() }()
 	for ctx.Err() == nil && !r.client.isClosed() {
 		if len(attempt.remaining) == 0 {
+			if stopSearch(); attempt.roundCount > 0 {
+				stopSearch = r.client.startSearch() // The known nodes may all be silent, which takes longer to find than refreshMembers waits.
+			}
 			if err := r.startRound(ctx, attempt); err != nil {
 				return err
 			}
@@ -132,7 +137,9 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 	r.failedNode = node
 	answer, isAnswer := errors.AsType[*wire.Error](err)
 	isLost := isAnswer && answer.NextOffset > 0
-	if !isLost && !isRejection(err) && !session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeRemoved, wire.CodeMalformed) {
+	isFinal := isLost || isRejection(err) || session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeMalformed)
+	// The second round lists the members anew, and may find a removed node's replacement.
+	if !isFinal && (attempt.roundCount < 2 || !session.HasCode(err, wire.CodeRemoved)) {
 		attempt.hasTransientFailure = true
 	} else if !errors.Is(attempt.refusal, ErrReleased) {
 		attempt.refusal = err
@@ -146,13 +153,15 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 // listNodes returns the permitted nodes in order of preference.
 func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error) {
 	c, options := r.client, &r.options
-	if endpoint, isKnown := c.cluster.GetView().FindEndpoint(options.Node); isKnown {
-		return []Endpoint{endpoint}, nil
+	isInSite := func(member wire.MemberLocation) bool { return options.Site == "" || member.Site == options.Site }
+	_, isListed := c.cluster.GetView().FindEndpoint(options.Node)
+	if !isListed {
+		if _, err := c.runQuery(ctx, session.QueryMembers); err != nil {
+			return nil, err
+		}
+		isListed = options.Node == "" && slices.ContainsFunc(c.cluster.GetView().Members, isInSite)
 	}
-	if _, err := c.runQuery(ctx, session.QueryMembers); err != nil {
-		return nil, err
-	}
-	if isRetry || options.Node != "" {
+	if isRetry || !isListed {
 		c.refreshMembers(ctx)
 	}
 	current := c.cluster.GetView()
@@ -163,9 +172,7 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 		}
 		return []Endpoint{endpoint}, nil
 	}
-	members := slices.DeleteFunc(slices.Clone(current.Members), func(member wire.MemberLocation) bool {
-		return options.Site != "" && member.Site != options.Site
-	})
+	members := slices.DeleteFunc(slices.Clone(current.Members), func(member wire.MemberLocation) bool { return !isInSite(member) })
 	if len(members) == 0 {
 		return nil, fmt.Errorf("the cluster has no node in site %q", options.Site)
 	}
@@ -196,15 +203,6 @@ func (r *Reader) rankMember(member wire.MemberLocation) int {
 	default:
 		return 0
 	}
-}
-
-// refreshMembers asks the primary for the membership, if one is reachable.
-func (c *Client) refreshMembers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, minReadTimeout/2)
-	defer cancel()
-	probe := c.Clone()
-	defer probe.Close()
-	_, _ = probe.runQuery(ctx, session.QueryConnection) // Without a primary, the known members must do.
 }
 
 func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,9 +44,9 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	httpClient := c.cluster.dialer.NewHTTPClient()
 	defer httpClient.CloseIdleConnections()
 	outcome, lastErr := ErrRefused, errors.New("no witness is reachable")
-	for witnesses := c.cluster.options.Witnesses; ctx.Err() == nil; witnesses = c.fetchWitnesses(ctx, httpClient) {
+	for ; ctx.Err() == nil; c.refreshWitnesses(ctx) {
 		httpClient.Timeout += httpTimeoutStep
-		for _, witness := range witnesses {
+		for _, witness := range c.cluster.GetView().Witnesses {
 			status, mayBeApplied, err := postTrim(ctx, httpClient, witness, body)
 			if err == nil {
 				return nil
@@ -65,19 +66,14 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, context.Cause(ctx), lastErr)
 }
 
-// fetchWitnesses asks a data node for the current witnesses, since those in the
-// options may have been replaced.
-func (c *Client) fetchWitnesses(ctx context.Context, httpClient *http.Client) []Endpoint {
-	for _, node := range c.cluster.GetView().Candidates {
-		var configuration struct {
-			Witnesses []Endpoint `json:"witnesses"`
-		}
-		status, err := exchangeJSON(ctx, httpClient, http.MethodGet, "https://"+node.Address+"/v1/configuration", nil, &configuration)
-		if err == nil && status == http.StatusOK && len(configuration.Witnesses) > 0 {
-			return configuration.Witnesses
+// refreshWitnesses asks the known processes until one answers, since the witnesses may have been replaced.
+func (c *Client) refreshWitnesses(ctx context.Context) {
+	view := c.cluster.GetView()
+	for _, source := range slices.Concat(view.Candidates, view.Witnesses) {
+		if c.fetchConfiguration(ctx, source) {
+			return
 		}
 	}
-	return c.cluster.options.Witnesses
 }
 
 func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, body []byte) (status int, mayBeApplied bool, err error) {

@@ -95,3 +95,20 @@ rounds ran `f44b8d6`, and the third `2504ff5`, which adds the faster replay. Tha
 | | after | 2,197, 2,213, 2,201 | 2,174 | 0 of 21 |
 
 The longest wait of any append after a freeze, which includes the backlog, went from 2,317 / 2,597 ms (median / worst) to 2,252 / 2,339.
+
+## Following the members
+
+At `9caaa5da337e` a node announced only a new term, successor or switchover target. A client that connected before three standbys were added failed for good once the
+nodes that it knew were gone, although the cluster took writes. `f1eeed4` had hidden that in the simulator, by giving such a client a new context.
+
+| Option | Result |
+|---|---|
+| Clients poll | An idle client would need a timer, and 30,000 of them would cost more than one announcement a week. |
+| Announce to all sessions at once, as for a new term | Thousands of writes on the pollers, during exactly the changes whose latency is the headline figure. Not measured. |
+| **Announce new processes to four sessions a millisecond** | Chosen. A removal needs no announcement: a dead candidate costs only a dial. |
+| Put the epoch in every result and read message | It changes the binary frames of protocol version 2. |
+
+Announcements need a connection, and an idle client used to lose its only one at the first failover. Now one session of a client and its clones reconnects when the last link breaks.
+
+A client that was cut off meanwhile asks the witnesses, one at a time. It does so when every known node has failed, or after twice `failure_timeout`, and not sooner:
+thousands of handshakes would otherwise reach the witnesses in the middle of each failover. A reader's search used to be a clone that lived for 500 ms, which never got past one silent node.

@@ -9,6 +9,13 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
+// New members are announced to announcedSessionCount sessions in each announcementInterval,
+// because thousands of replies at once would delay the appends.
+const (
+	announcedSessionCount = 4
+	announcementInterval  = time.Millisecond
+)
+
 // serveLocate answers at once if the term has reached minTerm. Otherwise
 // announceLocation answers, or else the timer: a held Locate has no goroutine,
 // so thousands cost a new primary nothing but their replies.
@@ -52,6 +59,27 @@ func (r *replica) runLocationUpdates() {
 		r.host.preparePollers(&previous, &location)
 		r.host.announceLocation(&previous, &location)
 		if previous = location; !wait.Receive(r.host.lifetime, changed) {
+			return
+		}
+	}
+}
+
+// runMemberAnnouncements tells every client of each new node and witness, which it needs once the others are gone.
+func (r *replica) runMemberAnnouncements() {
+	h := r.host
+	for previous := r.GetLocation(); ; {
+		changed, location := r.locationChanged.Subscribe(), r.GetLocation()
+		if location.HasNewEndpoint(&previous) {
+			sessionCount := 0
+			for key := range h.sessions.Range {
+				c := key.(*session)
+				c.socket.Post(func() { c.answerLocate(new(r.GetLocation())) })
+				if sessionCount++; sessionCount%announcedSessionCount == 0 && wait.Sleep(h.lifetime, announcementInterval) != nil {
+					return
+				}
+			}
+		}
+		if previous = location; !wait.Receive(h.lifetime, changed) {
 			return
 		}
 	}

@@ -115,7 +115,7 @@ func (r *replica) start() {
 	state := r.disk.Log.GetState()
 	r.host.logger.Info("node started", "address", r.host.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	r.post(func(time.Time) { r.ticker = time.AfterFunc(0, func() { r.post(r.tick) }) })
-	for _, run := range []func(){r.runLocationUpdates, r.runLogMaintenance, r.runScrub} {
+	for _, run := range []func(){r.runLocationUpdates, r.runMemberAnnouncements, r.runLogMaintenance, r.runScrub} {
 		r.host.workers.start(run)
 	}
 }

@@ -23,7 +23,7 @@ const uninformedNodesReason = "the voting witnesses change only once most data n
 
 // isReadQuorum is true for half of the members, or the whole commit set.
 func isReadQuorum(configuration *topology.Configuration, includes func(*topology.Member) bool) bool {
-	members := listMembersInOrder(configuration)
+	members := configuration.ListMembersInOrder()
 	commitSet := members[:len(configuration.CommitSet)]
 	return 2*countMembers(members, includes) >= len(members) || countMembers(commitSet, includes) == len(commitSet)
 }
@@ -44,7 +44,7 @@ func countMembers(members []*topology.Member, includes func(*topology.Member) bo
 
 // listExcludedNames returns the names of the members that are not in a set.
 func listExcludedNames(configuration *topology.Configuration, includes func(*topology.Member) bool) (names []string) {
-	for _, member := range listMembersInOrder(configuration) {
+	for _, member := range configuration.ListMembersInOrder() {
 		if !includes(member) {
 			names = append(names, member.Name)
 		}
@@ -68,7 +68,7 @@ func (c *Core) pollNodes() {
 	if newest == nil {
 		return
 	}
-	for _, member := range listMembersInOrder(newest) {
+	for _, member := range newest.ListMembersInOrder() {
 		if !c.restart.hasAnswered(member) {
 			c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: newest.Epoch, Nonce: c.restart.nonce}})
 		}

@@ -81,11 +81,11 @@ func (c *Core) announceIfNewer(to wire.Endpoint, knownEpoch ids.Epoch) {
 // may be waiting for it. The leader then tells all others, removed ones included.
 func (c *Core) announceConfiguration(previous *topology.Configuration) {
 	current := c.getConfiguration()
-	recipients := listMembersInOrder(current)
+	recipients := current.ListMembersInOrder()
 	if !c.isLeader() {
 		recipients = recipients[:len(current.CommitSet)]
 	} else if previous != nil {
-		for _, member := range listMembersInOrder(previous) {
+		for _, member := range previous.ListMembersInOrder() {
 			if current.FindMemberByName(member.Name) == nil {
 				recipients = append(recipients, member)
 			}
@@ -94,18 +94,4 @@ func (c *Core) announceConfiguration(previous *topology.Configuration) {
 	for _, member := range recipients {
 		c.announceIfNewer(getMemberEndpoint(member), 0)
 	}
-}
-
-// listMembersInOrder returns the commit set, then the other members.
-func listMembersInOrder(configuration *topology.Configuration) []*topology.Member {
-	members := make([]*topology.Member, 0, len(configuration.Members))
-	for _, process := range configuration.CommitSet {
-		members = append(members, configuration.FindMember(process.Member))
-	}
-	for index := range configuration.Members {
-		if member := &configuration.Members[index]; !configuration.IsInCommitSet(member.ID) {
-			members = append(members, member)
-		}
-	}
-	return members
 }

@@ -76,7 +76,7 @@ func (c *Core) sendRoundRequests(active *round) {
 }
 
 func (c *Core) listProbedMembers(active *round) []*topology.Member {
-	members := listMembersInOrder(c.getConfiguration())
+	members := c.getConfiguration().ListMembersInOrder()
 	if active.widenedAt.IsZero() {
 		return members[:len(c.getConfiguration().CommitSet)]
 	}
@@ -132,7 +132,7 @@ func (c *Core) collectEvidence(active *round) *topology.Evidence {
 			evidence.Votes = append(evidence.Votes, vote)
 		}
 	}
-	for _, member := range listMembersInOrder(current) {
+	for _, member := range current.ListMembersInOrder() {
 		if report, found := active.reports[member.Name]; found {
 			// A node speaks only for the member that its certificate names.
 			report.Confirmed = report.Confirmed && report.Process.Member == member.ID

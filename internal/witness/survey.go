@@ -108,7 +108,7 @@ func describeEvidence(current *topology.Configuration, change topology.Change) *
 	for _, vote := range change.Evidence.Votes {
 		described.Votes[current.FindWitness(vote.Witness).Name] = vote.Reason
 	}
-	for _, member := range listMembersInOrder(current) {
+	for _, member := range current.ListMembersInOrder() {
 		described.Members = append(described.Members, MemberEvidence{
 			Name: member.Name, InCommitSet: current.IsInCommitSet(member.ID), Report: change.Evidence.FindReport(member.ID),
 		})

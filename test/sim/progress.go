@@ -3,14 +3,12 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/witness"
 )
@@ -92,15 +90,6 @@ func (s *simulation) superviseCluster() {
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	s.releaseArchiveHold()
-	for _, w := range s.writers {
-		if !slices.ContainsFunc(w.cluster.GetView().Candidates, func(known wire.Endpoint) bool {
-			h := s.hostsByAddress[known.Address]
-			return !h.isDestroyed && s.findMember(h) != nil
-		}) && w.pendingCount > 0 && s.now > s.faultsEndAt+10*time.Second {
-			s.count("client needed a new context") // Every node that it knows was removed while it was cut off.
-			w.replaceProducer()
-		}
-	}
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second &&
 			newest.HasProcess(h.Name, true) && w.core.GetStatus().NeedsTrustDisks {

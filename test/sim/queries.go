@@ -10,15 +10,10 @@ import (
 // locatePollInterval is how often a node looks at a Locate that it holds.
 const locatePollInterval = 10 * time.Millisecond
 
-// locationState is the part of a Location whose change a node announces.
-type locationState struct {
-	term             ids.Term
-	isPrimary        bool
-	switchoverTarget string
-}
-
-func getLocationState(location wire.Location) locationState {
-	return locationState{location.Term, location.IsPrimary, location.SwitchoverTarget}
+// hasNews reports whether location has a change that a node announces.
+func (c *nodeSession) hasNews(location *wire.Location) bool {
+	known := &c.announced
+	return location.Term != known.Term || location.IsPrimary != known.IsPrimary || location.SwitchoverTarget != known.SwitchoverTarget || location.HasNewEndpoint(known)
 }
 
 // serveLocate answers once the term has reached minTerm, something else has
@@ -27,7 +22,7 @@ func (c *nodeSession) serveLocate(minTerm ids.Term, deadline time.Duration) {
 	n := c.node
 	switch location := n.core.GetLocation(); {
 	case c.socket.isClosed:
-	case location.Term >= minTerm || n.sim.now >= deadline || getLocationState(location) != c.announced:
+	case location.Term >= minTerm || n.sim.now >= deadline || c.hasNews(&location):
 		c.sendLocation(location)
 	default:
 		n.schedule(locatePollInterval, func() { c.serveLocate(minTerm, deadline) })
@@ -36,13 +31,13 @@ func (c *nodeSession) serveLocate(minTerm ids.Term, deadline time.Duration) {
 
 // announceLocation tells the writer of a change unasked.
 func (c *nodeSession) announceLocation() {
-	if location := c.node.core.GetLocation(); getLocationState(location) != c.announced {
+	if location := c.node.core.GetLocation(); c.hasNews(&location) {
 		c.sendLocation(location)
 	}
 }
 
 func (c *nodeSession) sendLocation(location wire.Location) {
-	c.announced = getLocationState(location)
+	c.announced = location
 	c.socket.send(location, 0)
 }
 

@@ -43,7 +43,6 @@ type call struct {
 // writer runs the Go client's session and producer.
 type writer struct {
 	*process
-	cluster  *session.Cluster
 	session  *session.Session
 	producer *producer.Producer
 	// resetTimeout is for resetSilentLink, and 0 for a writer without that fault.
@@ -70,7 +69,7 @@ func (s *simulation) addWriter() *writer {
 	return w
 }
 
-// openSession starts a client whose context file lists every node, in any order.
+// openSession starts a client whose context file lists every node, in any order, and every witness.
 func (w *writer) openSession() {
 	s := w.sim
 	var id ids.ProducerID
@@ -82,8 +81,7 @@ func (w *writer) openSession() {
 	}
 	driver := &writerDriver{writer: w}
 	w.producer, w.stream, w.lastCall = producer.New(id, cmp.Or(s.writerBufferBytes, math.MaxInt)), &producer.Stream{}, nil
-	w.cluster = session.NewCluster(seeds)
-	w.session = session.New(w.cluster, w.producer, driver, s.random.Float64())
+	w.session = session.New(session.NewCluster(seeds, s.listSeeds()), w.producer, driver, s.random.Float64())
 	driver.session = w.session
 }
 
@@ -194,7 +192,7 @@ func (s *simulation) drawRecord(callIndex int) []byte {
 type nodeSession struct {
 	node      *nodeShell
 	socket    *socket
-	announced locationState
+	announced wire.Location
 }
 
 func (c *nodeSession) handleWritable() {}

@@ -61,6 +61,21 @@ func (d *writerDriver) CloseLink(link *session.Link, lastMessage wire.Message) {
 	getWriterLink(link).socket.close()
 }
 
+func (d *writerDriver) FetchConfiguration(witness wire.Endpoint) {
+	w, s := d.writer, d.writer.sim
+	source := s.resolveEndpoint(witness)
+	if source == nil {
+		return
+	}
+	w.schedule(6*s.drawLatency(w.host, source), func() {
+		if running := source.getWitness(); running != nil && !running.isPaused && running.configuration != nil && s.isReachable(w.host, source) && s.isReachable(source, w.host) {
+			s.count("client asked a witness")
+			d.session.HandleConfiguration(running.configuration)
+			w.advanceProducer()
+		}
+	})
+}
+
 func (d *writerDriver) ReportConnect(node string) {
 	d.writer.sim.trace(d.writer.host, "appends go to %s", node)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // learnConfiguration adopts a committed configuration if it is newer than the
@@ -20,7 +21,7 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 		return true
 	}
 	n.identity.Configuration = next
-	n.locations = listLocations(next)
+	n.location = wire.NewLocation(next)
 	n.resetArchive(previous, next)
 	if previous == nil || !hasSameWindows(previous, next, n.self.Name) {
 		n.backfill.windowsEpoch, n.backfill.isComplete = next.Epoch, false

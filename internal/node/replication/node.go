@@ -59,8 +59,8 @@ type Node struct {
 	halted    bool
 	// member is this node's entry in the configuration. It is nil until the
 	// node is confirmed, and whenever it is not a member.
-	member    *topology.Member
-	locations []wire.MemberLocation
+	member   *topology.Member
+	location wire.Location
 
 	// primary is set while this process leads the current term.
 	primary  *primary
@@ -122,7 +122,7 @@ func NewNode(options Options, now time.Time) *Node {
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.startEpoch = configuration.Epoch
 		node.resetArchive(nil, configuration)
-		node.locations = listLocations(configuration)
+		node.location = wire.NewLocation(configuration)
 	}
 	return node
 }

@@ -147,11 +147,11 @@ func (n *Node) newNotPrimaryError() *wire.Error {
 	switch {
 	case n.isRemoved():
 		return wire.NewError(wire.CodeRemoved, "%s", n.explainNonMembership())
-	case len(n.locations) == 0 || n.locations[0].Name == n.self.Name:
+	case len(n.location.Members) == 0 || n.location.Members[0].Name == n.self.Name:
 		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary, and knows of no running one", n.self.Name)
 	default:
 		return wire.NewError(wire.CodeNotPrimary, "%s is not the primary; in term %d that is %s at %s",
-			n.self.Name, n.GetConfiguration().Term, n.locations[0].Name, n.locations[0].Address)
+			n.self.Name, n.GetConfiguration().Term, n.location.Members[0].Name, n.location.Members[0].Address)
 	}
 }
 

@@ -21,6 +21,11 @@ type Cluster struct {
 	// view is read without a lock; mutex serializes its replacement.
 	view  atomic.Pointer[View]
 	mutex sync.Mutex
+	// witnessIndex was asked at witnessQueryTime. mutex guards both.
+	witnessIndex     int
+	witnessQueryTime time.Time
+	// answeredLinkCount is the number of open links on which a node has answered.
+	answeredLinkCount atomic.Int64
 	// spareCount is the number of Sessions that may hold a spare link.
 	spareCount     atomic.Int64
 	extraLinkCount atomic.Int64
@@ -36,10 +41,10 @@ type View struct {
 	termTime time.Time
 }
 
-// NewCluster returns a Cluster that knows only seeds, which must not be empty.
-func NewCluster(seeds []wire.Endpoint) *Cluster {
+// NewCluster returns a Cluster that knows only these data nodes, which must not be empty, and witnesses.
+func NewCluster(seeds, witnesses []wire.Endpoint) *Cluster {
 	c := &Cluster{seeds: seeds, ExtraLinkLimit: maxExtraLinks}
-	c.view.Store(&View{Candidates: seeds})
+	c.view.Store(&View{Location: wire.Location{Witnesses: witnesses}, Candidates: seeds})
 	return c
 }
 
@@ -63,6 +68,9 @@ func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 	next := &View{Location: *location, termTime: previous.termTime}
 	if next.Term != previous.Term {
 		next.termTime = now
+	}
+	if len(next.Witnesses) == 0 { // The node is of a release that lists none.
+		next.Witnesses = previous.Witnesses
 	}
 	add := func(endpoint wire.Endpoint) {
 		if _, isKnown := next.FindEndpoint(endpoint.Name); !isKnown {

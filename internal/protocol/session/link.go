@@ -73,6 +73,9 @@ func (s *Session) HandleLocation(l *Link, location *wire.Location) {
 	if l.isClosed || location.Term < l.term { // An answer can follow a newer announcement.
 		return
 	}
+	if !l.hasAnswered {
+		s.cluster.answeredLinkCount.Add(1)
+	}
 	l.term, l.hasAnswered, l.locateTime, l.silenceTime = location.Term, true, time.Time{}, now
 	delete(s.search.failures, l.Endpoint.Name)
 	isLeading := location.IsPrimary && location.Term >= s.cluster.GetView().Term
@@ -134,7 +137,9 @@ func (s *Session) expireLinks(now time.Time) {
 func (s *Session) HandleLinkError(l *Link, err error, isRejection bool) {
 	if !l.isClosed {
 		now := s.driver.ReadClock()
-		s.failLink(l, now, err, isRejection)
+		if s.failLink(l, now, err, isRejection); l.hasAnswered && !isRejection {
+			s.restoreContact()
+		}
 		s.reconcile(now)
 	}
 }
@@ -147,7 +152,7 @@ func (s *Session) failLink(l *Link, now time.Time, err error, isRejection bool) 
 	if wasActive && !s.hasDemand() {
 		delete(s.search.failures, name) // An idle connection's end says little about the node.
 	}
-	s.checkRejection()
+	s.checkExhaustion(now)
 }
 
 func (s *Session) closeLink(l *Link) { s.closeLinks(func(other *Link) bool { return other == l }) }
@@ -161,7 +166,9 @@ func (s *Session) closeLinks(matches func(*Link) bool) {
 		if l == s.active {
 			s.deactivateLink()
 		}
-		l.isClosed = true
+		if l.isClosed = true; l.hasAnswered {
+			s.cluster.answeredLinkCount.Add(-1)
+		}
 		s.driver.CloseLink(l, l.lastMessage)
 		return true
 	})

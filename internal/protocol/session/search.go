@@ -73,7 +73,9 @@ func (s *Session) getWatcherCount(now time.Time, view *View) int {
 	search := &s.search
 	if s.hasDemand() && (s.active == nil || s.hasPassed(now, search.progressTime.Add(s.getStallTimeout(view)))) {
 		period := 2 * view.getFailureTimeout()
-		s.armTimer(now.Add(period))
+		if s.armTimer(now.Add(period)); s.hasPassed(now, search.progressTime.Add(period)) {
+			s.askWitness(now)
+		}
 		return min(1+int(now.Sub(search.progressTime)/period), maxWatchers)
 	}
 	if s.active == nil || view.SwitchoverTarget == "" {
@@ -138,9 +140,9 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int) {
 	}
 }
 
-// checkRejection fails all waiting calls if no node is left to ask and one of
-// them rejected the Session's certificate, cluster or protocol.
-func (s *Session) checkRejection() {
+// checkExhaustion turns to the witnesses if no node is left to ask. It fails all waiting
+// calls if one of the nodes rejected the Session's certificate, cluster or protocol.
+func (s *Session) checkExhaustion(now time.Time) {
 	var rejection error
 	for _, candidate := range s.cluster.GetView().Candidates {
 		failed, hasFailed := s.search.failures[candidate.Name]
@@ -151,7 +153,7 @@ func (s *Session) checkRejection() {
 			rejection = failed.err
 		}
 	}
-	if rejection != nil {
+	if s.askWitness(now); rejection != nil {
 		s.search.lastErr, s.search.failures = rejection, nil
 		s.Producer.Cancel(nil, rejection)
 		s.queries.failAll(rejection)

@@ -28,6 +28,8 @@ type Driver interface {
 	SendMessage(link *Link, message wire.Message)
 	// CloseLink closes link, after it has sent lastMessage if that is not nil.
 	CloseLink(link *Link, lastMessage wire.Message)
+	// FetchConfiguration asks a witness. It leads to HandleConfiguration, unless it fails.
+	FetchConfiguration(witness wire.Endpoint)
 
 	// The Report methods are for metrics and logs; see client.Hooks.
 	ReportConnect(node string)
@@ -51,6 +53,8 @@ type Session struct {
 	search  search
 	spare   spare
 	queries queries
+	// contactQuery is pending while this Session connects on behalf of its idle Cluster.
+	contactQuery Query
 	// timerDeadline is when the timer fires, or zero if it is not running.
 	timerDeadline time.Time
 	// resendTime is the earliest time to resend after a refusal.

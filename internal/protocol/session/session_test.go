@@ -29,6 +29,7 @@ func (f *fixture) SendMessage(_ *Link, message wire.Message) {
 }
 
 func (*fixture) CloseLink(*Link, wire.Message)    {}
+func (*fixture) FetchConfiguration(wire.Endpoint) {}
 func (*fixture) ReportConnect(string)             {}
 func (*fixture) ReportLinkError(string, error)    {}
 func (*fixture) ReportRetry(error, time.Duration) {}
@@ -39,7 +40,7 @@ var testEndpoint = wire.Endpoint{Name: "node", Address: "node:7000"}
 // newFixture returns a Session that is dialing on behalf of one append.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{now: time.Unix(1e9, 0)}
-	f.Session = New(NewCluster([]wire.Endpoint{testEndpoint}), producer.New(ids.ProducerID{1}, 1<<20), f, 0.5)
+	f.Session = New(NewCluster([]wire.Endpoint{testEndpoint}, nil), producer.New(ids.ProducerID{1}, 1<<20), f, 0.5)
 	require.Equal(t, "error", f.Producer.Submit(new(producer.Stream), wire.AnyOffset, [][]byte{nil}, nil), nil)
 	f.BeginDemand()
 	return f

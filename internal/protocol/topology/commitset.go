@@ -98,3 +98,17 @@ func appointSuccessor(c *Configuration, change Change) error {
 func (c *Configuration) startTerm(commitSet []Process) {
 	c.Term, c.CommitSet, c.SwitchoverTarget = ids.Term(c.Epoch+1), commitSet, 0
 }
+
+// ListMembersInOrder returns the commit set, then the other members.
+func (c *Configuration) ListMembersInOrder() []*Member {
+	members := make([]*Member, 0, len(c.Members))
+	for _, process := range c.CommitSet {
+		members = append(members, c.FindMember(process.Member))
+	}
+	for index := range c.Members {
+		if member := &c.Members[index]; !c.IsInCommitSet(member.ID) {
+			members = append(members, member)
+		}
+	}
+	return members
+}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -24,7 +25,8 @@ func (l *Locate) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buff
 
 // Location answers every outstanding Locate of its connection. It is also sent
 // when the term, the first successor or the switchover target changes: by any
-// node that holds a Locate, and unasked by the old and the new primary.
+// node that holds a Locate, and unasked by the old and the new primary. Every
+// node sends it unasked, within seconds, when a node or witness is added.
 type Location struct {
 	Log   ids.LogID `json:"log,omitempty"`
 	Epoch ids.Epoch `json:"epoch"`
@@ -33,7 +35,8 @@ type Location struct {
 	IsPrimary bool `json:"is_primary,omitempty"`
 	// Members starts with the commit set: the primary, then its successors in
 	// order. It is empty if the node knows no configuration.
-	Members []MemberLocation `json:"members"`
+	Members   []MemberLocation `json:"members"`
+	Witnesses []Endpoint       `json:"witnesses,omitempty"`
 	// SwitchoverTarget names the member that is about to become primary.
 	SwitchoverTarget string `json:"switchover_target,omitempty"`
 	// SavedOffset is the end of the prefix that the node knows to be saved.
@@ -49,6 +52,35 @@ type MemberLocation struct {
 	Endpoint
 	Site string        `json:"site"`
 	Role topology.Role `json:"role"`
+}
+
+// NewLocation returns the part of a Location that does not depend on the answering node.
+func NewLocation(configuration *topology.Configuration) Location {
+	location := Location{
+		Epoch:          configuration.Epoch,
+		Term:           configuration.Term,
+		MaxRecordBytes: configuration.Policy.MaxRecordBytes,
+		FailureTimeout: configuration.Policy.FailureTimeout,
+	}
+	for _, member := range configuration.ListMembersInOrder() {
+		location.Members = append(location.Members, MemberLocation{Endpoint{Name: member.Name, Address: member.Address}, member.Site, configuration.GetRole(member)})
+	}
+	for _, witness := range configuration.Witnesses {
+		location.Witnesses = append(location.Witnesses, Endpoint{Name: witness.Name, Address: witness.Address})
+	}
+	if target := configuration.FindMember(configuration.SwitchoverTarget); target != nil {
+		location.SwitchoverTarget = target.Name
+	}
+	return location
+}
+
+// HasNewEndpoint reports whether l lists a node or witness that previous does not.
+func (l *Location) HasNewEndpoint(previous *Location) bool {
+	isNewMember := func(member MemberLocation) bool {
+		return !slices.ContainsFunc(previous.Members, func(known MemberLocation) bool { return known.Endpoint == member.Endpoint })
+	}
+	isNewWitness := func(witness Endpoint) bool { return !slices.Contains(previous.Witnesses, witness) }
+	return l.Epoch != previous.Epoch && (slices.ContainsFunc(l.Members, isNewMember) || slices.ContainsFunc(l.Witnesses, isNewWitness))
 }
 
 // AppendFrame implements Message.

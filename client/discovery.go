@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/session"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// fetchTimeout is that of a dial.
+const fetchTimeout = 10 * time.Second
+
+// fetchConfiguration adds what a node or witness knows of the members to the view, and reports whether it answered.
+func (c *Client) fetchConfiguration(ctx context.Context, source Endpoint) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	httpClient := c.cluster.dialer.NewHTTPClient()
+	defer httpClient.CloseIdleConnections()
+	var configuration topology.Configuration
+	status, err := exchangeJSON(ctx, httpClient, http.MethodGet, "https://"+source.Address+"/v1/configuration", nil, &configuration)
+	if err != nil || status != http.StatusOK || configuration.Validate() != nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	c.session.HandleConfiguration(&configuration)
+	return true
+}
+
+// refreshMembers asks the primary for the membership, if one is reachable.
+func (c *Client) refreshMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minReadTimeout/2)
+	defer cancel()
+	probe := c.Clone()
+	defer probe.Close()
+	_, _ = probe.runQuery(ctx, session.QueryConnection) // Without a primary, the known members must do.
+}
+
+// startSearch looks for a primary that answers, in the background, until stop is called.
+func (c *Client) startSearch() (stop func()) {
+	query := &session.Query{Kind: session.QueryBounds, Done: func(Bounds, error) {}}
+	c.mutex.Lock()
+	defer c.unlock()
+	c.session.StartQuery(query)
+	return func() {
+		c.mutex.Lock()
+		defer c.unlock()
+		c.session.CancelQuery(query, context.Canceled)
+	}
+}

@@ -1,0 +1,53 @@
+package session
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// A Cluster follows the members in three ways. Every node announces new processes on its links.
+// When the last link breaks, one Session connects again even if it is idle. And a search that the
+// known nodes cannot end asks the witnesses, since all of those nodes may have been replaced.
+
+// The Sessions of a Cluster ask one witness at a time. The interval grows with the stall, so that the
+// clients of a cluster that refuses writes do not keep its witnesses busy.
+const (
+	minWitnessInterval = time.Second
+	maxWitnessInterval = 10 * time.Second
+	stallPerInterval   = 8
+)
+
+// HandleConfiguration applies the answer to Driver.FetchConfiguration, or any other committed configuration.
+func (s *Session) HandleConfiguration(configuration *topology.Configuration) {
+	now := s.driver.ReadClock()
+	s.cluster.learnLocation(now, new(wire.NewLocation(configuration)))
+	s.reconcile(now)
+}
+
+// askWitness asks the next witness, unless one was asked lately.
+func (s *Session) askWitness(now time.Time) {
+	c, witnesses := s.cluster, s.cluster.GetView().Witnesses
+	if len(witnesses) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if interval := min(max(now.Sub(s.search.progressTime)/stallPerInterval, minWitnessInterval), maxWitnessInterval); s.hasPassed(now, c.witnessQueryTime.Add(interval)) {
+		if c.witnessQueryTime.IsZero() {
+			c.witnessIndex = int(s.jitter * float64(len(witnesses)))
+		}
+		c.witnessQueryTime, c.witnessIndex = now, (c.witnessIndex+1)%len(witnesses)
+		s.driver.FetchConfiguration(witnesses[c.witnessIndex])
+		s.armTimer(now.Add(interval))
+	}
+}
+
+// restoreContact runs when a link that had answered has failed.
+func (s *Session) restoreContact() {
+	if s.cluster.answeredLinkCount.Load() == 0 && s.contactQuery.element == nil {
+		s.contactQuery = Query{Kind: QueryConnection, Done: func(wire.Bounds, error) {}}
+		s.StartQuery(&s.contactQuery)
+	}
+}
