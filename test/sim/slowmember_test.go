@@ -316,3 +316,45 @@ func TestLaggingStandbyBecomesWarmWhileWritesStall(t *testing.T) {
 		c.sync1.resumeProcess()
 	})
 }
+
+func TestSlowPrimaryDetectsAFrozenStandby(t *testing.T) {
+	for _, hasSpare := range []bool{true, false} {
+		for _, latency := range []time.Duration{120 * time.Millisecond, 400 * time.Millisecond} {
+			t.Run(fmt.Sprintf("spare %v, flushes of %v", hasSpare, latency), func(t *testing.T) {
+				configure := func(p *parameters) {
+					if useSteadyLoad(p); !hasSpare {
+						forbidRemoteSync(p)
+					}
+				}
+				runScenario(t, configure, func(c *scenario) {
+					c.n1.disk.extraSyncLatency = latency
+					c.runFor(2 * time.Second)
+					c.sync1.pauseProcess()
+					// A flush that starts a segment syncs several times.
+					timeout := c.policy.SyncTimeout + 6*latency
+					for since := c.now; c.isInCommitSet(c.sync1) && c.n1.getNode().getStatus().Primary.Writable; c.runFor(50 * time.Millisecond) {
+						c.require(c.now-since < timeout, "the frozen standby is undetected after %v", timeout)
+						for _, w := range c.writers {
+							w.replaceProducer() // New clients keep the primary flushing.
+						}
+					}
+					c.sync1.resumeProcess()
+				})
+			})
+		}
+	}
+}
+
+func TestStallOfSharedStorageIsBlamedOnNoStandby(t *testing.T) {
+	runScenario(t, useSteadyLoad, func(c *scenario) {
+		epoch := c.getNewest().Epoch
+		for range 5 {
+			applyToEach(c.listHosts(kindNode), func(h *host) { h.disk.hungUntil = c.now + 900*time.Millisecond })
+			for end := c.now + 1500*time.Millisecond; c.now < end; c.runFor(10 * time.Millisecond) {
+				status := c.n1.getNode().getStatus().Primary
+				c.require(status.Writable, "writes are refused: %s", status.Reason)
+			}
+		}
+		c.require(c.getNewest().Epoch == epoch, "the epoch went from %d to %d", epoch, c.getNewest().Epoch)
+	})
+}

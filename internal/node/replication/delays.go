@@ -139,6 +139,23 @@ func (p *primary) measureJitter(now time.Time, standbys []*standby) (jitter time
 	return max(jitter, peaks[peakCount-2], p.node.getFlushTime(now))
 }
 
+// discountSharedStall runs at each tick. While a local write is slow, the standbys may wait for the same
+// storage. That does not explain one that has also made no progress during all of the previous slow write.
+func (p *primary) discountSharedStall(now time.Time) {
+	duration, starts := p.node.getWriteDuration(now), &p.slowWriteStarts
+	if duration <= localPauseThreshold {
+		return
+	}
+	if startedAt := now.Add(-duration); !startedAt.Equal(starts[0]) {
+		*starts = [2]time.Time{startedAt, starts[0]}
+	}
+	for _, s := range p.standbys {
+		if s.progressedAt.After(starts[1]) {
+			s.sharedStallAt = now
+		}
+	}
+}
+
 // getFlushTime returns the longest of the last two flushes and the write in progress.
 func (n *Node) getFlushTime(now time.Time) time.Duration {
 	return max(n.disk.flushTimes[0], n.disk.flushTimes[1], n.getWriteDuration(now))

@@ -84,7 +84,7 @@ type Node struct {
 
 	startedAt time.Time
 	tickedAt  time.Time
-	// resumedAt is when this process was last itself paused or stuck in a flush.
+	// resumedAt is when this process was last itself paused.
 	resumedAt          time.Time
 	savedPointInterval time.Duration
 	maintenance        timer
@@ -166,7 +166,7 @@ func (n *Node) GetTickInterval() time.Duration {
 }
 
 func (n *Node) detectLocalPause(now time.Time) {
-	if now.Sub(n.tickedAt) > localPauseThreshold || n.getWriteDuration(now) > localPauseThreshold {
+	if now.Sub(n.tickedAt) > localPauseThreshold {
 		n.resumedAt = now
 	}
 	n.tickedAt = now

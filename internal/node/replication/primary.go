@@ -26,6 +26,8 @@ type primary struct {
 	archive    archiveLead
 	samples    batchSamples
 	localMeter delayMeter
+	// slowWriteStarts holds when the last two slow local writes began, newest first.
+	slowWriteStarts [2]time.Time
 	// failedMember led the previous term, so a replacement for it does not wait until it attaches.
 	failedMember ids.MemberID
 
@@ -140,6 +142,7 @@ func (p *primary) stepDown() {
 
 func (p *primary) tick(now time.Time) {
 	p.writeRate.observe(now, p.sequencer.end.Position)
+	p.discountSharedStall(now)
 	p.reviewRelays(now)
 	for _, s := range p.standbys {
 		s.maintainLink(now)

@@ -47,6 +47,8 @@ type standby struct {
 	rank           rank
 	progressedAt   time.Time
 	penalizedUntil time.Time
+	// sharedStallAt is when the primary last shared its lack of progress.
+	sharedStallAt time.Time
 	// linkDelay is the latest round trip, without the standby's flush. roundTrip is its recent minimum.
 	linkDelay, roundTrip time.Duration
 	receiveRate          rateMeter
@@ -200,9 +202,9 @@ func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 }
 
 // measureStall returns how long the standby has made no progress while this
-// process was itself running.
+// process was itself running, and not stalled with it.
 func (s *standby) measureStall(now time.Time) time.Duration {
-	return now.Sub(findLatest(s.progressedAt, s.node.resumedAt))
+	return now.Sub(findLatest(findLatest(s.progressedAt, s.sharedStallAt), s.node.resumedAt))
 }
 
 // isServing reports whether process is connected and keeping up.
