@@ -65,3 +65,19 @@ func TestHoldOutlastsAnOutageOfItsHolders(t *testing.T) {
 		c.requireCount("epoch: drop_hold", 0)
 	})
 }
+
+// Writes wait for n6, which needs log that the primary has yet to copy.
+func TestHoldOutlastsAnOutageOfItsHoldersThatBlocksWrites(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		applyToEach(append(holders, incomplete[2]), (*host).killProcess)
+		c.waitFor("writes are refused", func() bool { return !incomplete[0].getNode().getStatus().Primary.Writable })
+		c.n6.startProcess()
+		c.runFor(6 * time.Second)
+		applyToEach(incomplete, removeBandwidthLimit)
+		c.n4.startProcess()
+		c.waitForCatchUp(c.n6)
+		c.waitForWrites()
+		c.requireCount("epoch: drop_hold", 0)
+	})
+}
