@@ -9,9 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
-// The primary's interface has room for about four of its six copies. The test is not parallel,
-// because standbys that are short of CPU time miss the relay's timeout and never catch up.
+// The primary's interface has room for about four of its six copies.
 func TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver(t *testing.T) {
+	t.Parallel()
 	description := newTopology(newSite("main", 3, 2), newSite("east", 4, 1))
 	description.Policy.WANCompression, description.Policy.ForbidsAutomaticRelay = false, true
 	c := startLoadedCluster(t, description)
