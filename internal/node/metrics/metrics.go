@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -68,9 +69,13 @@ var certificateGauges = newGaugeGroup(nil, []gauge[pki.Identity]{
 		func(identity pki.Identity) float64 { return float64(identity.NotAfter.Unix()) }},
 })
 
+// epochGauges takes the epoch of a status, which a kill cannot lower.
+var epochGauges = newGaugeGroup(nil, []gauge[ids.Epoch]{
+	{"epoch", "Newest epoch that the process has stored.",
+		func(epoch ids.Epoch) float64 { return float64(epoch) }},
+})
+
 var configurationGauges = newGaugeGroup(nil, []gauge[*topology.Configuration]{
-	{"epoch", "Newest epoch that the process knows.",
-		func(c *topology.Configuration) float64 { return float64(c.Epoch) }},
 	{"term", "Epoch in which the current primary was appointed.",
 		func(c *topology.Configuration) float64 { return float64(c.Term) }},
 	{"max_hold_bytes", "Policy limit on the log held for one member, or 0 if there is none.",

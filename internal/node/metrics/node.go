@@ -105,6 +105,7 @@ var throttleGauges = newGaugeGroup([]string{"member", "reason"}, []gauge[*wire.S
 func NewNodeRegistry(node Node) *prometheus.Registry {
 	return newRegistry(node, node.GetCollector(), collectorFunc(func(output chan<- prometheus.Metric) {
 		status := node.GetStatus()
+		epochGauges.collect(output, status.Report.Epoch)
 		nodeGauges.collect(output, &status)
 		collectArchive(output, &status, node.GetConfiguration())
 		collectDatabase(output, node, status.Primary != nil)

@@ -32,7 +32,9 @@ var voterGauges = newGaugeGroup(nil, []gauge[*topology.Configuration]{
 // NewWitnessRegistry returns the metrics of a witness.
 func NewWitnessRegistry(server Witness) *prometheus.Registry {
 	return newRegistry(server, collectorFunc(func(output chan<- prometheus.Metric) {
-		witnessGauges.collect(output, server.GetStatus())
+		status := server.GetStatus()
+		epochGauges.collect(output, status.Epoch)
+		witnessGauges.collect(output, status)
 		if configuration := server.GetConfiguration(); configuration != nil {
 			voterGauges.collect(output, configuration)
 		}
