@@ -201,7 +201,8 @@ func (p *primary) listSources(own *wire.Holding) []wire.Source {
 
 // findLackedLog returns the log that a member could copy, other than what shipping brings it.
 func (p *primary) findLackedLog(member *retention.Assignment) ids.RangeSet {
-	return p.plan.Available.Subtract(member.Has).Subtract(ids.NewSuffix(ids.Point{Position: member.End}))
+	// The offset at End is unknown. With 0, the log before an empty one would seem to hold no record.
+	return p.plan.Available.Subtract(member.Has).Subtract(ids.NewSuffix(ids.Point{Position: member.End, Offset: ids.UnboundedPoint.Offset}))
 }
 
 // makeDirectory keeps only what concerns recipient. So nothing is sent while the log grows and is
