@@ -166,6 +166,8 @@ func TestLastCopySurvivesAResyncAndGoesToAReplacement(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindAddStandby, Member: member})
 		c.require(!c.tryRemoval(c.n6), "n6 was removed before its replacement had started")
 		replacement.startProcess()
+		c.waitFor("n7 has joined", func() bool { return isActive(c.findMember(replacement)) }) // That epoch voids every earlier report.
+		c.runFor(300 * time.Millisecond)
 		c.waitForCompletion(replacement)
 		c.require(c.tryRemoval(c.n6), "n6 cannot be removed: %+v", replacement.getNode().getStatus().Copy)
 		c.requireRecord(replacement, 0)
