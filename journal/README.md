@@ -27,6 +27,7 @@ has the current figures.
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
 | [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |
+| [link-credit](link-credit.md) | How does a standby with a full disk stop the log, and still hear what it may release? |
 | [idle-cpu](idle-cpu.md) | What does a cluster without clients spend CPU time on? |
 | **Storage** | |
 | [flush-path](flush-path.md) | Which system calls, write sizes and file preparation give the fastest flush? |

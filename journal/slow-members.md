@@ -72,3 +72,12 @@ the listener could avoid it, which was not built. The witnesses already dialed a
 On separate machines (8,000 records/s, p99 about 20 ms, a local spare; one run, before the two fixes in the table), a cut-off standby cost 90 ms, a frozen one
 121 and 122 ms where those faults did not strike, a disk at 100 operations/s 111 ms, and a killed primary 202 ms. A link 20 ms slower was replaced in 0.5 s.
 One that lost 5% was replaced after 2.3 s, at its first long stall; until then fast retransmission had kept the p99 normal.
+
+## A slow primary hid a frozen standby
+
+Every local flush over 100 ms reset all stall and link timers, so that a stall of shared storage would be blamed on no standby. With flushes of 120 ms, a frozen synchronous standby then
+went undetected for as long as clients kept the primary flushing.
+
+Excusing only a standby that has all that the primary has flushed was considered: a shared stall can begin while a standby is one flush behind, and would refuse writes. So was one excuse for each
+step of progress: members whose flushes are equally slow but out of phase would then count as stalled. Now a slow write excuses a standby unless it made no progress during all of the previous one.
+Silence is never excused, since a standby answers while its disk hangs. `TestSlowPrimaryDetectsAFrozenStandby` fails on `9caaa5da337e` in all four cases, and `TestStallOfSharedStorageIsBlamedOnNoStandby` keeps the old purpose.
