@@ -72,7 +72,20 @@ func Reopen(t testing.TB, directory string) *Cluster {
 	return open(t, devcluster.Options{Directory: directory, Executable: GetBinary(t)})
 }
 
+// Launch is Start without the wait, which only processes of this build would end.
+func Launch(t testing.TB, topology *config.Topology) *Cluster {
+	t.Helper()
+	return launch(t, devcluster.Options{Directory: t.TempDir(), Executable: GetBinary(t), Topology: topology})
+}
+
 func open(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	cluster := launch(t, options)
+	cluster.AwaitHealthy()
+	return cluster
+}
+
+func launch(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
 	opened, err := devcluster.Open(options)
 	if err != nil {
@@ -80,7 +93,6 @@ func open(t testing.TB, options devcluster.Options) *Cluster {
 	}
 	cluster := &Cluster{Cluster: opened, t: t}
 	t.Cleanup(cluster.finish)
-	cluster.AwaitHealthy()
 	return cluster
 }
 

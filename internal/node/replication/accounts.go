@@ -210,6 +210,9 @@ func (p *primary) findLackedLog(member *retention.Assignment) ids.RangeSet {
 func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Source) *wire.Directory {
 	configuration, assignment := p.node.GetConfiguration(), p.plan.Find(recipient.ID)
 	directory := &wire.Directory{Epoch: configuration.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable}
+	if absent := ids.NewSuffix(ids.Point{}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable); len(assignment.Windows.Select(absent)) > 0 {
+		directory.Absent = absent
+	}
 	lacked, shared := p.findLackedLog(assignment), ids.Point{Position: p.plan.SharedFrom}
 	if len(lacked.SelectFrom(shared)) > 0 {
 		directory.SharedFrom = shared.Position

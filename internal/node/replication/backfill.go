@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -72,12 +73,25 @@ func (n *Node) reviewBackfill(now time.Time) {
 	if b.mayAdopt = (n.caughtUp || n.primary != nil) && state.Durable != state.First; n.member.State == topology.StateNeedsResync {
 		b.mayAdopt = false
 	}
-	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && b.directory.Epoch >= b.windowsEpoch
+	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && n.hasWholeWindows(stored)
 
 	n.retireTransfers(now)
 	n.adoptSegments()
 	n.startTransfers(now)
 	b.rate.observe(now, ids.Position(b.copiedBytes+1))
+}
+
+// hasWholeWindows reports whether the primary has said that nobody has what stored lacks of this node's windows.
+// That the directory offers none of it proves nothing: it may predate a skip, a join or damage.
+func (n *Node) hasWholeWindows(stored ids.RangeSet) bool {
+	b, starts := &n.backfill, []ids.Position{n.limits.PolicyFrom, n.limits.OwnFrom}
+	windows := retention.ListWindows(n.GetConfiguration(), n.member, func(_ topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		start := n.locateWindow(starts[0], trimOffset)
+		starts = starts[1:]
+		return start
+	})
+	lacked := windows.Select(ids.NewSuffix(ids.Point{}).Subtract(stored).Subtract(b.directory.Absent)).SelectRecords()
+	return len(lacked) == 0 && min(b.directory.Epoch, n.limits.Epoch) >= b.windowsEpoch && !n.isDamaged()
 }
 
 func (n *Node) stopBackfill() {
@@ -157,6 +171,7 @@ func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	b := &n.backfill
 	status := wire.BackfillStatus{IsComplete: b.isComplete, CopiedBytes: b.copiedBytes}
 	if b.isComplete {
+		status.PolicyWindow, status.OwnWindow = n.getPolicy().History, n.member.History
 		return status
 	}
 	status.Missing, status.Unavailable, status.RemainingBytes = b.missing, b.unavailable, b.missing.CountBytes()

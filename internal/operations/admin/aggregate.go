@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -144,6 +145,8 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 	if process != nil && process.Node != nil {
 		entry.CertificateExpiry = process.CertificateExpiry
 		entry.setOwnReport(process.Node)
+		own := &process.Node.Backfill
+		entry.Complete = own.IsComplete && own.PolicyWindow == s.Configuration.Policy.History && reflect.DeepEqual(own.OwnWindow, member.History)
 		if entry.Detail == "" && s.primary != nil && !entry.Connected {
 			entry.Detail = "not connected to the primary"
 		}

@@ -28,7 +28,6 @@ type Backfill struct {
 // setHistory runs once the primary's view of the member is set.
 func (m *MemberStatus) setHistory(node *wire.NodeStatus) {
 	m.Current = m.Connected && m.Readable && m.Role != topology.RoleNeedsResync
-	m.Complete = node.Backfill.IsComplete
 	for _, stored := range node.Detached {
 		m.Detached = append(m.Detached, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
 	}

@@ -117,7 +117,7 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged log, which it repairs from a peer", member.Name)
 	}
 	if member.node.HasDamagedHistory {
-		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damage in history that a peer has released, so it may be beyond repair", member.Name)
+		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged history, which it replaces if another holder has that", member.Name)
 	}
 	if *member.FreeBytes <= 0 && member.Role != topology.RolePrimary {
 		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status), "%s has no free space above its reserve", member.Name)

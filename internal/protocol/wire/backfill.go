@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Fetch opens a connection of ServiceHistory. Only a member may send it. It is answered by the
@@ -54,6 +55,9 @@ func ParseSegmentData(body []byte) (SegmentData, error) {
 type BackfillStatus struct {
 	// IsComplete is true once it has all that its windows and the holds cover, other than recorded losses.
 	IsComplete bool `json:"complete"`
+	// PolicyWindow and OwnWindow are the windows for which IsComplete is true. A newer epoch may have others.
+	PolicyWindow topology.HistoryWindow  `json:"policy_window,omitzero"`
+	OwnWindow    *topology.HistoryWindow `json:"own_window,omitempty"`
 	// Missing is what a reachable holder has and this node has yet to copy, and Unavailable what none has.
 	Missing        ids.RangeSet `json:"missing,omitempty"`
 	Unavailable    ids.RangeSet `json:"unavailable,omitempty"`
