@@ -64,7 +64,13 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
 	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a timeline that abandons transactions in the log, as after point-in-time recovery")
 	flags.Var((*units.Duration)(&options.AsyncTimeout), "async-timeout", "fail when commits have not had to wait for the receiver for this long; 0 never fails")
+	addAcceptAsyncFlag(flags, &options.AcceptedNames)
 	return command
+}
+
+func addAcceptAsyncFlag(flags *pflag.FlagSet, names *[]string) {
+	flags.StringArrayVar(names, "accept-async", nil,
+		"accept that commits do not wait for the log because of this `exception`: database:NAME, role:NAME, role:NAME@DATABASE or standby:NAME; repeatable")
 }
 
 // hideDSNInUsageErrors makes a command take no arguments, and replaces the usage

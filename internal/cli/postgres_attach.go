@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 	flags.StringVar(&database.SSLMode, "sslmode", "prefer", "libpq's `mode`: disable, allow, prefer, require, verify-ca or verify-full")
 	flags.StringVar(&database.Slot, "slot", "epochlog", "physical replication slot, created if missing")
 	flags.StringVar(&database.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
+	addAcceptAsyncFlag(flags, &database.AcceptedNames)
 	requireFlags(command, "host")
 	return defineChange(command, func([]string) (topology.Change, error) {
 		for index, host := range database.Hosts {
@@ -61,8 +63,13 @@ func describeDatabase(database *admin.DatabaseStatus) string {
 		return "NOT ATTACHED"
 	}
 	commits, receiver := "commits wait for the log", "receiver "+database.Receiver
-	if !*database.Synchronous {
+	switch {
+	case database.Synchronous == nil:
+		commits = "COMMITS MAY NOT WAIT"
+	case !*database.Synchronous:
 		commits = "COMMITS DO NOT WAIT"
+	case len(database.AcceptedExceptions) > 0:
+		commits += " except for " + sanitizeText(strings.Join(database.AcceptedExceptions, " and "))
 	}
 	if database.IsEmbedded {
 		receiver = "receiver in " + database.Receiver

@@ -24,6 +24,11 @@ func newPostgresFenceCommand() *cobra.Command {
 timeline, so that no further COMMIT returns on the old primary. The receiver
 continues once it reaches a promoted server. Repeating the command is safe.
 
+It refuses if the receiver has found a setting that lets the old primary's commits
+return without the log, unless --accept-async names it here or for the receiver.
+Here, "server" names the old primary's own settings, and "unverified" those that
+the receiver may not read.
+
 With --dsn, it first checks that the replica's commits will wait for the receiver,
 and after fencing waits until the replica has replayed all WAL in the log.
 Promote only if the exit status is 0. After a failure the fence may remain:
@@ -61,6 +66,7 @@ promote another replica, or run this command with --lift.`,
 	flags := command.Flags()
 	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string` of the replica to check and wait for")
 	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "the receiver's `name` in synchronous_standby_names")
+	addAcceptAsyncFlag(flags, &options.AcceptedNames)
 	flags.BoolVar(&isLift, "lift", false, "accept the old primary again, after an aborted promotion")
 	flags.Var(&timeout, "timeout", "fail after this time")
 	addJSONFlag(command)
@@ -73,6 +79,9 @@ func writeFenceState(output io.Writer, state postgres.FenceState, hasReplica boo
 		return
 	}
 	fmt.Fprintf(output, "Timeline %d is fenced. The log ends at %s on timeline %d.\n", state.FencedTimeline, state.LSN, state.Timeline)
+	if state.UnverifiedReason != "" {
+		fmt.Fprintln(output, "The old primary was checked only in part:", sanitizeText(state.UnverifiedReason))
+	}
 	if hasReplica {
 		fmt.Fprintln(output, "The replica has replayed all of it, and can be promoted.")
 	} else {

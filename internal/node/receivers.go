@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -19,12 +21,17 @@ import (
 // receiverTimeout is the silence after which a receiver's report no longer counts.
 const receiverTimeout = 6 * wire.ReceiverReportInterval
 
+// receiverQueryTimeout bounds the wait for a receiver's check of a server, which may have gone silent.
+const receiverQueryTimeout = 4 * wire.ReceiverReportInterval
+
 // receiverRegistry holds the latest report of each receiver of PostgreSQL's WAL, oldest
-// receiver first. Reports inform operators and spares, and never decide what is saved.
+// receiver first. Reports inform operators, spares and fences, and never decide what is saved.
 type receiverRegistry struct {
 	mutex   sync.Mutex
 	reports []receiverReport
 	changed wait.Broadcast
+	// checkID is that of the latest wire.ReceiverQuery.
+	checkID atomic.Uint64
 }
 
 // receiverReport has no conn if the receiver is in this process.
@@ -59,6 +66,9 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.
 func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
+	if status.State == wire.ReceiverQuery {
+		return g.answerQuery(ctx)
+	}
 	g.setStatus(conn, status)
 	ctx, cancel := context.WithTimeout(ctx, wire.ReceiverReportInterval)
 	defer cancel()
@@ -70,7 +80,30 @@ func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Con
 			return streaming
 		}
 	}
-	return new(wire.ReceiverStatus)
+	return &wire.ReceiverStatus{CheckID: g.checkID.Load()}
+}
+
+// answerQuery returns the report that wire.ReceiverQuery describes.
+func (g *receiverRegistry) answerQuery(ctx context.Context) *wire.ReceiverStatus {
+	g.checkID.Store(rand.Uint64()) // A counter could repeat the ID that a receiver had from another node.
+	ctx, cancel := context.WithTimeout(ctx, receiverQueryTimeout)
+	defer cancel()
+	for {
+		changed, statuses := g.changed.Subscribe(), g.listStatuses()
+		streaming := wire.FindReceiver(statuses, wire.ReceiverStreaming)
+		if streaming == nil {
+			merged := new(wire.ReceiverStatus)
+			for _, status := range statuses {
+				if len(status.Exceptions) > 0 {
+					return &status
+				}
+				merged.AcceptedNames = append(merged.AcceptedNames, status.AcceptedNames...)
+			}
+			return merged
+		} else if streaming.CheckID == g.checkID.Load() || !wait.Receive(ctx, changed) {
+			return streaming
+		}
+	}
 }
 
 // serveReceiver takes the reports of a receiver in another process.

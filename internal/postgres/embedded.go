@@ -101,7 +101,7 @@ func (d duty) listDSNs() (dsns []string) {
 }
 
 func (d duty) receiveWAL(ctx context.Context, host Host, reports *reporter, logger *slog.Logger) {
-	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, Logger: logger}
+	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames, Logger: logger}
 	r := &receiver{options: options, log: embeddedLog{host}, reports: reports, stallTimeout: d.timeout}
 	for ctx.Err() == nil {
 		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -28,6 +31,8 @@ type FenceOptions struct {
 	DSN string
 	// ApplicationName is the receiver's name in synchronous_standby_names.
 	ApplicationName string
+	// AcceptedNames lists the exceptions that are accepted besides the receiver's.
+	AcceptedNames []string
 }
 
 // FenceState is the log's end, and the timeline that is fenced there.
@@ -37,6 +42,8 @@ type FenceState struct {
 	LSN      string   `json:"lsn"`
 	// FencedTimeline is the newest timeline whose servers are refused, or 0.
 	FencedTimeline Timeline `json:"fenced_timeline"`
+	// UnverifiedReason, if set, says why the receiver could check only the old primary's own settings.
+	UnverifiedReason string `json:"unverified_reason,omitempty"`
 }
 
 func (a *archive) getFenceState() FenceState {
@@ -58,10 +65,14 @@ func (d database) encodeMarker(markerKind kind, timeline Timeline) []byte {
 func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) (FenceState, error) {
 	var candidate *replica
 	a, err := openArchive(ctx, logClient, Source{})
+	var oldPrimary *wire.ReceiverStatus
+	if err == nil {
+		oldPrimary, err = checkOldPrimary(ctx, logClient, &options)
+	}
 	if err == nil && options.DSN != "" {
 		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
 			defer candidate.conn.Conn().Close()
-			err = candidate.checkPromotable(ctx, a, options.ApplicationName)
+			err = candidate.checkPromotable(ctx, a, options)
 		}
 	}
 	if err != nil {
@@ -78,11 +89,50 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 		}
 	}
 	state, err := awaitReplay(ctx, logClient, added.timeline, candidate)
+	if err == nil && candidate != nil {
+		err = candidate.checkExceptions(ctx, options) // The WAL that it has replayed since may have changed a default.
+	}
+	state.UnverifiedReason = oldPrimary.UnverifiedReason
 	if err != nil {
 		return state, fmt.Errorf("do not promote: %w; to abort the promotion and let the old primary commit again, run `epochlog postgres fence --lift`", err)
 	}
 	return state, nil
 }
+
+// checkOldPrimary fails if the receiver has found that a fence would not stop every COMMIT.
+// It adds the exceptions that are accepted for the receiver to options.
+func checkOldPrimary(ctx context.Context, logClient *client.Client, options *FenceOptions) (*wire.ReceiverStatus, error) {
+	reporter := logClient.NewReceiverReporter()
+	defer reporter.Close()
+	var report *wire.ReceiverStatus
+	for retry := (backoff{maxDelay: maxRetryDelay}); report == nil; retry.sleep(ctx) {
+		retry.startedAt = time.Now()
+		var err error
+		if report, err = reporter.ReportReceiver(ctx, wire.ReceiverStatus{State: wire.ReceiverQuery}); err != nil && (ctx.Err() != nil || isPermanent(err)) {
+			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
+		}
+	}
+	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
+	// A replica has the same databases and roles.
+	if report.UnverifiedReason != "" && options.DSN == "" {
+		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: "unverified", Reason: report.UnverifiedReason})
+	}
+	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
+}
+
+func refuseExceptions(consequence string, exceptions []wire.AsyncException, acceptedNames []string) error {
+	unaccepted := (&wire.ReceiverStatus{Exceptions: exceptions, AcceptedNames: acceptedNames}).ListUnaccepted()
+	if len(unaccepted) == 0 {
+		return nil
+	}
+	flags := ""
+	for _, exception := range unaccepted {
+		flags += " --accept-async " + shellQuote(exception.Name)
+	}
+	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass%s", consequence, wire.DescribeExceptions(unaccepted), flags)
+}
+
+func shellQuote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
 
 // awaitReplay returns once timeline is fenced and candidate, if not nil, has
 // replayed the log. It confirms the log's end after the replica has reached it.
@@ -128,6 +178,7 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 // replica is a hot standby, on a connection that takes both SQL and replication commands.
 type replica struct {
 	server
+	config      *pgconn.Config
 	replayedLSN LSN
 	time        unixMicroseconds
 }
@@ -137,13 +188,9 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Database == "" {
-		config.Database = "postgres"
-	}
-	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", "epochlog fence"
-	config.ValidateConnect = nil
-	conn, err := pgconn.ConnectConfig(ctx, config)
-	return &replica{server: server{conn: conn}}, err
+	config.RuntimeParams["application_name"], config.ValidateConnect = "epochlog fence", nil
+	connected, err := connectSQL(ctx, config)
+	return &replica{server: *connected, config: config}, err
 }
 
 // readProgress reads the replay position before the timeline, so that the
@@ -167,24 +214,47 @@ func (r *replica) readProgress(ctx context.Context) error {
 
 // checkPromotable refuses a replica that would, once promoted, return a COMMIT
 // that the log lacks, or be unable to continue the log.
-func (r *replica) checkPromotable(ctx context.Context, a *archive, receiverName string) error {
+func (r *replica) checkPromotable(ctx context.Context, a *archive, options FenceOptions) error {
 	if err := r.readProgress(ctx); err != nil {
 		return err
 	}
 	if err := a.checkSystemID(r.systemID); err != nil {
 		return err
 	}
-	current, err := r.readSettings(ctx)
-	if err != nil {
+	if err := r.checkExceptions(ctx, options); err != nil {
 		return err
 	}
-	if err := current.checkSynchronous(receiverName); err != nil {
-		return fmt.Errorf("after this replica's promotion, %w", err)
+	if err := checkPatroni(ctx, r.conn, options.ApplicationName); err != nil {
+		return err
 	}
 	if isCurrent, err := r.hasReplayed(ctx, a); !isCurrent {
 		return err
 	}
 	return r.checkWALAfter(ctx, a.last.getEnd().LSN)
+}
+
+// checkExceptions fails unless every configured default makes a COMMIT wait for the receiver after the promotion.
+func (r *replica) checkExceptions(ctx context.Context, options FenceOptions) error {
+	current, err := r.readSettings(ctx)
+	if err != nil {
+		return err
+	}
+	// A default of this connection's own role or database hides the server's value.
+	hiding, err := r.queryRows(ctx, "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'synchronous_commit' AND source IN ('global', 'database', 'user', 'database user')")
+	if len(hiding) > 0 {
+		current, err = fetchSettings(ctx, r.config)
+	}
+	if err != nil {
+		return err
+	}
+	if err := current.checkSynchronous(options.ApplicationName); err != nil {
+		return fmt.Errorf("after this replica's promotion, %w", err)
+	}
+	exceptions, err := r.listExceptions(ctx, current, options.ApplicationName, 0)
+	if err != nil {
+		return err
+	}
+	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", exceptions, options.AcceptedNames)
 }
 
 // checkWALAfter fails if the replica is ahead of end and cannot send the WAL from

@@ -47,6 +47,7 @@ const (
 	stateInsufficientPrivilege = "42501"
 	stateFeatureNotSupported   = "0A000"
 	stateNotInPrerequisite     = "55000"
+	stateUnknownDatabase       = "3D000"
 	stateObjectInUse           = "55006"
 	stateSyntaxError           = "42601"
 )
@@ -66,7 +67,9 @@ type ReceiveOptions struct {
 	// AsyncTimeout, if positive, is how long the server may let commits return
 	// without waiting for the receiver before Receive fails.
 	AsyncTimeout time.Duration
-	Logger       *slog.Logger
+	// AcceptedNames lists the defaults and standbys whose commits need not wait.
+	AcceptedNames []string
+	Logger        *slog.Logger
 }
 
 // parseHosts returns the replication connection of each host of dsns. It reads the password file
@@ -98,8 +101,8 @@ type receiver struct {
 	isAsyncAccepted bool
 	// lastProblem is the latest logged failure, which is not logged again.
 	lastProblem string
-	// invalidatedAt is the address of the server that refused the last session its slot, as
-	// from PostgreSQL 18 on. That slot retains nothing, but the server may still have the WAL.
+	// invalidatedAt is the address of the server whose slot the last session found invalidated.
+	// That slot retains nothing, but the server may still have the WAL.
 	// The next session may reach another server, whose slot of that name must stay.
 	invalidatedAt string
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
@@ -115,7 +118,7 @@ type receiver struct {
 // and retries whatever may pass: after any failure, and at each timeline
 // switch, it starts again from the end of the log.
 func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptions) error {
-	if err := topology.ValidateSlot(options.Slot); err != nil {
+	if err := errors.Join(topology.ValidateSlot(options.Slot), topology.ValidateAcceptedNames(options.AcceptedNames)); err != nil {
 		return err
 	}
 	sink := logClient.NewReceiverReporter()
@@ -131,6 +134,9 @@ func Receive(ctx context.Context, logClient *client.Client, options ReceiveOptio
 
 // run returns nil when ctx ends, and otherwise a failure that no retry can change.
 func (r *receiver) run(ctx context.Context, dsns ...string) error {
+	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
+		status.AcceptedNames, status.IsAsyncAccepted = r.options.AcceptedNames, r.isAsyncAccepted
+	})
 	for retry := (backoff{maxDelay: maxRetryDelay}); ; retry.sleep(ctx) {
 		retry.startedAt = time.Now()
 		hosts, err := parseHosts(dsns, r.options.ApplicationName)
@@ -262,10 +268,7 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.next.LSN))
-		r.reports.updateStatus(func(status *wire.ReceiverStatus) {
-			status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", address, uint32(start.next.Timeline)
-		})
-		err = r.streamWhileSynchronous(ctx, source, host, start)
+		err = r.streamWhileSynchronous(ctx, source, host, start, current)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return newGapError(start.next, err)
@@ -274,12 +277,12 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, host *pgconn.Config, start cursor) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, host *pgconn.Config, start cursor, current settings) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	address := getAddress(source.conn)
-	group.Go(func() error { return r.watchSettings(ctx, host, address) })
+	watcher := &settingsWatcher{receiver: r, host: host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline, current: current}
+	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
 		defer cancel()
 		return r.streamWAL(ctx, source, start)

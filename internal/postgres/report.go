@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ type reportSink interface {
 type reporter struct {
 	sink    reportSink
 	changes chan struct{}
+	// checkRequests is notified when the log's primary replies with a new checkID.
+	checkRequests chan struct{}
+	checkID       atomic.Uint64
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
 
@@ -33,7 +37,7 @@ type reporter struct {
 }
 
 func newReporter(sink reportSink) *reporter {
-	return &reporter{sink: sink, changes: make(chan struct{}, 1), status: wire.ReceiverStatus{State: wire.ReceiverDetached}}
+	return &reporter{sink: sink, changes: make(chan struct{}, 1), checkRequests: make(chan struct{}, 1), status: wire.ReceiverStatus{State: wire.ReceiverDetached}}
 }
 
 // updateStatus reports the result of edit at once, if that differs.
@@ -41,7 +45,7 @@ func (r *reporter) updateStatus(edit func(*wire.ReceiverStatus)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.status
-	if edit(&r.status); r.status != previous {
+	if edit(&r.status); !reflect.DeepEqual(r.status, previous) {
 		wait.Notify(r.changes)
 	}
 }
@@ -49,7 +53,10 @@ func (r *reporter) updateStatus(edit func(*wire.ReceiverStatus)) {
 // setProblem reports that the receiver is not streaming. err may be nil.
 func (r *reporter) setProblem(state wire.ReceiverState, err error) {
 	r.updateStatus(func(status *wire.ReceiverStatus) {
-		*status = wire.ReceiverStatus{State: state, Problem: describeProblem(err)}
+		status.State, status.Problem, status.Server, status.Timeline = state, describeProblem(err), "", 0
+		if state == wire.ReceiverSpare {
+			status.Exceptions = nil // Another receiver checks the server from now on.
+		}
 	})
 }
 
@@ -72,6 +79,9 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	}
 	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
 	other, err := r.sink.ReportReceiver(ctx, status)
+	if err == nil && r.checkID.Swap(other.CheckID) != other.CheckID {
+		wait.Notify(r.checkRequests)
+	}
 	return err == nil && other.State == wire.ReceiverStreaming
 }
 

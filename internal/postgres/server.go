@@ -128,27 +128,3 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 func (s *server) getFileTimeline(lsn LSN) Timeline {
 	return s.history.findOwner(s.getSegmentStart(lsn) + s.segmentBytes - 1).timeline
 }
-
-// readSlot sets hasSlot and slotStart.
-func (s *server) readSlot(ctx context.Context, slot string) error {
-	row, err := s.queryRow(ctx, "READ_REPLICATION_SLOT "+slot, 2)
-	if err != nil {
-		return err
-	}
-	if s.hasSlot, s.slotStart = row[0] != nil, 0; row[1] != nil {
-		s.slotStart, err = pglogrepl.ParseLSN(string(row[1]))
-	}
-	return err
-}
-
-// prepareSlot reads the slot, which it creates if it is missing, as it is in a
-// database that was restored from a base backup.
-func (s *server) prepareSlot(ctx context.Context, slot string) error {
-	err := s.readSlot(ctx, slot)
-	if err == nil && !s.hasSlot {
-		if _, err = s.queryRow(ctx, "CREATE_REPLICATION_SLOT "+slot+" PHYSICAL (RESERVE_WAL)", 1); err == nil {
-			err = s.readSlot(ctx, slot)
-		}
-	}
-	return err
-}

@@ -22,6 +22,8 @@ const (
 	maxSettingsInterval = 10 * time.Second
 	// asyncSettingsInterval replaces it while commits do not wait, so that a correction soon shows.
 	asyncSettingsInterval = time.Second
+	// settingsTimeout bounds one check.
+	settingsTimeout = 5 * time.Second
 	// defaultServerTimeout applies if wal_sender_timeout is 0, which disables it.
 	defaultServerTimeout = time.Minute
 )
@@ -57,49 +59,57 @@ func (s *server) readSettings(ctx context.Context) (current settings, err error)
 // checkSynchronous returns an error unless a COMMIT waits until the standby
 // with the given name has flushed it.
 func (s settings) checkSynchronous(name string) error {
-	switch {
-	case !isStandbyRequired(s.standbyNames, name):
+	if !isStandbyRequired(s.standbyNames, name) {
 		return fmt.Errorf("%w, so a COMMIT can return before it is saved: synchronous_standby_names is '%s', expected '%s' or a list such as 'FIRST 2 (%[3]s, other)', which needs all of its names",
 			errNotSynchronous, s.standbyNames, name)
-	case s.synchronousCommit == "off" || s.synchronousCommit == "local":
-		return fmt.Errorf("%w, so a COMMIT can return before it is saved: synchronous_commit is %s, expected on", errNotSynchronous, s.synchronousCommit)
-	case s.synchronousCommit == "remote_apply":
-		return fmt.Errorf("%w: it applies no WAL, so a COMMIT can wait forever: synchronous_commit is remote_apply, expected on", errNotSynchronous)
+	} else if err := checkCommitLevel(s.synchronousCommit); err != nil {
+		return fmt.Errorf("%w: %w", errNotSynchronous, err)
 	}
 	return nil
 }
 
-// isStandbyRequired reports whether other standbys cannot satisfy a valid value
-// of synchronous_standby_names without the one with the given name. Being
-// listed is not enough: with "a, b", b takes over as soon as a disconnects.
-func isStandbyRequired(standbyNames, name string) bool {
-	members, requiredCount := standbyTokenPattern.FindAllString(standbyNames, -1), 1
+// checkCommitLevel takes any spelling of a value of synchronous_commit, since ALTER ROLE stores it as typed.
+func checkCommitLevel(level string) error {
+	switch strings.ToLower(level) {
+	case "on", "true", "yes", "1", "remote_write":
+		return nil
+	case "remote_apply":
+		return errors.New("synchronous_commit is remote_apply, expected on, and the receiver applies no WAL, so a COMMIT can wait forever")
+	default:
+		return fmt.Errorf("synchronous_commit is %s, expected on, so a COMMIT can return before it is saved", level)
+	}
+}
+
+// parseStandbyNames returns the names, in lower case, of a valid value of
+// synchronous_standby_names, and the number of standbys for which a COMMIT waits.
+func parseStandbyNames(standbyNames string) (members []string, requiredCount int) {
+	members, requiredCount = standbyTokenPattern.FindAllString(strings.ToLower(standbyNames), -1), 1
 	if index := slices.Index(members, "("); index > 0 {
 		requiredCount, _ = strconv.Atoi(members[index-1]) // The server has validated it.
 		members = members[index+1:]
 	}
-	otherCount := 0
-	for _, member := range members {
-		if strings.HasPrefix(member, `"`) {
-			member = strings.ReplaceAll(member[1:len(member)-1], `""`, `"`)
-		}
-		if member == "*" {
-			return false
-		} else if !strings.EqualFold(member, name) {
-			otherCount++
+	for index, member := range members {
+		if len(member) > 1 && member[0] == '"' {
+			members[index] = strings.ReplaceAll(member[1:len(member)-1], `""`, `"`)
 		}
 	}
-	return otherCount < len(members) && otherCount < requiredCount
+	return members, requiredCount
 }
 
-// applySettings logs each change in whether commits wait for the log, and
-// fails once they have not for AsyncTimeout.
+// isStandbyRequired reports whether other standbys, each with a name of its own, cannot satisfy
+// synchronous_standby_names without the one with the given name. Being
+// listed is not enough: with "a, b", b takes over as soon as a disconnects.
+func isStandbyRequired(standbyNames, name string) bool {
+	members, requiredCount := parseStandbyNames(standbyNames)
+	others := slices.DeleteFunc(slices.Clone(members), func(member string) bool { return strings.EqualFold(member, name) })
+	return !slices.Contains(members, "*") && len(others) < len(members) && len(others) < requiredCount
+}
+
+// applySettings logs each change in whether the server's own settings make commits wait for the log, and fails
+// once they have not for AsyncTimeout. No other exception ends the receiver, since all other commits would then wait.
 func (r *receiver) applySettings(current settings) error {
 	r.serverTimeout.Store(int64(current.serverTimeout))
 	problem := current.checkSynchronous(r.options.ApplicationName)
-	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
-		status.AsyncReason, status.IsAsyncAccepted = describeProblem(problem), r.isAsyncAccepted
-	})
 	switch isAsync := !r.asyncSince.IsZero(); {
 	case problem == nil && isAsync:
 		r.asyncSince = time.Time{}
@@ -113,45 +123,119 @@ func (r *receiver) applySettings(current settings) error {
 	return nil
 }
 
-// watchSettings applies the settings of the server at address periodically, until that fails or ctx ends.
-func (r *receiver) watchSettings(ctx context.Context, host *pgconn.Config, address string) error {
+// settingsWatcher checks the server from which a session streams, on connections of its own,
+// since one that streams takes no commands.
+type settingsWatcher struct {
+	*receiver
+	host         *pgconn.Config
+	address      string
+	walsenderPID uint32
+	timeline     Timeline
+	// current and exceptions are the latest that could be read. exceptions excludes that of current.
+	current    settings
+	exceptions []wire.AsyncException
+	// hasExceptions is false until they were read, and once the server refuses the login for it.
+	hasExceptions bool
+	// lastError is the previous check's, which is not logged again.
+	lastError error
+}
+
+// watchSettings checks the server periodically and at the log's request, until applySettings fails, the slot
+// is invalidated or ctx ends. It reports the session as streaming with the first result, so that `status` never lacks one.
+func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 	interval := maxSettingsInterval
-	if r.options.AsyncTimeout > 0 {
-		interval = min(interval, r.options.AsyncTimeout)
+	if w.options.AsyncTimeout > 0 {
+		interval = min(interval, w.options.AsyncTimeout)
 	}
-	for hasFailed := false; ; {
-		if r.asyncSince.IsZero() {
-			wait.Sleep(ctx, interval)
-		} else {
-			wait.Sleep(ctx, min(interval, asyncSettingsInterval))
-		}
-		current, err := r.fetchSettings(ctx, host, address)
+	for isFirst := true; ; isFirst = false {
+		checkID := w.reports.checkID.Load()
+		err := w.readServer(ctx, !isFirst)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // The session has ended.
-		case err == nil:
-			if err := r.applySettings(current); err != nil {
-				return err
-			}
-		case !hasFailed:
-			r.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
+		case errors.Is(err, errSlotInvalidated):
+			w.invalidatedAt = w.address
+			return err
+		case err != nil && w.lastError == nil:
+			w.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
 		}
-		hasFailed = err != nil
+		w.lastError = err
+		delay := interval
+		if isSettled := w.publishResult(checkID); !isSettled {
+			delay = min(interval, asyncSettingsInterval)
+		}
+		if err := w.applySettings(w.current); err != nil {
+			return err
+		}
+		delayCtx, cancel := context.WithTimeout(ctx, delay)
+		wait.Receive(delayCtx, w.reports.checkRequests)
+		cancel()
 	}
 }
 
-// fetchSettings uses a connection of its own, since one that streams takes no commands.
-func (r *receiver) fetchSettings(ctx context.Context, host *pgconn.Config, address string) (settings, error) {
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+// publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
+func (w *settingsWatcher) publishResult(checkID uint64) (isSettled bool) {
+	exceptions := slices.Clone(w.exceptions)
+	if err := w.current.checkSynchronous(w.options.ApplicationName); err != nil {
+		exceptions = slices.Insert(exceptions, 0, wire.AsyncException{Name: serverException, Reason: describeProblem(err)})
+	}
+	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
+		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
+		status.Exceptions, status.UnverifiedReason, status.CheckID = boundExceptions(exceptions), "", checkID
+		if !w.hasExceptions {
+			status.UnverifiedReason = describeProblem(fmt.Errorf("the receiver cannot read the defaults of databases and roles, or the connected standbys; "+
+				"pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
+		}
+		isSettled = len(status.ListUnaccepted()) == 0 && (w.hasExceptions || isLoginRefused(w.lastError))
+	})
+	return isSettled
+}
+
+func isLoginRefused(err error) bool {
+	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateUnknownDatabase)
+}
+
+// readServer updates what it can read.
+func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool) error {
+	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
 	defer cancel()
-	config := host.Copy()
+	config := w.host.Copy()
 	config.ValidateConnect = func(_ context.Context, conn *pgconn.PgConn) error {
-		if getAddress(conn) != address { // One name can have the addresses of several servers.
-			return fmt.Errorf("the server is %s, expected %s", getAddress(conn), address)
+		if getAddress(conn) != w.address { // One name can have the addresses of several servers.
+			return fmt.Errorf("the server is %s, expected %s", getAddress(conn), w.address)
 		}
 		return nil
 	}
-	config.RuntimeParams["application_name"] = "settings check of " + r.options.ApplicationName
+	config.RuntimeParams["application_name"] = "settings check of " + w.options.ApplicationName
+	if mustReadSettings {
+		current, err := fetchSettings(ctx, config)
+		if err != nil {
+			return err
+		}
+		w.current = current
+	}
+	source, err := connectSQL(ctx, config)
+	if err != nil {
+		w.hasExceptions = w.hasExceptions && !isLoginRefused(err)
+		return err
+	}
+	defer func() { _ = source.conn.Close(ctx) }()
+	exceptions, err := source.listExceptions(ctx, w.current, w.options.ApplicationName, w.walsenderPID)
+	if err != nil {
+		return err
+	}
+	w.exceptions, w.hasExceptions = exceptions, true
+	isInvalidated, err := source.isSlotInvalidated(ctx, w.options.Slot)
+	if isInvalidated {
+		return errSlotInvalidated
+	}
+	return err
+}
+
+// fetchSettings uses a physical replication connection, to which no default of a database or role applies.
+func fetchSettings(ctx context.Context, config *pgconn.Config) (settings, error) {
+	config = config.Copy()
+	config.RuntimeParams["replication"] = "true"
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return settings{}, err

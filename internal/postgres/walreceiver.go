@@ -22,13 +22,9 @@ var parentPattern = regexp.MustCompile(`(?m)^PPid:\s+(\d+)$`)
 // stays for wal_receiver_timeout, and the next has no timeout at all while it connects. No SQL
 // function can end it, and changing primary_conninfo would need a superuser.
 func restartWALReceiver(conn *pgconn.PgConn) {
-	backendID, peer := strconv.Itoa(int(conn.PID())), "[local]"
-	if address, isTCP := conn.Conn().LocalAddr().(*net.TCPAddr); isTCP {
-		peer = fmt.Sprintf("(%d)", address.Port)
-	}
-	// The title proves that the process ID belongs to this host and this PID namespace.
-	title, parent := readProcessFile(backendID, "cmdline"), parentPattern.FindStringSubmatch(readProcessFile(backendID, "status"))
-	if !strings.Contains(title, " walsender ") || !strings.Contains(title, peer) || parent == nil {
+	backendID, title := findLocalBackend(conn)
+	postmasterID := findParent(backendID)
+	if backendID == "" || postmasterID == "" {
 		return
 	}
 	// Each title starts with "postgres: " and the cluster_name.
@@ -36,10 +32,31 @@ func restartWALReceiver(conn *pgconn.PgConn) {
 	entries, _ := os.ReadDir("/proc") // Without them, nothing is signaled.
 	for _, entry := range entries {
 		if processID, err := strconv.Atoi(entry.Name()); err == nil && strings.HasPrefix(readProcessFile(entry.Name(), "cmdline"), prefix+" walreceiver") &&
-			parentPattern.FindString(readProcessFile(entry.Name(), "status")) == parent[0] {
+			findParent(entry.Name()) == postmasterID {
 			_ = syscall.Kill(processID, syscall.SIGTERM) // If it fails, the fence waits for the walreceiver's own end.
 		}
 	}
+}
+
+// findLocalBackend returns the process ID and title of conn's walsender, or empty strings if it runs elsewhere.
+func findLocalBackend(conn *pgconn.PgConn) (processID, title string) {
+	processID, peer := strconv.Itoa(int(conn.PID())), "[local]"
+	if address, isTCP := conn.Conn().LocalAddr().(*net.TCPAddr); isTCP {
+		peer = fmt.Sprintf("(%d)", address.Port)
+	}
+	// The title proves that the process ID belongs to this host and this PID namespace.
+	if title = readProcessFile(processID, "cmdline"); !strings.Contains(title, " walsender ") || !strings.Contains(title, peer) {
+		return "", ""
+	}
+	return processID, title
+}
+
+// findParent returns "" for a process that does not exist.
+func findParent(processID string) string {
+	if match := parentPattern.FindStringSubmatch(readProcessFile(processID, "status")); match != nil {
+		return match[1]
+	}
+	return ""
 }
 
 // readProcessFile returns "" for a process that does not exist.

@@ -82,7 +82,7 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 	f.installRestoreCommand(f.cluster.GetContextPath())
 	f.initDatabase("primary", smallSegments)
 	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"),
-		[]byte("host all,replication postgres 127.0.0.1/32 trust\nhost replication epochlog 127.0.0.1/32 scram-sha-256\n"), 0o600))
+		[]byte("host all,replication postgres 127.0.0.1/32 trust\nhost postgres,replication epochlog 127.0.0.1/32 scram-sha-256\n"), 0o600))
 	primary := f.startServer("primary", synchronousSetting, "wal_sender_timeout=0").awaitWritable()
 	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE epochlog LOGIN REPLICATION PASSWORD '" + password + "'; END$$")
 	writePassword := func(names ...string) {
@@ -129,7 +129,7 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 	f.cluster.MustRun("", "switchover", "--yes")
 	transactions.awaitProgress()
 	f.awaitDatabase("the receiver runs in the primary", func(database *admin.DatabaseStatus) bool {
-		return database.IsEmbedded && database.Receiver == f.cluster.GetStatus().Primary && *database.Synchronous
+		return database.IsEmbedded && database.Receiver == f.cluster.GetStatus().Primary && database.Synchronous != nil && *database.Synchronous
 	})
 
 	// A fence lands among pipelined appends, and none after it may be stored.

@@ -156,6 +156,10 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 		r.members, hosts = append(r.members, member), append(hosts, member.logProxy.address)
 		r.startPatroni(member)
 	}
+	for _, member := range r.members {
+		member.awaitCondition("true")
+		member.changeSetting("synchronous_standby_names", "epochlog")
+	}
 	r.cluster.MustRun("", "postgres", "attach", "--host", strings.Join(hosts, ","), "--user", "replicator", "--wait")
 	leader := r.awaitLeader(1)
 	leader.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
@@ -223,7 +227,7 @@ func (r *patroniRun) awaitLeader(minTimeline uint32) (leader *patroniMember) {
 	r.t.Helper()
 	clustertest.WaitUntil(r.t, func() error {
 		database := r.cluster.GetStatus().Database
-		if !database.Attached || database.Timeline < minTimeline || !*database.Synchronous {
+		if !database.Attached || database.Timeline < minTimeline || database.Synchronous == nil || !*database.Synchronous {
 			return fmt.Errorf("the database is %+v, expected a synchronous one on timeline %d", database, minTimeline)
 		}
 		leader = r.members[slices.IndexFunc(r.members, func(member *patroniMember) bool { return member.logProxy.address == database.Server })]

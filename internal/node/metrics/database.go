@@ -12,8 +12,14 @@ import (
 var databaseGauges = newGaugeGroup(nil, []gauge[*wire.ReceiverStatus]{
 	{"postgres_attached", "For a log of PostgreSQL's WAL, 1 if a receiver streams from the database.",
 		func(r *wire.ReceiverStatus) float64 { return convertBool(r != nil) }},
-	{"postgres_synchronous", "1 if the database's settings make each COMMIT wait for the log. NaN unless it is attached.",
-		requireReceiver(func(r *wire.ReceiverStatus) float64 { return convertBool(r.AsyncReason == "") })},
+	{"postgres_synchronous", "1 if the database's settings make each COMMIT wait for the log. NaN unless it is attached and they can be read.",
+		requireReceiver(func(r *wire.ReceiverStatus) float64 {
+			isSynchronous := len(r.ListUnaccepted()) == 0
+			if isSynchronous && r.UnverifiedReason != "" {
+				return math.NaN()
+			}
+			return convertBool(isSynchronous)
+		})},
 	{"postgres_ahead_bytes", "WAL that the database has flushed and the log has not saved. NaN unless it is attached.",
 		requireReceiver(func(r *wire.ReceiverStatus) float64 { return float64(r.AheadBytes) })},
 })

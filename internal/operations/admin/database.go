@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -22,8 +23,11 @@ type DatabaseStatus struct {
 	IsEmbedded bool   `json:"is_embedded,omitempty"`
 	Server     string `json:"server,omitempty"`
 	Timeline   uint32 `json:"timeline,omitempty"`
-	// Synchronous is true if commits wait for the log. Otherwise Detail names the setting.
+	// Synchronous is true if commits wait for the log. If it is false, Detail names the
+	// setting. It is nil if they cannot all be read, and Detail then says why.
 	Synchronous *bool `json:"synchronous"`
+	// AcceptedExceptions names the settings whose commits do not wait, as the operator has accepted.
+	AcceptedExceptions []string `json:"accepted_exceptions,omitempty"`
 	// AheadBytes is the WAL that the database has flushed and the log has not saved.
 	AheadBytes *uint64 `json:"ahead_bytes"`
 	// SpareCount is the number of receivers that wait for the replication slot.
@@ -58,14 +62,26 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 		}
 	}
 	if streaming := wire.FindReceiver(receivers, wire.ReceiverStreaming); streaming != nil {
-		database.Attached, database.Detail, database.isAsyncAccepted = true, streaming.AsyncReason, streaming.IsAsyncAccepted
+		database.Attached, database.AheadBytes, database.isAsyncAccepted = true, new(streaming.AheadBytes), streaming.IsAsyncAccepted
 		database.Receiver, database.IsEmbedded, database.Server, database.Timeline = streaming.Name, streaming.IsEmbedded, streaming.Server, streaming.Timeline
-		database.Synchronous, database.AheadBytes = new(streaming.AsyncReason == ""), new(streaming.AheadBytes)
+		database.setSynchronous(streaming)
 	} else if len(receivers) > 0 {
 		first := cmp.Or(wire.FindReceiver(receivers, wire.ReceiverDetached), &receivers[0])
 		database.Detail = "the receiver " + first.Name + " reports: " + cmp.Or(first.Problem, "connecting")
 	}
 	return database
+}
+
+func (d *DatabaseStatus) setSynchronous(streaming *wire.ReceiverStatus) {
+	unaccepted := streaming.ListUnaccepted()
+	if d.Detail = cmp.Or(wire.DescribeExceptions(unaccepted), streaming.UnverifiedReason); len(unaccepted) > 0 || d.Detail == "" {
+		d.Synchronous = new(len(unaccepted) == 0)
+	}
+	for _, exception := range streaming.Exceptions {
+		if !slices.Contains(unaccepted, exception) {
+			d.AcceptedExceptions = append(d.AcceptedExceptions, exception.Name)
+		}
+	}
 }
 
 func diagnoseDatabase(status *Status) (findings findingList) {
@@ -80,6 +96,8 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 		}
 		findings.add(SeverityCritical, "database_detached", command, "the database is not attached, so its commits wait or are not saved: %s", database.Detail)
 		return findings
+	case database.Synchronous == nil:
+		findings.add(SeverityWarning, "database_unverified", "", "the database at %s may be unprotected: %s", database.Server, database.Detail)
 	case !*database.Synchronous && database.isAsyncAccepted:
 		findings.add(SeverityWarning, "database_async", "", "the database at %s is unprotected, which --async-timeout 0 accepts: %s", database.Server, database.Detail)
 	case !*database.Synchronous:
@@ -116,7 +134,7 @@ func assessDatabase(status *Status, committed *topology.Configuration) Progress 
 		return newPending("the database to attach: %s", status.Database.Detail)
 	case !status.Database.IsEmbedded:
 		return newDone("%s takes over when the receiver %s stops", status.Primary, status.Database.Receiver)
-	case !*status.Database.Synchronous:
+	case status.Database.Detail != "":
 		return newDone("%s streams from %s, but %s", status.Primary, status.Database.Server, status.Database.Detail)
 	default:
 		return newDone("%s streams from %s, whose commits wait for the log", status.Primary, status.Database.Server)

@@ -6,14 +6,15 @@ import (
 	"slices"
 )
 
-// MaxDatabaseHosts bounds Database.Hosts.
-const MaxDatabaseHosts = 16
+// MaxDatabaseHosts bounds Database.Hosts, and maxAcceptedNames Database.AcceptedNames.
+const MaxDatabaseHosts, maxAcceptedNames = 16, 64
 
 var (
 	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
 	// roleNamePattern excludes the "=" and ":" of a connection string, and so a misplaced password.
-	roleNamePattern = regexp.MustCompile(`^[\pL\pN_.@$-]{1,63}$`)
-	sslModes        = []string{"disable", "allow", "prefer", "require", "verify-ca", "verify-full"}
+	roleNamePattern  = regexp.MustCompile(`^[\pL\pN_.@$-]{1,63}$`)
+	exceptionPattern = regexp.MustCompile(`^(database|role|standby):.{1,127}$`)
+	sslModes         = []string{"disable", "allow", "prefer", "require", "verify-ca", "verify-full"}
 )
 
 // Database says how the log's primary reaches the PostgreSQL database whose WAL it receives.
@@ -25,6 +26,8 @@ type Database struct {
 	SSLMode         string   `json:"sslmode"`
 	Slot            string   `json:"slot"`
 	ApplicationName string   `json:"application_name"`
+	// AcceptedNames lists the defaults and standbys whose commits need not wait for the log.
+	AcceptedNames []string `json:"accept_async,omitempty"`
 }
 
 // IsEqual reports whether two values, which may be nil, have the same fields.
@@ -45,7 +48,18 @@ func (d *Database) Validate() error {
 			return Refuse("host %d of the database must have the form HOST:PORT, with an address that every node can dial", index+1)
 		}
 	}
+	if err := ValidateAcceptedNames(d.AcceptedNames); err != nil {
+		return err
+	}
 	return ValidateSlot(d.Slot)
+}
+
+// ValidateAcceptedNames checks the values of --accept-async.
+func ValidateAcceptedNames(names []string) error {
+	if len(names) > maxAcceptedNames || slices.ContainsFunc(names, func(name string) bool { return !exceptionPattern.MatchString(name) }) {
+		return Refuse("--accept-async takes at most %d values of the form database:NAME, role:NAME, role:NAME@DATABASE or standby:NAME", maxAcceptedNames)
+	}
+	return nil
 }
 
 // ValidateSlot checks the name of a PostgreSQL replication slot.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -18,7 +19,9 @@ const (
 	// for which a node holds its reply.
 	ReceiverReportInterval = 500 * time.Millisecond
 	// MaxReceiverStatusBytes bounds the frame of a ReceiverStatus.
-	MaxReceiverStatusBytes = 16 << 10
+	MaxReceiverStatusBytes = 256 << 10
+	// MaxAsyncExceptions bounds each list of exceptions in a ReceiverStatus.
+	MaxAsyncExceptions = 64
 )
 
 // ReceiverState is what a receiver of PostgreSQL's WAL is doing.
@@ -34,7 +37,17 @@ const (
 	ReceiverSpare ReceiverState = "spare"
 	// ReceiverStandby is in a node that may become the primary, and only tests its login.
 	ReceiverStandby ReceiverState = "standby"
+	// ReceiverQuery is not a receiver's. The node has the streaming receiver check its server again, and answers
+	// with the result, or with the last that it has of a server that does not answer.
+	ReceiverQuery ReceiverState = "query"
 )
+
+// AsyncException is a setting that lets a COMMIT return before it is saved.
+type AsyncException struct {
+	// Name is what an operator passes to --accept-async.
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
 
 // ReceiverStatus is a receiver's report to a node, which answers with the report of another
 // receiver that is streaming, or with an empty one. It holds the answer to a spare until no other
@@ -48,15 +61,36 @@ type ReceiverStatus struct {
 	// Problem says why the receiver is not streaming, or why the login failed.
 	Problem string `json:"problem,omitempty"`
 
-	// The remaining fields are set while it is streaming. Server is the database's address.
+	// These are set while it is streaming. Server is the database's address.
 	Server   string `json:"server,omitempty"`
 	Timeline uint32 `json:"timeline,omitempty"`
 	// AheadBytes is the WAL that the server has flushed and the log has not saved.
 	AheadBytes uint64 `json:"ahead_bytes,omitempty"`
-	// AsyncReason is the setting that lets a COMMIT return before it is saved, or empty.
-	AsyncReason string `json:"async_reason,omitempty"`
-	// IsAsyncAccepted is true if the operator started the receiver for such a database.
+
+	// Exceptions is the result of the last check of the server. It outlasts the connection, since a fence usually follows the server's loss.
+	Exceptions []AsyncException `json:"exceptions,omitempty"`
+	// UnverifiedReason, if set, says why that check covered only the server's own settings.
+	UnverifiedReason string `json:"unverified_reason,omitempty"`
+	// CheckID identifies the latest ReceiverQuery: in a reply the node's, and in a report the one that preceded the check.
+	CheckID uint64 `json:"check_id,omitempty"`
+	// AcceptedNames lists the exceptions that the operator has accepted.
+	AcceptedNames []string `json:"accepted_names,omitempty"`
+	// IsAsyncAccepted is true if the operator started the receiver for a database whose commits do not wait.
 	IsAsyncAccepted bool `json:"is_async_accepted,omitempty"`
+}
+
+// ListUnaccepted returns the exceptions that are not in AcceptedNames.
+func (r *ReceiverStatus) ListUnaccepted() []AsyncException {
+	return slices.DeleteFunc(slices.Clone(r.Exceptions), func(exception AsyncException) bool { return slices.Contains(r.AcceptedNames, exception.Name) })
+}
+
+// DescribeExceptions joins their reasons.
+func DescribeExceptions(exceptions []AsyncException) string {
+	var reasons []string
+	for _, exception := range exceptions {
+		reasons = append(reasons, exception.Reason)
+	}
+	return strings.Join(reasons, "; ")
 }
 
 // AppendFrame implements Message.

@@ -1,0 +1,143 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+const (
+	// serverException names the server's own settings among the exceptions.
+	serverException = "server"
+	// standbyConfirmationDelay outlasts the connection with which a receiver tries a server.
+	standbyConfirmationDelay = 200 * time.Millisecond
+
+	// defaultsQuery lists the results of ALTER DATABASE and ALTER ROLE, which every role may read.
+	defaultsQuery = `SELECT r.rolname, d.datname, pg_catalog.split_part(setting, '=', 2)
+FROM pg_catalog.pg_db_role_setting s CROSS JOIN pg_catalog.unnest(s.setconfig) setting
+LEFT JOIN pg_catalog.pg_roles r ON r.oid = s.setrole LEFT JOIN pg_catalog.pg_database d ON d.oid = s.setdatabase
+WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') ORDER BY 1, 2`
+	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state.
+	standbysQuery = `SELECT pid, r.application_name FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
+WHERE a.state IS DISTINCT FROM 'idle' AND pid NOT IN (pg_catalog.pg_backend_pid(), %d)`
+)
+
+// connectSQL opens a connection that takes both SQL and replication commands. It uses none of max_connections.
+func connectSQL(ctx context.Context, config *pgconn.Config) (*server, error) {
+	config = config.Copy()
+	config.RuntimeParams["replication"] = "database"
+	if config.Database == "" || config.Database == "replication" {
+		config.Database = "postgres"
+	}
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if config.Database == "postgres" && hasSQLState(err, stateUnknownDatabase) {
+		config.Database = "template1"
+		conn, err = pgconn.ConnectConfig(ctx, config)
+	}
+	return &server{conn: conn}, err
+}
+
+// queryRows runs one SQL statement on a connection of connectSQL.
+func (s *server) queryRows(ctx context.Context, statement string) ([][][]byte, error) {
+	results, err := s.conn.Exec(ctx, statement).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Rows, nil
+}
+
+// listExceptions returns what lets a COMMIT return without the receiver although the server's own
+// settings require it. receiverPID is the receiver's walsender, or 0.
+func (s *server) listExceptions(ctx context.Context, current settings, receiverName string, receiverPID uint32) ([]wire.AsyncException, error) {
+	rows, err := s.queryRows(ctx, defaultsQuery)
+	if err != nil {
+		return nil, err
+	}
+	var exceptions []wire.AsyncException
+	for _, row := range rows {
+		if err := checkCommitLevel(string(row[2])); err != nil {
+			name := formatDefaultName(string(row[0]), string(row[1]))
+			exceptions = append(exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %v", name, err)})
+		}
+	}
+	duplicates, err := s.listDuplicateStandbys(ctx, current.standbyNames, receiverName, receiverPID)
+	for _, name := range duplicates {
+		exceptions = append(exceptions, wire.AsyncException{Name: "standby:" + name,
+			Reason: fmt.Sprintf("several standbys have the application_name %s, so they can acknowledge a COMMIT without the receiver", name)})
+	}
+	return exceptions, err
+}
+
+// formatDefaultName names a row of pg_db_role_setting, in which either name may be empty.
+func formatDefaultName(role, database string) string {
+	switch {
+	case role != "" && database != "":
+		return "role:" + role + "@" + database
+	case role != "":
+		return "role:" + role
+	case database != "":
+		return "database:" + database
+	default:
+		return "role:ALL"
+	}
+}
+
+// listDuplicateStandbys counts only the connections that two queries both return.
+func (s *server) listDuplicateStandbys(ctx context.Context, standbyNames, receiverName string, receiverPID uint32) ([]string, error) {
+	var previous map[string]string
+	for {
+		rows, err := s.queryRows(ctx, fmt.Sprintf(standbysQuery, receiverPID))
+		if err != nil {
+			return nil, err
+		}
+		namesByPID := make(map[string]string)
+		for _, row := range rows {
+			if _, isKnown := previous[string(row[0])]; isKnown || previous == nil {
+				namesByPID[string(row[0])] = string(row[1])
+			}
+		}
+		duplicates := findDuplicateStandbys(standbyNames, receiverName, slices.Collect(maps.Values(namesByPID)))
+		if len(duplicates) == 0 || previous != nil {
+			return duplicates, nil
+		}
+		previous = namesByPID
+		wait.Sleep(ctx, standbyConfirmationDelay)
+	}
+}
+
+// findDuplicateStandbys returns the names that are in use twice, if the standbys other than the receiver are
+// therefore enough for standbyNames. PostgreSQL counts connections with a listed name, not names.
+func findDuplicateStandbys(standbyNames, receiverName string, connectedNames []string) (duplicates []string) {
+	members, requiredCount := parseStandbyNames(standbyNames)
+	counts, candidateCount := map[string]int{strings.ToLower(receiverName): 1}, 0
+	for _, name := range connectedNames {
+		if name = strings.ToLower(name); slices.Contains(members, name) {
+			candidateCount++
+			if counts[name]++; counts[name] == 2 {
+				duplicates = append(duplicates, name)
+			}
+		}
+	}
+	if candidateCount < requiredCount {
+		return nil
+	}
+	slices.Sort(duplicates)
+	return duplicates
+}
+
+// boundExceptions makes exceptions fit in a report. What replaces the excess has no name, so it cannot be accepted.
+func boundExceptions(exceptions []wire.AsyncException) []wire.AsyncException {
+	const keptCount = wire.MaxAsyncExceptions - 1
+	if len(exceptions) <= wire.MaxAsyncExceptions {
+		return exceptions
+	}
+	return append(exceptions[:keptCount], wire.AsyncException{Reason: fmt.Sprintf("there are %d more exceptions", len(exceptions)-keptCount)})
+}
