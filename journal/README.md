@@ -61,6 +61,8 @@ has the current figures.
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
 | [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
+| [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
+| [postgres-commit-checks](postgres-commit-checks.md) | Which settings let a `COMMIT` bypass the log, and how do `status` and the fence find them? |
 | [postgres-trim](postgres-trim.md) | How is a backup proved restorable before a trim? |
 | [postgres-serve](postgres-serve.md) | How is the log served to PostgreSQL standbys? |
 | **Operations** | |

@@ -26,7 +26,7 @@ The fence finds the process among the siblings of its own walsender, whose title
 ## The slot
 
 I had documented `ignore_slots`. That leaves the receiver's slot on every former primary, where it retains WAL forever. A permanent slot is kept on the leader,
-and Patroni 3.0.2 drops it elsewhere. The test checks that no replica has it. By their docs, later versions keep and advance it on replicas; that is untested.
+and Patroni 3.0.2 drops it elsewhere. The test checks that no replica has it. Later versions keep and advance it on replicas, which the test accepts.
 
 ## Two faults of Patroni 3.0.2
 

@@ -1,108 +1,54 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
-	"os/exec"
-	"os/signal"
-	"runtime/debug"
-	"syscall"
+	"path/filepath"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/postgres"
 	"github.com/epochlog/epochlog/internal/units"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
-const (
-	// exitAbortRecovery is above 125, so PostgreSQL aborts recovery. It takes any
-	// lower status for the end of the WAL, and would open the database without the
-	// remaining commits.
-	exitAbortRecovery = 200
-	// readAheadFlag marks the background process of restore-wal, which inherits
-	// its listening socket as readAheadDescriptor.
-	readAheadFlag       = "serve-read-ahead"
-	readAheadDescriptor = 3
-	sessionPollInterval = 200 * time.Millisecond
-)
-
-func newPostgresRestoreCommand() *cobra.Command {
-	options := postgres.RestoreOptions{DataDirectory: ".", Source: postgres.Source{Timeout: 30 * time.Second}}
-	var isReadAhead bool
-	var source archiveFlags
-	abort := func(err error) error { return withExitStatus(exitAbortRecovery, err) }
-	command := &cobra.Command{
-		Use:   "restore-wal FILE PATH",
-		Short: "Rebuild one WAL file; use it as restore_command",
-		Long: `Rebuild the WAL segment or timeline history file named FILE at PATH.
-
-The exit status is 1 only if FILE is beyond the end of the WAL, or is the last
-segment and the server's own copy has all of its WAL. Every other failure gives
-status 200, on which PostgreSQL aborts recovery instead of opening the database
-without the remaining commits.
-
-With --archive it needs no cluster and no context. The archive's end is not the
-log's, so recovery aborts there unless --allow-stale is given.
-
-During a recovery, a background process reads the following segments ahead.`,
-		Example: `  restore_command = 'epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
-		Args: func(command *cobra.Command, arguments []string) error {
-			return abort(cobra.ExactArgs(2)(command, arguments))
-		},
-		RunE: func(command *cobra.Command, arguments []string) error {
-			// An immediate shutdown sends SIGQUIT, for which Go would print every stack to the server's log.
-			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGQUIT)
-			defer stop()
-			command.SetContext(ctx)
-			options.ArchiveURL, options.ArchiveSettingsPath, options.Cluster = source.url, source.settingsPath, client.ClusterID(source.cluster)
-			if err := source.validate(); err != nil && !isReadAhead {
-				return abort(err)
-			}
-			if isReadAhead {
-				// Nobody reads this process's result, except a postmaster that is PID 1,
-				// which takes any status above 1 for the crash of a backend.
-				return withExitStatus(exitError, runRestore(command, options, arguments, serveReadAhead))
-			}
-			debug.SetTraceback("crash") // A panic would otherwise exit with status 2.
-			options.StartReadAhead = func(listener *os.File) error { return startReadAhead(command, arguments, listener) }
-			err := runRestore(command, options, arguments, postgres.Restore)
-			if errors.Is(err, postgres.ErrNotFound) {
-				return fmt.Errorf("%s is %w", arguments[0], err)
-			}
-			return abort(err)
-		},
-	}
-	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return abort(err) })
-	flags := command.Flags()
-	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")
-	flags.StringVar(&options.Site, "site", "", "read from any node of the site with this `name`")
-	flags.BoolVar(&options.AllowStale, "allow-stale", false, "end where the copy of --node or --archive ends, without a primary to confirm it; commits that it lacks are lost")
-	flags.StringVar(&source.url, "archive", "", "read the archive at this `URL`, without a cluster")
-	source.addTo(flags)
-	flags.BoolVar(&options.SkipPartial, "skip-partial", false, "serve only complete segments; ignored in a recovery, which needs every commit")
-	flags.Var((*units.Duration)(&options.Timeout), "timeout", "abort when the cluster does not answer for this long")
-	flags.BoolVar(&isReadAhead, readAheadFlag, false, "")
-	flags.Lookup(readAheadFlag).Hidden = true
-	return command
+// walSourceFlags are the flags with which restore and restore-wal select the WAL.
+type walSourceFlags struct {
+	options *postgres.RestoreOptions
+	archive archiveFlags
+	flags   *pflag.FlagSet
 }
 
-type restoreFunction func(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error
+func (f *walSourceFlags) addTo(flags *pflag.FlagSet) {
+	f.flags, f.options.Timeout = pflag.NewFlagSet("", pflag.ContinueOnError), 30*time.Second
+	f.flags.StringVar(&f.options.Node, "node", "", "read only from the node with this `name`")
+	f.flags.StringVar(&f.options.Site, "site", "", "read from any node of the site with this `name`")
+	f.flags.BoolVar(&f.options.AllowStale, "allow-stale", false, "end where the copy of --node or --archive ends, without a primary to confirm it; commits that it lacks are lost")
+	f.flags.StringVar(&f.archive.url, "archive", "", "read the archive at this `URL`, without a cluster")
+	f.archive.addTo(f.flags)
+	f.flags.Var((*units.Duration)(&f.options.Timeout), "timeout", "abort when the cluster or the archive does not answer for this long")
+	flags.AddFlagSet(f.flags)
+}
 
-func runRestore(command *cobra.Command, options postgres.RestoreOptions, arguments []string, restore restoreFunction) error {
-	if options.ArchiveURL != "" && options.Node+options.Site != "" {
-		return errors.New("--archive excludes --node and --site")
-	} else if options.ArchiveURL != "" {
-		return restore(command.Context(), nil, options, arguments[0], arguments[1])
-	}
-	if options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "" {
-		return errors.New("--allow-stale needs --node or --archive, and --node excludes --site")
+// runWithLog completes the options, and calls run with a client, or with nil for an archive.
+func (f *walSourceFlags) runWithLog(command *cobra.Command, run func(*client.Client) error) error {
+	options := f.options
+	options.ArchiveURL, options.ArchiveSettingsPath, options.Cluster = f.archive.url, f.archive.settingsPath, client.ClusterID(f.archive.cluster)
+	options.Report = func(format string, arguments ...any) { fmt.Fprintf(command.ErrOrStderr(), format+"\n", arguments...) }
+	switch err := f.archive.validate(); {
+	case err != nil:
+		return err
+	case options.ArchiveURL != "" && options.Node+options.Site != "":
+		return newUsageError("--archive excludes --node and --site")
+	case options.ArchiveURL != "":
+		return run(nil)
+	case options.AllowStale && options.Node == "" || options.Node != "" && options.Site != "":
+		return newUsageError("--allow-stale needs --node or --archive, and --node excludes --site")
 	}
 	clientOptions, err := client.LoadOptions(findContextPath(command))
 	if err != nil {
@@ -114,40 +60,98 @@ func runRestore(command *cobra.Command, options postgres.RestoreOptions, argumen
 	}
 	defer logClient.Close()
 	options.Cluster = clientOptions.Cluster
-	return restore(command.Context(), logClient, options, arguments[0], arguments[1])
+	return run(logClient)
 }
 
-func serveReadAhead(ctx context.Context, logClient *client.Client, options postgres.RestoreOptions, name, path string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		waitForSessionEnd(ctx)
-		cancel()
-	}()
-	return postgres.ServeReadAhead(ctx, logClient, options, name, path, os.NewFile(readAheadDescriptor, "listener"))
-}
-
-// waitForSessionEnd returns once the leader of this process's session has
-// exited. That is PostgreSQL's startup process, which exits with the recovery.
-func waitForSessionEnd(ctx context.Context) {
-	leader, _ := unix.Getsid(0) // It cannot fail for the calling process.
-	for ctx.Err() == nil && !errors.Is(unix.Kill(leader, 0), unix.ESRCH) {
-		wait.Sleep(ctx, sessionPollInterval)
+// formatRestoreCommand returns the command line of a restore-wal that reads the same WAL from another working directory.
+func (f *walSourceFlags) formatRestoreCommand(command *cobra.Command) ([]string, error) {
+	executable, executableErr := os.Executable()
+	contextPath, err := filepath.Abs(findContextPath(command))
+	if err == nil && f.archive.settingsPath != "" {
+		f.archive.settingsPath, err = filepath.Abs(f.archive.settingsPath)
 	}
-}
-
-// startReadAhead runs the same command in the background. It stays in the
-// process group to which PostgreSQL sends its shutdown signals.
-func startReadAhead(command *cobra.Command, arguments []string, listener *os.File) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	background := exec.Command(executable, "postgres", command.Name(), "--"+readAheadFlag) //nolint:noctx // It outlives this process.
-	command.Flags().Visit(func(flag *pflag.Flag) {
-		background.Args = append(background.Args, "--"+flag.Name+"="+flag.Value.String())
+	arguments := []string{executable, "postgres", "restore-wal", "--" + contextFlag + "=" + contextPath}
+	f.flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+		}
 	})
-	background.Args = append(append(background.Args, "--"), arguments...)
-	background.ExtraFiles = []*os.File{listener}
-	return background.Start()
+	return arguments, errors.Join(executableErr, err)
+}
+
+func newPostgresRestoreCommand() *cobra.Command {
+	var options postgres.RecoveryOptions
+	source := walSourceFlags{options: &options.RestoreOptions}
+	command := &cobra.Command{
+		Use:   "restore BACKUP_DIRECTORY DATA_DIRECTORY",
+		Short: "Recover a base backup from the log",
+		Long: `Copy the base backup in BACKUP_DIRECTORY, plain or tar, to the empty DATA_DIRECTORY,
+and replay the log in it, to its end or to a target. Run it as PostgreSQL's user.
+
+It checks each file against the backup's manifest, and only reads the backup and the
+log. It ignores the recovery settings that the backup has, and leaves none behind.
+The result is a database that is shut down: start it as usual.
+
+The exit status is 3 if nothing was restored. After status 1 the directory cannot
+be started, and repeating the command continues the replay.`,
+		Example: `  epochlog postgres restore /backups/monday /var/lib/postgresql/restored --site east
+  epochlog postgres restore /backups/monday restored --target-time '2027-01-08 09:30:00+01'`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			options.BackupDirectory, options.DataDirectory = arguments[0], arguments[1]
+			if options.BackupDirectory == "" || options.DataDirectory == "" || command.Flags().Changed("target-name") && options.TargetName == "" {
+				return newUsageError("BACKUP_DIRECTORY, DATA_DIRECTORY and --target-name must not be empty")
+			}
+			if options.RestoreCommand, err = source.formatRestoreCommand(command); err != nil {
+				return err
+			}
+			return source.runWithLog(command, func(logClient *client.Client) error {
+				recovery, err := postgres.RecoverBackup(command.Context(), logClient, options)
+				if errors.Is(err, postgres.ErrNotRestored) {
+					return withExitStatus(exitRefused, err)
+				} else if err != nil {
+					return err
+				}
+				return printReport(command, recovery, func(output io.Writer) { writeRecovery(output, recovery, options.AllowStale) })
+			})
+		},
+	}
+	flags := command.Flags()
+	source.addTo(flags)
+	flags.Func("target-time", "keep the commits up to this `time`, which needs a zone", func(text string) (err error) {
+		options.TargetTime, err = postgres.ParseTimestamp(text, nil)
+		return err
+	})
+	flags.StringVar(&options.TargetName, "target-name", "", "stop at the restore point with this `name`")
+	flags.Func("target-lsn", "stop after the record at this `LSN`", func(text string) (err error) {
+		if options.TargetLSN, err = pglogrepl.ParseLSN(text); err != nil || options.TargetLSN == 0 {
+			return errors.New("expected an LSN such as 0/3000060")
+		}
+		return nil
+	})
+	command.MarkFlagsMutuallyExclusive("target-time", "target-name", "target-lsn")
+	flags.Uint32Var((*uint32)(&options.TargetTimeline), "target-timeline", 0, "follow the timeline with this `number` instead of the latest")
+	flags.StringToStringVar(&options.Tablespaces, "tablespace", nil, "restore a tablespace elsewhere than in DATA_DIRECTORY/tablespaces, as `OID=DIRECTORY`; repeatable")
+	flags.StringVar(&options.BinaryDirectory, "bin-directory", "", "`directory` of PostgreSQL's programs (default: the backup's version on PATH, or in Debian's or the PGDG's packages)")
+	flags.StringArrayVar(&options.Settings, "setting", nil, "parameter for the replay only, as `NAME=VALUE`, such as a smaller shared_buffers; repeatable")
+	addJSONFlag(command)
+	return command
+}
+
+func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale bool) {
+	end := "the target"
+	if recovery.IsLogEnd && isStale {
+		end = "the end of this copy of the log"
+	} else if recovery.IsLogEnd {
+		end = "the end of the log"
+	}
+	fmt.Fprintf(output, "Recovery ended at %s on timeline %d, which is %s.\n", recovery.LSN, recovery.Timeline, end)
+	if recovery.LastCommitTime != nil {
+		fmt.Fprintf(output, "The last commit that it replayed is of %s.\n", recovery.LastCommitTime.Format(time.RFC3339Nano))
+	}
+	fmt.Fprintf(output, "The database in %s is shut down, and continues on timeline %d when you start it.\n", recovery.Directory, recovery.NewTimeline)
+	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence`, and list its host in `epochlog postgres attach`.")
+	if !recovery.IsLogEnd {
+		fmt.Fprintln(output, "If the log has later commits, only `epochlog postgres receive --allow-fork` accepts it.")
+	}
 }

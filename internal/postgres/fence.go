@@ -125,11 +125,11 @@ func refuseExceptions(consequence string, exceptions []wire.AsyncException, acce
 	if len(unaccepted) == 0 {
 		return nil
 	}
-	flags := ""
+	var flags []string
 	for _, exception := range unaccepted {
-		flags += " --accept-async " + shellQuote(exception.Name)
+		flags = append(flags, "--accept-async", shellQuote(exception.Name))
 	}
-	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass%s", consequence, wire.DescribeExceptions(unaccepted), flags)
+	return fmt.Errorf("%s: %s; correct that, or to accept the loss of such commits, pass %s", consequence, wire.DescribeExceptions(unaccepted), strings.Join(flags, " "))
 }
 
 func shellQuote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }

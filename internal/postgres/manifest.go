@@ -12,11 +12,17 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 )
+
+const manifestName = "backup_manifest"
 
 // checksumAlgorithms holds the values of pg_basebackup's --manifest-checksums, except NONE.
 var checksumAlgorithms = map[string]func() hash.Hash{
@@ -36,7 +42,8 @@ type manifest struct {
 	// files is keyed by the path within the data directory.
 	files map[string]manifestFile
 	// ranges is the WAL that makes the backup consistent, oldest first.
-	ranges []span
+	ranges   []span
+	checksum string
 }
 
 type manifestFile struct {
@@ -45,6 +52,31 @@ type manifestFile struct {
 	Size        int64  `json:"Size"`
 	Algorithm   string `json:"Checksum-Algorithm"`
 	Checksum    string `json:"Checksum"`
+	ModifiedAt  string `json:"Last-Modified"`
+}
+
+func readManifest(directory string) (manifest, error) {
+	content, err := os.ReadFile(filepath.Join(directory, manifestName))
+	if errors.Is(err, fs.ErrNotExist) && hasFile(directory, ".") {
+		return manifest{}, errors.New("it has no backup_manifest, so pg_basebackup is still running, was interrupted or had --no-manifest")
+	} else if err != nil {
+		return manifest{}, err
+	}
+	parsed, err := parseManifest(content)
+	if err != nil {
+		return manifest{}, fmt.Errorf("backup_manifest: %w", err)
+	}
+	return parsed, nil
+}
+
+// estimateStart returns a time by which the backup in directory had started. The manifest has only whole
+// seconds, so its own modification time is used if that is within the same second.
+func (m manifest) estimateStart(directory string) time.Time {
+	startedAt, _ := ParseTimestamp(m.files[labelPath].ModifiedAt, nil) // A backup without a label is refused later.
+	if info, err := os.Stat(filepath.Join(directory, manifestName)); err == nil && info.ModTime().Truncate(time.Second).Equal(startedAt) {
+		return info.ModTime()
+	}
+	return startedAt.Add(time.Second)
 }
 
 func parseManifest(content []byte) (manifest, error) {
@@ -65,7 +97,7 @@ func parseManifest(content []byte) (manifest, error) {
 	if actual := fmt.Sprintf("%x", sha256.Sum256(covered)); !strings.EqualFold(actual, document.Checksum) {
 		return manifest{}, fmt.Errorf("its checksum is %s, expected %q", actual, document.Checksum)
 	}
-	parsed := manifest{files: make(map[string]manifestFile, len(document.Files))}
+	parsed := manifest{files: make(map[string]manifestFile, len(document.Files)), checksum: document.Checksum}
 	for _, file := range document.Files {
 		decoded, err := hex.DecodeString(file.EncodedPath) // It replaces a Path that is not UTF-8.
 		if err != nil {

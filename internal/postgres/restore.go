@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,14 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/epochlog/epochlog/client"
 )
 
-// ErrNotFound means that a file is beyond the end of the WAL. It is the only
-// error of Restore that may end a recovery; any other must abort it.
+// ErrNotFound means that a file is beyond the end of the WAL. After any error
+// of Restore but this one and ErrRetryLater, the recovery must abort.
 var ErrNotFound = errors.New("beyond the end of the WAL in the log")
 
 var errOwnSegment = fmt.Errorf("already in pg_wal, and its rest is %w", ErrNotFound)
@@ -42,6 +43,8 @@ type RestoreOptions struct {
 	// StartReadAhead, if set, starts a process that calls ServeReadAhead with
 	// listener and the arguments of Restore. It must not wait for that process.
 	StartReadAhead func(listener *os.File) error
+	// Report, which a recovery needs, takes messages for the operator.
+	Report func(format string, arguments ...any)
 }
 
 // fileName is the parsed name of a WAL segment or a timeline history file.
@@ -88,8 +91,29 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if err != nil {
 		return err
 	}
-	if !parsed.isSegment && parsed.timeline <= 1 {
-		return ErrNotFound // The first timeline has no history.
+	if !parsed.isSegment {
+		newSegment, isEnding := findNewSegment(options.DataDirectory, parsed.timeline)
+		if isEnding {
+			err = checkPromotion(ctx, logClient, options, parsed.timeline, newSegment)
+		}
+		// The first timeline has no history. A server that has removed its signal file must not fail for a file that it has.
+		if err != nil || parsed.timeline <= 1 || isEnding && hasFile(filepath.Join(options.DataDirectory, walDirectory), name) {
+			return cmp.Or(err, ErrNotFound)
+		}
+	}
+	if IsStandby(options.DataDirectory) {
+		return restoreForStandby(ctx, logClient, options, parsed, path)
+	}
+	return restoreFile(ctx, logClient, options, parsed, path)
+}
+
+func restoreFile(ctx context.Context, logClient *client.Client, options RestoreOptions, parsed fileName, path string) error {
+	name, directory := parsed.text, options.DataDirectory
+	openArchive := sync.OnceValues(func() (*archive, error) { return openDatabaseArchive(ctx, logClient, &options) })
+	if isRecovering(directory) {
+		if err := checkInheritedTarget(ctx, directory, openArchive); err != nil {
+			return err
+		}
 	}
 	// Read-ahead only saves time. Whatever it does not supply, for any reason,
 	// is read from the log, which alone decides between the end and an error.
@@ -99,7 +123,7 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 		}
 		_ = startReadAhead(address, options.StartReadAhead)
 	}
-	a, err := openDatabaseArchive(ctx, logClient, &options)
+	a, err := openArchive()
 	if err != nil {
 		return err
 	}
@@ -110,24 +134,38 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if err != nil {
 		return err
 	}
-	if err := options.checkArchiveEnd(a, start); err != nil {
+	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
+	isTargeted := hasFile(directory, recoverySignalName) && !hasFile(directory, standbySignalName) && hasRecoveryTarget(directory)
+	if err := options.checkArchiveEnd(a, start); err != nil && !isTargeted {
 		return err
 	}
-	if !isRecovering(options.DataDirectory) {
-		return a.restoreSegment(ctx, start, options.SkipPartial, path)
-	}
-	if err := a.restoreSegment(ctx, start, false, path); err != nil || a.hasCompleteSegment(start) || start.Timeline != a.last.Timeline {
+	var walBytes int64
+	err = createFile(path, func(file *os.File) error {
+		err := a.writeSegment(ctx, start, options.SkipPartial && !isRecovering(directory), file)
+		walBytes, _ = file.Seek(0, io.SeekCurrent) // It cannot fail for a regular file.
+		if err == nil || !isTargeted || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+			return err
+		}
+		// Even zeros are better than no file, after which PostgreSQL would try the abandoned WAL of the parent timeline.
+		options.Report("%s ends at %s, so the recovery fails if its target is later: %v", name, start.LSN+LSN(walBytes), err)
+		return file.Truncate(int64(a.segmentBytes))
+	})
+	if err != nil || !isRecovering(directory) || walBytes == int64(a.segmentBytes) || start.Timeline != a.last.Timeline && !isTargeted {
 		return err
 	}
-	return preferOwnSegment(filepath.Join(options.DataDirectory, "pg_wal", name), path, int64(a.last.getEnd().LSN-start.LSN))
+	return preferOwnSegment(filepath.Join(directory, walDirectory, name), path, walBytes)
 }
 
-// isRecovering reports whether a server in directory would run restore_command.
-func isRecovering(directory string) bool {
-	return slices.ContainsFunc([]string{"standby.signal", "recovery.signal"}, func(name string) bool {
-		_, err := os.Stat(filepath.Join(directory, name))
-		return err == nil
-	})
+// createFile leaves no file if write fails.
+func createFile(path string, write func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(write(file), file.Close()); err != nil {
+		_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
+	}
+	return err
 }
 
 // preferOwnSegment removes the partial segment at path and returns ErrNotFound if
@@ -176,7 +214,10 @@ func openDatabaseArchive(ctx context.Context, logClient *client.Client, options 
 	if err != nil {
 		return nil, err
 	}
-	return a, a.checkDataDirectory(options.DataDirectory)
+	if err := a.checkDataDirectory(options.DataDirectory); err != nil {
+		return nil, misconfigurationError{err}
+	}
+	return a, nil
 }
 
 // checkDataDirectory compares system IDs, because PostgreSQL takes another
@@ -201,15 +242,4 @@ func (a *archive) restoreHistory(ctx context.Context, timeline Timeline, path st
 		return err
 	}
 	return os.WriteFile(path, file, 0o600)
-}
-
-func (a *archive) restoreSegment(ctx context.Context, start Position, skipPartial bool, path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(a.writeSegment(ctx, start, skipPartial, file), file.Close()); err != nil {
-		_ = os.Remove(path) // PostgreSQL ignores the file after a failure.
-	}
-	return err
 }

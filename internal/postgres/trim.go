@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -44,7 +45,7 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	from := a.getSegmentStart(b.getStart().LSN)
 	needed := Position{Timeline: a.history.findOwner(from).timeline, LSN: from}
 	if err = a.copyWAL(ctx, a.history, from, b.getEnd().LSN, io.Discard); err == nil {
-		err = a.checkCheckpoint(ctx, b)
+		err = a.checkCheckpoint(ctx, a.history, b)
 	}
 	if err == nil && b.isFromStandby {
 		err = a.checkIncludedWAL(ctx, b)
@@ -88,14 +89,14 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source Sour
 // checkCheckpoint compares the checkpoint in the backup's pg_control with the
 // log's record at its LSN. A copy of the database, such as a test restore, has
 // the same system ID and may reuse timeline numbers, but not that record.
-func (a *archive) checkCheckpoint(ctx context.Context, b *backup) error {
+func (a *archive) checkCheckpoint(ctx context.Context, line history, b *backup) error {
 	lsn := b.getCheckpointLSN()
-	format, err := a.readFormat(ctx, lsn)
+	format, err := a.readFormat(ctx, line, lsn)
 	if err != nil {
 		return err
 	}
-	wal, err := a.readWAL(ctx, a.history, lsn, min(format.skipBytes(lsn, shortDataIndex+maxShortDataBytes), a.last.getEnd().LSN))
-	if err != nil {
+	wal, err := a.readWAL(ctx, line, lsn, format.skipBytes(lsn, shortDataIndex+maxShortDataBytes))
+	if err != nil && (len(wal) == 0 || !errors.Is(err, errMissingWAL)) { // The WAL may end with that record.
 		return err
 	}
 	if record := format.stripPageHeaders(lsn, wal); len(record) > shortDataIndex {

@@ -65,9 +65,9 @@ func (d database) parseFormat(segment []byte) (walFormat, bool) {
 }
 
 // readFormat reads the page size from the segment of lsn.
-func (a *archive) readFormat(ctx context.Context, lsn LSN) (walFormat, error) {
+func (a *archive) readFormat(ctx context.Context, line history, lsn LSN) (walFormat, error) {
 	start := a.getSegmentStart(lsn)
-	header, err := a.readWAL(ctx, a.history, start, start+longPageHeaderBytes)
+	header, err := a.readWAL(ctx, line, start, start+longPageHeaderBytes)
 	format, isValid := a.parseFormat(header)
 	if err == nil && !isValid {
 		err = fmt.Errorf("%w: the segment at %s has a page size of %d bytes", ErrMismatch, start, format.pageBytes)

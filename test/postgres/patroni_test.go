@@ -239,12 +239,13 @@ func (r *patroniRun) awaitLeader(minTimeline uint32) (leader *patroniMember) {
 // awaitSteadyState returns the leader once every other member streams from it, and commits return.
 func (r *patroniRun) awaitSteadyState() (leader *patroniMember) {
 	r.t.Helper()
+	startLSN := r.awaitLeader(1).getValue("SELECT pg_current_wal_lsn()::text")
 	clustertest.WaitUntil(r.t, func() error {
 		leader = r.awaitLeader(1)
 		for _, member := range r.members {
-			// A slot that stayed on a former primary would retain WAL until the disk is full.
+			// A slot that stayed on a former primary would retain WAL until the disk is full. From 3.2 on, Patroni advances it instead of dropping it.
 			isReady, err := query[bool](member.server, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming') "+
-				"AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'epochlog')")
+				"AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'epochlog' AND restart_lsn <= '"+startLSN+"')")
 			if member != leader && (err != nil || !isReady[0]) {
 				return fmt.Errorf("%s does not stream from %s, or has the receiver's slot (error %w)", member.name, leader.name, err)
 			}

@@ -16,7 +16,7 @@ var runsWalkthrough = flag.Bool("walkthrough", false, "run the commands of docs/
 
 // walkthroughPreamble stops at the first failure, and then ends whatever the page has started.
 const walkthroughPreamble = `set -e
-trap 'set +e; for name in primary replica backup; do pg_ctl stop -D $name -m immediate; done; kill $(jobs -p); epochlog dev down' EXIT
+trap 'set +e; for name in primary replica restored; do pg_ctl stop -D $name -m immediate; done; kill $(jobs -p); epochlog dev down' EXIT
 trap exit TERM
 `
 

@@ -1,0 +1,169 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	// tablespaceDirectory, in a restored data directory, holds the tablespaces that are not restored elsewhere.
+	tablespaceDirectory = "tablespaces"
+	// keptWALSetting keeps the first WAL of the new timeline until the receiver has made its slot.
+	keptWALSetting = "wal_keep_size = '1GB'\n"
+)
+
+var (
+	// omittedNames are not copied. tablespace_map would send the recovery into the original's tablespaces.
+	omittedNames = []string{manifestName, "tablespace_map", standbySignalName, recoverySignalName, promoteSignalName, "postmaster.pid", optionsName, controlPath}
+	// inheritedNames are the parameters that describe an earlier recovery, or the server that was copied.
+	inheritedNames = append([]string{
+		"restore_command", "archive_cleanup_command", "recovery_end_command", "recovery_target_action", "recovery_target_inclusive", targetTimelineName,
+		"recovery_min_apply_delay", "primary_conninfo", "primary_slot_name", "promote_trigger_file", "data_directory",
+	}, targetNames...)
+)
+
+// extractor copies a backup into directories that were empty.
+type extractor struct {
+	directory string
+	// tablespaces maps the OID of a tablespace to its directory, if that is not the default.
+	tablespaces map[string]string
+}
+
+// outputError is a failure of the copy, which says nothing about the backup.
+type outputError struct{ error }
+
+func (e outputError) Unwrap() error { return e.error }
+
+type outputFile struct{ file *os.File }
+
+func (f outputFile) Write(data []byte) (int, error) {
+	byteCount, err := f.file.Write(data)
+	return byteCount, markOutputError(err)
+}
+
+func markOutputError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return outputError{err}
+}
+
+func (e extractor) listRoots() []string {
+	return append(slices.Sorted(maps.Values(e.tablespaces)), e.directory)
+}
+
+// extractBackup verifies the backup while it copies it. PostgreSQL cannot start on the copy until it is
+// complete, and then only with a restore_command.
+func (e extractor) extractBackup(ctx context.Context, backupDirectory string) (*backup, error) {
+	b, err := readBackup(ctx, backupDirectory, e.copyFile)
+	if err != nil {
+		return nil, err
+	}
+	for oid := range e.tablespaces {
+		if !hasFile(filepath.Join(e.directory, tablespaceLinkDirectory), oid) {
+			return nil, fmt.Errorf("the backup has no tablespace with the OID %s", oid)
+		}
+	}
+	err = errors.Join(os.MkdirAll(filepath.Join(e.directory, walDirectory), 0o700), removeInheritedSettings(e.directory),
+		os.WriteFile(filepath.Join(e.directory, recoverySignalName), nil, 0o600))
+	if err != nil {
+		return nil, err
+	}
+	return b, os.WriteFile(filepath.Join(e.directory, controlPath), b.control, 0o600)
+}
+
+func (e extractor) copyFile(file backupFile, verify func(backupFile) error) error {
+	if slices.Contains(omittedNames, file.name) {
+		return verify(file)
+	}
+	path := filepath.Join(e.directory, file.name)
+	if err := e.linkTablespace(file.name); err != nil {
+		return outputError{err}
+	} else if file.content == nil {
+		return markOutputError(os.MkdirAll(path, 0o700))
+	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return outputError{err}
+	}
+	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return outputError{err}
+	}
+	file.content = io.TeeReader(file.content, outputFile{output})
+	if err = verify(file); err == nil {
+		_, err = io.Copy(io.Discard, file.content)
+	}
+	return errors.Join(err, markOutputError(output.Close()))
+}
+
+// linkTablespace creates the tablespace that name is in, if any, unless it exists.
+func (e extractor) linkTablespace(name string) error {
+	rest, isTablespace := strings.CutPrefix(name, tablespaceLinkDirectory+"/")
+	oid, _, _ := strings.Cut(rest, "/")
+	links := filepath.Join(e.directory, tablespaceLinkDirectory)
+	if !isTablespace || hasFile(links, oid) {
+		return nil
+	}
+	target, isMapped := e.tablespaces[oid]
+	if !isMapped {
+		target = filepath.Join(e.directory, tablespaceDirectory, oid)
+	}
+	return errors.Join(os.MkdirAll(target, 0o700), os.MkdirAll(links, 0o700), os.Symlink(target, filepath.Join(links, oid)))
+}
+
+// readDirectoryConfiguration returns the settings of a data directory, which may have no postgresql.conf.
+func readDirectoryConfiguration(directory string) configuration {
+	// PostgreSQL itself reports a file that it cannot read.
+	files, _ := readOptionalConfigurationFile(filepath.Join(directory, configurationName), 0)
+	automatic, _ := readOptionalConfigurationFile(filepath.Join(directory, autoConfigurationName), 0)
+	return slices.Concat(files, automatic)
+}
+
+// removeInheritedSettings edits the files within directory, and no other that they include.
+func removeInheritedSettings(directory string) error {
+	settings := readDirectoryConfiguration(directory)
+	removedOffsets := make(map[string][]int64)
+	for _, entry := range settings {
+		if path := resolvePath(entry.path); slices.Contains(inheritedNames, entry.name) && isWithin(directory, path) {
+			removedOffsets[path] = append(removedOffsets[path], entry.offset)
+		}
+	}
+	for path, offsets := range removedOffsets {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		var kept []byte
+		offset := int64(0)
+		for line := range strings.Lines(string(content)) {
+			if !slices.Contains(offsets, offset) {
+				kept = append(kept, line...)
+			}
+			offset += int64(len(line))
+		}
+		if err := os.WriteFile(path, kept, 0o600); err != nil {
+			return err
+		}
+	}
+	if strings.Trim(settings.find("wal_keep_size").value, "0 kMGTB") != "" {
+		return nil
+	}
+	path := filepath.Join(directory, autoConfigurationName)
+	content, err := os.ReadFile(path)
+	if err = ignoreNotExist(err); err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(content, "\n"+keptWALSetting...), 0o600)
+}
+
+// isWithin takes results of resolvePath. A directory is within itself.
+func isWithin(directory, path string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relative)
+}

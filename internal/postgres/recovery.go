@@ -1,0 +1,294 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+const (
+	// resumeName is the file with which a failed recovery can be continued. It describes the backup and the target.
+	resumeName      = "epochlog_incomplete_restore"
+	timestampLayout = "2006-01-02 15:04:05.999999-07"
+)
+
+// ErrNotRestored marks a failure of RecoverBackup that left nothing in its directories.
+var ErrNotRestored = errors.New("nothing was restored")
+
+// RecoveryOptions configures RecoverBackup.
+type RecoveryOptions struct {
+	// RestoreOptions selects the WAL. Its DataDirectory receives the database.
+	RestoreOptions
+	BackupDirectory string
+	// RestoreCommand is the command line of restore-wal for the same WAL, without FILE and PATH.
+	RestoreCommand []string
+	// At most one of these is set. Without any, the recovery replays the whole log.
+	TargetTime time.Time
+	TargetName string
+	TargetLSN  LSN
+	// TargetTimeline is the timeline to follow, or 0 for the latest.
+	TargetTimeline Timeline
+	// Tablespaces maps an OID to a directory. Others are restored within DataDirectory.
+	Tablespaces map[string]string
+	// BinaryDirectory, if set, has PostgreSQL's programs.
+	BinaryDirectory string
+	// Settings holds NAME=VALUE pairs for the server that recovers.
+	Settings []string
+}
+
+// Recovery says where a recovery ended.
+type Recovery struct {
+	Directory string `json:"directory"`
+	// Timeline and LSN are the end of the WAL that was replayed. The database continues on NewTimeline.
+	Timeline    Timeline `json:"timeline"`
+	LSN         string   `json:"lsn"`
+	NewTimeline Timeline `json:"new_timeline"`
+	// LastCommitTime is that of the last transaction that was replayed, or nil if there was none.
+	LastCommitTime *time.Time `json:"last_commit_time"`
+	// IsLogEnd is true if the recovery had no target, and has replayed all that the log held at its start.
+	IsLogEnd bool `json:"is_log_end"`
+}
+
+func (o *RecoveryOptions) listTargetSettings() (settings []string) {
+	switch {
+	case !o.TargetTime.IsZero():
+		settings = append(settings, targetTimeName+"="+o.TargetTime.UTC().Format(timestampLayout))
+	case o.TargetName != "":
+		settings = append(settings, "recovery_target_name="+o.TargetName)
+	case o.TargetLSN != 0:
+		settings = append(settings, "recovery_target_lsn="+o.TargetLSN.String())
+	}
+	if o.TargetTimeline != 0 {
+		settings = append(settings, fmt.Sprint(targetTimelineName, "=", o.TargetTimeline))
+	}
+	return settings
+}
+
+// RecoverBackup copies a base backup, replays the log in the copy, and leaves it shut down and without any recovery
+// setting. After a failure of the replay, a call with the same backup and target continues it. logClient is nil for an archive.
+func RecoverBackup(ctx context.Context, logClient *client.Client, options RecoveryOptions) (Recovery, error) {
+	options.DataDirectory = resolvePath(options.DataDirectory)
+	output := extractor{directory: options.DataDirectory, tablespaces: make(map[string]string)}
+	for oid, directory := range options.Tablespaces {
+		output.tablespaces[oid] = resolvePath(directory)
+	}
+	description, err := options.checkRequest()
+	if err != nil {
+		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
+	}
+	resumePath := filepath.Join(output.directory, resumeName)
+	if previous, err := os.ReadFile(resumePath); err == nil && string(previous) == description {
+		options.Report("Continuing the recovery in %s.", output.directory)
+	} else if err := options.prepareCopy(ctx, logClient, output); err != nil {
+		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
+	}
+	// The file is absent during the replay, so that it proves that no other command is at work, and that the copy is durable.
+	if err := ignoreNotExist(os.Remove(resumePath)); err != nil {
+		return Recovery{}, err
+	}
+	recovery, err := options.replayLog(ctx, logClient)
+	if errors.Is(err, ErrNotRestored) {
+		return Recovery{}, errors.Join(err, clearDirectories(output.listRoots()))
+	} else if err != nil {
+		if saveErr := syncFileSystems(output.listRoots()); saveErr != nil {
+			return Recovery{}, errors.Join(err, saveErr)
+		}
+		return Recovery{}, errors.Join(fmt.Errorf("%w\n%s is not usable: correct the cause and repeat this command to continue, or delete that directory", err, output.directory),
+			os.WriteFile(resumePath, []byte(description), 0o600))
+	}
+	return recovery, nil
+}
+
+// checkRequest returns the content of the file resumeName.
+func (o *RecoveryOptions) checkRequest() (string, error) {
+	if os.Geteuid() == 0 {
+		return "", errors.New("PostgreSQL does not run as root; run this command as the user that will run the database")
+	}
+	listed, err := readManifest(o.BackupDirectory)
+	if err != nil {
+		return "", fmt.Errorf("%s is %w: %w", o.BackupDirectory, ErrInvalidBackup, err)
+	}
+	// PostgreSQL would stop at the first commit after the backup, and open with all those before it.
+	if startedBy := listed.estimateStart(o.BackupDirectory); !o.TargetTime.IsZero() && o.TargetTime.Before(startedBy) {
+		return "", fmt.Errorf("--target-time %s is before the backup, which started at %s; use an older backup",
+			o.TargetTime.UTC().Format(timestampLayout), startedBy.UTC().Format(timestampLayout))
+	}
+	if o.ArchiveURL != "" && !o.AllowStale && o.TargetTime.IsZero() && o.TargetName == "" && o.TargetLSN == 0 {
+		return "", errArchiveEnd
+	}
+	for _, setting := range o.Settings {
+		if name, _, hasValue := strings.Cut(setting, "="); !hasValue || slices.Contains(inheritedNames, strings.ToLower(strings.ReplaceAll(name, "-", "_"))) {
+			return "", fmt.Errorf("--setting %q must have the form NAME=VALUE, and not be a parameter of the recovery itself", setting)
+		}
+	}
+	return fmt.Sprintf("version 1\nbackup %s\ntarget %q\n", listed.checksum, o.listTargetSettings()), nil
+}
+
+// prepareCopy leaves the directories empty if it fails.
+func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Client, output extractor) error {
+	roots := output.listRoots()
+	for index, root := range roots {
+		entries, err := os.ReadDir(root)
+		switch {
+		case ignoreNotExist(err) != nil:
+			return err
+		case hasFile(root, resumeName):
+			return fmt.Errorf("%s holds an incomplete recovery of another backup, or to another target; delete it first", root)
+		case slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" }):
+			return fmt.Errorf("%s is not empty", root)
+		case isWithin(resolvePath(o.BackupDirectory), root):
+			return fmt.Errorf("%s is within the backup", root)
+		case slices.Contains(roots[:index], root):
+			return fmt.Errorf("%s is named twice", root)
+		}
+	}
+	// A wrong context must not show only after a long copy.
+	if _, err := openDatabaseArchive(ctx, logClient, &o.RestoreOptions); err != nil {
+		return err
+	}
+	for _, root := range roots {
+		if err := errors.Join(os.MkdirAll(root, 0o700), os.Chmod(root, 0o700)); err != nil {
+			return err
+		}
+	}
+	// Two commands must not copy into one directory, or remove each other's files.
+	if err := os.Mkdir(filepath.Join(output.directory, "global"), 0o700); err != nil {
+		return err
+	}
+	o.Report("Copying %s to %s.", o.BackupDirectory, output.directory)
+	b, err := output.extractBackup(ctx, o.BackupDirectory)
+	if err == nil {
+		err = o.checkOrigin(ctx, logClient, b)
+	}
+	if err != nil {
+		return errors.Join(err, clearDirectories(roots))
+	}
+	return nil
+}
+
+// checkOrigin refuses the backup of another database, or of a copy. PostgreSQL would replay the log
+// over a copy's files, if both have a checkpoint at the same position.
+func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Client, b *backup) error {
+	a, err := openDatabaseArchive(ctx, logClient, &o.RestoreOptions)
+	if err != nil {
+		return err
+	} else if end := b.getEnd(); end.compare(a.last.getEnd()) > 0 {
+		if o.AllowStale {
+			return nil // The backup's own WAL may make it consistent.
+		}
+		return fmt.Errorf("%w: it ends at %s, and the backup at %s, so the backup is of a copy, or the receiver has not yet saved its WAL", ErrMismatch, a.last.getEnd(), end)
+	}
+	line, err := a.findHistory(ctx, b.getEnd().Timeline)
+	if err != nil {
+		return err
+	} else if line == nil {
+		return fmt.Errorf("%w: the backup is of a copy on timeline %d, of which the log has no WAL", ErrMismatch, b.getEnd().Timeline)
+	}
+	return a.checkCheckpoint(ctx, line, b)
+}
+
+// replayLog fails with ErrNotRestored if the result must not be used.
+func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Client) (Recovery, error) {
+	version, err := os.ReadFile(filepath.Join(o.DataDirectory, "PG_VERSION"))
+	if err != nil {
+		return Recovery{}, err
+	}
+	binaryDirectory, err := findBinaryDirectory(ctx, strings.TrimSpace(string(version)), o.BinaryDirectory)
+	if err != nil {
+		return Recovery{}, err
+	}
+	a, err := openDatabaseArchive(ctx, logClient, &o.RestoreOptions)
+	if err != nil {
+		return Recovery{}, err
+	}
+	var words []string
+	for _, argument := range o.RestoreCommand {
+		words = append(words, strings.ReplaceAll(shellQuote(argument), "%", "%%"))
+	}
+	targets := o.listTargetSettings()
+	server := postmaster{binaryDirectory, o.DataDirectory, slices.Concat(o.Settings, targets, []string{"restore_command=" + strings.Join(words, " ") + " %f %p"}), o.Report}
+	o.Report("Replaying the log, which ends at %s.", a.last.getEnd())
+	lastCommitTime, err := server.runRecovery(ctx)
+	if err != nil && isRecovering(o.DataDirectory) {
+		return Recovery{}, err
+	}
+	// Without recovery.signal, a server could be started on the copy.
+	var end Position
+	var newTimeline Timeline
+	if err == nil {
+		end, newTimeline, err = readRecoveryEnd(o.DataDirectory)
+	}
+	// PostgreSQL takes any WAL that does not continue its own for the end. A later timeline is that of a failover since the start.
+	if err == nil && len(targets) == 0 && end.Timeline <= a.last.Timeline {
+		if err = a.checkReplayed(ctx, end, defaultPageBytes); err != nil {
+			err = fmt.Errorf("the recovery is incomplete: %w", err)
+		}
+	}
+	if err != nil {
+		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
+	}
+	recovery := Recovery{Directory: o.DataDirectory, Timeline: end.Timeline, LSN: end.LSN.String(), NewTimeline: newTimeline, IsLogEnd: len(targets) == 0}
+	if !lastCommitTime.IsZero() {
+		recovery.LastCommitTime = new(lastCommitTime.UTC())
+	}
+	return recovery, nil
+}
+
+// readRecoveryEnd reads the history file that the recovery in directory has written.
+func readRecoveryEnd(directory string) (end Position, newTimeline Timeline, err error) {
+	entries, err := os.ReadDir(filepath.Join(directory, walDirectory))
+	for _, entry := range entries {
+		if name, err := parseFileName(entry.Name()); err == nil && !name.isSegment {
+			newTimeline = max(newTimeline, name.timeline)
+		}
+	}
+	content, readErr := os.ReadFile(filepath.Join(directory, walDirectory, formatHistoryName(newTimeline)))
+	if err := cmp.Or(err, readErr); err != nil {
+		return end, 0, err
+	}
+	// The last line is the parent's. In the whole history, a later line could hide it.
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	line, err := parseHistory(newTimeline, []byte(lines[len(lines)-1]))
+	if err != nil {
+		return end, 0, err
+	}
+	return Position{Timeline: line[0].timeline, LSN: line[len(line)-1].begin}, newTimeline, nil
+}
+
+// clearDirectories removes what a recovery has written to directories that were empty.
+func clearDirectories(directories []string) error {
+	var failures []error
+	for _, directory := range directories {
+		entries, err := os.ReadDir(directory)
+		failures = append(failures, ignoreNotExist(err), ignoreNotExist(os.Remove(filepath.Join(directory, controlPath))))
+		for _, entry := range entries {
+			if entry.Name() != "lost+found" {
+				failures = append(failures, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func syncFileSystems(directories []string) error {
+	for _, path := range directories {
+		directory, err := os.Open(path)
+		if err == nil {
+			err = errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/client"
+)
+
+// A standby has other sources of WAL than the log, so a failed read must not stop it. But PostgreSQL takes
+// that failure for the end of the WAL if it is being promoted, which restore_command cannot see. So
+// each failure is recorded, and the promotion is checked at the call that only a promotion makes:
+// for the parent's history file, after standby.signal is removed. See journal/postgres-restore.md.
+const (
+	standbySignalName, recoverySignalName, promoteSignalName = "standby.signal", "recovery.signal", "promote"
+	// failureRecordName is in pg_wal, which no backup copies.
+	failureRecordName, failureRecordVersion = "epochlog_failed_read", 1
+	// defaultPageBytes applies where no page is at hand. Only a special build of PostgreSQL has another size.
+	defaultPageBytes = 8192
+)
+
+// ErrRetryLater marks a failure after which a standby continues with pg_wal and its primary.
+var ErrRetryLater = errors.New("the standby continues with its other sources of WAL")
+
+// failureRecord exists from a standby's failed read of the log until its promotion. Any content that
+// does not parse means the zero value, which is the strictest.
+type failureRecord struct {
+	Version int `json:"version"`
+	// FailedAt and Duration are those of the last attempt, if that failed.
+	FailedAt time.Time     `json:"failed_at"`
+	Duration time.Duration `json:"duration"`
+	// LogEnd is the log's end at the first success since. A promotion must have replayed that far.
+	LogEnd Position `json:"log_end"`
+}
+
+func getFailureRecordPath(directory string) string {
+	return filepath.Join(directory, walDirectory, failureRecordName)
+}
+
+func readFailureRecord(directory string) (record failureRecord, isFound bool) {
+	content, err := os.ReadFile(getFailureRecordPath(directory))
+	if json.Unmarshal(content, &record) != nil || record.Version != failureRecordVersion {
+		record = failureRecord{}
+	}
+	return record, err == nil || ignoreNotExist(err) != nil
+}
+
+// write needs no flush: a server that restarts reads the log again before it can be promoted.
+func (r failureRecord) write(directory string) error {
+	r.Version = failureRecordVersion
+	content, err := json.Marshal(r)
+	return errors.Join(err, os.WriteFile(getFailureRecordPath(directory), content, 0o600))
+}
+
+func hasFile(directory, name string) bool {
+	_, err := os.Stat(filepath.Join(directory, name))
+	return err == nil
+}
+
+// IsStandby reports whether the server in directory is a standby that has not visibly been told to promote.
+func IsStandby(directory string) bool {
+	return hasFile(directory, standbySignalName) && !hasFile(directory, promoteSignalName)
+}
+
+// isRecovering reports whether a server in directory would run restore_command.
+func isRecovering(directory string) bool {
+	return hasFile(directory, standbySignalName) || hasFile(directory, recoverySignalName)
+}
+
+// restoreForStandby is restoreFile, but marks a failure of the log with ErrRetryLater.
+func restoreForStandby(ctx context.Context, logClient *client.Client, options RestoreOptions, name fileName, path string) (err error) {
+	directory, startedAt := options.DataDirectory, time.Now()
+	record, hasFailed := readFailureRecord(directory)
+	// The server asks for each segment of its own pg_wal too, and must not wait for every one.
+	if elapsed := startedAt.Sub(record.FailedAt); elapsed >= 0 && elapsed < record.Duration && record.Duration >= options.Timeout {
+		return fmt.Errorf("the log did not answer %s ago; %w", elapsed.Round(time.Millisecond), ErrRetryLater)
+	}
+	if hasFailed && record.LogEnd.Timeline == 0 {
+		var a *archive
+		if a, err = openDatabaseArchive(ctx, logClient, &options); err == nil {
+			err = failureRecord{LogEnd: a.last.getEnd()}.write(directory)
+		}
+	}
+	if err == nil {
+		err = restoreFile(ctx, logClient, options, name, path)
+	}
+	if _, isFatal := errors.AsType[misconfigurationError](err); err == nil || isFatal || errors.Is(err, ErrNotFound) || ctx.Err() != nil || !IsStandby(directory) {
+		return err
+	}
+	if writeErr := (failureRecord{FailedAt: time.Now(), Duration: time.Since(startedAt)}).write(directory); writeErr != nil {
+		return errors.Join(err, writeErr)
+	}
+	return fmt.Errorf("%w; %w", err, ErrRetryLater)
+}
+
+// findNewSegment returns the first segment of the timeline that a server at the end of its recovery
+// is starting, which has no history file yet. It returns false for any other request of parent's history.
+func findNewSegment(directory string, parent Timeline) (fileName, bool) {
+	if isRecovering(directory) {
+		return fileName{}, false
+	}
+	entries, _ := os.ReadDir(filepath.Join(directory, walDirectory)) // Only a server's directory has it.
+	for _, entry := range slices.Backward(entries) {
+		name, err := parseFileName(entry.Name())
+		if err == nil && name.isSegment && name.timeline > parent && !hasFile(filepath.Join(directory, walDirectory), formatHistoryName(name.timeline)) {
+			return name, true
+		}
+	}
+	return fileName{}, false
+}
+
+func formatHistoryName(timeline Timeline) string { return fmt.Sprintf("%08X.history", timeline) }
+
+// checkPromotion undoes the promotion of a standby that may lack commits because a read of the log has failed.
+func checkPromotion(ctx context.Context, logClient *client.Client, options RestoreOptions, parent Timeline, newSegment fileName) error {
+	directory := options.DataDirectory
+	record, hasFailed := readFailureRecord(directory)
+	if !hasFailed {
+		return nil
+	}
+	// Without the signal file, a server that is stopped now would open as a primary at its next start.
+	signalPath, segmentPath := filepath.Join(directory, standbySignalName), filepath.Join(directory, walDirectory, newSegment.text)
+	err := errors.Join(os.WriteFile(signalPath, nil, 0o600), syncDirectory(directory))
+	if err == nil && !hasRecoveryTarget(directory) {
+		err = checkReplayedLog(ctx, logClient, options, record.LogEnd, parent, newSegment)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("the promotion is canceled, and the server is a standby again at its next start: %w; "+
+			"promote it after `epochlog postgres fence --dsn`, or to give up the commits that it lacks, without restore_command", err), os.Remove(segmentPath))
+	}
+	return errors.Join(os.Remove(signalPath), syncDirectory(directory), os.Remove(getFailureRecordPath(directory)))
+}
+
+// checkReplayedLog fails unless a server has replayed up to requiredEnd, or else all whole records of the log.
+func checkReplayedLog(ctx context.Context, logClient *client.Client, options RestoreOptions, requiredEnd Position, parent Timeline, newSegment fileName) error {
+	replayedLSN, pageBytes, err := readReplayEnd(options.DataDirectory, newSegment)
+	if err != nil || requiredEnd.Timeline != 0 && parent >= requiredEnd.Timeline && replayedLSN >= requiredEnd.LSN {
+		return err
+	}
+	a, err := openDatabaseArchive(ctx, logClient, &options)
+	if errors.Is(err, errEmptyLog) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("it may lack commits, since the log cannot be read: %w", err)
+	}
+	return a.checkReplayed(ctx, Position{Timeline: parent, LSN: replayedLSN}, pageBytes)
+}
+
+// checkReplayed fails if the archive has a whole record, or a timeline, after the end of a server's recovery.
+func (a *archive) checkReplayed(ctx context.Context, end Position, pageBytes LSN) (err error) {
+	isBehind := end.Timeline < a.last.Timeline
+	if !isBehind {
+		isBehind, err = a.hasRecordAfter(ctx, end.LSN, pageBytes)
+	}
+	if isBehind || err != nil {
+		return errors.Join(fmt.Errorf("it has replayed up to %s, and the log ends at %s", end, a.last.getEnd()), err)
+	}
+	return nil
+}
+
+// readReplayEnd returns the end of the records in the first segment of a new timeline, which
+// PostgreSQL fills with the WAL that it has replayed, and then with zeros.
+func readReplayEnd(directory string, segment fileName) (end, pageBytes LSN, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, walDirectory, segment.text))
+	if err != nil {
+		return 0, 0, err
+	}
+	format, isUsed := database{segmentBytes: LSN(len(content))}.parseFormat(content)
+	start := segment.high<<32 + segment.low*format.segmentBytes
+	if !isUsed {
+		return start, defaultPageBytes, nil
+	}
+	first, _ := format.parsePage(start, content)
+	end = first.firstRecordLSN
+	for record := range format.listRecords(start, content) {
+		end = format.getNextRecordLSN(record.lsn, record.length)
+	}
+	// That skips the header of the next page, which the server has not replayed.
+	if page := end - end%format.pageBytes; end == page+format.getPageHeaderBytes(page) {
+		end = page
+	}
+	return end, format.pageBytes, nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
