@@ -62,13 +62,15 @@ func newStandbyRemoveCommand() *cobra.Command {
 		Short: "Retire a data node and free the log held for it",
 		Long: `Remove a data node, running or not. A synchronous standby is replaced first, and
 the primary switches over first. The change is refused if too few reachable nodes
-would remain for the synchronous set, or if the node has the last reachable copy of
-records that its history window covers or another standby lacks; --dry-run shows them.
+would remain for the synchronous set, if the node has the last reachable copy of
+records that a window or a hold covers, or if no other holder has a window as long as
+its own; --dry-run shows those records. A running node is retiring, and stays, until
+the policy's window has sync_standbys + 1 other copies. A stopped one goes at once.
 
 The command returns once the removal is committed and the primary has dropped the
 node's hold. Without --wait it gives that 15 seconds: it then says so and exits
-with 0 if only the hold is unconfirmed, or with 4 if the node is still being
-replaced. Repeating the command is safe.`,
+with 0 if only the hold is unconfirmed, or with 4 if the node is still
+retiring. Repeating the command is safe.`,
 		Example: "  epochlog standby remove east-1 --reason 'end of lease' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -83,7 +85,8 @@ func newStandbyResyncCommand() *cobra.Command {
 		Short: "Make an async standby or a removed node join again",
 		Long: `Make a node join again under a new member ID, at the address that it had. Its log
 is quarantined where it has diverged. The rest is continued or, if it is far behind,
-kept as a detached range until the node has copied what follows it.`,
+kept as a detached range until the node has copied what follows it. The other nodes
+go on holding what its history windows cover, so a resync loses nothing.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return addJoinFlags(command).bindChange(command, func(arguments []string) (topology.Change, error) {
@@ -100,7 +103,7 @@ func newStandbySetCommand() *cobra.Command {
   sync_eligible  whether it may become a synchronous standby or the primary
   history        a longer window than the policy: a size, a duration, until_trim or default
 
-A shorter window is refused if it would release the last reachable copy of a record.`,
+A shorter window is refused if it releases records that no other holder keeps for as long.`,
 		Example: "  epochlog standby set west-1 history 30d",
 		Args:    cobra.ExactArgs(3),
 	}

@@ -134,6 +134,9 @@ func replaceWitness(command *cobra.Command, client *admin.Client, flags changeFl
 	}
 	flags.wait, flags.ifEpoch = false, 0
 	report.Remove, err = flags.executeChange(command, client, topology.Change{Kind: topology.KindRemoveWitness, Name: oldName}, nil)
+	if err != nil && !report.Add.AlreadyDone && getExitStatus(err, exitError) == exitRefused { // That status would deny the addition.
+		return withExitStatus(exitError, fmt.Errorf("%s was added, but %s is not removed until you repeat the command: %w", added.Name, oldName, err))
+	}
 	return err
 }
 

@@ -138,6 +138,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has damaged log that no peer has repaired"
+      - alert: EpochlogHistoryUnavailable
+        expr: epochlog_history_unavailable_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No reachable holder has some log that a history window covers; `epochlog status` has the offsets"
+      - alert: EpochlogHistoryLost
+        expr: epochlog_history_lost_bytes > 0 or time() - (epochlog_history_loss_timestamp_seconds > 0) < 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "Log that a history window covered has lost its last copy; take a base backup"
       - alert: EpochlogCertificateExpiring
         expr: epochlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -307,3 +307,27 @@ tests:
           - exp_labels: {job: epochlog, instance: main-1, member: main-1, resource: disk, severity: warning}
             exp_annotations:
               summary: "The disk of main-1 sets the commit latency; `epochlog status` has the command that helps"
+
+  - name: history is unavailable, then lost, and then recorded as lost
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_history_unavailable_bytes{job="epochlog",instance="main-1"}', values: 0 4096x8 0x1500}
+      - {series: 'epochlog_history_lost_bytes{job="epochlog",instance="main-1"}', values: 0x9 4096 4096 0x1500}
+      - {series: 'epochlog_history_loss_timestamp_seconds{job="epochlog",instance="main-1"}', values: 0x11 720x1500}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: EpochlogHistoryUnavailable}
+      - eval_time: 8m
+        alertname: EpochlogHistoryUnavailable
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: main-1, severity: warning}
+            exp_annotations:
+              summary: "No reachable holder has some log that a history window covers; `epochlog status` has the offsets"
+      - {eval_time: 8m, alertname: EpochlogHistoryLost}
+      - eval_time: 10m
+        alertname: EpochlogHistoryLost
+        exp_alerts: &history_lost
+          - exp_labels: {job: epochlog, instance: main-1, severity: critical}
+            exp_annotations:
+              summary: "Log that a history window covered has lost its last copy; take a base backup"
+      - {eval_time: 23h, alertname: EpochlogHistoryLost, exp_alerts: *history_lost}
+      - {eval_time: 25h, alertname: EpochlogHistoryLost}

@@ -24,7 +24,7 @@ var nodeGauges = newGaugeGroup(nil, []gauge[*wire.NodeStatus]{
 		func(s *wire.NodeStatus) float64 { return convertBool(s.Primary != nil) }},
 	{"node_readable", "1 if the node serves reads.",
 		func(s *wire.NodeStatus) float64 { return convertBool(s.Readable) }},
-	{"node_complete", "1 if the node has all history that its windows cover and a connected member has.",
+	{"node_complete", "1 if the node has all history that its windows cover, other than lost log.",
 		func(s *wire.NodeStatus) float64 { return convertBool(s.Backfill.IsComplete) }},
 	{"node_backfill_remaining_bytes", "History that the node has yet to copy.",
 		func(s *wire.NodeStatus) float64 { return float64(s.Backfill.RemainingBytes) }},
@@ -57,6 +57,20 @@ var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 		func(s *wire.PrimaryStatus) float64 { return convertBool(s.Writable) }},
 	{"primary_write_bytes_per_second", "Recent growth of the log.",
 		func(s *wire.PrimaryStatus) float64 { return float64(s.WriteBytesPerSecond) }},
+	{"history_unavailable_bytes", "Log that a history window covers, and that only an unreachable holder can have.",
+		func(s *wire.PrimaryStatus) float64 { return float64(s.Unavailable.CountBytes()) }},
+	{"history_lost_bytes", "Log that a history window covers and no holder has, until that is recorded as a loss.",
+		func(s *wire.PrimaryStatus) float64 { return float64(s.Lost.CountBytes()) }},
+})
+
+var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
+	{"history_loss_timestamp_seconds", "When the latest loss of history was recorded, or 0.",
+		func(losses []topology.Loss) float64 {
+			if len(losses) == 0 {
+				return 0
+			}
+			return float64(losses[len(losses)-1].Time.Unix())
+		}},
 })
 
 var bottleneckGauges = newGaugeGroup([]string{"member", "resource"}, []gauge[*wire.Bottleneck]{
@@ -117,6 +131,7 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 
 func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.Configuration) {
 	primaryGauges.collect(output, primary)
+	lossGauges.collect(output, configuration.Losses)
 	bottleneck := cmp.Or(primary.Bottleneck, &wire.Bottleneck{})
 	bottleneckGauges.collect(output, bottleneck, bottleneck.Name, string(bottleneck.Resource))
 	for _, member := range configuration.Members {

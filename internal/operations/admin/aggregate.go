@@ -55,6 +55,7 @@ func buildStatus(configuration *topology.Configuration, replies replySet, now ti
 	status.addForecasts()
 	status.Database = describeDatabase(status, replies)
 	status.Archive = describeArchive(status)
+	status.History = describeHistory(status)
 	status.Findings = sortFindings(append(diagnoseStatus(status), diagnoseDurability(status, replies)...))
 	return status
 }

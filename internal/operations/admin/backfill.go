@@ -85,26 +85,51 @@ func (l *findingList) diagnoseHistory(status *Status) {
 	}
 }
 
+// HistoryStatus lists the records that a history window covers or covered, and that no reachable holder has.
+type HistoryStatus struct {
+	// Unavailable is what an unreachable holder may have. It is nil unless the primary answered.
+	Unavailable []topology.OffsetRange `json:"unavailable"`
+	// Losses holds the latest losses, oldest first.
+	Losses []Loss `json:"losses"`
+}
+
+// Loss is records that have lost their last copy. Epoch and Time are zero until it is recorded.
+type Loss struct {
+	Ranges []topology.OffsetRange `json:"ranges"`
+	Epoch  ids.Epoch              `json:"epoch,omitempty"`
+	Time   time.Time              `json:"time,omitzero"`
+	Cause  string                 `json:"cause,omitempty"`
+}
+
+func describeHistory(status *Status) HistoryStatus {
+	described := HistoryStatus{Losses: []Loss{}}
+	for _, loss := range status.Configuration.Losses {
+		described.Losses = append(described.Losses, Loss{topology.ListOffsetRanges(loss.Ranges), loss.Epoch, loss.Time, loss.Cause})
+	}
+	if status.primary != nil {
+		described.Unavailable = append([]topology.OffsetRange{}, topology.ListOffsetRanges(status.primary.Primary.Unavailable)...)
+		if lost := status.primary.Primary.Lost; len(lost) > 0 {
+			described.Losses = append(described.Losses, Loss{Ranges: topology.ListOffsetRanges(lost)})
+		}
+	}
+	return described
+}
+
 // lossFindingAge is for how long a recorded loss is a finding. The history of changes keeps it.
 const lossFindingAge = 24 * time.Hour
 
 func (l *findingList) diagnoseLosses(status *Status) {
 	advice := "a restore that needs them fails, so take a new base backup"
-	for _, loss := range status.Configuration.Losses {
-		if status.Time.Sub(loss.Time) < lossFindingAge {
-			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s",
-				topology.FormatRanges(topology.ListOffsetRanges(loss.Ranges)), loss.Epoch, loss.Cause, advice)
+	for _, loss := range status.History.Losses {
+		if offsets := topology.FormatRanges(loss.Ranges); loss.Epoch == 0 {
+			l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", offsets, advice)
+		} else if status.Time.Sub(loss.Time) < lossFindingAge {
+			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s", offsets, loss.Epoch, loss.Cause, advice)
 		}
 	}
-	if status.primary == nil {
-		return
-	}
-	if lost := status.primary.Primary.Lost; len(lost) > 0 {
-		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(lost)), advice)
-	}
-	if unavailable := status.primary.Primary.Unavailable; len(unavailable) > 0 {
+	if unavailable := status.History.Unavailable; len(unavailable) > 0 {
 		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window covers; start the members that are down, and repair the archive",
-			topology.FormatRanges(topology.ListOffsetRanges(unavailable)))
+			topology.FormatRanges(unavailable))
 	}
 }
 

@@ -67,6 +67,8 @@ type Status struct {
 	Database *DatabaseStatus `json:"database,omitempty"`
 	// Archive is nil unless archive_url is set.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+	// History says which records of the history windows cannot be read.
+	History HistoryStatus `json:"history"`
 	// Findings lists what the cluster waits for and what needs attention, most
 	// severe first.
 	Findings []Finding `json:"findings"`
