@@ -38,7 +38,7 @@ func (l *Log) isFileSuspect(run *snapshot, index int) bool {
 		return false // recoverTail has scanned it.
 	case run.segments[index+1].previousPosition != current.start.Position:
 		return true
-	case index > 0 && !run.isDetached:
+	case index > 0 && !run.isDetached && current.segment != l.manifest.savedSegment: // The manifest lists those two, with or without a file.
 		return false
 	}
 	file, err := l.fs.Open(l.getPath(current.segment), vfs.ReadOnly)

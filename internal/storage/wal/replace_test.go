@@ -246,3 +246,13 @@ func TestDigestAndSeekTimeCoverDetachedRanges(t *testing.T) {
 	require.Equal(t, "gaps", gaps, []ids.Range{{First: log.getPoint(detachedEndIndex), End: log.getPoint(log.firstIndex)}})
 	require.Equal(t, "first segment", starts[0], log.getPoint(batchesPerSegment))
 }
+
+func TestMissingFileOfTheSavedPointIsFoundAtOpen(t *testing.T) {
+	t.Parallel()
+	log := newSavedLog(t, 2)
+	appendAndFlush(t, log.Log, log.addSegments(1, batchesPerSegment-1, 100))
+	require.NoError(t, segmentFaults["missing file"](log, log.getSegmentPath(1)))
+	log.crashAndOpen(t)
+	log.requireDamage(t, batchesPerSegment, 2*batchesPerSegment)
+	log.repairAll(t)
+}
