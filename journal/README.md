@@ -59,6 +59,7 @@ has the current figures.
 | [postgres-bridge](postgres-bridge.md) | How is PostgreSQL's WAL stored and restored, and at what cost? |
 | [postgres-kind-and-fence](postgres-kind-and-fence.md) | How does a log of WAL refuse other writers, and lose no commit in a promotion? |
 | [postgres-receiver](postgres-receiver.md) | Which server does the receiver follow, and how does it notice its loss? |
+| [postgres-timelines](postgres-timelines.md) | Which WAL does a restore get after forks, and which server may continue the log? |
 | [postgres-attach](postgres-attach.md) | What does a receiver inside the log's primary gain? |
 | [postgres-patroni](postgres-patroni.md) | What did failovers under Patroni find? |
 | [postgres-restore](postgres-restore.md) | How does a restore avoid an inherited target, and a standby outlast the log without an unsafe promotion? |
