@@ -37,7 +37,7 @@ way to do without.
 all forks would obstruct the normal case, and accepting all would let a test restore hide production's commits.
 
 **The receiver streams the log's last record again and compares it.** System ID, timeline and LSN all match for a file copy
-that was started without recovery and has since written different WAL.
+that was started without recovery and has since written different WAL. That record proved too little; see [postgres-timelines](postgres-timelines.md).
 
 When the receiver was changed to report WAL as soon as it was received, `TestPostgresRestore` failed: commits did not wait
 while the log was frozen. The tests pass on PostgreSQL 15.18 and 18.6.

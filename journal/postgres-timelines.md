@@ -70,13 +70,16 @@ A file copy that starts without a recovery stays on the timeline. It has no slot
 ### Seams that are already stored
 
 A restore follows the first record of each segment, and of each timeline, back to the record that it names. If that does not end there, the recovery aborts, unless it starts after the seam.
-The search now finds a range within a section, so this reads at most 512 KiB instead of the previous segment. Where both servers wrote records of equal lengths, nothing shows the seam.
+The search now finds a range within a section, so this reads a few hundred KiB instead of the previous segment. Where both servers wrote records of equal lengths, nothing shows the seam.
+
+By hand, with the nodes and receivers of 9caaa5da337e and only `restore-wal` replaced: after two point-in-time recoveries, an old and a new backup both restored the right rows.
+After two servers had shared timeline 2, the recovery aborted at the seam.
 
 ## The test against a stock archive
 
 `TestPostgresAgreesWithAStockArchive` compares three things after each random action: the rows that were committed, a restore from the attached servers' `archive_command`, and a restore from the log.
 
-Copied into 9caaa5da337e, with seeds 1 to 3:
+The test of `b668629`, copied into 9caaa5da337e, with seeds 1 to 3:
 
 | `-oracle-actions` | Failures |
 |---|---|

@@ -167,7 +167,13 @@ func (r *oracleRun) startFromBackup(backup oracleBackup, signalFile string, sett
 	return r.startArchivingServer(name, settings...)
 }
 
+// recoverBackup uses either `postgres restore` or a restore_command.
 func (r *oracleRun) recoverBackup(backup oracleBackup, target recoveryTarget) *oracleServer {
+	if r.random.IntN(2) == 0 {
+		name := r.newName("server")
+		require.NoError(r.t, r.runRestoreCommand(backup, target, name))
+		return r.startArchivingServer(name)
+	}
 	return r.startFromBackup(backup, "recovery.signal", append(r.listTargetSettings(target), "restore_command="+r.formatRestoreCommand(""))...)
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,7 +35,6 @@ autovacuum = off
 min_wal_size = 2MB
 wal_writer_delay = 10s
 wal_retrieve_retry_interval = 100ms
-recovery_target_action = promote
 `
 
 // oracleServer is a server that archives its WAL into a directory of its own.
@@ -212,9 +212,24 @@ func (r *oracleRun) listTargetSettings(target recoveryTarget) (settings []string
 		settings = append(settings, fmt.Sprint("recovery_target_timeline=", target.timeline))
 	}
 	if target.rowID != 0 {
-		settings = append(settings, fmt.Sprint("recovery_target_name=row-", target.rowID))
+		settings = append(settings, fmt.Sprint("recovery_target_name=row-", target.rowID), "recovery_target_action=promote")
 	}
 	return settings
+}
+
+// runRestoreCommand recovers a backup with `postgres restore`, and returns its messages if it fails.
+func (r *oracleRun) runRestoreCommand(backup oracleBackup, target recoveryTarget, name string) error {
+	arguments := []string{backup.name, name}
+	if target.timeline != len(r.timelineRows) {
+		arguments = append(arguments, fmt.Sprint("--target-timeline=", target.timeline))
+	}
+	if target.rowID != 0 {
+		arguments = append(arguments, fmt.Sprint("--target-name=row-", target.rowID))
+	}
+	if status, _, stderr := r.runRestore(arguments...); status != 0 {
+		return fmt.Errorf("postgres restore %q exited with %d: %s", arguments, status, stderr)
+	}
+	return nil
 }
 
 // restoreCase is one recovery, from both sources of WAL.
@@ -225,6 +240,7 @@ type restoreCase struct {
 }
 
 // checkRestores restores each kept backup to the end of the latest timeline, and one backup to a random target.
+// It repeats one of those with `postgres restore`.
 func (r *oracleRun) checkRestores() {
 	r.collectArchive()
 	var cases []restoreCase
@@ -243,6 +259,7 @@ func (r *oracleRun) checkRestores() {
 	if r.follower == nil {
 		r.follower = r.feed.startReplica(r.chooseCurrentBackup().name, r.newName("follower"))
 	}
+	r.checkRestoreCommand(chooseElement(r, cases...))
 	for _, current := range cases {
 		r.compareRestores(current)
 	}
@@ -257,19 +274,39 @@ func (r *oracleRun) startCheck(current *restoreCase, restoreCommand string) *ora
 	return &oracleServer{server: r.startServer(name, append(r.listTargetSettings(current.target), "restore_command="+restoreCommand)...), name: name}
 }
 
+// getCommittedOutcome returns what a restore must give, according to the rows that were committed.
+func (r *oracleRun) getCommittedOutcome(current restoreCase) string {
+	if !r.leadsTo(current.backup, current.target) {
+		return outcomeFailed
+	}
+	return fmt.Sprint(r.listRows(current.target))
+}
+
+// mayRefuse reports whether output gives a cause for which the log need not restore a backup.
+func (r *oracleRun) mayRefuse(backup oracleBackup, output string) bool {
+	return slices.Contains(r.releasedBackups, backup) && refusalPattern.MatchString(output)
+}
+
+func (r *oracleRun) checkRestoreCommand(current restoreCase) {
+	name, expected := r.newName("check"), r.getCommittedOutcome(current)
+	if err := r.runRestoreCommand(current.backup, current.target, name); err == nil {
+		restored := &oracleServer{server: r.startServer(name), name: name}
+		require.Equal(r.t, fmt.Sprintf("the result of postgres restore for %s and %+v", current.backup.name, current.target), restored.awaitOutcome(), expected)
+		r.discardServer(restored)
+	} else if expected != outcomeFailed && !r.mayRefuse(current.backup, err.Error()) {
+		r.t.Fatalf("expected the rows %s, but %v", expected, err)
+	}
+	require.NoError(r.t, os.RemoveAll(r.getPath(name)))
+}
+
 // compareRestores also holds the stock archive to the rows that were committed, so that no two failures count as equal.
 func (r *oracleRun) compareRestores(current restoreCase) {
-	expected, actual := current.fromStock.awaitOutcome(), current.fromLog.awaitOutcome()
-	committed := outcomeFailed
-	if r.leadsTo(current.backup, current.target) {
-		committed = fmt.Sprint(r.listRows(current.target))
-	}
+	committed, expected, actual := r.getCommittedOutcome(current), current.fromStock.awaitOutcome(), current.fromLog.awaitOutcome()
 	description := fmt.Sprintf("the restore of %s to %+v", current.backup.name, current.target)
 	if expected != committed {
 		r.t.Fatalf("%s from the stock archive gave %s, expected %s:\n%s", description, expected, committed, current.fromStock.readLog())
 	}
-	isRefused := actual == outcomeFailed && slices.Contains(r.releasedBackups, current.backup) && strings.Contains(current.fromLog.readLog(), "exited with exit code 200")
-	if actual != expected && !isRefused {
+	if actual != expected && (actual != outcomeFailed || !r.mayRefuse(current.backup, current.fromLog.readLog())) {
 		r.t.Fatalf("%s gave %s from the log, and %s from the stock archive:\n%s", description, actual, expected, current.fromLog.readLog())
 	}
 	r.discardServer(current.fromStock)
@@ -277,6 +314,9 @@ func (r *oracleRun) compareRestores(current restoreCase) {
 }
 
 const outcomeFailed = "a failure"
+
+// refusalPattern matches the causes for which WAL that was trimmed, or given up by a start-over, cannot be read.
+var refusalPattern = regexp.MustCompile(`released|archive.* (lacks|missing|lost)|WAL is missing`)
 
 // awaitOutcome returns the rows with which a recovery opens, or outcomeFailed.
 func (s *server) awaitOutcome() (outcome string) {

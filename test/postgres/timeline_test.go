@@ -177,6 +177,21 @@ func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
 	}
 }
 
+// Only a standby's promotion makes a clean shutdown a switchover.
+func TestPostgresRestoreDoesNotDisplaceADatabaseThatIsShutDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGINT)
+	receiver.stop(syscall.SIGTERM)
+	byHand := f.startRecovery("backup", "by-hand", "").awaitWritable()
+	byCommand, _ := f.restoreBackup("backup", "by-command")
+	f.startReceiver(joinHosts("", byHand.getPort(), byCommand.getPort(), primary.getPort())).awaitOutput(byCommand.getAddress() + ": the server may be a copy")
+	primary.restart("primary", synchronousSetting).execute("INSERT INTO commits VALUES (2)")
+}
+
 func TestPostgresFencePutsAListedRestoreIntoService(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
