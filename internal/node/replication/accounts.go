@@ -218,7 +218,11 @@ func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Sourc
 		directory.SharedFrom = shared.Position
 	}
 	toFetch, toForward := append(slices.Clip(assignment.Windows), shared).Select(lacked), p.plan.Windows.Select(lacked)
+	unoffered := toForward
 	for _, source := range sources {
+		if unoffered = unoffered.Subtract(source.Ranges); source.IsCaughtUp {
+			unoffered = unoffered.Subtract(ids.NewSuffix(source.Tail))
+		}
 		member := configuration.FindMember(source.Member)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
@@ -228,6 +232,8 @@ func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Sourc
 			directory.Sources = append(directory.Sources, source)
 		}
 	}
+	// That is in the unfinished segment of a member that lags. It is not released.
+	directory.Unavailable = directory.Unavailable.Union(unoffered.SelectRecords())
 	return directory
 }
 

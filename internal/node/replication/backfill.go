@@ -169,8 +169,8 @@ func (b *backfillState) dropFetched(isDropped func(fetchedSegment) bool) {
 
 func (n *Node) getBackfillStatus() wire.BackfillStatus {
 	b := &n.backfill
-	status := wire.BackfillStatus{IsComplete: b.isComplete, CopiedBytes: b.copiedBytes}
-	if b.isComplete {
+	status := wire.BackfillStatus{IsComplete: b.isComplete && n.member != nil, CopiedBytes: b.copiedBytes}
+	if status.IsComplete {
 		status.PolicyWindow, status.OwnWindow = n.getPolicy().History, n.member.History
 		return status
 	}
