@@ -40,6 +40,9 @@ Rewriting history files with ascending points was rejected. PostgreSQL copies th
 | The whole last segment | It may hold only a switch, and costs 16 MiB at each failover of the log. |
 | **Backward to a record with the time in microseconds** | Chosen: a commit, or the end of a recovery. One server wrote it at one moment, so all before it is shared. It is nearly always in the last 128 KiB. |
 
+Padding is not compared at all. A standby replays a segment switch before it has received the rest of that segment, so after a promotion its file can hold a recycled segment's
+bytes there. My first version would have refused that server as diverged.
+
 If either side has no more WAL before such a record, these count, in this order:
 
 1. A checkpoint record, which has the time in seconds, or 16 MiB of equal records. Without that bound, a failover during a bulk load would compare all of it.

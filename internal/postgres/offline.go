@@ -36,7 +36,7 @@ func (o *RestoreOptions) openLog(ctx context.Context, logClient *client.Client) 
 
 // checkArchiveEnd refuses a segment that an archive has not in full, unless its end may count as the log's.
 func (o *RestoreOptions) checkArchiveEnd(a *archive, start Position) error {
-	if o.ArchiveURL == "" || o.AllowStale || start.Timeline < a.last.Timeline || a.hasCompleteSegment(start) || start.LSN+a.segmentBytes <= a.last.getEnd().LSN {
+	if o.ArchiveURL == "" || o.AllowStale || start.Timeline < a.last.Timeline || start.LSN+a.segmentBytes <= a.last.getEnd().LSN {
 		return nil
 	}
 	return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errArchiveEnd)

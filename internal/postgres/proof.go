@@ -95,7 +95,11 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		} else if err != nil {
 			return evidenceNone, logError{err}
 		}
-		sent, err := source.readWAL(ctx, from, to)
+		// Padding proves nothing, and may differ: a standby that is promoted before it has received all of it keeps a recycled file's content.
+		if stored, to = source.trimPadding(from, stored), from; len(stored) == 0 {
+			continue
+		}
+		sent, err := source.readWAL(ctx, from, from+LSN(len(stored)))
 		switch {
 		case hasSQLState(err, stateUndefinedFile):
 			return found, nil
@@ -104,9 +108,7 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		case !bytes.Equal(stored, sent):
 			return evidenceNone, newDivergenceError(shared)
 		}
-		if len(bytes.Trim(stored, "\x00")) > 0 { // Padding proves nothing.
-			found = max(found, evidenceConsistent)
-		}
+		found = max(found, evidenceConsistent)
 		for record := range source.listRecords(from, stored) {
 			switch recordBytes += record.length; record.recordType {
 			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
@@ -115,7 +117,7 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 				found = evidenceUnique // It holds the time in seconds, so better evidence is still sought.
 			}
 		}
-		if to = from; recordBytes >= maxComparedBytes {
+		if recordBytes >= maxComparedBytes {
 			return evidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
 		}
 	}

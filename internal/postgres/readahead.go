@@ -57,6 +57,10 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 		return err
 	}
 	start = a.skipSegments(start, 1)
+	end, err := a.findReplayEnd(ctx, start)
+	if err != nil {
+		return err
+	}
 	outputs := make([]chan *os.File, min(max(1, readAheadBytes/a.segmentBytes), maxReadAheadSegments))
 	for index := range outputs {
 		outputs[index] = make(chan *os.File)
@@ -67,10 +71,10 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 				defer workerClient.Close()
 				worker.log = remoteLog{workerClient}
 			}
-			worker.fetchSegments(ctx, a.skipSegments(start, index), len(outputs), filepath.Dir(path), outputs[index])
+			worker.fetchSegments(ctx, a.skipSegments(start, index), end, len(outputs), filepath.Dir(path), outputs[index])
 		})
 	}
-	for index := 0; err == nil && a.hasCompleteSegment(a.skipSegments(start, index)); index++ {
+	for index := 0; err == nil && a.skipSegments(start, index+1).LSN <= end; index++ {
 		idle := time.AfterFunc(readAheadIdleTimeout, cancel)
 		err = serveSegment(listener, a.formatSegmentName(a.skipSegments(start, index)), func() *os.File {
 			idle.Stop()
@@ -80,11 +84,11 @@ func ServeReadAhead(ctx context.Context, logClient *client.Client, options Resto
 	return err
 }
 
-// fetchSegments sends every stride-th segment from start to output, which it
+// fetchSegments sends every stride-th complete segment between start and end to output, which it
 // closes at the end or at a failure. Restore then meets the failure itself.
-func (a *archive) fetchSegments(ctx context.Context, start Position, stride int, directory string, output chan<- *os.File) {
+func (a *archive) fetchSegments(ctx context.Context, start Position, end LSN, stride int, directory string, output chan<- *os.File) {
 	defer close(output)
-	for ; a.hasCompleteSegment(start); start = a.skipSegments(start, stride) {
+	for ; start.LSN+a.segmentBytes <= end; start = a.skipSegments(start, stride) {
 		file, err := a.fetchSegment(ctx, start, directory)
 		if err != nil {
 			return

@@ -142,6 +142,17 @@ func TestReadAhead(t *testing.T) {
 		require.NoError(t, r.restoreSegment(logClient, 1, 4))
 		require.NoError(t, r.restoreSegment(r.closedClient, 1, 5))
 	})
+	t.Run("serves a timeline that was abandoned", func(t *testing.T) {
+		fork := &cursor{database: testDatabase, next: Position{Timeline: 2, LSN: 2 << 20}, offset: c.offset, historyFile: []byte("1\t0/200000\n")}
+		writeWAL(cluster, logClient, fork, wal[:1000])
+		r := newRecovery(t, logClient, wal)
+		require.NoError(t, r.restoreSegment(logClient, 1, 2))
+		for segment := 3; segment < partialSegment; segment++ {
+			require.NoError(t, r.restoreSegment(r.closedClient, 1, segment))
+		}
+		require.NoError(t, r.restoreSegment(logClient, 1, partialSegment))
+		require.ErrorIs(t, r.restoreSegment(logClient, 1, partialSegment+1), ErrNotFound)
+	})
 	t.Run("does not turn a failure into the end of the WAL", func(t *testing.T) {
 		r := newRecovery(t, logClient, wal)
 		require.NoError(t, r.restoreSegment(logClient, 1, 0))

@@ -71,11 +71,15 @@ func (a *archive) getHistoryFile(ctx context.Context, timeline Timeline) ([]byte
 	return []byte("# The database in this log did not pass through this timeline.\n"), nil
 }
 
-// hasCompleteSegment reports whether a timeline of the log's last history reaches the
-// end of a segment, whose content then never changes.
-func (a *archive) hasCompleteSegment(start Position) bool {
-	index, end := a.history.find(start.Timeline), start.LSN+a.segmentBytes
-	return index >= 0 && a.history[index].begin < end && end <= min(a.history[index].end, a.last.getEnd().LSN)
+// findReplayEnd returns how far a recovery that has reached position will read on that timeline. Before a branch of the
+// log's last history, it is taken to follow that. The segments before the result never change.
+func (a *archive) findReplayEnd(ctx context.Context, position Position) (LSN, error) {
+	if index := a.history.find(position.Timeline); index >= 0 && position.LSN < a.history[index].end {
+		return min(a.history[index].end, a.last.getEnd().LSN), nil
+	} else if position.Timeline > a.last.Timeline {
+		return 0, nil
+	}
+	return a.findTimelineEnd(ctx, position.Timeline)
 }
 
 // writeSegment writes the file that the server on start's timeline had, as far as the log has it.

@@ -144,11 +144,24 @@ func (f walFormat) parsePage(lsn LSN, wal []byte) (pageHeader, bool) {
 	return pageHeader{flags: binary.NativeEndian.Uint16(wal[pageFlagsIndex:]), firstRecordLSN: f.getNextRecordLSN(lsn, remainder)}, true
 }
 
+// trimPadding returns wal, which starts at begin and lies within one segment, without the pages after a segment switch.
+func (f walFormat) trimPadding(begin LSN, wal []byte) []byte {
+	for page := f.getNextPage(begin); page < begin+LSN(len(wal)); page += f.pageBytes {
+		if _, isValid := f.parsePage(page, wal[page-begin:]); !isValid {
+			return wal[:page-begin]
+		}
+	}
+	return wal
+}
+
+// getNextPage returns the first page that starts at or after lsn.
+func (f walFormat) getNextPage(lsn LSN) LSN { return (lsn + f.pageBytes - 1) &^ (f.pageBytes - 1) }
+
 // listRecords returns the headers in wal, which starts at begin, from its first whole page on.
 // Each page says where its first record is, so neither padding nor a record that a crash aborted misleads it.
 func (f walFormat) listRecords(begin LSN, wal []byte) iter.Seq[recordHeader] {
 	return func(yield func(recordHeader) bool) {
-		for page := (begin + f.pageBytes - 1) &^ (f.pageBytes - 1); page < begin+LSN(len(wal)); page += f.pageBytes {
+		for page := f.getNextPage(begin); page < begin+LSN(len(wal)); page += f.pageBytes {
 			header, isValid := f.parsePage(page, wal[page-begin:])
 			for lsn := header.firstRecordLSN; isValid && lsn < page+f.pageBytes; {
 				var record recordHeader

@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 
@@ -144,6 +146,26 @@ func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
 	}
 	primary.execute("INSERT INTO commits VALUES (2)")
 	f.startRecovery("backup", "restored", "").awaitWritable().expectRows("{0,1,2}")
+}
+
+// A standby replays a segment switch before it has received the padding, in whose place its file may have anything.
+func TestPostgresPaddingThatDiffersIsNoDivergence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.suspendBackgroundWriter()
+	primary.execute("SELECT pg_switch_wal()", "INSERT INTO commits VALUES (1)")
+	names, err := query[string](primary, "SELECT pg_walfile_name(pg_switch_wal())")
+	require.NoError(t, err)
+	primary.awaitSavedWAL()
+	receiver.stop(syscall.SIGTERM)
+	path := f.getPath("primary", "pg_wal", names[0])
+	wal, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copy(wal[len(wal)/2:], bytes.Repeat([]byte("old"), len(wal)))
+	require.NoError(t, os.WriteFile(path, wal, 0o600))
+	f.startReceiver(primary).awaitOutput("streaming WAL")
+	primary.execute("INSERT INTO commits VALUES (2)")
 }
 
 func TestPostgresCopyDoesNotDisplaceTheDatabase(t *testing.T) {
