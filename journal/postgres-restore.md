@@ -66,3 +66,7 @@ A recovery with a target cannot end early in silence, because PostgreSQL fails i
 whatever can be read of a segment, padded with zeros. Status 1 would be wrong: PostgreSQL would try the parent timeline's segment, and could meet the target among abandoned commits.
 
 The search for a segment bisects over offsets. A probe that falls in a gap now reads the first record after it, which says on which side the segment is.
+
+A start-over is no such gap: the WAL after it may be of another database, or repeat positions, so no search may span it. The nodes hide the archive before it, but the objects stay, and the
+names of the archive's branches give each boundary. With `--archive`, a recovery therefore opens the newest part that reaches back to its checkpoint. Not even `--allow-stale` lets it end
+at that part's end, since the commits after it exist.

@@ -42,7 +42,9 @@ type archive struct {
 	history history
 	// recoveryStart is the LSN before which the reader, if it is a recovery, replays nothing.
 	recoveryStart LSN
-	probes        *probeCache
+	// isCutOff is true if the log goes on after a gap or a start-over, so that this end is no end of a recovery.
+	isCutOff bool
+	probes   *probeCache
 }
 
 // openArchive reads both ends of the log. With errEmptyLog, it also returns an
@@ -99,41 +101,35 @@ func (a *archive) findBounds(ctx context.Context) error {
 	record, err := reader.Next(ctx)
 	if errors.Is(err, io.EOF) {
 		return errEmptyLog
-	} else if err != nil {
-		return err
-	}
-	if a.source.AllowStale {
+	} else if a.source.AllowStale {
 		a.endOffset = reader.GetSavedOffset()
+	}
+	if err != nil {
+		return a.findFirstChunk(ctx, record, err)
 	}
 	// A log of other records is refused at once, instead of being searched for WAL.
 	if _, err := parseChunk(record); err != nil && !a.source.AllowStale && record.Offset >= bounds.FirstOffset {
 		return err
 	}
-	return a.findFirstChunk(ctx, record)
+	return a.findFirstChunk(ctx, record, nil)
 }
 
-// findFirstChunk starts the archive at the first chunk of a section from record on.
-func (a *archive) findFirstChunk(ctx context.Context, record client.Record) error {
-	var reader recordReader
-	for {
+// findFirstChunk starts the archive at the first chunk of a section from the result of a read on.
+func (a *archive) findFirstChunk(ctx context.Context, record client.Record, err error) error {
+	next := findGapEnd(err)
+	if err != nil && (next == 0 || next >= a.endOffset) {
+		return err
+	} else if err == nil {
 		first, err := parseChunk(record)
-		switch {
-		case err != nil && !errors.Is(err, errStrayRecord):
-			return err
-		case first.kind.isWAL():
+		if first.kind.isWAL() || err != nil && !errors.Is(err, errStrayRecord) {
 			first.data = bytes.Clone(first.data)
 			a.first, a.firstOffset = first, record.Offset
-			return nil
-		case record.Offset+1 >= a.endOffset:
-			return errEmptyLog
-		case reader == nil:
-			reader = a.newReader(new(record.Offset+1), uint64(a.endOffset-record.Offset-1))
-			defer reader.Close()
-		}
-		if record, err = reader.Next(ctx); err != nil {
 			return err
 		}
+		next = record.Offset + 1
 	}
+	a.first, a.firstOffset, err = a.readNextChunk(ctx, next)
+	return err
 }
 
 func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
@@ -238,7 +234,7 @@ func (a *archive) copySpan(ctx context.Context, part span, output io.Writer) (LS
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return 0, err
+			return 0, explainGap(next, err)
 		}
 		current, err := parseChunk(record)
 		switch {

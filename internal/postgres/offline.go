@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,35 +20,95 @@ import (
 var errArchiveEnd = errors.New("the archive ends here, and the log may have later commits; " +
 	"restore from a node of the cluster if there is one, or pass --allow-stale to give them up")
 
+var errCutOff = errors.New("a gap or a start-over follows, and the log has later commits; only a recovery to a target before it is possible")
+
 // offlineLog is an archived log that is read without a cluster.
 type offlineLog struct {
 	snapshot *objectarchive.Snapshot
 	budget   *semaphore.Weighted
+	// first and end select a part of it.
+	first, end client.Offset
 }
 
-// openLog returns the log that options select. logClient is nil if that is an archive.
-func (o *RestoreOptions) openLog(ctx context.Context, logClient *client.Client) (logReader, error) {
-	if o.ArchiveURL == "" {
-		return remoteLog{logClient}, nil
-	}
+// openOffline opens the archived WAL. If that does not reach back to start, which is where a recovery
+// begins or nil, or if its end cannot be read, it opens the newest earlier part that can serve the recovery.
+func (o *RestoreOptions) openOffline(ctx context.Context, start *recoveryStart) (*archive, error) {
 	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath}, o.Cluster)
-	return offlineLog{snapshot, semaphore.NewWeighted(objectarchive.BudgetBytes)}, err
+	if err != nil {
+		return nil, err
+	}
+	log := offlineLog{snapshot, semaphore.NewWeighted(objectarchive.BudgetBytes), snapshot.First, snapshot.Last.End.Offset}
+	a, err := openArchiveOf(ctx, log, o.Source)
+	if err == nil && (a.reachesBackTo(start) || snapshot.Branch.TrimOffset == 0) || err != nil && !hasNoUsableEnd(err) {
+		return a, err
+	}
+	earlier, earlierErr := log.openEarlierPart(ctx, o.Source, start)
+	if earlier == nil && earlierErr == nil {
+		return a, err
+	}
+	return earlier, earlierErr
+}
+
+func hasNoUsableEnd(err error) bool {
+	return errors.Is(err, errEmptyLog) || errors.Is(err, errNoWholeSection) || findGapEnd(err) != 0
+}
+
+func (a *archive) reachesBackTo(start *recoveryStart) bool {
+	return start == nil || start.systemID == a.systemID && a.first.compare(start.Position) <= 0
+}
+
+// openEarlierPart returns nil if no part reaches back to start. A part never spans a
+// start-over, after which the WAL may be of another database, or repeat positions.
+func (l offlineLog) openEarlierPart(ctx context.Context, source Source, start *recoveryStart) (*archive, error) {
+	ranges, _, err := l.snapshot.ListRanges(ctx)
+	startOvers, trimErr := l.snapshot.ListTrimOffsets(ctx)
+	if err = errors.Join(err, trimErr); err != nil {
+		return nil, err
+	}
+	limit := l.end
+	for _, startOver := range append(startOvers, 0) {
+		var runs [][2]client.Offset
+		for _, run := range ranges {
+			if first, end := max(run.First.Offset, startOver), min(run.End.Offset, limit); first < end {
+				runs = append(runs, [2]client.Offset{first, end})
+			}
+		}
+		for _, run := range slices.Backward(runs) {
+			l.first, l.end = runs[0][0], run[1]
+			a, err := openArchiveOf(ctx, l, source)
+			if hasNoUsableEnd(err) {
+				continue
+			} else if err != nil {
+				return nil, err
+			} else if a.isCutOff = true; a.reachesBackTo(start) {
+				return a, nil
+			}
+			break
+		}
+		limit = startOver
+	}
+	return nil, nil
 }
 
 // checkArchiveEnd refuses a segment that an archive has not in full, unless its end may count as the log's.
 func (o *RestoreOptions) checkArchiveEnd(a *archive, start Position) error {
-	if o.ArchiveURL == "" || o.AllowStale || start.Timeline < a.last.Timeline || start.LSN+a.segmentBytes <= a.last.getEnd().LSN {
+	switch {
+	case o.ArchiveURL == "" || start.Timeline < a.last.Timeline || start.LSN+a.segmentBytes <= a.last.getEnd().LSN:
 		return nil
+	case a.isCutOff:
+		return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errCutOff)
+	case !o.AllowStale:
+		return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errArchiveEnd)
 	}
-	return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errArchiveEnd)
+	return nil
 }
 
 func (l offlineLog) GetBounds(context.Context) (client.Bounds, error) {
-	return client.Bounds{FirstOffset: l.snapshot.First, SavedOffset: l.snapshot.Last.End.Offset}, nil
+	return client.Bounds{FirstOffset: l.first, SavedOffset: l.end}, nil
 }
 
 func (l offlineLog) NewReader(options client.ReadOptions) recordReader {
-	r := &offlineReader{offlineLog: l, next: l.snapshot.First, end: l.snapshot.Last.End.Offset}
+	r := &offlineReader{offlineLog: l, next: l.first, end: l.end}
 	if options.From != nil {
 		r.next = *options.From
 	}
@@ -66,8 +127,8 @@ type offlineReader struct {
 }
 
 func (r *offlineReader) Next(ctx context.Context) (client.Record, error) {
-	if r.next < r.snapshot.First {
-		return client.Record{}, fmt.Errorf("%w: the archive's first offset is %d", client.ErrReleased, r.snapshot.First)
+	if r.next < r.first {
+		return client.Record{}, fmt.Errorf("%w: the archive's first offset is %d", client.ErrReleased, r.first)
 	}
 	if r.pull == nil {
 		r.pull, r.stop = iter.Pull2(r.listRecords(ctx))
@@ -101,7 +162,7 @@ func (r *offlineReader) listRecords(ctx context.Context) iter.Seq2[client.Record
 
 func (r *offlineReader) GetNode() string { return "" }
 
-func (r *offlineReader) GetSavedOffset() client.Offset { return r.snapshot.Last.End.Offset }
+func (r *offlineReader) GetSavedOffset() client.Offset { return r.offlineLog.end }
 
 func (r *offlineReader) Close() {
 	if r.stop != nil {

@@ -73,13 +73,14 @@ func (p *postmaster) writeConfiguration(ctx context.Context, temporaryDirectory 
 	}
 	fmt.Fprintf(&content, "include_if_exists '%s'\n", strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(filepath.Join(p.dataDirectory, configurationName)))
 	path, accessPath := filepath.Join(temporaryDirectory, configurationName), filepath.Join(temporaryDirectory, "pg_hba.conf")
-	return []string{"config_file=" + path, "hba_file=" + accessPath, "ident_file=/dev/null", `unix_socket_directories="` + temporaryDirectory + `"`},
-		errors.Join(os.WriteFile(path, []byte(content.String()), 0o600), os.WriteFile(accessPath, []byte("local all all reject\n"), 0o600))
+	return []string{
+		"external_pid_file=" + filepath.Join(temporaryDirectory, "pid"), "config_file=" + path, "hba_file=" + accessPath, "ident_file=/dev/null", `unix_socket_directories="` + temporaryDirectory + `"`,
+	}, errors.Join(os.WriteFile(path, []byte(content.String()), 0o600), os.WriteFile(accessPath, []byte("local all all reject\n"), 0o600))
 }
 
 func (p *postmaster) listSettings() []string {
 	settings := []string{
-		"data_directory=" + p.dataDirectory, "external_pid_file=", "listen_addresses=", "unix_socket_group=", "ssl=off", "hot_standby=off", "restart_after_crash=off",
+		"data_directory=" + p.dataDirectory, "listen_addresses=", "unix_socket_group=", "ssl=off", "hot_standby=off", "restart_after_crash=off",
 		// A copy must not run the original's jobs and subscriptions, or write to its archive.
 		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0", "archive_command=", "archive_library=", "archive_cleanup_command=", "recovery_end_command=",
 		"logging_collector=off", "log_destination=stderr", "log_line_prefix=", "log_min_messages=warning", "log_error_verbosity=default", "lc_messages=C", "timezone=UTC",

@@ -59,6 +59,10 @@ type Recovery struct {
 	IsLogEnd bool `json:"is_log_end"`
 }
 
+func (o *RecoveryOptions) hasTarget() bool {
+	return !o.TargetTime.IsZero() || o.TargetName != "" || o.TargetLSN != 0
+}
+
 func (o *RecoveryOptions) listTargetSettings() (settings []string) {
 	switch {
 	case !o.TargetTime.IsZero():
@@ -123,7 +127,7 @@ func (o *RecoveryOptions) checkRequest() (string, error) {
 		return "", fmt.Errorf("--target-time %s is before the backup, which started at %s; use an older backup",
 			o.TargetTime.UTC().Format(timestampLayout), startedBy.UTC().Format(timestampLayout))
 	}
-	if o.ArchiveURL != "" && !o.AllowStale && o.TargetTime.IsZero() && o.TargetName == "" && o.TargetLSN == 0 {
+	if o.ArchiveURL != "" && !o.AllowStale && !o.hasTarget() {
 		return "", errArchiveEnd
 	}
 	for _, setting := range o.Settings {
@@ -182,6 +186,8 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 	a, err := openDatabaseArchive(ctx, logClient, &o.RestoreOptions)
 	if err != nil {
 		return err
+	} else if a.isCutOff && !o.hasTarget() {
+		return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errCutOff)
 	} else if end := b.getEnd(); end.compare(a.last.getEnd()) > 0 {
 		if o.AllowStale {
 			return nil // The backup's own WAL may make it consistent.

@@ -146,6 +146,9 @@ func restoreFile(ctx context.Context, logClient *client.Client, options RestoreO
 		if err == nil || !isTargeted || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
 			return err
 		}
+		if walBytes == 0 && start.LSN <= a.recoveryStart && !hasFile(filepath.Join(directory, walDirectory), name) {
+			return err // No target precedes the backup's checkpoint.
+		}
 		// Even zeros are better than no file, after which PostgreSQL would try the abandoned WAL of the parent timeline.
 		options.Report("%s ends at %s, so the recovery fails if its target is later: %v", name, start.LSN+LSN(walBytes), err)
 		return file.Truncate(int64(a.segmentBytes))
@@ -205,35 +208,46 @@ func preferOwnSegment(ownPath, path string, walBytes int64) error {
 }
 
 // openDatabaseArchive opens the WAL of the database in options.DataDirectory.
-func openDatabaseArchive(ctx context.Context, logClient *client.Client, options *RestoreOptions) (*archive, error) {
-	log, err := options.openLog(ctx, logClient)
+func openDatabaseArchive(ctx context.Context, logClient *client.Client, options *RestoreOptions) (a *archive, err error) {
+	start, err := readRecoveryStart(options.DataDirectory)
 	if err != nil {
-		return nil, err
-	}
-	a, err := openArchiveOf(ctx, log, options.Source)
-	if err != nil {
-		return nil, err
-	}
-	if err := a.checkDataDirectory(options.DataDirectory); err != nil {
 		return nil, misconfigurationError{err}
 	}
+	if options.ArchiveURL == "" {
+		a, err = openArchive(ctx, logClient, options.Source)
+	} else {
+		a, err = options.openOffline(ctx, start)
+	}
+	if err != nil || start == nil {
+		return a, err
+	}
+	// PostgreSQL takes another database's segment for the end of its own WAL.
+	if err := a.checkSystemID(start.systemID); err != nil {
+		return nil, misconfigurationError{err}
+	}
+	a.recoveryStart = start.LSN
 	return a, nil
 }
 
-// checkDataDirectory compares system IDs, because PostgreSQL takes another
-// database's segment for the end of its own WAL.
-func (a *archive) checkDataDirectory(directory string) error {
-	control, err := os.ReadFile(filepath.Join(directory, "global", "pg_control"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// recoveryStart is a database, and where its replay starts.
+type recoveryStart struct {
+	systemID SystemID
+	Position
+}
+
+// readRecoveryStart returns nil if directory holds no database.
+func readRecoveryStart(directory string) (*recoveryStart, error) {
+	control, err := os.ReadFile(filepath.Join(directory, controlPath))
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	} else if len(control) < minControlBytes {
+		return nil, fmt.Errorf("%s in %s has only %d bytes", controlPath, directory, len(control))
 	}
-	if len(control) < minControlBytes {
-		return fmt.Errorf("global/pg_control in %s has only %d bytes", directory, len(control))
-	}
-	a.recoveryStart = LSN(binary.NativeEndian.Uint64(control[controlCheckpointOffset:])) // A checkpoint starts with its redo LSN.
-	return a.checkSystemID(SystemID(binary.NativeEndian.Uint64(control)))
+	checkpoint := control[controlCheckpointOffset:] // It starts with its redo LSN and its timeline.
+	return &recoveryStart{
+		systemID: SystemID(binary.NativeEndian.Uint64(control)),
+		Position: Position{LSN: LSN(binary.NativeEndian.Uint64(checkpoint)), Timeline: Timeline(binary.NativeEndian.Uint32(checkpoint[8:]))},
+	}, nil
 }
 
 func (a *archive) restoreHistory(ctx context.Context, timeline Timeline, path string) error {

@@ -20,6 +20,8 @@ type probe struct {
 	offset, sectionOffset client.Offset
 	segment               Position
 	endLSN                LSN
+	// gap, if set, is why offset cannot be read. Only segment is then set, to that of the next chunk.
+	gap error
 }
 
 func newProbe(offset client.Offset, probed *chunk) probe {
@@ -53,14 +55,20 @@ type search struct {
 	lowLSN, highLSN LSN
 	// isFound is true if the section starts at high.
 	isFound bool
+	// gap is set if high is in a gap, instead of at the start of a section.
+	gap error
 }
 
 func (s *search) applyProbe(known probe) {
 	switch order := known.segment.compare(s.target); {
+	case known.gap != nil:
+		if order > 0 && known.offset < s.high {
+			s.high, s.highLSN, s.gap = known.offset, known.segment.LSN, known.gap
+		}
 	case order < 0 && known.offset >= s.low:
 		s.low, s.lowLSN = known.offset+1, known.endLSN
-	case order >= 0 && known.sectionOffset < s.high:
-		s.high, s.highLSN, s.isFound = known.sectionOffset, known.segment.LSN, order == 0
+	case order == 0 || order > 0 && known.sectionOffset < s.high:
+		s.high, s.highLSN, s.isFound, s.gap = known.sectionOffset, known.segment.LSN, order == 0, nil
 	}
 }
 
@@ -84,24 +92,22 @@ func (a *archive) extendStart(ctx context.Context) error {
 	}
 	extended := *a
 	node, err := extended.findHolder(ctx, a.firstOffset-1)
-	if errors.Is(err, client.ErrReleased) && a.source.Site != "" {
+	if (errors.Is(err, client.ErrReleased) || findGapEnd(err) != 0) && a.source.Site != "" {
 		extended.source.Site = ""
 		node, err = extended.findHolder(ctx, a.firstOffset-1)
 	}
-	if err != nil {
+	holder := extended
+	if err == nil {
+		holder.source.Node, holder.source.Site = node, ""
+	} else if findGapEnd(err) == 0 {
 		return err
 	}
-	holder := extended
-	holder.source.Node, holder.source.Site = node, ""
 	options := holder.getReadOptions(nil, 1)
 	options.IncludeArchive = true
 	reader := holder.log.NewReader(options)
 	defer reader.Close()
 	record, err := reader.Next(ctx)
-	if err != nil {
-		return err
-	}
-	if err := extended.findFirstChunk(ctx, record); err != nil {
+	if err := extended.findFirstChunk(ctx, record, err); err != nil {
 		return err
 	}
 	if extended.firstOffset >= a.firstOffset {
@@ -121,7 +127,7 @@ func (a *archive) findHolder(ctx context.Context, offset client.Offset) (string,
 
 // findSection returns the offset of the section that holds position. If the log
 // has none, it returns false and the offset at which that section would be. It
-// fails if the section is no longer whole.
+// fails if the section's start is released, or may be in a gap, whose offset it then still returns.
 func (a *archive) findSection(ctx context.Context, position Position) (client.Offset, bool, error) {
 	target := Position{Timeline: position.Timeline, LSN: a.getSegmentStart(position.LSN)}
 	for !a.startsAtOrBefore(target) {
@@ -141,7 +147,7 @@ func (a *archive) findSection(ctx context.Context, position Position) (client.Of
 			s.applyProbe(known)
 		}
 		if s.isFound || s.low >= s.high {
-			return s.high, s.isFound, nil
+			return s.high, s.isFound, explainGap(position, s.gap)
 		}
 		if err := a.probeTowards(ctx, &s, target.LSN+a.segmentBytes/2, probeCount); err != nil {
 			return 0, false, err
@@ -158,7 +164,9 @@ func (a *archive) probeTowards(ctx context.Context, s *search, lsn LSN, probeCou
 	}
 	offset := min(s.low+client.Offset(fraction*float64(s.high-s.low)), s.high-1)
 	probed, err := a.readChunk(ctx, offset)
-	if err == nil {
+	if findGapEnd(err) != 0 {
+		return a.probeGap(ctx, offset, err)
+	} else if err == nil {
 		a.probes.addProbe(newProbe(offset, &probed))
 	}
 	return err
@@ -174,7 +182,9 @@ func (a *archive) findSpan(ctx context.Context, part span) (from, to client.Offs
 			return from, from, err
 		}
 	}
-	if to, _, err = a.findSection(ctx, a.skipSegments(segment, 1)); err != nil {
+	if to, _, err = a.findSection(ctx, a.skipSegments(segment, 1)); findGapEnd(err) != 0 {
+		to++ // A read that gets this far learns the cause.
+	} else if err != nil {
 		return 0, 0, err
 	}
 	section := search{target: segment, low: from, high: to - 1, lowLSN: max(segment.LSN, part.branch), highLSN: segment.LSN + a.segmentBytes}
@@ -196,6 +206,8 @@ func (a *archive) narrowSearch(ctx context.Context, s search, lsn, aim LSN, isNa
 		for _, known := range a.probes.listProbes() {
 			switch {
 			case known.offset < s.low || known.offset >= s.high:
+			case known.gap != nil:
+				return s, nil // The read will tell whether it needs those records.
 			case known.endLSN <= lsn:
 				s.low, s.lowLSN = known.offset+1, known.endLSN
 			default:

@@ -1,12 +1,17 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
@@ -39,4 +44,80 @@ func TestPostgresRestoresFromTheArchive(t *testing.T) {
 	}
 	startOffline("aborted", "").expectFailure("--allow-stale")
 	expectCommits(startOffline("offline", "--allow-stale").awaitWritable(), 1, 2, 3)
+}
+
+// newArchivingFixture archives to a directory that PostgreSQL's user can read only through its group, as documented.
+func newArchivingFixture(t *testing.T) (f *fixture, url string) {
+	f = newFixture(t, clustertest.NewStableTopology())
+	var owner unix.Stat_t
+	require.NoError(t, unix.Stat(f.directory, &owner))
+	require.NoError(t, os.Mkdir(f.getPath("archive"), 0o750))
+	require.NoError(t, errors.Join(os.Chown(f.getPath("archive"), -1, int(owner.Gid)), os.Chmod(f.getPath("archive"), 0o750|os.ModeSetgid)))
+	url = "file://" + f.getPath("archive")
+	f.cluster.MustRun("", "policy", "set", "archive_interval", "200ms", "--yes")
+	f.cluster.MustRun("", "policy", "set", "archive_url", url, "--yes")
+	return f, url
+}
+
+func (f *fixture) awaitArchived() {
+	savedOffset := *f.cluster.GetStatus().SavedOffset
+	f.cluster.AwaitFullStatus("the log is archived", func(status *admin.Status) bool {
+		return status.Archive != nil && status.Archive.EndOffset != nil && *status.Archive.EndOffset >= savedOffset
+	})
+}
+
+func TestPostgresRecoveryNeedsNoWALBeyondItsTarget(t *testing.T) {
+	t.Parallel()
+	const padding = "SELECT pg_logical_emit_message(false, '', repeat('x', 3 << 20))"
+	for _, fault := range []string{"gap", "start-over"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			f, url := newArchivingFixture(t)
+			primary, receiver := f.startPrimary()
+			primary.takeBackup("backup")
+			// The archive's WAL ends in the segment of the target.
+			primary.execute(padding, "INSERT INTO commits VALUES (1)", "SELECT pg_create_restore_point('before')", "INSERT INTO commits VALUES (2)")
+			f.awaitArchived()
+			sources := [][]string{{"--archive", url, "--allow-stale"}}
+			if fault == "gap" {
+				f.cluster.MustRun("", "policy", "set", "archive_url", "none", "--yes", "--wait", "--allow-history-loss")
+				primary.execute(padding, padding, "INSERT INTO commits VALUES (3)")
+				sources = append(sources, nil, []string{"--site", "east"})
+			} else {
+				receiver.stop(syscall.SIGTERM)
+				primary.awaitCondition("NOT active FROM pg_replication_slots")
+				primary.execute("SELECT pg_drop_replication_slot('epochlog')", padding, "CHECKPOINT")
+				f.startOver()
+				f.startReceiver(primary)
+				primary.execute("INSERT INTO commits VALUES (3)")
+			}
+			primary.takeBackup("new-backup")
+			primary.execute("SELECT pg_create_restore_point('after')", "INSERT INTO commits VALUES (4)")
+			if fault == "gap" {
+				f.cluster.MustRun("", "postgres", "trim", f.getPath("new-backup"))
+				bounds, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
+				require.NoError(t, err)
+				f.awaitFirstOffset(bounds.FirstOffset)
+				f.cluster.MustRun("", "policy", "set", "archive_url", url, "--yes")
+			}
+			f.awaitArchived()
+
+			for index, source := range sources {
+				restored, _ := f.restoreBackup("backup", fmt.Sprint("before-", index), append(source, "--target-name", "before")...)
+				restored.expectOnlyCommits("1")
+				restored, _ = f.restoreBackup("new-backup", fmt.Sprint("new-", index), source...)
+				restored.expectOnlyCommits("1,2,3,4")
+				expectedStatus, expectedText := 1, "was released or never received"
+				if fault == "start-over" {
+					expectedStatus, expectedText = 3, "only a recovery to a target before it"
+				}
+				f.expectRestoreFailure(expectedStatus, expectedText, append(source, "backup", fmt.Sprint("all-", index))...)
+				f.expectRestoreFailure(1, "before configured recovery target", append(source, "backup", fmt.Sprint("after-", index), "--target-name", "after")...)
+			}
+			// A target needs no --allow-stale.
+			restored, _ := f.restoreBackup("new-backup", "targeted", "--archive", url, "--target-name", "after")
+			restored.expectOnlyCommits("1,2,3")
+			f.expectRestoreFailure(3, "--allow-stale", "new-backup", "untargeted", "--archive", url)
+		})
+	}
 }

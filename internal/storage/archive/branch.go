@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"regexp"
 	"strconv"
@@ -43,20 +44,44 @@ func (n branchName) getKey(l *Log) string {
 	return fmt.Sprintf("%s/branches/%016x-%016x-%s.json", l.getDirectory(), math.MaxUint64-uint64(n.lastTerm), math.MaxUint64-uint64(n.trimOffset), n.kind)
 }
 
-// findNewestBranch returns the zero value if there is none.
-func (l *Log) findNewestBranch(ctx context.Context) (branchName, error) {
-	directory := l.getDirectory() + "/branches"
-	for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
-		if err != nil {
-			return branchName{}, err
-		}
-		if match := branchNamePattern.FindStringSubmatch(strings.TrimPrefix(entry.Key, directory+"/")); match != nil {
-			term, _ := strconv.ParseUint(match[1], 16, 64) // The pattern admits only valid numbers.
-			trimOffset, _ := strconv.ParseUint(match[2], 16, 64)
-			return branchName{ids.Term(math.MaxUint64 - term), ids.Offset(math.MaxUint64 - trimOffset), topology.LogKind(match[3])}, nil
+// listBranches returns the newest branch first.
+func (l *Log) listBranches(ctx context.Context) iter.Seq2[branchName, error] {
+	return func(yield func(branchName, error) bool) {
+		directory := l.getDirectory() + "/branches"
+		for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
+			if err != nil {
+				yield(branchName{}, err)
+				return
+			}
+			if match := branchNamePattern.FindStringSubmatch(strings.TrimPrefix(entry.Key, directory+"/")); match != nil {
+				term, _ := strconv.ParseUint(match[1], 16, 64) // The pattern admits only valid numbers.
+				trimOffset, _ := strconv.ParseUint(match[2], 16, 64)
+				if !yield(branchName{ids.Term(math.MaxUint64 - term), ids.Offset(math.MaxUint64 - trimOffset), topology.LogKind(match[3])}, nil) {
+					return
+				}
+			}
 		}
 	}
+}
+
+// findNewestBranch returns the zero value if there is none.
+func (l *Log) findNewestBranch(ctx context.Context) (branchName, error) {
+	for name, err := range l.listBranches(ctx) {
+		return name, err
+	}
 	return branchName{}, nil
+}
+
+// ListTrimOffsets returns each positive TrimOffset that the log has had, in descending order.
+func (l *Log) ListTrimOffsets(ctx context.Context) (offsets []ids.Offset, err error) {
+	for name, err := range l.listBranches(ctx) {
+		if err != nil {
+			return nil, err
+		} else if name.trimOffset > 0 && (len(offsets) == 0 || name.trimOffset < offsets[len(offsets)-1]) {
+			offsets = append(offsets, name.trimOffset)
+		}
+	}
+	return offsets, nil
 }
 
 // readNewestBranch returns what the key says if the object is unreadable.

@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// gappedLog holds nil for each record that cannot be read.
+type gappedLog [][]byte
+
+type gappedReader struct {
+	log       gappedLog
+	next, end client.Offset
+}
+
+func (l gappedLog) GetBounds(context.Context) (client.Bounds, error) {
+	return client.Bounds{SavedOffset: client.Offset(len(l))}, nil
+}
+
+func (l gappedLog) NewReader(options client.ReadOptions) recordReader {
+	r := &gappedReader{log: l}
+	if options.From != nil {
+		r.next = *options.From
+	}
+	r.end = r.next + client.Offset(options.Count)
+	return r
+}
+
+func (r *gappedReader) Next(context.Context) (client.Record, error) {
+	if r.next >= r.end {
+		return client.Record{}, io.EOF
+	} else if index := slices.IndexFunc(r.log[r.next:], func(data []byte) bool { return data != nil }); index > 0 {
+		return client.Record{}, &wire.Error{Code: wire.CodeUnavailable, NextOffset: r.next + client.Offset(index)}
+	}
+	r.next++
+	return client.Record{Offset: r.next - 1, Data: r.log[r.next-1]}, nil
+}
+
+func (r *gappedReader) GetNode() string               { return "" }
+func (r *gappedReader) GetSavedOffset() client.Offset { return client.Offset(len(r.log)) }
+func (r *gappedReader) Close()                        {}
+
+func TestAGapCostsOnlyTheWALInIt(t *testing.T) {
+	const segmentBytes, segmentCount = 1 << 20, 8
+	wal, path := make([]byte, segmentCount*segmentBytes), filepath.Join(t.TempDir(), "segment")
+	_, _ = rand.NewChaCha8([32]byte{}).Read(wal)
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var log gappedLog
+		for c := (&cursor{database: testDatabase, next: Position{Timeline: 1}}); int(c.next.LSN) < len(wal); {
+			records, _ := c.advance(new([]byte), wal[c.next.LSN:min(len(wal), int(c.next.LSN)+1+random.IntN(128<<10))])
+			if log = append(log, records...); random.IntN(4) == 0 {
+				log, c.offset = append(log, []byte("stray")), c.offset+1
+			}
+		}
+		// expectedBytes is how much of each segment precedes its first lost record, or -1 if it lost none.
+		expectedBytes := slices.Repeat([]int{-1}, segmentCount)
+		for range 1 + random.IntN(4) {
+			first := random.IntN(len(log) - 3)
+			for offset := first; offset < min(len(log)-3, first+1<<random.IntN(6)); offset++ {
+				if lost, err := parseChunk(client.Record{Offset: client.Offset(offset), Data: log[offset]}); err == nil {
+					if index, byteCount := lost.LSN/segmentBytes, int(lost.LSN%segmentBytes); expectedBytes[index] < 0 || byteCount < expectedBytes[index] {
+						expectedBytes[index] = byteCount
+					}
+					if log[offset] = nil; lost.kind == kindSection {
+						log[offset+1] = nil // One append holds both.
+					}
+				}
+			}
+		}
+		for index, expected := range expectedBytes {
+			a, err := openArchiveOf(t.Context(), log, Source{})
+			require.NoError(t, err)
+			file, err := os.Create(path)
+			require.NoError(t, err)
+			err = a.writeSegment(t.Context(), Position{Timeline: 1, LSN: LSN(index * segmentBytes)}, false, file)
+			actual, readErr := os.ReadFile(path)
+			require.NoError(t, errors.Join(readErr, file.Close()))
+			isWhole := expected < 0
+			if isWhole {
+				expected = segmentBytes
+			}
+			if (err == nil) != isWhole || errors.Is(err, ErrNotFound) || !bytes.Equal(actual, wal[index*segmentBytes:][:expected]) {
+				t.Fatalf("seed %d: segment %d has %d bytes and the error %v, expected %d bytes", seed, index, len(actual), err, expected)
+			}
+		}
+	}
+}
