@@ -3,47 +3,35 @@ package node
 import (
 	"context"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// archiveSource reads the log with the bandwidth that commits leave.
-type archiveSource struct {
-	*wal.Log
-	host *Host
-}
-
-func (s archiveSource) Read(buffer []byte, from, to ids.Position, maxBytes int) ([]byte, error) {
-	disk := s.host.bandwidth.Disk
-	if s.IsCached(from) || !disk.HasCommits() {
-		return s.Log.Read(buffer, from, to, maxBytes)
-	}
-	if err := disk.Acquire(s.host.lifetime, traffic.ClassArchive, maxBytes); err != nil {
-		return nil, err
-	}
-	return s.ReadPaced(buffer, from, to, maxBytes, record.MaxBatchBytes)
-}
-
 // newArchiveAccess reads the settings each time that a store is opened, so new keys need no restart.
 func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
+	source := &archiveSource{Log: log, host: h}
 	options := archive.StoreOptions{
 		SettingsPath: h.process.ArchiveSettingsPath,
-		LimitDisk: func(ctx context.Context, output io.Writer) io.Writer {
-			return h.bandwidth.Disk.NewWriter(ctx, traffic.ClassArchive, output)
+		LimitFile: func(ctx context.Context, device uint64, output io.Writer) io.Writer {
+			var own syscall.Stat_t
+			if syscall.Stat(h.process.DataDirectory, &own) == nil && own.Dev != device { // It is a network mount, as a rule.
+				return h.bandwidth.Network.NewWriter(ctx, traffic.ClassArchive, output)
+			}
+			return archiveWriter{source, output}
 		},
 		LimitNetwork: func(ctx context.Context, input io.Reader) io.Reader {
 			return h.bandwidth.Network.NewReader(ctx, traffic.ClassArchive, input)
 		},
 	}
 	return archive.Access{
-		Lifetime: h.lifetime, Source: archiveSource{log, h}, Budget: h.readLimits.ArchiveBudget,
+		Lifetime: h.lifetime, Source: source, Budget: h.readLimits.ArchiveBudget,
 		OpenStore: func(url string) (archive.Store, error) { return archive.OpenStore(url, options) },
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -38,7 +37,7 @@ type archiveState struct {
 	reportedOn *Link
 	sentReport wire.ArchiveReport
 
-	// uploader belongs to a disk request while isUploading.
+	// A disk request uses uploader, or one that it replaced, while isUploading.
 	uploader    *archive.Uploader
 	isUploading bool
 	uploadAt    time.Time
@@ -67,7 +66,10 @@ func (n *Node) resetArchive(previous, next *topology.Configuration) {
 
 func (n *Node) handleArchiveOrder(now time.Time, order *wire.ArchiveOrder) {
 	if a := n.archive; order.Generation == a.report.Generation {
-		a.order = *order
+		if a.order = *order; a.uploader != nil && order.Assignment != a.report.Assignment {
+			a.uploader.Stop()
+			a.uploader = nil
+		}
 		n.startUpload(now)
 	}
 }
@@ -77,12 +79,16 @@ func (n *Node) tendArchive(now time.Time) {
 	if n.getPolicy().Archive.URL == "" {
 		return
 	}
-	if a := n.archive; now.Sub(a.readFailedAt) > readFailureDuration {
+	a := n.archive
+	if now.Sub(a.readFailedAt) > readFailureDuration {
 		a.report.Read = wire.ArchiveFailure{}
+	}
+	if a.uploader != nil {
+		a.report.Extent = a.uploader.GetExtent()
 	}
 	n.checkArchiveAccess(now)
 	n.startUpload(now)
-	if a, link := n.archive, n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
+	if link := n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
 		a.reportedOn, a.sentReport = link, a.report
 		link.send(new(a.report))
 	}
@@ -185,11 +191,11 @@ func (n *Node) startUpload(now time.Time) {
 				a.uploader = nil
 				return
 			}
-			if a.report.Upload = describeArchiveFailure(err); err != nil {
-				n.logger.Warn("cannot extend the archive", "error", err)
-				a.uploadAt = now.Add(archiveRetryDelay)
-			} else if !reflect.DeepEqual(a.report.Extent, &uploader.Extent) {
-				a.report.Extent = new(uploader.Extent)
+			if a.uploader == uploader {
+				if a.report.Upload = describeArchiveFailure(err); err != nil {
+					n.logger.Warn("cannot extend the archive", "error", err)
+					a.uploadAt = now.Add(archiveRetryDelay)
+				}
 			}
 			if n.member != nil {
 				n.tendArchive(now)

@@ -164,7 +164,7 @@ func (p *primary) observeUploader(now time.Time) {
 	}
 	isCurrent := report.Generation == a.generation && report.Assignment == p.makeArchiveOrder(a.uploader).Assignment
 	if extent := report.Extent; isCurrent && extent != nil && extent != a.extent {
-		if a.isExtentCurrent && extent.DuplicateCount > a.extent.DuplicateCount {
+		if a.isExtentCurrent && extent.DuplicateCount > max(a.extent.DuplicateCount, 1) { // Its predecessor may have been committing one.
 			a.duplicatedAt = now
 		}
 		if a.isExtentCurrent && extent.End.Position > a.extent.End.Position && now.Sub(a.electedAt) > a.failures[a.uploader].penalty {

@@ -87,7 +87,7 @@ func (f *fixture) advance(uploader *Uploader) error {
 func (f *fixture) upload(uploader *Uploader) {
 	f.t.Helper()
 	require.NoError(f.t, f.advance(uploader))
-	require.Equal(f.t, "the archive's end", uploader.Extent.End, f.log.GetState().LastCheckpoint)
+	require.Equal(f.t, "the archive's end", uploader.GetExtent().End, f.log.GetState().LastCheckpoint)
 }
 
 func (f *fixture) getArchivedLog() *Log { return f.archive.GetLog(0, f.log.GetState().Terms) }
@@ -212,7 +212,7 @@ func TestExistingObjectCountsOnlyIfIdentical(t *testing.T) {
 	f.appendSegments(2, 2, 10)
 	f.upload(first)
 	f.upload(second)
-	require.Equal(t, "duplicates", second.Extent.DuplicateCount, 2)
+	require.Equal(t, "duplicates", second.GetExtent().DuplicateCount, 2)
 
 	last := f.listSegments()[2]
 	store.objects[last.Key].content[60] ^= 1
@@ -256,7 +256,7 @@ func TestReadersFollowTheNewestBranch(t *testing.T) {
 	forked.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
 	uploader := new(Uploader)
 	forked.upload(uploader)
-	require.Equal(t, "end of the abandoned log", uploader.Extent.Fork.End.Offset, 160)
+	require.Equal(t, "end of the abandoned log", uploader.GetExtent().Fork.End.Offset, 160)
 	requireEnd := func(expected ids.Offset) {
 		snapshot, err := ReadSnapshot(t.Context(), store, "")
 		require.NoError(t, err)
@@ -281,10 +281,10 @@ func TestGapNeedsPermissionAndIsRecorded(t *testing.T) {
 	require.NoError(t, f.log.Flush())
 	f.log.Release(f.log.FindReleaseLimit(6))
 	f.upload(uploader)
-	requireOffsets(t, "missing log", uploader.Extent.Missing, 2, 6)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 2, 6)
 	f.task.StartOffset = 6
 	f.audit(uploader)
-	requireOffsets(t, "missing log", uploader.Extent.Missing)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	log := f.getArchivedLog()
 	check, err := log.Verify(t.Context(), f.log, 0, func() bool { return false })
 	if err != nil || len(check.Problems) != 0 || len(check.Gaps) != 1 || check.Gaps[0].First != 2 || check.Gaps[0].End != 6 {
@@ -305,7 +305,7 @@ func TestExpiryNeedsBothClocksAndSparesHolds(t *testing.T) {
 		f.task.Now, uploader.expiredAt = time.Unix(0, 0).Add(now), time.Time{}
 		f.appendSegments(1, 1, 10)
 		f.upload(uploader)
-		require.Equal(t, "first offset", uploader.Extent.First.Offset, expected)
+		require.Equal(t, "first offset", uploader.GetExtent().First.Offset, expected)
 	}
 	f.task.MaxAge, f.task.KeepFrom = time.Hour, 1<<60
 	f.appendSegments(2*maxPassDeletions, 1, 10)

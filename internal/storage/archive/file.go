@@ -37,7 +37,7 @@ var ownDirectoryPattern = regexp.MustCompile(`^[\w-]+$`)
 // because a link never replaces a file, on NFS either.
 type fileStore struct {
 	root  string
-	limit func(context.Context, io.Writer) io.Writer
+	limit func(ctx context.Context, device uint64, output io.Writer) io.Writer
 	// pinnedRoot is the first directory that was seen at root.
 	pinnedRoot atomic.Pointer[rootIdentity]
 }
@@ -127,8 +127,8 @@ func (s *fileStore) Create(ctx context.Context, key string) Upload {
 	if u.err == nil {
 		shareWithGroup(u.file.Name(), fileMode, group)
 	}
-	if u.output = u.file; s.limit != nil {
-		u.output = s.limit(ctx, u.file)
+	if u.output = u.file; u.err == nil && s.limit != nil {
+		u.output = s.limit(ctx, s.pinnedRoot.Load().device, u.file)
 	}
 	return u
 }

@@ -84,7 +84,7 @@ func TestBadObjectIsStoredAgain(t *testing.T) {
 					fault.apply(store, f.listSegments()[index].Key)
 					require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
 					f.audit(uploader)
-					requireOffsets(t, "the archive", uploader.Extent.Ranges, 0, 12)
+					requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 0, 12)
 					f.requireRead(f.getArchivedLog(), 0, 12)
 				}
 			})
@@ -102,10 +102,10 @@ func TestBadObjectCostsOnlyItsRange(t *testing.T) {
 			fault.apply(store, segments[1].Key)
 			require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
 			f.appendSegments(1, 2, 10)
-			for _, next := range []*Uploader{uploader, NewUploader(&uploader.Extent), NewUploader(nil)} {
+			for _, next := range []*Uploader{uploader, NewUploader(uploader.GetExtent()), NewUploader(nil)} {
 				f.audit(next)
-				requireOffsets(t, "the archive", next.Extent.Ranges, 0, 2, 4, 14)
-				requireOffsets(t, name+" log", fault.getSet(&next.Extent), 2, 4)
+				requireOffsets(t, "the archive", next.GetExtent().Ranges, 0, 2, 4, 14)
+				requireOffsets(t, name+" log", fault.getSet(next.GetExtent()), 2, 4)
 			}
 			snapshot, err := ReadSnapshot(t.Context(), store, "")
 			require.NoError(t, err)
@@ -125,7 +125,7 @@ func TestBadObjectCostsOnlyItsRange(t *testing.T) {
 			store.objects[segments[1].Key] = memoryObject{content: original}
 			f.task.Now = f.task.Now.Add(maxRecheckDelay)
 			f.audit(uploader)
-			requireOffsets(t, "the archive with the restored object", uploader.Extent.Ranges, 0, 14)
+			requireOffsets(t, "the archive with the restored object", uploader.GetExtent().Ranges, 0, 14)
 		})
 	}
 }
@@ -141,7 +141,7 @@ func TestDetachedRangeFillsAHole(t *testing.T) {
 		delete(store.objects, segments[index].Key)
 	}
 	f.audit(uploader)
-	requireOffsets(t, "missing log", uploader.Extent.Missing, 6, 8)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 6, 8)
 	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 6))
 }
 
@@ -152,11 +152,11 @@ func TestReleaseGivesUpOnlyEarlierLosses(t *testing.T) {
 	delete(store.objects, segments[3].Key)
 	f.task.StartOffset = 12
 	f.audit(uploader)
-	requireOffsets(t, "missing log", uploader.Extent.Missing)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	delete(store.objects, segments[0].Key)
 	for _, next := range []*Uploader{uploader, NewUploader(nil)} {
 		f.audit(next)
-		requireOffsets(t, "missing log", next.Extent.Missing, 0, 2)
+		requireOffsets(t, "missing log", next.GetExtent().Missing, 0, 2)
 	}
 	first, err := f.getArchivedLog().FindFirstClaimed(t.Context(), 0)
 	require.NoError(t, err)
@@ -170,7 +170,7 @@ func TestEverythingDeletedIsStoredAgain(t *testing.T) {
 	_, err := Reopen(t.Context(), store, f.archive.Identity, nil)
 	require.ErrorIs(t, err, ErrWrongStore)
 	f.audit(uploader)
-	requireOffsets(t, "missing log", uploader.Extent.Missing, 0, 4)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 0, 4)
 	snapshot, err := ReadSnapshot(t.Context(), store, "")
 	require.NoError(t, err)
 	require.Equal(t, "identity", snapshot.archive.ID, f.archive.ID)
@@ -224,7 +224,7 @@ func TestForeignFilesAreIgnored(t *testing.T) {
 	f.task.MaxAge = time.Hour
 	uploader := NewUploader(nil)
 	f.upload(uploader)
-	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "")
+	require.Equal(t, "failure of expiry", uploader.GetExtent().ExpiryFailure, "")
 	snapshot, err := ReadSnapshot(t.Context(), store, "")
 	require.NoError(t, err)
 	f.requireRead(snapshot.Log, 0, 14)
@@ -248,14 +248,14 @@ func TestDeniedDeleteStopsOnlyExpiry(t *testing.T) {
 		f.appendSegments(1, 2, 10)
 		f.audit(uploader)
 	}
-	requireOffsets(t, "the archive", uploader.Extent.Ranges, 0, 22)
-	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "access denied")
+	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 0, 22)
+	require.Equal(t, "failure of expiry", uploader.GetExtent().ExpiryFailure, "access denied")
 	store.Intercept = nil
 	f.audit(uploader)
 	f.audit(uploader)
-	requireOffsets(t, "the archive", uploader.Extent.Ranges, 18, 22)
-	requireOffsets(t, "missing log", uploader.Extent.Missing)
-	require.Equal(t, "failure of expiry", uploader.Extent.ExpiryFailure, "")
+	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 18, 22)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
+	require.Equal(t, "failure of expiry", uploader.GetExtent().ExpiryFailure, "")
 }
 
 func TestStoreThatDamagesEveryObjectGetsFewCopies(t *testing.T) {
@@ -266,7 +266,7 @@ func TestStoreThatDamagesEveryObjectGetsFewCopies(t *testing.T) {
 		f.audit(uploader)
 	}
 	require.Equal(t, "copy number", f.listSegments()[2].CopyNumber, maxDamagedCopies)
-	requireOffsets(t, "damaged log", uploader.Extent.Damaged, 4, 6)
+	requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, 4, 6)
 }
 
 func TestAuditHasABoundedCostAndFindsEveryLoss(t *testing.T) {
@@ -291,7 +291,7 @@ func TestAuditHasABoundedCostAndFindsEveryLoss(t *testing.T) {
 	for range 4 {
 		f.audit(uploader)
 	}
-	require.Equal(t, "missing log", fmt.Sprint(uploader.Extent.Missing), fmt.Sprint(lost))
+	require.Equal(t, "missing log", fmt.Sprint(uploader.GetExtent().Missing), fmt.Sprint(lost))
 
 	segment := segments[slices.IndexFunc(segments, func(s Segment) bool {
 		return s.Start.Offset > 2*auditSegmentCount+100 && store.objects[s.Key].content != nil
@@ -300,7 +300,7 @@ func TestAuditHasABoundedCostAndFindsEveryLoss(t *testing.T) {
 	uploader.audit.cursor = ids.Point{}
 	f.getArchivedLog().ReportAbsent(t.Context(), segment.Start.Offset)
 	f.audit(uploader)
-	require.Equal(t, "missing log after a failed read", fmt.Sprint(uploader.Extent.Missing), fmt.Sprint(lost.Union(ids.RangeSet{segment.GetRange()})))
+	require.Equal(t, "missing log after a failed read", fmt.Sprint(uploader.GetExtent().Missing), fmt.Sprint(lost.Union(ids.RangeSet{segment.GetRange()})))
 }
 
 // restore returns a cluster that continues the archive of f.
@@ -323,11 +323,11 @@ func TestRestoredClusterOutlivesItsAncestorsPrefix(t *testing.T) {
 	before := maps.Clone(store.objects)
 	child.audit(uploader)
 	child.audit(uploader)
-	requireOffsets(t, "inherited log", uploader.Extent.Inherited, 0, 2)
+	requireOffsets(t, "inherited log", uploader.GetExtent().Inherited, 0, 2)
 	store.objects[first].content[70] ^= 1
 	child.task.Now = child.task.Now.Add(maxRecheckDelay)
 	child.audit(uploader)
-	requireOffsets(t, "inherited log", uploader.Extent.Inherited)
+	requireOffsets(t, "inherited log", uploader.GetExtent().Inherited)
 
 	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool {
 		_, isOld := before[key]

@@ -79,8 +79,8 @@ type StoreOptions struct {
 	// SettingsPath names a file with the Settings of an s3:// URL. If it is empty or
 	// does not exist, they come from the environment.
 	SettingsPath string
-	// LimitDisk and LimitNetwork, if set, wrap what is written to a directory or sent to a server.
-	LimitDisk    func(context.Context, io.Writer) io.Writer
+	// LimitFile and LimitNetwork, if set, wrap what is written to a file on a device, or sent to a server.
+	LimitFile    func(ctx context.Context, device uint64, output io.Writer) io.Writer
 	LimitNetwork func(context.Context, io.Reader) io.Reader
 }
 
@@ -94,7 +94,7 @@ func OpenStore(location string, options StoreOptions) (Store, error) {
 		return nil, err
 	}
 	if parsed.Scheme == "file" {
-		return &fileStore{root: parsed.Path, limit: options.LimitDisk}, nil
+		return &fileStore{root: parsed.Path, limit: options.LimitFile}, nil
 	}
 	return openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options)
 }

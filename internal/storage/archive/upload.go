@@ -20,8 +20,11 @@ const (
 	ReadBytes = 256 << 10
 )
 
-// errBlocked reports a segment that this node cannot upload now, although the store works.
-var errBlocked = errors.New("the segment cannot be uploaded")
+var (
+	// errBlocked reports a segment that this node cannot upload now, although the store works.
+	errBlocked = errors.New("the segment cannot be uploaded")
+	errStopped = errors.New("another node is the uploader now")
+)
 
 // listUploads returns the next local segments that the archive lacks. New ones come first, and
 // leave room for one that fills a hole.
@@ -75,7 +78,9 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 			if err == nil {
 				err = u.commitSegment(ctx, l, segment, upload)
 			}
-			upload.Abort()
+			if upload.Abort(); err == nil {
+				u.publishExtent(source, task)
+			}
 			result <- err
 		}()
 		previous, committed = segment, result
@@ -141,6 +146,9 @@ type progressWriter struct {
 }
 
 func (w progressWriter) Write(data []byte) (int, error) {
+	if w.uploader.isStopped.Load() {
+		return 0, errStopped
+	}
 	defer w.uploader.progress.Add(1)
 	return w.output.Write(data)
 }
@@ -179,6 +187,9 @@ func (x *segmentIndex) copyBatches(source Source, previous *Segment, output io.W
 // commitSegment counts an existing object only if all of it verifies: its name has the
 // checksum that ends the chain, so it is then identical. Of a new one it reads the index back.
 func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, upload Upload) error {
+	if u.isStopped.Load() {
+		return errStopped
+	}
 	err := upload.Commit()
 	if errors.Is(err, ErrExists) {
 		u.duplicateCount++

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -47,11 +48,8 @@ func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
 }
 
 // Uploader keeps one branch of one log in the store: it adds new segments, stores again whatever
-// is lost, and expires old ones. Only GetProgress is safe for concurrent use.
+// is lost, and expires old ones. GetExtent, GetProgress and Stop may overlap a call of Advance.
 type Uploader struct {
-	// Extent is the result of the last call of Advance that succeeded.
-	Extent wire.ArchiveExtent
-
 	inventory
 	audit auditState
 	// start and gaps are the archive's claim. They are valid once isSurveyed, which any error clears.
@@ -66,7 +64,10 @@ type Uploader struct {
 	duplicateCount int
 	expiredAt      time.Time
 	expiryError    error
-	progress       atomic.Uint64
+
+	extent    atomic.Pointer[wire.ArchiveExtent]
+	progress  atomic.Uint64
+	isStopped atomic.Bool
 }
 
 // NewUploader returns an Uploader that reports the old log of known, which may be nil, until it has listed that itself.
@@ -80,6 +81,12 @@ func NewUploader(known *wire.ArchiveExtent) *Uploader {
 	return u
 }
 
+// GetExtent returns nil until the store has taken a segment, or needed none. It returns the same pointer while nothing changes.
+func (u *Uploader) GetExtent() *wire.ArchiveExtent { return u.extent.Load() }
+
+// Stop makes uploads fail from now on, so that they do not race those of the next uploader.
+func (u *Uploader) Stop() { u.isStopped.Store(true) }
+
 // GetProgress returns a number that grows while the store answers.
 func (u *Uploader) GetProgress() uint64 { return u.progress.Load() }
 
@@ -89,17 +96,17 @@ func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
 		len(u.listUploads(source, task)) > 0 || len(u.listCopies()) > 0
 }
 
-// Advance does a bounded part of each kind of work, and updates Extent.
+// Advance does a bounded part of each kind of work.
 func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
 	defer func() { u.isSurveyed = err == nil }()
 	l := a.GetLog(task.Log, task.Branch.Terms)
-	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.uploadSegments, u.expireSegments, u.copyInherited, u.recordGaps} {
+	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited} {
 		if err := step(ctx, l, source, task); err != nil {
 			return err
 		}
 		u.progress.Add(1)
 	}
-	u.Extent = u.describeExtent(source, task)
+	u.publishExtent(source, task)
 	return nil
 }
 
@@ -153,7 +160,7 @@ func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {
 	return nil
 }
 
-func (u *Uploader) describeExtent(source SegmentFinder, task *Task) wire.ArchiveExtent {
+func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	claimed, damaged := u.getClaimed(), u.getUnreadable(ErrDamaged).Union(u.audit.unchecked.Intersect(u.listed))
 	extent := wire.ArchiveExtent{
 		Ranges: u.getReadable().Subtract(damaged), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
@@ -171,5 +178,7 @@ func (u *Uploader) describeExtent(source SegmentFinder, task *Task) wire.Archive
 	if u.expiryError != nil && task.MaxAge > 0 {
 		extent.ExpiryFailure = u.expiryError.Error()
 	}
-	return extent
+	if !reflect.DeepEqual(&extent, u.GetExtent()) {
+		u.extent.Store(&extent)
+	}
 }

@@ -25,7 +25,12 @@ var ErrFailed = errors.New("the log has failed")
 // released segments, prepares the next segment's file, and refreshes the free
 // space. It reports whether more work is waiting. A full volume is no error.
 // ErrFailed is final, as an error of Flush is.
-func (l *Log) Maintain() (more bool, err error) {
+func (l *Log) Maintain() (more bool, err error) { return l.maintain(true) }
+
+// MaintainWithoutFill is Maintain, but writes no zeros. Those take as much of the device as the log does.
+func (l *Log) MaintainWithoutFill() (more bool, err error) { return l.maintain(false) }
+
+func (l *Log) maintain(mayFill bool) (more bool, err error) {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	defer func() {
@@ -41,7 +46,8 @@ func (l *Log) Maintain() (more bool, err error) {
 		return false, err
 	}
 	refreshSpace := func(*snapshot) (bool, error) { return false, l.refreshSpace() }
-	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, l.prepareFiles} {
+	prepareFiles := func(view *snapshot) (bool, error) { return l.prepareFiles(view, mayFill) }
+	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, prepareFiles} {
 		didWork, err := step(&view)
 		if err != nil && !errors.Is(err, ErrNoSpace) {
 			return false, fmt.Errorf("maintain the log: %w", err)
@@ -65,7 +71,7 @@ func (s *snapshot) predictFileBytes() int64 {
 // prepareFiles does one step toward files in which a flush overwrites blocks.
 // Such a flush changes no metadata, and takes half the time of one that
 // allocates. It reports whether it did anything.
-func (l *Log) prepareFiles(view *snapshot) (bool, error) {
+func (l *Log) prepareFiles(view *snapshot, mayFill bool) (bool, error) {
 	l.mutex.Lock()
 	writer, space := l.writer, l.space
 	l.mutex.Unlock()
@@ -78,7 +84,7 @@ func (l *Log) prepareFiles(view *snapshot) (bool, error) {
 	if len(space.spares) == 0 {
 		return true, l.addSpare(l.reserveSparePath())
 	}
-	if space.meanFlushBytes >= bulkFlushBytes {
+	if !mayFill || space.meanFlushBytes >= bulkFlushBytes {
 		return false, nil
 	}
 	file, missingBytes := writer.file, countMissingHeadroom(view, writer)
