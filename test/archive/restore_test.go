@@ -2,11 +2,13 @@ package archive
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,7 +35,7 @@ func prepareRestore(t *testing.T) *restoredCluster {
 	witnessAddress, err := ports.ReserveFree()
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(r.directory, "topology.toml"), fmt.Appendf(nil, `
-policy = { history_bytes = "1KiB", sync_standbys = 0, archive_interval = "200ms" }
+policy = { history_bytes = "1MiB", sync_standbys = 0, archive_interval = "200ms" }
 nodes = [{ name = "node", site = "main", address = %q }]
 witnesses = [{ name = "witness", site = "main", address = %q }]`, nodeAddress, witnessAddress), 0o600))
 	return r
@@ -134,7 +136,15 @@ func TestRestoredClusterNeedsNothingOfTheLostOne(t *testing.T) {
 		r.run(1, "replaced it", "", "read", "--after", cursor.String())
 	}
 
-	r.awaitComplete(restoredEnd + 4)
+	clustertest.WaitUntil(t, func() error {
+		if node := r.awaitComplete(restoredEnd + 4).Members[0]; !node.Complete {
+			return errors.New("the node is not complete")
+		}
+		return nil
+	})
+	if stored := r.run(0, "", "", "status"); !regexp.MustCompile(`(?m)^node .* 1(\.\d)? MiB .* complete$`).MatchString(stored) {
+		t.Fatalf("the node is complete without its window of 1 MiB:\n%s", stored)
+	}
 	f.Must(os.RemoveAll(filepath.Join(f.getDirectory(), lost)))
 	f.Must(os.Remove(filepath.Join(f.getDirectory(), "clusters", lost+".json")))
 	require.Equal(t, "whether the cluster has all records", r.run(0, "", "", "read", "--include-archive") == f.formatRecords(0, restoredEnd)+added, true)

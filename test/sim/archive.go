@@ -33,6 +33,8 @@ type objectStore struct {
 	fault       error
 	faultMask   uint32
 	faultyUntil time.Duration
+	// deniesDeletes is true if every deletion fails.
+	deniesDeletes bool
 	// unreachable holds the hosts that are cut off from the store, and maxDelay bounds the wait of a request.
 	unreachable map[*host]bool
 	maxDelay    time.Duration
@@ -50,6 +52,11 @@ var archiveFaultActions = []action{
 		s.store.unreachable[target] = true
 		s.scheduleUndo(func() { delete(s.store.unreachable, target) })
 	}},
+	{"store denies deletions", func(s *simulation) {
+		s.store.deniesDeletes = true
+		s.scheduleUndo(func() { s.store.deniesDeletes = false })
+	}},
+	{"store loses its metadata", (*simulation).deleteMetadata},
 	{"long absence", func(s *simulation) { s.crashHost(s.drawNode(), (*host).cutPower) }},
 }
 
@@ -72,6 +79,8 @@ func (s *simulation) startStore() {
 		case store.user == nil || s.isHealed:
 		case store.unreachable[store.user]:
 			return errors.New("no route to the store")
+		case store.deniesDeletes && operation == "delete":
+			return errors.New("access denied")
 		case s.now < store.faultyUntil && crc32.ChecksumIEEE([]byte(operation+key))&store.faultMask == 0 && (operation == "commit" || !errors.Is(store.fault, archive.ErrFull)):
 			return store.fault
 		}
@@ -84,9 +93,31 @@ func (s *simulation) failStore(fault error, duration time.Duration) {
 	s.store.fault, s.store.faultyUntil, s.store.faultMask = fault, s.now+duration, drawElement[uint32](s.random, 0, 0, 3)
 }
 
+// deleteMetadata spares the gaps, and a store that would then be empty like an unmounted one.
+func (s *simulation) deleteMetadata() {
+	entries, _ := s.store.List(context.Background(), "", "", 1<<30) // It fails only for a host.
+	for _, entry := range entries {
+		if len(s.store.segments) > 0 && strings.HasSuffix(entry.Key, ".json") && !strings.Contains(entry.Key, "/gaps/") {
+			_ = s.store.Delete(context.Background(), entry.Key)
+		}
+	}
+}
+
+// deleteSegments removes the objects that match, and returns how many.
+func (s *simulation) deleteSegments(matches func(archive.Segment) bool) (count int) {
+	for key, segment := range s.store.segments {
+		if matches(segment) {
+			_ = s.store.Delete(context.Background(), key) // It fails only for a host.
+			delete(s.store.segments, key)
+			count++
+		}
+	}
+	return count
+}
+
 func (n *nodeShell) newArchiveAccess() archive.Access {
 	return archive.Access{
-		Lifetime: context.Background(), Source: n.log, IsSynchronous: true,
+		Lifetime: context.Background(), Source: n.log,
 		OpenStore: func(string) (archive.Store, error) { return &n.sim.store.MemoryStore, nil },
 	}
 }

@@ -183,3 +183,44 @@ func TestTwoUploadersAtOnceAreHarmlessAndReported(t *testing.T) {
 		c.isLoadEnabled = true
 	})
 }
+
+func TestUploadsReturnToAnAsynchronousStandbyAfterAnOutage(t *testing.T) {
+	configure := func(p *parameters) { useArchive(p); p.diskBytes = 16 << 20 }
+	runScenario(t, configure, func(c *scenario) {
+		for _, duration := range []time.Duration{2 * time.Second, 3 * time.Second, 12 * time.Second} {
+			c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+duration
+			c.runFor(duration + 6*time.Second)
+			uploader := c.getUploader()
+			c.require(!c.getNewest().IsInCommitSet(c.findMember(uploader).ID), "%s of the commit set uploads after an outage of %v", uploader, duration)
+			c.require(!c.getArchiveStatus().HasSecondUploader, "a handover was taken for a second uploader")
+		}
+	})
+}
+
+func TestOutageIsNoticedWhileTheLogIsIdle(t *testing.T) {
+	runScenario(t, useArchive, func(c *scenario) {
+		c.stopLoad()
+		c.runFor(3 * time.Second)
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.waitFor("the failure is reported", func() bool { return c.getArchiveStatus().Failure.Fault == wire.ArchiveUnreachable })
+		c.store.faultyUntil = 0
+		c.waitFor("the failure has ended", func() bool { return c.getArchiveStatus().Failure.Fault == "" })
+		c.isLoadEnabled = true
+	})
+}
+
+func TestLostObjectsAreUploadedByTheOnlyNodeThatHasThem(t *testing.T) {
+	configure := func(p *parameters) { useArchive(p); p.diskBytes, p.policy.Archive.Age = 16<<20, 0 }
+	runScenario(t, configure, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.findMember(c.n1).Name, Key: "history", Value: "until_trim"})
+		from := c.getNewestTimeline().getTip().getEnd().Position
+		c.saveBytes(256 << 10)
+		c.runFor(2 * time.Second)
+		released := c.getUploader().getNode().log.GetState().First.Position
+		lostCount := c.deleteSegments(func(s archive.Segment) bool { return s.Start.Position >= from && s.End.Position <= released })
+		c.require(lostCount > 0, "no object is older than the uploader's log")
+		c.waitFor("the loss is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
+		c.waitFor("the archive is whole", func() bool { return len(c.getArchiveStatus().Extent.Ranges) == 1 })
+		c.waitFor("an asynchronous standby uploads again", func() bool { return c.getArchiveStatus().Uploader != "" && c.getUploader() != c.n1 })
+	})
+}

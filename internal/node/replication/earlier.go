@@ -76,9 +76,6 @@ func (v *ReadView) explainAbsence(offset ids.Offset) *wire.Error {
 	}
 }
 
-// ContinuesLogOf reports whether the node has withdrawn no saved log since the earlier view.
-func (v *ReadView) ContinuesLogOf(earlier *ReadView) bool { return v.generation == earlier.generation }
-
 // Forward is a part of a read that another member serves.
 type Forward struct {
 	Holder wire.Endpoint

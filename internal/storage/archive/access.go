@@ -15,7 +15,4 @@ type Access struct {
 	Source Source
 	// Budget bounds the memory of the host's reads of the archive. It may be nil.
 	Budget *semaphore.Weighted
-	// IsSynchronous ends all use of the store with each request. It gives up read-ahead,
-	// so that the simulator is deterministic.
-	IsSynchronous bool
 }

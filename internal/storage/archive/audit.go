@@ -98,7 +98,6 @@ func (u *Uploader) surveyStore(ctx context.Context, l *Log, source Source, task 
 	}
 	for from != ids.UnboundedPoint && err == nil {
 		from, err = u.refresh(ctx, l, from, 8*auditSegmentCount)
-		u.progress.Add(1)
 	}
 	if err != nil {
 		return err
@@ -205,7 +204,6 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		if err := u.checkSuspect(ctx, l, source, suspect); err != nil {
 			return err
 		}
-		u.progress.Add(1)
 		checks[suspect] = suspectCheck{task.Now, min(max(2*checks[suspect].delay, task.AuditInterval), maxRecheckDelay)}
 		if u.failures[suspect] == nil {
 			u.clearSuspect(ctx, l, suspect)

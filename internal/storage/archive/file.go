@@ -45,6 +45,7 @@ type fileStore struct {
 type rootIdentity struct{ device, inode uint64 }
 
 type fileUpload struct {
+	ctx   context.Context //nolint:containedctx // It is the lifetime of the upload.
 	store *fileStore
 	key   string
 	// file is nil after a failure, which err then holds, and after Abort.
@@ -116,7 +117,7 @@ func shareWithGroup(path string, mode fs.FileMode, group int) {
 }
 
 func (s *fileStore) Create(ctx context.Context, key string) Upload {
-	u := &fileUpload{store: s, key: key}
+	u := &fileUpload{ctx: ctx, store: s, key: key}
 	group, err := s.checkRoot()
 	if u.err = err; err == nil {
 		u.err = s.createDirectory(uploadDirectoryName, group)
@@ -134,6 +135,7 @@ func (s *fileStore) Create(ctx context.Context, key string) Upload {
 }
 
 func (u *fileUpload) Write(data []byte) (byteCount int, err error) {
+	defer noteProgress(u.ctx)
 	if u.err == nil {
 		byteCount, u.err = u.output.Write(data)
 	}
@@ -183,7 +185,8 @@ func classifyFileError(err error) error {
 	return err
 }
 
-func (s *fileStore) Read(_ context.Context, key string, offset int64, buffer []byte) (int, error) {
+func (s *fileStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	defer noteProgress(ctx)
 	file, err := os.Open(s.getPath(key))
 	if _, rootError := s.checkRoot(); errors.Is(err, fs.ErrNotExist) {
 		return 0, cmp.Or(rootError, fmt.Errorf("%s is %w", key, ErrNotFound))
@@ -199,7 +202,8 @@ func (s *fileStore) Read(_ context.Context, key string, offset int64, buffer []b
 }
 
 // List reads only the directories on the path to after, and those of its results.
-func (s *fileStore) List(_ context.Context, directory, after string, limit int) (entries []Entry, err error) {
+func (s *fileStore) List(ctx context.Context, directory, after string, limit int) (entries []Entry, err error) {
+	defer noteProgress(ctx)
 	if _, err := s.checkRoot(); err != nil {
 		return nil, err
 	}

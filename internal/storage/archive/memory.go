@@ -89,11 +89,12 @@ func (s *MemoryStore) Read(_ context.Context, key string, offset int64, buffer [
 }
 
 // List implements Store.
-func (s *MemoryStore) List(_ context.Context, directory, after string, limit int) (entries []Entry, err error) {
+func (s *MemoryStore) List(ctx context.Context, directory, after string, limit int) (entries []Entry, err error) {
 	if err := s.begin("list", directory); err != nil {
 		return nil, err
 	}
 	defer s.mutex.Unlock()
+	noteProgress(ctx)
 	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
 		if key > after && strings.HasPrefix(key, strings.TrimPrefix(directory+"/", "/")) && len(entries) < limit {
 			entries = append(entries, Entry{Key: key, StoredAt: s.objects[key].storedAt})

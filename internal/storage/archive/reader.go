@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 const (
@@ -83,20 +82,6 @@ func newSegmentReader(ctx context.Context, a *Archive, x *segmentIndex) *Reader 
 	r := &Reader{archive: a, budget: semaphore.NewWeighted(BudgetBytes), index: x, next: x.Start.Offset, end: x.End.Offset, windowBytes: maxWindowBytes}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
-}
-
-// NewReaderAt returns a Reader of all log from start on, which may begin with earlier batches.
-func (l *Log) NewReaderAt(ctx context.Context, start ids.Point, budget *semaphore.Weighted) (*Reader, error) {
-	// Batches without records may follow start in the segment of the record before it.
-	from := max(start.Offset, 1) - 1
-	segment, err := l.FindNext(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	if segment == nil || segment.Start.Offset > from || segment.End.Position <= start.Position {
-		from = start.Offset
-	}
-	return l.NewReader(ctx, from, topology.UnboundedOffset, budget), nil
 }
 
 // Next returns whole batches, which may begin before the first offset and go beyond the last.

@@ -75,13 +75,30 @@ type s3Sender struct {
 }
 
 func (s s3Sender) Do(request *http.Request) (*http.Response, error) {
-	if s.limit != nil && request.Method == http.MethodPut && request.ContentLength > 0 {
-		request.Body = struct {
-			io.Reader
-			io.Closer
-		}{s.limit(request.Context(), request.Body), request.Body}
+	ctx := request.Context()
+	if request.Method == http.MethodPut && request.ContentLength > 0 {
+		body := &observedBody{ctx, request.Body, request.Body}
+		if request.Body = body; s.limit != nil {
+			body.input = s.limit(ctx, body.input)
+		}
 	}
-	return s3Transport.RoundTrip(request)
+	response, err := s3Transport.RoundTrip(request)
+	if err == nil {
+		response.Body = &observedBody{ctx, response.Body, response.Body}
+	}
+	return response, err
+}
+
+// observedBody counts each read as progress.
+type observedBody struct {
+	ctx   context.Context //nolint:containedctx // It is that of the request.
+	input io.Reader
+	io.Closer
+}
+
+func (b *observedBody) Read(buffer []byte) (int, error) {
+	defer noteProgress(b.ctx)
+	return b.input.Read(buffer)
 }
 
 func openS3Store(bucket, prefix string, options StoreOptions) (*s3Store, error) {

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -148,6 +149,15 @@ func listDocuments(ctx context.Context, store Store, directory, format string) i
 				return
 			}
 		}
+	}
+}
+
+type progressKey struct{}
+
+// noteProgress is for a Store to call whenever bytes have moved, so that a slow store is not taken for a hung one.
+func noteProgress(ctx context.Context) {
+	if count, isSet := ctx.Value(progressKey{}).(*atomic.Uint64); isSet {
+		count.Add(1)
 	}
 }
 

@@ -133,23 +133,22 @@ func (u *Uploader) writeSegment(ctx context.Context, l *Log, source Source, prev
 		previous = nil
 	}
 	upload := l.archive.store.Create(ctx, segment.Key)
-	if err := (&segmentIndex{Segment: *segment}).copyBatches(source, previous, progressWriter{upload, u}); err != nil {
+	if err := (&segmentIndex{Segment: *segment}).copyBatches(source, previous, stoppableWriter{upload, u}); err != nil {
 		upload.Abort()
 		return nil, err
 	}
 	return upload, nil
 }
 
-type progressWriter struct {
+type stoppableWriter struct {
 	output   io.Writer
 	uploader *Uploader
 }
 
-func (w progressWriter) Write(data []byte) (int, error) {
+func (w stoppableWriter) Write(data []byte) (int, error) {
 	if w.uploader.isStopped.Load() {
 		return 0, errStopped
 	}
-	defer w.uploader.progress.Add(1)
 	return w.output.Write(data)
 }
 
@@ -204,7 +203,6 @@ func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, 
 	if u.add(l, segment); u.failures[segment.GetRange()] != nil {
 		u.clearSuspect(ctx, l, segment.GetRange())
 	}
-	u.progress.Add(1)
 	return nil
 }
 
@@ -253,7 +251,7 @@ func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment) e
 		for batch := range record.CheckedBatches(batches) {
 			x.add(batch.Header)
 		}
-		_, err := progressWriter{upload, u}.Write(batches)
+		_, err := stoppableWriter{upload, u}.Write(batches)
 		return err
 	})
 	if err == nil {

@@ -99,12 +99,12 @@ func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
 // Advance does a bounded part of each kind of work.
 func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
 	defer func() { u.isSurveyed = err == nil }()
+	ctx = context.WithValue(ctx, progressKey{}, &u.progress)
 	l := a.GetLog(task.Log, task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited} {
 		if err := step(ctx, l, source, task); err != nil {
 			return err
 		}
-		u.progress.Add(1)
 	}
 	u.publishExtent(source, task)
 	return nil
