@@ -57,7 +57,23 @@ func StartWithExecutable(t testing.TB, topology *config.Topology, executable str
 		topology = devcluster.NewSmallTopology()
 	}
 	topology.Policy.SegmentBytes = min(topology.Policy.SegmentBytes, SegmentBytes)
-	return open(t, devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
+	cluster := open(t, devcluster.Options{Directory: t.TempDir(), Executable: executable, Topology: topology})
+	cluster.awaitLocalCommitSet(topology.Nodes[0].Site)
+	return cluster
+}
+
+// awaitLocalCommitSet waits for the end of a remote stand-in for a node that was late to start.
+func (c *Cluster) awaitLocalCommitSet(site string) {
+	c.t.Helper()
+	c.AwaitStatus("the commit set is in the site "+site, func(status *admin.Status) bool {
+		var hasRemoteMember, hasLocalSpare bool
+		for _, member := range status.Configuration.Members {
+			isInCommitSet := status.Configuration.IsInCommitSet(member.ID)
+			hasRemoteMember = hasRemoteMember || isInCommitSet && member.Site != site
+			hasLocalSpare = hasLocalSpare || !isInCommitSet && member.Site == site && member.SyncEligible
+		}
+		return status.Writable && (!hasRemoteMember || !hasLocalSpare)
+	})
 }
 
 // StartDirect is Start for a benchmark: the segments keep their size, and links inside a site bypass the emulator.
