@@ -16,6 +16,8 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+const gappedSegmentBytes, gappedSegmentCount = 1 << 20, 8
+
 // gappedLog holds nil for each record that cannot be read.
 type gappedLog [][]byte
 
@@ -51,8 +53,27 @@ func (r *gappedReader) GetNode() string               { return "" }
 func (r *gappedReader) GetSavedOffset() client.Offset { return client.Offset(len(r.log)) }
 func (r *gappedReader) Close()                        {}
 
+// addGaps returns how much of each segment precedes its first lost record, or -1 if it lost none.
+func (l gappedLog) addGaps(random *rand.Rand) []int {
+	expectedBytes := slices.Repeat([]int{-1}, gappedSegmentCount)
+	for range 1 + random.IntN(4) {
+		first := random.IntN(len(l) - 3)
+		for offset := first; offset < min(len(l)-3, first+1<<random.IntN(6)); offset++ {
+			if lost, err := parseChunk(client.Record{Offset: client.Offset(offset), Data: l[offset]}); err == nil {
+				if index, byteCount := lost.LSN/gappedSegmentBytes, int(lost.LSN%gappedSegmentBytes); expectedBytes[index] < 0 || byteCount < expectedBytes[index] {
+					expectedBytes[index] = byteCount
+				}
+				if l[offset] = nil; lost.kind == kindSection {
+					l[offset+1] = nil // One append holds both.
+				}
+			}
+		}
+	}
+	return expectedBytes
+}
+
 func TestAGapCostsOnlyTheWALInIt(t *testing.T) {
-	const segmentBytes, segmentCount = 1 << 20, 8
+	const segmentBytes, segmentCount = gappedSegmentBytes, gappedSegmentCount
 	wal, path := make([]byte, segmentCount*segmentBytes), filepath.Join(t.TempDir(), "segment")
 	_, _ = rand.NewChaCha8([32]byte{}).Read(wal)
 	for seed := range uint64(60) {
@@ -64,22 +85,7 @@ func TestAGapCostsOnlyTheWALInIt(t *testing.T) {
 				log, c.offset = append(log, []byte("stray")), c.offset+1
 			}
 		}
-		// expectedBytes is how much of each segment precedes its first lost record, or -1 if it lost none.
-		expectedBytes := slices.Repeat([]int{-1}, segmentCount)
-		for range 1 + random.IntN(4) {
-			first := random.IntN(len(log) - 3)
-			for offset := first; offset < min(len(log)-3, first+1<<random.IntN(6)); offset++ {
-				if lost, err := parseChunk(client.Record{Offset: client.Offset(offset), Data: log[offset]}); err == nil {
-					if index, byteCount := lost.LSN/segmentBytes, int(lost.LSN%segmentBytes); expectedBytes[index] < 0 || byteCount < expectedBytes[index] {
-						expectedBytes[index] = byteCount
-					}
-					if log[offset] = nil; lost.kind == kindSection {
-						log[offset+1] = nil // One append holds both.
-					}
-				}
-			}
-		}
-		for index, expected := range expectedBytes {
+		for index, expected := range log.addGaps(random) {
 			a, err := openArchiveOf(t.Context(), log, Source{})
 			require.NoError(t, err)
 			file, err := os.Create(path)

@@ -142,10 +142,15 @@ func (p *postmaster) runRecovery(ctx context.Context) (lastCommitTime time.Time,
 			problems = append(problems[max(0, len(problems)+1-maxProblemLines):], line)
 		}
 	}
-	if _ = command.Wait(); isReady && command.ProcessState.Success() {
-		return lastCommitTime, nil
+	_ = command.Wait() // ProcessState has the result.
+	// pg_ctl restart would repeat the command line that this file records.
+	if err := ignoreNotExist(os.Remove(filepath.Join(p.dataDirectory, optionsName))); err != nil || isReady && command.ProcessState.Success() {
+		return lastCommitTime, err
 	} else if ctx.Err() != nil {
 		return lastCommitTime, context.Cause(ctx)
+	}
+	if slices.Contains(problems, "FATAL:  recovery ended before configured recovery target was reached") {
+		problems = append(problems, "A time counts as reached only at a later commit. To replay the whole log, give no target.")
 	}
 	if !lastCommitTime.IsZero() {
 		problems = append(problems, "The last commit that it replayed is of "+lastCommitTime.Format(timestampLayout))

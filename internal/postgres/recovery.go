@@ -161,7 +161,7 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 		return err
 	}
 	for _, root := range roots {
-		if err := errors.Join(os.MkdirAll(root, 0o700), os.Chmod(root, 0o700)); err != nil {
+		if err := cmp.Or(os.MkdirAll(root, 0o700), os.Chmod(root, 0o700)); err != nil {
 			return err
 		}
 	}

@@ -207,7 +207,7 @@ func (a *archive) narrowSearch(ctx context.Context, s search, lsn, aim LSN, isNa
 			switch {
 			case known.offset < s.low || known.offset >= s.high:
 			case known.gap != nil:
-				return s, nil // The read will tell whether it needs those records.
+				return s, nil //nolint:nilerr // The read will tell whether it needs those records.
 			case known.endLSN <= lsn:
 				s.low, s.lowLSN = known.offset+1, known.endLSN
 			default:

@@ -3,7 +3,14 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -12,7 +19,9 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/lab/s3test"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 func TestPostgresRestoresFromTheArchive(t *testing.T) {
@@ -120,4 +129,50 @@ func TestPostgresRecoveryNeedsNoWALBeyondItsTarget(t *testing.T) {
 			f.expectRestoreFailure(3, "--allow-stale", "new-backup", "untargeted", "--archive", url)
 		})
 	}
+}
+
+func TestPostgresRecoveryOutlastsInterruptedDownloads(t *testing.T) {
+	t.Parallel()
+	server := s3test.Start(t)
+	f, _ := newArchivingFixture(t)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_logical_emit_message(false, '', repeat('x', 3 << 20))", "INSERT INTO commits VALUES (2)")
+	f.awaitArchived()
+	f.cluster.Must(f.cluster.Kill("main", "east"))
+
+	const url = "s3://" + s3test.Bucket + "/copy"
+	s3test.WriteSettings(t, f.getPath("s3.toml"), server.Endpoint)
+	store, err := archive.OpenStore(url, archive.StoreOptions{SettingsPath: f.getPath("s3.toml")})
+	require.NoError(t, err)
+	objects := os.DirFS(f.getPath("archive"))
+	require.NoError(t, fs.WalkDir(objects, ".", func(key string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, readErr := fs.ReadFile(objects, key)
+		upload := store.Create(t.Context(), key)
+		_, err = upload.Write(content)
+		return errors.Join(readErr, err, upload.Commit())
+	}))
+	f.grantAccess(f.getPath("s3.toml"))
+
+	// The first download of each object ends halfway.
+	var interruptedPaths sync.Map
+	var interruptionCount atomic.Int64
+	server.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if _, isRepeated := interruptedPaths.LoadOrStore(request.URL.Path, true); isRepeated || !strings.HasSuffix(request.URL.Path, ".log") {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		response := httptest.NewRecorder()
+		next.ServeHTTP(response, request)
+		maps.Copy(writer.Header(), response.Header())
+		writer.WriteHeader(response.Code)
+		_, _ = writer.Write(response.Body.Bytes()[:response.Body.Len()/2])
+		interruptionCount.Add(1)
+	})
+	restored, _ := f.restoreBackup("backup", "restored", "--archive", url, "--archive-settings", "s3.toml", "--allow-stale")
+	restored.expectOnlyCommits("1,2")
+	require.Equal(t, "a download was interrupted", interruptionCount.Load() > 0, true)
 }

@@ -31,6 +31,7 @@ func (f *fixture) restoreBackup(backup, name string, arguments ...string) (*serv
 	if err := json.Unmarshal([]byte(stdout), &recovery); status != 0 || err != nil {
 		f.t.Fatalf("restoring %s gave status %d: %s%s", backup, status, stdout, stderr)
 	}
+	require.Equal(f.t, "the recovery's command line remains", fileExists(f.getPath(name, "postmaster.opts")), false)
 	if !fileExists(f.getPath(name, "postgresql.conf")) {
 		f.writeFile(name+"/postgresql.conf", "max_prepared_transactions = 2\n")
 	}
