@@ -34,7 +34,7 @@ has the current figures.
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
 | [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
-| [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite? |
+| [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
 | [witness-decisions](witness-decisions.md) | Who decides a change, and how long does a failover take? |

@@ -29,16 +29,65 @@ Making batch times monotonic was considered, to make the search exact. One prima
 
 ## Holds
 
-A moved hold is in the configuration, because `Apply` must refuse a change of `archive_url`, and a new primary must know of it. It costs two epochs, so a hold moves only once it pins two segments.
-A returning standby appends forward from the archive. Detaching its log and backfilling would make it current sooner, but needs the archive's listing in reverse and leaves a gap meanwhile.
+At first a hold *moved* to the archive through two epochs, and a returning standby appended forward from it. One bad object then stranded the standby. The archive is now an ordinary holder, and such a standby skips the gap and backfills.
 
-Expiry stops at every hold, moved or not, and at the primary's first position. So an uploader that acts on an old order is safe, and WAL that a base backup needs never expires by age.
-It needs two clocks to agree, the cluster's and the store's: see the forward step in retention.md. With `file://` on one machine they are the same clock.
+Expiry stops at every claim, so an uploader that acts on an old order is safe. It needs two clocks to agree, the cluster's and the store's: see the forward step in retention.md. With `file://` on one machine they are the same clock.
+An object that was stored again is new by the store's clock, and would have held up expiry for a whole `archive_age`. So it counts as old once a later one is.
+
+## Knowing what the store has
+
+The first uploader remembered only the two ends. A deleted object was never noticed, and one good read cleared a finding of damage. Birchmoor's 35 days are 1.9 million objects, or 1,900 listings.
+
+| Option | Why not |
+|---|---|
+| List everything at each election | Minutes without uploads, and elections are frequent during an outage. |
+| A manifest of the objects | It says what was written, not what is still there. |
+| **Range sets, refreshed by two rolling listings** | Chosen. One covers the node's own log, where a loss can still be repaired, and one everything. An audit takes at most 10 requests at any size. A new uploader starts from the last report. |
+
+Until a first listing has ended, the archive counts as silent. Otherwise a partial report would be recorded as a loss.
+
+A listing cannot show damage. Passing failed reads through the primary would forget them at a failover, so the reader writes a marker into the store. It is only a suspicion: the uploader rereads the object, since the fault may be in one node's path.
+The replacement has a new key, because overwriting needs a condition on the old content and fails under object lock. It sorts first, so a lookup is still one listing. A store that damages everything gets three copies, and no more.
+
+**Lost or expired?** A missing start looks like expiry. Deriving the answer from `archive_age` is wrong for as long as the age was lately shorter. So expiry records its new start before it deletes.
+Likewise "every hole before the start offset is a gap" would let one `archive release` excuse all later losses. Gaps are recorded once for each release.
+
+**Lost or unmounted?** Both have no identity. The store is ours if it has other objects of the cluster, or is the same directory (device and inode) or endpoint that had the identity. A store also refuses to go on once its root changes,
+or an upload could leave objects under the mount point and make that pass for the archive.
+
+An uploader used to stop at a hole that it could not fill. With lost objects that would end in refused writes, so it goes on, and the hole is a finding.
 
 ## Continuing an archive
 
 A restored cluster that wrote under the old cluster's name would, in a drill, become the newest branch of the production archive. It writes under its own ID, and names its ancestors and where each ends.
-For the same reason a URL with several clusters is never resolved by a guess.
+
+It copies what it inherited. Copying only the nodes' window would have come free with repair, but leaves older backups depending on a prefix that nobody maintains. The copy passes through the uploader, which verifies it; `CopyObject` and hard links would be faster, and were not tried.
+
+A drill cannot be told from a real restore when it starts, and a flag would be forgotten. Afterwards it often can: its origin went on. So a bare URL means the origin if that has both log beyond the fork and the later end, or the other added nothing. The rest is never guessed.
+
+A restored cluster began at the archive's last term plus one, which the lost cluster may have used unarchived, so it accepted that cluster's cursors. It now jumps to a random multiple of a million. Unrelated clusters all have term 2, so cursors also name their cluster.
+Hiding a tag in the term's digits would have kept the text's form, but the number would no longer be the term.
+
+## Catching up
+
+With 10 MB/s of writes on emulated disks of 30 MB/s, the backlog of a 12 s outage grew without end. The uploader was a synchronous standby; one run each, on a busy machine.
+
+| Change | Read from disk, MB/s | Commit p50, ms |
+|---|---|---|
+| None | 4.4 uploaded | 36 to 39 |
+| No zeros while the archive waits for the disk | 6.5, or 5.5 with the archive on the same disk | 12 to 31 |
+| And reads of 2 ms instead of 256 KiB (dropped) | 6.5, but 4.3 uploaded: batches were read twice | 10 to 31 |
+| **And no grant for as many bytes as are appended** | 12.3 | 37 to 45 |
+
+The first guess was the archive's weight in the scheduler. Counting bytes by caller showed otherwise: flushes took 16 MB/s, and zeros for new segments 9, because a backlog leaves none to recycle. So 14 MB/s is the roofline.
+Without the zeros, the scheduler still gave half of it: a read of 256 KiB takes 9 ms there, which it takes for a queue. The credit costs commits about what the zeros did, and applies only to log that is over 10 s old and no longer cached.
+
+An outage also left the primary uploading: every node had failed, and the one that failed first won. A failure now counts against a node only if the store worked until then. The uploader reports each segment, and stops when it is replaced, so a handover takes one segment and not eight.
+
+## Slow readers
+
+Sixty slow readers held the whole read-ahead budget. Smaller windows only raise that number. A message is now copied into the same revocable lease as one of local log, and a reader that takes 250 ms over it loses its read-ahead.
+With 60 readers of 100 kB/s, a read of one record takes 40 ms; it timed out before.
 
 ## S3
 
@@ -48,6 +97,7 @@ The library is the AWS SDK's `service/s3` alone. Its `config` module, which find
 |---|---|
 | `If-None-Match: *` applies to PutObject and CompleteMultipartUpload, and fails with 412 | Both commits carry it. |
 | A concurrent conflict gives 409, after which a multipart upload must start again | 409 is an ordinary failure, and the whole segment is repeated. |
+| A GET of an object in Glacier Flexible Retrieval, Deep Archive or an archive tier of Intelligent-Tiering fails with `InvalidObjectState` until it is restored | It is cold: no copy, but not lost. SeaweedFS has no such classes, so a test answers in its place. |
 | A part has at least 5 MiB, and an upload at most 10,000 | Parts of 8 MiB. |
 
 The tests add what a server may also do: 503 SlowDown, an error inside a 200, a redirect, and ignoring the condition.

@@ -167,7 +167,7 @@ func describeArchive(status *admin.ArchiveStatus) string {
 		text += fmt.Sprintf(", offsets %d to %d, %s behind, %s held", *status.FirstOffset, *status.EndOffset,
 			admin.FormatSeconds(*status.LagSeconds), units.FormatBytes(*status.HeldBytes))
 	}
-	if len(status.Missing)+len(status.Inherited) > 0 {
+	if status.EndOffset != nil && !status.IsComplete {
 		text += ", incomplete"
 	}
 	if status.Uploader != "" {
