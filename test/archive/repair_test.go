@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -115,35 +114,5 @@ func TestMistypedDirectoryIsReportedAndNotCreated(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	if heldBytes := *f.GetStatus().Archive.HeldBytes; heldBytes > 2*windowRecords*recordBytes {
 		t.Fatalf("the archive holds %d bytes, which is more than the nodes have", heldBytes)
-	}
-}
-
-func TestStalledReadersDoNotBlockAnotherReadOfTheArchive(t *testing.T) {
-	const readerCount, largeRecordCount = 60, 48
-	description := newTopology()
-	description.Policy.SegmentBytes = 16 << 20
-	f := startWithDirectory(t, description)
-	large := strings.Repeat("x", 1<<20-1024) + "\n"
-	f.MustRun(strings.Repeat(large, largeRecordCount), "append")
-	f.end = largeRecordCount
-	f.awaitArchived()
-	f.appendRecords(2 * windowRecords)
-	f.awaitArchived()
-	f.awaitReleased(largeRecordCount-1, "main-1")
-	logClient := f.NewClient()
-	var readers []*client.Reader
-	for range readerCount {
-		reader := logClient.NewReader(client.ReadOptions{From: new(client.Offset(0)), Node: "main-1", Count: largeRecordCount})
-		defer reader.Close()
-		for range 4 { // Its read-ahead grows.
-			_, err := reader.Next(f.NewContext())
-			f.Must(err)
-		}
-		readers = append(readers, reader)
-	}
-	for offset := 4; offset < largeRecordCount; offset++ {
-		next, err := readers[0].Next(f.NewContext())
-		f.Must(err)
-		require.Equal(t, "whether the resumed read has the record", int(next.Offset) == offset && string(next.Data)+"\n" == large, true)
 	}
 }

@@ -111,6 +111,9 @@ func TestRestoredClusterNeedsNothingOfTheLostOne(t *testing.T) {
 	f, r := startWithDirectory(t, newTopology()), prepareRestore(t)
 	f.appendRecords(3 * windowRecords)
 	f.awaitArchived()
+	f.MustRun("", "switchover", "--wait") // The next term is then the first after the archive's.
+	f.appendRecords(1)
+	f.awaitArchived()
 	restoredEnd, lost, kept := f.end, string(f.GetStatus().Cluster), f.readCursor(f.end-1)
 	// The archive misses the last terms.
 	f.Must(os.Rename(f.getDirectory(), f.getDirectory()+".unmounted"))

@@ -20,7 +20,9 @@ import (
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -32,8 +34,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // testNode is a Replica whose whole log is saved.
 type testNode struct {
 	*Service
-	t    *testing.T
-	view atomic.Pointer[replication.ReadView]
+	t        *testing.T
+	view     atomic.Pointer[replication.ReadView]
+	archived replication.ArchiveView
 }
 
 func startNode(t *testing.T) *testNode {
@@ -45,7 +48,8 @@ func startNode(t *testing.T) *testNode {
 	n.Service = NewService(n, log, NewLimits(traffic.NewLimiters()), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
 	n.appendBatch(record.KindCheckpoint, 0, new(record.Checkpoint).AppendTo)
 	t.Cleanup(func() {
-		if !n.limits.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) || !n.limits.large.bytes.TryAcquire(largeReadBudgetBytes) {
+		if !n.limits.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) || !n.limits.large.bytes.TryAcquire(largeReadBudgetBytes) ||
+			!n.limits.ArchiveBudget.TryAcquire(archive.BudgetBytes) {
 			t.Error("a read budget is still in use")
 		}
 		require.NoError(t, log.Close())
@@ -59,7 +63,7 @@ func (n *testNode) FetchRecords(context.Context, replication.Forward, wire.ReadR
 	return errors.ErrUnsupported // The node has no peer.
 }
 
-func (n *testNode) GetArchiveView() replication.ArchiveView { return replication.ArchiveView{} }
+func (n *testNode) GetArchiveView() replication.ArchiveView { return n.archived }
 
 func (n *testNode) ReportArchiveRead(error) {}
 
@@ -78,6 +82,17 @@ func (n *testNode) saveRecord(data []byte) ids.Offset {
 	n.appendBatch(record.KindRecords, 1, (&record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(data)}).AppendTo)
 	n.appendBatch(record.KindCheckpoint, 0, (&record.Checkpoint{Terms: n.log.GetState().Terms}).AppendTo)
 	return n.log.GetState().End.Offset - 1
+}
+
+// moveToArchive archives and releases all records.
+func (n *testNode) moveToArchive() {
+	handle, err := archive.Create(n.t.Context(), new(archive.MemoryStore), "cluster", nil)
+	require.NoError(n.t, err)
+	state := n.log.GetState()
+	task := archive.Task{Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, Saved: state.End.Position}
+	require.NoError(n.t, archive.NewUploader(nil).Advance(n.t.Context(), handle, n.log, &task))
+	n.log.Release(state.LastCheckpoint.Position)
+	n.archived.Log = handle.GetLog(ids.DefaultLog, state.Terms)
 }
 
 func makeRecord(length int) []byte {
@@ -167,15 +182,23 @@ func decodeRecords(t *testing.T, stream *bytes.Buffer) (records [][]byte) {
 }
 
 func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
-	for name, test := range map[string]struct{ recordBytes, readerCount int }{
-		"ordinary messages": {readChunkBytes - 1000, 300},
-		"large messages":    {8 << 20, 14},
+	for name, test := range map[string]struct {
+		recordBytes, readerCount int
+		isArchived               bool
+	}{
+		"ordinary messages":       {readChunkBytes - 1000, 300, false},
+		"large messages":          {8 << 20, 14, false},
+		"archived messages":       {readChunkBytes - 1000, archive.BudgetBytes/readChunkBytes + 10, true},
+		"large archived messages": {8 << 20, 14, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(t)
 			expected := [][]byte{makeRecord(test.recordBytes), makeRecord(test.recordBytes - 1)}
 			for _, data := range expected {
 				n.saveRecord(data)
+			}
+			if test.isArchived {
+				n.moveToArchive()
 			}
 			readers := n.stallReaders(test.readerCount, wire.ReadRequest{})
 			n.saveRecord([]byte("later"))
