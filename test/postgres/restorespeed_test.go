@@ -131,7 +131,7 @@ func timeReading(i *installation, restoreCommand string, names []string) time.Du
 	start := time.Now()
 	for _, name := range names {
 		command := exec.Command("sh", "-c", strings.NewReplacer("%f", name, "%p", "../wal/"+name).Replace(restoreCommand))
-		command.Dir = i.getPath("bridged") // Only a running server's directory gets read-ahead.
+		command.Dir = i.getPath("receive") // Only a running server's directory gets read-ahead.
 		if output, err := command.CombinedOutput(); err != nil {
 			i.t.Fatalf("restore-wal %s: %v\n%s", name, err, output)
 		}
