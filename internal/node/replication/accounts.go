@@ -31,6 +31,8 @@ type accountState struct {
 	start ids.Point
 	// missingFrom is the position from which it counts against max_hold_bytes.
 	missingFrom ids.Position
+	// unpinnedAt is the saved position at which no node last kept log for its backfill alone.
+	unpinnedAt ids.Position
 	// archiveID is the archive that it has read, in this term or an earlier one.
 	archiveID topology.ArchiveID
 	// isFinishProposed is true if it may have become active in the next epoch.
@@ -45,7 +47,8 @@ type accountState struct {
 	sentLedger    *wire.Ledger
 }
 
-// inheritOwed leaves out what an age window may have passed since the ledger was stored.
+// inheritOwed leaves out what an age window may have passed since the ledger was stored, and the windows
+// that are newer than the ledger: they may cover log that was rightly released in between.
 func (p *primary) inheritOwed(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	if node.ledger == nil {
@@ -53,19 +56,21 @@ func (p *primary) inheritOwed(now time.Time) {
 	}
 	locate := node.newLocator(now.Add(2*maxRetentionStoreInterval), node.saved.Position)
 	var windows retention.Claim
-	if configuration.Policy.Archive.URL != "" {
+	if configuration.Policy.Archive.URL != "" && configuration.Archive.Generation <= node.ledger.Epoch {
 		windows = append(windows, locate(configuration.Policy.Archive.GetWindow(), configuration.Archive.StartOffset))
 	}
 	for index := range configuration.Members {
-		windows = append(windows, retention.ListWindows(configuration, &configuration.Members[index], locate)...)
+		if member := &configuration.Members[index]; member.WindowsEpoch <= node.ledger.Epoch {
+			windows = append(windows, retention.ListWindows(configuration, member, locate)...)
+		}
 	}
 	p.owed = windows.Select(node.ledger.Owed)
 }
 
 // inheritAccount does not count the log that was saved between the ledger and this term as missing.
 func (p *primary) inheritAccount(member *topology.Member) accountState {
-	state, ledger := accountState{missingFrom: p.markerEnd}, p.node.ledger
-	if account := ledger.FindAccount(member.ID); account != nil {
+	state, ledger := accountState{missingFrom: p.markerEnd, unpinnedAt: max(p.markerEnd, p.node.saved.Position)}, p.node.ledger
+	if account := ledger.FindAccount(member.Name); account != nil {
 		state.archiveID = account.Archive
 		state.missingFrom -= min(state.missingFrom, ids.Position(measureDistance(account.End, ledger.Saved)))
 	}
@@ -75,12 +80,12 @@ func (p *primary) inheritAccount(member *topology.Member) accountState {
 // describeHolder gives a standby that has not reported in this term the account of the last ledger.
 func (p *primary) describeHolder(s *standby) retention.Holder {
 	node := p.node
-	holder := retention.Holder{Account: wire.Account{Member: s.member.ID}}
+	var holder retention.Holder
 	if s.holding != nil {
 		end := findEarliestPoint(s.ack.Durable, node.saved)
 		holder.Has, holder.End = s.holding.Ranges.Union(ids.NewRangeSet(ids.Range{First: s.getTail(), End: end})), max(end.Position, s.start.Position)
-		holder.Contact = retention.Silent
-	} else if account := node.ledger.FindAccount(s.member.ID); account != nil {
+		holder.Epoch, holder.Contact = s.holding.Epoch, retention.Silent
+	} else if account := node.ledger.FindAccount(s.member.Name); account != nil {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
 	if s.attached {
@@ -94,7 +99,7 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 	if s.holding == nil && !p.isSavedKnown() && slices.ContainsFunc(node.GetConfiguration().CommitSet, isCurrent) {
 		holder.End = max(holder.End, node.saved.Position) // By the invariant.
 	}
-	holder.Archive = s.archiveID
+	holder.Member, holder.Name, holder.Archive = s.member.ID, s.member.Name, s.archiveID
 	holder.HasNoHold = s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed
 	return holder
 }
@@ -115,7 +120,7 @@ func (p *primary) describeArchiveHolder() retention.Holder {
 			holder.Contact = retention.Confirmed
 		}
 		holder.Cold = a.extent.Cold
-	} else if account := p.node.ledger.FindAccount(topology.ArchiveHolder); account != nil && account.Archive == agreed.ID {
+	} else if account := p.node.ledger.FindAccount(""); account != nil && account.Archive == agreed.ID {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
 	return holder
@@ -127,7 +132,7 @@ func (p *primary) updatePlan(now time.Time) {
 	own, saved := node.describeHolding(), node.saved
 	input := retention.Input{Configuration: configuration, Locate: node.newLocator(now, saved.Position), Owed: p.owed}
 	input.Holders = append(input.Holders, retention.Holder{Contact: retention.Confirmed, Account: wire.Account{
-		Member: node.member.ID, Has: own.Ranges.Union(ids.NewSuffix(own.Tail)), End: saved.Position, Archive: node.archive.report.ID,
+		Member: node.member.ID, Name: node.member.Name, Epoch: own.Epoch, Has: own.Ranges.Union(ids.NewSuffix(own.Tail)), End: saved.Position, Archive: node.archive.report.ID,
 	}})
 	for _, s := range p.standbys {
 		input.Holders = append(input.Holders, p.describeHolder(s))
@@ -138,7 +143,7 @@ func (p *primary) updatePlan(now time.Time) {
 	p.plan = retention.Decide(&input)
 	p.owed = p.plan.Owed
 
-	node.ledger = &wire.Ledger{Owed: p.owed, Saved: saved.Position}
+	node.ledger = &wire.Ledger{Owed: p.owed, Epoch: configuration.Epoch, Saved: saved.Position}
 	for _, holder := range input.Holders {
 		if holder.Contact != retention.Unknown {
 			holder.Has = holder.Has.Subtract(ids.NewSuffix(saved))
@@ -148,6 +153,9 @@ func (p *primary) updatePlan(now time.Time) {
 	sources := p.listSources(own)
 	node.limits, node.backfill.directory = p.makeLimits(now, node.member), p.makeDirectory(node.member, sources)
 	for _, s := range p.standbys {
+		if p.measurePinnedBytes(s) == 0 {
+			s.unpinnedAt = saved.Position
+		}
 		if !s.attached {
 			continue
 		}
@@ -205,24 +213,17 @@ func (p *primary) findLackedLog(member *retention.Assignment) ids.RangeSet {
 	return p.plan.Available.Subtract(member.Has).Subtract(ids.NewSuffix(ids.Point{Position: member.End, Offset: ids.UnboundedPoint.Offset}))
 }
 
-// makeDirectory keeps only what concerns recipient. So nothing is sent while the log grows and is
-// released, unless it lacks claimed log or another member has a window of its own.
+// makeDirectory lists only the sources that concern recipient, so its size does not grow with the number of members.
 func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Source) *wire.Directory {
 	configuration, assignment := p.node.GetConfiguration(), p.plan.Find(recipient.ID)
 	directory := &wire.Directory{Epoch: configuration.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable}
-	if absent := ids.NewSuffix(ids.Point{}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable); len(assignment.Windows.Select(absent)) > 0 {
-		directory.Absent = absent
-	}
+	directory.Absent = ids.NewSuffix(ids.Point{}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable)
 	lacked, shared := p.findLackedLog(assignment), ids.Point{Position: p.plan.SharedFrom}
 	if len(lacked.SelectFrom(shared)) > 0 {
 		directory.SharedFrom = shared.Position
 	}
 	toFetch, toForward := append(slices.Clip(assignment.Windows), shared).Select(lacked), p.plan.Windows.Select(lacked)
-	unoffered := toForward
 	for _, source := range sources {
-		if unoffered = unoffered.Subtract(source.Ranges); source.IsCaughtUp {
-			unoffered = unoffered.Subtract(ids.NewSuffix(source.Tail))
-		}
 		member := configuration.FindMember(source.Member)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
@@ -232,8 +233,6 @@ func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Sourc
 			directory.Sources = append(directory.Sources, source)
 		}
 	}
-	// That is in the unfinished segment of a member that lags. It is not released.
-	directory.Unavailable = directory.Unavailable.Union(unoffered.SelectRecords())
 	return directory
 }
 

@@ -177,6 +177,9 @@ func (n *Node) startUpload(now time.Time) {
 		MaxAge: configuration.Policy.Archive.Age, KeepFrom: a.order.KeepFrom, Now: now.Round(0),
 		AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), archiveRetryDelay), accessCheckInterval),
 	}
+	if a.order.Epoch != configuration.Epoch {
+		task.MaxAge = 0 // A newer epoch may have a further claim.
+	}
 	if now.Before(a.uploadAt) || task.Branch.Kind == topology.LogKindUnknown || !uploader.HasWork(n.log, task) {
 		return
 	}

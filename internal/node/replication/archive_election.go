@@ -106,6 +106,7 @@ func (p *primary) makeArchiveOrder(member ids.MemberID) wire.ArchiveOrder {
 	order := wire.ArchiveOrder{Generation: a.generation, Extent: a.extent}
 	if member == a.uploader {
 		order.Assignment, order.KeepFrom = max(1, p.node.getStamp(a.electedAt)), p.plan.Find(topology.ArchiveHolder).KeepFrom
+		order.Epoch = p.node.getEpoch()
 	}
 	return order
 }

@@ -24,9 +24,8 @@ import (
 type backfillState struct {
 	// stripeBytes is the log that one transfer asks for, unless a segment is longer.
 	stripeBytes int64
-	// directory is the primary's latest, or nil. windowsEpoch last changed this node's windows.
-	directory    *wire.Directory
-	windowsEpoch ids.Epoch
+	// directory is the primary's latest, or nil.
+	directory *wire.Directory
 	// missing is the log to copy, and unavailable the rest of its windows, which no reachable holder has.
 	missing, unavailable ids.RangeSet
 	isComplete, mayAdopt bool
@@ -65,7 +64,7 @@ func (n *Node) reviewBackfill(now time.Time) {
 	for _, source := range b.directory.Sources {
 		offered = offered.Union(source.Ranges)
 	}
-	windows, stored := n.listWindows(now), n.getIntactRanges(ids.UnboundedPoint)
+	windows, stored := n.listCoveredWindows(now), n.getIntactRanges(ids.UnboundedPoint)
 	b.missing = append(windows, ids.Point{Position: b.directory.SharedFrom}).Select(offered.Subtract(stored))
 	b.unavailable = windows.Select(b.directory.Unavailable.Subtract(stored)).SelectRecords()
 	b.earlier = n.describeEarlierLog()
@@ -73,7 +72,7 @@ func (n *Node) reviewBackfill(now time.Time) {
 	if b.mayAdopt = (n.caughtUp || n.primary != nil) && state.Durable != state.First; n.member.State == topology.StateNeedsResync {
 		b.mayAdopt = false
 	}
-	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && n.hasWholeWindows(stored)
+	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && n.hasWholeWindows(windows, stored)
 
 	n.retireTransfers(now)
 	n.adoptSegments()
@@ -83,15 +82,10 @@ func (n *Node) reviewBackfill(now time.Time) {
 
 // hasWholeWindows reports whether the primary has said that nobody has what stored lacks of this node's windows.
 // That the directory offers none of it proves nothing: it may predate a skip, a join or damage.
-func (n *Node) hasWholeWindows(stored ids.RangeSet) bool {
-	b, starts := &n.backfill, []ids.Position{n.limits.PolicyFrom, n.limits.OwnFrom}
-	windows := retention.ListWindows(n.GetConfiguration(), n.member, func(_ topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
-		start := n.locateWindow(starts[0], trimOffset)
-		starts = starts[1:]
-		return start
-	})
-	lacked := windows.Select(ids.NewSuffix(ids.Point{}).Subtract(stored).Subtract(b.directory.Absent)).SelectRecords()
-	return len(lacked) == 0 && min(b.directory.Epoch, n.limits.Epoch) >= b.windowsEpoch && !n.isDamaged()
+func (n *Node) hasWholeWindows(windows retention.Claim, stored ids.RangeSet) bool {
+	directory := n.backfill.directory
+	lacked := windows.Select(ids.NewSuffix(ids.Point{}).Subtract(stored).Subtract(directory.Absent)).SelectRecords()
+	return len(lacked) == 0 && directory.Epoch >= n.member.WindowsEpoch && !n.isDamaged()
 }
 
 func (n *Node) stopBackfill() {

@@ -18,25 +18,33 @@ type earlierLog struct {
 	detached   ids.RangeSet
 	// holders are the members that have claimed log which this node has not, nearest first.
 	holders []holder
-	// claimed is the log that is not released, as far as this node lacks it.
+	// claimed is the log that is not known to be released.
 	claimed ids.RangeSet
 }
 
-// describeEarlierLog takes all log for claimed until a primary has said otherwise.
+// describeEarlierLog takes all that a window may cover for claimed, unless the primary has said that it is absent.
+// The result depends on no earlier report of this node's log, so it stays true while that log changes.
 func (n *Node) describeEarlierLog() earlierLog {
-	b, first := &n.backfill, n.log.GetState().First
-	earlier := earlierLog{first: first.Offset, detached: ids.NewRangeSet(n.log.ListDetached()...), claimed: ids.NewSuffix(ids.Point{})}
+	earlier := earlierLog{first: ids.UnboundedOffset, detached: ids.NewRangeSet(n.log.ListDetached()...), claimed: ids.NewSuffix(ids.Point{})}
 	if n.member == nil {
 		return earlier
 	}
-	earlier.trimOffset = n.GetConfiguration().GetTrimOffset(n.member)
+	configuration, ownWindows := n.GetConfiguration(), n.listCoveredWindows(n.tickedAt)
+	earlier.trimOffset = configuration.GetTrimOffset(n.member)
 	earlier.holders = slices.DeleteFunc(n.listHolders(), func(h holder) bool { return h.member == topology.ArchiveHolder })
 	slices.SortStableFunc(earlier.holders, func(left, right holder) int { return cmp.Compare(left.distance, right.distance) })
-	missing := b.missing.Union(b.unavailable)
-	if b.directory != nil {
-		earlier.claimed = b.directory.Unavailable.Union(missing)
+	windows, locate, windowsEpoch := slices.Clip(ownWindows), n.newLocator(n.tickedAt, n.saved.Position), ids.Epoch(0)
+	for index := range configuration.Members {
+		member := &configuration.Members[index]
+		if windowsEpoch = max(windowsEpoch, member.WindowsEpoch); member.History != nil && member != n.member {
+			windows = append(windows, locate(*member.History, configuration.GetTrimOffset(member)))
+		}
 	}
-	readable := earlier.detached.Union(missing).Union(ids.NewSuffix(first))
+	earlier.claimed = windows.Select(n.findExistingLog(windowsEpoch))
+	readable := ownWindows.Select(n.findExistingLog(n.member.WindowsEpoch))
+	if n.backfill.directory == nil || len(readable) == 0 {
+		return earlier // It serves only reads with allow_unconfirmed, which ask for what it stores.
+	}
 	start := readable[len(readable)-1].First
 	for _, other := range earlier.holders { // A holder's longer window is not this node's.
 		if stored, found := other.getReadable().Find(start.Position); found {
@@ -45,6 +53,15 @@ func (n *Node) describeEarlierLog() earlierLog {
 	}
 	earlier.first = start.Offset
 	return earlier
+}
+
+// findExistingLog returns the log that a holder may have for the windows that were set in windowsEpoch.
+func (n *Node) findExistingLog(windowsEpoch ids.Epoch) ids.RangeSet {
+	existing := ids.NewSuffix(ids.Point{})
+	if directory := n.backfill.directory; directory != nil && directory.Epoch >= windowsEpoch {
+		return existing.Subtract(directory.Absent)
+	}
+	return existing
 }
 
 // getReadableFirst returns the first offset that a read without a start begins at.

@@ -45,29 +45,36 @@ func (p *primary) getPolicyStart() ids.Position {
 	return p.plan.Find(p.node.member.ID).Windows[0].Position
 }
 
-// findHeldFrom returns the position from which this node keeps log only because
-// the holder lacks it, or would if the policy's window were shorter.
-func (p *primary) findHeldFrom(holder *retention.Assignment) ids.Position {
-	first := min(p.node.log.GetState().First.Position, p.plan.SharedFrom)
-	held := holder.Held.Intersect(ids.NewSuffix(ids.Point{Position: first}))
-	if start := p.getPolicyStart(); held.GetFirst().Position < start {
-		return held.GetFirst().Position
-	} else if holder.HasNoHold {
-		return p.node.saved.Position
+// findHoldStart returns the position from which the nodes keep all log for the standby, or an unbounded one.
+func (p *primary) findHoldStart(s *standby) ids.Position {
+	assignment := p.plan.Find(s.member.ID)
+	if assignment.HasNoHold || assignment.IsInArchive {
+		return ids.UnboundedPoint.Position
 	}
-	return held.Intersect(ids.NewSuffix(ids.Point{Position: holder.End})).GetFirst().Position
+	// The acknowledgement is newer than the plan.
+	from := max(assignment.End, s.ack.Durable.Position, min(p.node.log.GetState().First.Position, p.plan.SharedFrom))
+	return assignment.Held.SelectFrom(ids.Point{Position: from}).GetFirst().Position
+}
+
+// measurePinnedBytes returns the most log that any member keeps outside its windows because s has yet to backfill it.
+func (p *primary) measurePinnedBytes(s *standby) (pinnedBytes int64) {
+	assignment := p.plan.Find(s.member.ID)
+	backfill := assignment.Held
+	if !assignment.HasNoHold {
+		backfill = backfill.Subtract(ids.NewSuffix(ids.Point{Position: assignment.End}))
+	}
+	for index := range p.plan.Assignments {
+		if keeper := &p.plan.Assignments[index]; len(backfill) > 0 && keeper != assignment && keeper.Member != topology.ArchiveHolder && keeper.Contact >= retention.Reachable {
+			pinned := ids.NewRangeSet(ids.Range{First: backfill.Intersect(keeper.Has).GetFirst(), End: keeper.Windows.GetStart()})
+			pinnedBytes = max(pinnedBytes, pinned.Intersect(keeper.Has).CountBytes())
+		}
+	}
+	return pinnedBytes
 }
 
 // getHeldBytes returns the saved log that is kept for the standby.
 func (p *primary) getHeldBytes(s *standby) int64 {
-	assignment := p.plan.Find(s.member.ID)
-	from := p.findHeldFrom(assignment)
-	if assignment.IsInArchive {
-		return 0
-	} else if from >= assignment.End {
-		from = max(from, s.ack.Durable.Position) // That is newer than the plan.
-	}
-	return measureDistance(from, p.node.saved.Position)
+	return max(measureDistance(p.findHoldStart(s), p.node.saved.Position), p.measurePinnedBytes(s))
 }
 
 // exceedsMaxHold reports whether the standby, whose hold starts at from, is known to lack more than max_hold_bytes.
@@ -82,13 +89,11 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 	candidates := slices.DeleteFunc(slices.Clone(p.standbys), func(s *standby) bool {
 		return s.member.State == topology.StateNeedsResync || s.isInCommitSet() || s.holding == nil && now.Sub(p.startedAt) < linkTimeout
 	})
-	policyStart := p.getPolicyStart()
+	limit := p.node.getPolicy().MaxHoldBytes
 	for _, s := range candidates {
-		assignment, limit := p.plan.Find(s.member.ID), p.node.getPolicy().MaxHoldBytes
-		from := p.findHeldFrom(assignment)
-		isLagging := !assignment.HasNoHold && !p.isCaughtUp(s) && p.exceedsMaxHold(s, max(from, assignment.End))
-		isBackfillLate := limit > 0 && measureDistance(from, min(policyStart, p.findHoldStart(assignment))) > limit
-		if !assignment.IsInArchive && (isLagging || isBackfillLate) {
+		// A backfill is charged only with the log that was written while it lasted.
+		isBackfillLate := limit > 0 && min(p.measurePinnedBytes(s), measureDistance(s.unpinnedAt, p.node.saved.Position)) > limit
+		if isBackfillLate || !p.isCaughtUp(s) && p.exceedsMaxHold(s, p.findHoldStart(s)) {
 			return s, "its hold passed max_hold_bytes"
 		}
 	}
@@ -100,13 +105,6 @@ func (p *primary) findExcessiveHold(now time.Time) (*standby, string) {
 		}
 	}
 	return nil, ""
-}
-
-func (p *primary) findHoldStart(holder *retention.Assignment) ids.Position {
-	if holder.HasNoHold {
-		return p.node.saved.Position
-	}
-	return holder.End
 }
 
 // findPinningStandby returns the candidate that keeps the oldest log on keeper, if keeper could otherwise release a segment.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -23,15 +22,14 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	n.identity.Configuration = next
 	n.location = wire.NewLocation(next)
 	n.resetArchive(previous, next)
-	if previous == nil || !hasSameWindows(previous, next, n.self.Name) {
-		n.backfill.windowsEpoch, n.backfill.isComplete = next.Epoch, false
-	}
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
 		n.forgetLedger(now)
 		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)
+	n.reviewBackfill(now) // The windows may be new.
+	n.storeRetention(now) // In the same write as the epoch, so no disk of the commit set has a ledger from before it entered that.
 	return true
 }
 
@@ -66,6 +64,7 @@ func (n *Node) adoptMembership() {
 	wasMember := n.member != nil
 	n.member = nil
 	if !n.confirmed || n.halted {
+		n.stopBackfill()
 		return
 	}
 	member := n.GetConfiguration().FindMemberByName(n.self.Name)
@@ -81,11 +80,6 @@ func (n *Node) adoptMembership() {
 	}
 	n.member = member
 	n.identity.Member = member.ID
-}
-
-func hasSameWindows(previous, next *topology.Configuration, name string) bool {
-	before, after := previous.FindMemberByName(name), next.FindMemberByName(name)
-	return before != nil && after != nil && previous.Policy.History == next.Policy.History && reflect.DeepEqual(before.History, after.History)
 }
 
 func (n *Node) isInCommitSet() bool {

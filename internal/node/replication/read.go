@@ -192,11 +192,24 @@ func (c *Cursor) Read(buffer []byte, view *ReadView, maxBytes int) (data wire.Re
 		c.large, data.To = large.Header, c.findNext(large.Header)
 		return data, large.Header.Length, nil
 	}
+	if errors.Is(err, wal.ErrReleased) && c.skipReleasedMarkers() {
+		return c.Read(buffer, view, maxBytes)
+	}
 	if err != nil {
 		return data, 0, c.explainFailure(view, err)
 	}
 	refusal = c.advance(&data, view, batches)
 	return data, 0, refusal
+}
+
+// skipReleasedMarkers moves the cursor to the start of the log, if no record lies between the two.
+func (c *Cursor) skipReleasedMarkers() bool {
+	first := c.log.GetState().First
+	if c.position >= first.Position || c.next != first.Offset {
+		return false
+	}
+	c.position = first.Position
+	return true
 }
 
 // Seek does the part of the first Read that finds its batch, so that IsCached can tell.

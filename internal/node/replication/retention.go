@@ -72,11 +72,20 @@ func (n *Node) newLocator(now time.Time, end ids.Position) retention.Locator {
 // listWindows returns the log that this node keeps for its windows: what they cover by its own
 // measure or by the primary's. So a node never releases log that the primary counts on.
 func (n *Node) listWindows(now time.Time) retention.Claim {
+	return n.combineWindows(now, func(own, primary ids.Position) ids.Position { return min(own, primary) })
+}
+
+// listCoveredWindows returns the log that the primary expects this node to have.
+func (n *Node) listCoveredWindows(now time.Time) retention.Claim {
+	return n.combineWindows(now, func(_, primary ids.Position) ids.Position { return primary })
+}
+
+func (n *Node) combineWindows(now time.Time, combine func(own, primary ids.Position) ids.Position) retention.Claim {
 	limits := []ids.Position{n.limits.PolicyFrom, n.limits.OwnFrom}
 	return retention.ListWindows(n.GetConfiguration(), n.member, func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
 		position := n.findWindowPosition(now, n.saved.Position, window)
-		if n.limits.Epoch >= n.backfill.windowsEpoch && n.limits.Epoch != 0 {
-			position = min(position, limits[0])
+		if n.limits.Epoch >= max(1, n.member.WindowsEpoch) {
+			position = combine(position, limits[0])
 		}
 		limits = limits[1:]
 		return n.locateWindow(position, trimOffset)

@@ -144,7 +144,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	if s.relayLink != nil {
 		s.cancelRelayOrder() // It may name another start.
 	}
-	s.feeder, s.accountState = nil, accountState{holding: &attached.Holding, archiveID: s.archiveID, isFinishProposed: s.isFinishProposed}
+	s.feeder, s.accountState = nil, accountState{holding: &attached.Holding, unpinnedAt: s.unpinnedAt, archiveID: s.archiveID, isFinishProposed: s.isFinishProposed}
 	if s.ack.Received.Position == 0 {
 		s.start = start
 	}

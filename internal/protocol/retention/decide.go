@@ -157,7 +157,7 @@ func (d *decision) findWindows() {
 }
 
 func (d *decision) findOwed() {
-	var confirmed, silent, possible ids.RangeSet
+	var confirmed, silent, later, possible ids.RangeSet
 	isExhaustive := true
 	for _, holder := range d.Holders {
 		member := d.Configuration.FindMember(holder.Member)
@@ -166,7 +166,9 @@ func (d *decision) findOwed() {
 			confirmed = confirmed.Union(holder.Has)
 		case Reachable:
 		case Silent:
-			silent = silent.Union(holder.Has)
+			if silent = silent.Union(holder.Has); member != nil {
+				later = later.Union(ids.NewSuffix(ids.Point{Position: holder.End})) // Its account may be older than its log.
+			}
 		case Unknown:
 			// A new member or a new archive starts empty.
 			if archive := &d.Configuration.Archive; member == nil && (archive.ID != "" || len(archive.Ancestors) > 0) || member != nil && member.State != topology.StateJoining {
@@ -185,7 +187,7 @@ func (d *decision) findOwed() {
 	if isExhaustive {
 		d.Lost = windows.Select(absent.Subtract(silent)).SelectRecords()
 	}
-	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(silent).Union(possible).Subtract(d.Available)).SelectRecords()
+	d.Unavailable = d.Windows.Select(absent.Union(later.Subtract(d.Configuration.GetLostRanges())).Subtract(d.Lost).Union(silent).Union(possible).Subtract(d.Available)).SelectRecords()
 	d.existing = d.Available.Union(silent).Union(absent)
 }
 
@@ -197,7 +199,7 @@ func (d *decision) findMissing() {
 	d.SharedFrom = ids.UnboundedPoint.Position
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
-		lacked := d.existing.Subtract(a.Has)
+		member, lacked := d.Configuration.FindMember(a.Member), d.existing.Subtract(a.Has)
 		var hold ids.RangeSet
 		if !a.HasNoHold {
 			hold = lacked.Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
@@ -205,7 +207,10 @@ func (d *decision) findMissing() {
 		if a == d.archive {
 			hold = hold.SelectFrom(d.locate(topology.HistoryWindow{UntilTrim: true}, d.Configuration.Archive.StartOffset))
 		}
-		if a.Missing = a.Windows.Select(lacked).Union(hold); isAbandoned(d.Configuration.FindMember(a.Member)) {
+		if member != nil && a.Epoch < member.WindowsEpoch {
+			lacked = d.existing // It may have released more since, by shorter windows.
+		}
+		if a.Missing = a.Windows.Select(lacked).Union(hold); isAbandoned(member) {
 			continue
 		}
 		a.Held = a.Missing
@@ -231,9 +236,12 @@ func (d *decision) findMissing() {
 // one limit for all would let the backfill of a long window stop every short one.
 func (d *decision) findKept() {
 	var held ids.RangeSet
-	claimedFrom := d.Windows.GetStart().Position
+	claimedFrom, holdsFrom := d.Windows.GetStart().Position, ids.UnboundedPoint.Position
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
+		if !a.HasNoHold {
+			holdsFrom = min(holdsFrom, a.Held.SelectFrom(ids.Point{Position: a.End}).GetFirst().Position)
+		}
 		if held = held.Union(a.Held); a != d.archive && !a.HasNoHold && !isAbandoned(d.Configuration.FindMember(a.Member)) {
 			claimedFrom = min(claimedFrom, a.End)
 		}
@@ -243,7 +251,8 @@ func (d *decision) findKept() {
 		if a == d.archive {
 			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
 		} else {
-			a.KeepFrom = min(d.SharedFrom, a.End, held.Intersect(a.Has).GetFirst().Position)
+			// It may copy or repair log before it gets the next limit, so that does not depend on what it has alone.
+			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(a.Has.Union(a.Missing)).GetFirst().Position)
 		}
 	}
 }

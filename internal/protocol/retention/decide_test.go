@@ -53,7 +53,8 @@ func drawInput() *Input {
 		if id == topology.ArchiveHolder || rand.N(2) == 0 {
 			holder.Archive = "archive"
 		}
-		member := topology.Member{ID: id, State: states[rand.N(len(states))]}
+		member := topology.Member{ID: id, State: states[rand.N(len(states))], WindowsEpoch: rand.N[ids.Epoch](3)}
+		holder.Epoch = rand.N[ids.Epoch](4)
 		if rand.N(3) == 0 {
 			member.History = new(drawWindow())
 		}
@@ -116,21 +117,24 @@ func (o oracle) isLost() bool {
 func (o oracle) isUnavailable() bool {
 	mayHave := func(h Holder) bool {
 		member := o.Configuration.FindMember(h.Member)
-		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining)
+		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining) ||
+			h.Contact == Silent && member != nil && o.position >= h.End && !o.isLost() && !o.isIn(o.Configuration.GetLostRanges())
 	}
 	return o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isInWindow(h) }) && !o.isStored(Reachable, Confirmed) &&
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
 }
 
 func (o oracle) isMissing(h Holder) bool {
-	return (o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && (o.isStored(Silent, Confirmed) || o.isAbsent())
+	member := o.Configuration.FindMember(h.Member)
+	isOutdated := member != nil && h.Epoch < member.WindowsEpoch
+	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) || o.isInWindow(h) && isOutdated) && (o.isStored(Silent, Confirmed) || o.isAbsent())
 }
 
 func (o oracle) isHeld(h Holder) bool {
 	isArchived := o.hasHolder(func(a Holder) bool {
 		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has)
 	})
-	isShipped := o.isInHold(h) && h.Contact >= Reachable && !h.IsOverLimit
+	isShipped := o.isInHold(h) && !o.isIn(h.Has) && h.Contact >= Reachable && !h.IsOverLimit
 	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!isArchived || h.Archive == "" || isShipped)
 }
 

@@ -12,6 +12,7 @@
 //  3. The archive expires only what nobody claims.
 //  4. Unknown is not empty. A silent holder is no copy, and still misses what it last missed and
 //     everything since. One that has never reported may have anything, and misses everything.
+//     One that has not reported since its windows changed misses all that they cover.
 //  5. Log that existed while a window covered it is owed. If no holder has it, it is lost.
 //
 // The primary runs Decide, and sends each member its part. It also sends a wire.Ledger to the wait

@@ -92,6 +92,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 		return nil, err
 	}
 	next.Epoch++
+	next.markChangedWindows(current)
 	return next, nil
 }
 

@@ -94,6 +94,8 @@ type Member struct {
 	MayLoseHistory bool `json:"may_lose_history,omitempty"`
 	// History, if set, makes this member keep log for longer than the policy.
 	History *HistoryWindow `json:"history,omitempty"`
+	// WindowsEpoch added the member or last changed its windows. By an earlier report, it may have released log that they cover.
+	WindowsEpoch ids.Epoch `json:"windows_epoch,omitempty"`
 }
 
 // Witness is a member of the Raft group.

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -66,6 +67,16 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 	return !isTrimmed && c.Policy.History.Includes(*window) || own != nil && own.Includes(*window) && (!isTrimmed || !own.UntilTrim)
 }
 
+// markChangedWindows sets WindowsEpoch in c, which follows previous.
+func (c *Configuration) markChangedWindows(previous *Configuration) {
+	for index := range c.Members {
+		member := &c.Members[index]
+		if before := previous.FindMember(member.ID); before == nil || before.History != member.History || previous.Policy.History != c.Policy.History {
+			member.WindowsEpoch = c.Epoch
+		}
+	}
+}
+
 // FindHistorySubject returns the holder whose copy of the log change may remove or shorten.
 func (c *Configuration) FindHistorySubject(change Change) (holder ids.MemberID, isFound bool) {
 	switch member := c.FindMemberByName(change.Name); {
@@ -89,6 +100,8 @@ type assessment struct {
 	covered ids.RangeSet
 	// policyStart and ownStart are the best bounds that any report gives for the subject's windows.
 	policyStart, ownStart ids.Point
+	// latestPolicyStart is the opposite bound, which only a process of the commit set knows. Any other measures from too early an end.
+	latestPolicyStart *ids.Point
 	// hasSuccessor is true if another holder claims all of the subject's own window. A shorter
 	// window is no substitute, since it is about to release that log.
 	hasSuccessor bool
@@ -120,6 +133,10 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 	}
 	for _, entry := range copies {
 		member := c.FindMember(entry.Member)
+		if entry.IsCurrent && entry.Epoch == c.Epoch {
+			a.latestPolicyStart = cmp.Or(a.latestPolicyStart, new(ids.Point))
+			raisePoint(a.latestPolicyStart, entry.LatestPolicyStart)
+		}
 		if entry.Member == subject || entry.Epoch != c.Epoch || entry.IsSilent || entry.Member != ArchiveHolder && (member == nil || member.Retiring) {
 			continue
 		}
@@ -203,11 +220,11 @@ func (c *Configuration) FindHistoryLoss(change Change) ids.RangeSet {
 	if window, _ := parseMemberHistory(change.Value); window != nil && a.subject.Epoch == c.Epoch && span != (HistoryWindow{}) && (window.Bytes > span.Bytes || window.Age > span.Age) {
 		return nil
 	}
-	lost := a.findWindowLoss().Subtract(a.covered.SelectFrom(a.policyStart))
-	if a.subject.IsCurrent && a.subject.Epoch == c.Epoch { // Any other member may measure from too early an end.
-		lost = lost.Subtract(ids.NewSuffix(a.subject.LatestPolicyStart))
+	if a.latestPolicyStart == nil {
+		return a.findWindowLoss().SelectRecords()
 	}
-	return lost.SelectRecords()
+	raisePoint(a.latestPolicyStart, a.policyStart)
+	return a.findWindowLoss().Subtract(ids.NewSuffix(*a.latestPolicyStart)).SelectRecords()
 }
 
 // MayLeave reports whether the removal of member can complete. A reachable member first

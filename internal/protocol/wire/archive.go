@@ -81,8 +81,9 @@ type ArchiveOrder struct {
 	Extent *ArchiveExtent `json:"extent,omitempty"`
 	// Assignment is not 0 if the receiver is the uploader.
 	Assignment Stamp `json:"assignment,omitempty"`
-	// KeepFrom is the position from which the uploader must not expire log.
+	// KeepFrom is the position from which the uploader must not expire log, under the windows of Epoch.
 	KeepFrom ids.Position `json:"keep_from,omitempty"`
+	Epoch    ids.Epoch    `json:"epoch,omitempty"`
 }
 
 // AppendFrame implements Message.

@@ -9,9 +9,12 @@ import (
 
 // Account is what one holder last reported.
 type Account struct {
-	// Member is topology.ArchiveHolder for the archive.
+	// Member is topology.ArchiveHolder for the archive, which has no Name.
 	Member ids.MemberID `json:"member"`
+	Name   string       `json:"name,omitempty"`
 	Has    ids.RangeSet `json:"has,omitempty"`
+	// Epoch is the one that it knew then. It is 0 for the archive.
+	Epoch ids.Epoch `json:"epoch,omitempty"`
 	// End starts its hold. An empty log has the position at which it is about to start.
 	End ids.Position `json:"end"`
 	// Archive is the archive that the holder is, or has shown that it can read.
@@ -24,7 +27,8 @@ type Ledger struct {
 	Log      ids.LogID    `json:"log,omitempty"`
 	Accounts []Account    `json:"accounts,omitempty"`
 	Owed     ids.RangeSet `json:"owed,omitempty"`
-	// Saved is the saved position at that time.
+	// Epoch and Saved are the epoch and the saved position at that time.
+	Epoch ids.Epoch    `json:"epoch"`
 	Saved ids.Position `json:"saved_position"`
 }
 
@@ -33,10 +37,10 @@ func (l *Ledger) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buff
 
 func (l *Ledger) getLog() ids.LogID { return l.Log }
 
-// FindAccount returns nil if l is nil or the holder has never reported.
-func (l *Ledger) FindAccount(member ids.MemberID) *Account {
+// FindAccount returns nil if l is nil or the holder has never reported. It takes a name, because a resync changes the ID.
+func (l *Ledger) FindAccount(name string) *Account {
 	if l != nil {
-		if index := slices.IndexFunc(l.Accounts, func(account Account) bool { return account.Member == member }); index >= 0 {
+		if index := slices.IndexFunc(l.Accounts, func(account Account) bool { return account.Name == name }); index >= 0 {
 			return &l.Accounts[index]
 		}
 	}
@@ -50,7 +54,7 @@ func (l *Ledger) IsCloseTo(later *Ledger, maxBytes int64) bool {
 	}
 	isClose := func(from, to ids.Position) bool { return from <= to && int64(to-from) < maxBytes }
 	return isClose(l.Saved, later.Saved) && slices.EqualFunc(l.Accounts, later.Accounts, func(left, right Account) bool {
-		return left.Member == right.Member && left.Archive == right.Archive && isClose(left.End, right.End) &&
+		return left.Member == right.Member && left.Epoch == right.Epoch && left.Archive == right.Archive && isClose(left.End, right.End) &&
 			slices.EqualFunc(left.Has, right.Has, func(left, right ids.Range) bool {
 				return left.First == right.First && isClose(left.End.Position, right.End.Position)
 			})

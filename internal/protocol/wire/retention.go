@@ -43,7 +43,7 @@ type Directory struct {
 	SharedFrom ids.Position `json:"shared_from"`
 	// Unavailable is the log of any window that no reachable holder has.
 	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
-	// Absent is the log that no holder can have, if some of that is in the member's windows.
+	// Absent is the log that no holder has, or that only a silent one has and no window covers.
 	Absent ids.RangeSet `json:"absent,omitempty"`
 }
 

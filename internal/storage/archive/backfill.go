@@ -26,16 +26,17 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 	if previous != nil {
 		segments[0] = *previous
 	}
+	end := request.To
 	for segment, err := range l.ListSegments(ctx, first.Start.Offset) {
 		if err != nil {
 			return err
 		}
 		if segment.End.Position > request.To {
+			end = min(end, segment.Start.Position) // A stripe may end inside a segment.
 			break
 		}
 		segments = append(segments, segment)
 	}
-	end := request.To
 	for index, segment := range slices.Backward(segments[1:]) {
 		if segment.End.Position != end {
 			break
