@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -42,6 +43,8 @@ type objectStore struct {
 	// segments holds the keys that exist, and archived the last batch of each that ever has.
 	segments map[string]archive.Segment
 	archived map[*batch]bool
+	// destroyed is the saved log that faults have taken from the store.
+	destroyed ids.RangeSet
 }
 
 var archiveFaultActions = []action{
@@ -122,20 +125,21 @@ func (n *nodeShell) newArchiveAccess() archive.Access {
 	}
 }
 
-func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest) {
+// startArchiveRequest takes a request that the node made in epoch decidedIn.
+func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest, decidedIn ids.Epoch) {
 	s := n.sim
 	drawDelay := func() time.Duration {
 		return s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay))
 	}
 	n.schedule(drawDelay(), func() {
 		if s.store.stalled == n.host || s.store.maxSegmentCount > 0 && len(s.store.segments) >= s.store.maxSegmentCount {
-			n.startArchiveRequest(request)
+			n.startArchiveRequest(request, decidedIn)
 			return
 		}
 		s.store.user = n.host
 		request.Execute(&n.disk)
 		s.store.user = nil
-		s.checkStore(n)
+		s.checkStore(n, decidedIn)
 		n.schedule(drawDelay(), func() { n.core.HandleDiskCompletion(n.readClock(), request) })
 	})
 }
@@ -162,7 +166,7 @@ func (n *nodeShell) startArchiveTransfer(sink *replication.SegmentSink) {
 }
 
 // checkStore examines what the request of n has added and deleted.
-func (s *simulation) checkStore(n *nodeShell) {
+func (s *simulation) checkStore(n *nodeShell, decidedIn ids.Epoch) {
 	entries, _ := s.store.List(context.Background(), string(clusterID)+"/log-0/segments", "", 1<<30) // It fails only for a host.
 	previous := s.store.segments
 	s.store.segments = map[string]archive.Segment{}
@@ -173,7 +177,11 @@ func (s *simulation) checkStore(n *nodeShell) {
 		}
 		s.store.segments[entry.Key] = segment
 	}
-	for _, deleted := range previous {
+	for _, key := range slices.Sorted(maps.Keys(previous)) {
+		deleted := previous[key]
+		if s.getNewestTimeline().contains(s.batches[batchKey{deleted.End.Position, deleted.Checksum}]) {
+			s.checkExpiry(n, ids.RangeSet{{First: deleted.Start, End: deleted.End}}, decidedIn)
+		}
 		s.count("archived segment expired")
 		for _, member := range s.getNewest().Members {
 			if durable := s.getMemberHost(member.ID).disk.durable; s.isProtected(&member) && len(s.timelines) == 1 && durable != nil && durable.End().Position < deleted.End.Position {

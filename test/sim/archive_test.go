@@ -17,22 +17,16 @@ func TestRandomFaultsWithAnArchive(t *testing.T) {
 	if testing.Short() {
 		t.Skip("short mode is for the race detector")
 	}
-	const workerCount = 8
-	for worker := range uint64(workerCount) {
-		t.Run("", func(t *testing.T) {
-			t.Parallel()
-			for seed := *firstSeedFlag + worker; seed < *firstSeedFlag+*archiveSeedCountFlag; seed += workerCount {
-				s := newSimulation(seed, newFlagTracer())
-				if failure := s.catchViolation(func() {
-					chosen := drawParameters(&s.scheduler)
-					chosen.drawArchive(&s.scheduler)
-					s.runWith(chosen)
-				}); failure != nil {
-					t.Errorf("seed %d: %v", seed, failure)
-				}
-			}
-		})
+	t.Parallel()
+	seedCount := *archiveSeedCountFlag
+	if newFlagTracer().output != nil {
+		seedCount = 1
 	}
+	t.Log(runSweep(t, *firstSeedFlag, seedCount, func(s *simulation) {
+		chosen := drawParameters(&s.scheduler)
+		chosen.drawArchive(&s.scheduler)
+		s.runWith(chosen)
+	}).formatReport())
 }
 
 // useArchive gives each node a disk of 128 KiB above its reserve.

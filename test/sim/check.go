@@ -22,6 +22,8 @@ const (
 	checkFailover     check = "failover"
 	checkHolds        check = "holds"
 	checkHistory      check = "history"
+	checkCopies       check = "copies"
+	checkAnswers      check = "answers"
 	checkArchive      check = "archive"
 	checkNonMembers   check = "non-members"
 	checkAuthority    check = "authority"

@@ -28,10 +28,7 @@ func (s *simulation) getConfiguration(number ids.Epoch) *topology.Configuration 
 
 // findMember returns the newest configuration's member at a host, or nil.
 func (s *simulation) findMember(h *host) *topology.Member {
-	if member := s.getNewest().FindMemberByName(h.Name); member != nil && member.Address == h.Address {
-		return member
-	}
-	return nil
+	return findMemberAt(s.getNewest(), h)
 }
 
 func (s *simulation) getMemberHost(id ids.MemberID) *host {
@@ -85,11 +82,18 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 	s.trace(nil, "epoch %d: %s; commit set %v", entry.Epoch, entry.Summary, next.CommitSet)
 	s.count("epoch: " + string(change.Kind))
 	s.checkOperation(change)
-	s.checkHistoryChange(previous.configuration, next, change)
+	s.checkDepartures(previous.configuration, next, change)
+	if change.Kind == topology.KindSetMember {
+		s.checkShorterWindow(previous.configuration, next, change)
+	}
+	if change.Kind == topology.KindRecordLoss {
+		s.checkRecordedLoss(previous.configuration, change)
+	}
 	s.checkAppointment(previous, next, change)
 	s.checkMembers(previous.configuration, next, change)
 	s.epochs = append(s.epochs, &epoch{next, encodeConfiguration(next), change, s.now})
 	s.proposals = nil
+	s.updateLedger(previous.configuration, next, change)
 	if change.Kind == topology.KindReadmitWitness {
 		s.recordDemotion(next)
 	}
@@ -108,8 +112,9 @@ func (s *simulation) recordOverride(kind topology.Kind) {
 	}
 	s.hasLostDisk = true
 	s.startTimeline(s.getNewest().Term)
+	s.ledger = ledger{floor: ids.UnboundedPoint, hasCauseOfLoss: true}
 	for _, h := range s.listHosts(kindNode) {
-		h.disk.hasRegressed = true
+		h.disk.hasRegressed, h.destroyed = true, nil
 	}
 }
 

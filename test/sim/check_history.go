@@ -14,8 +14,6 @@ import (
 type storedRange struct {
 	log          storedLog
 	savedSamples []moment
-	// isSilent is true if no report of the node was current.
-	isSilent bool
 }
 
 // storedLog holds the detached ranges of a log, and then the one that follows the end.
@@ -41,7 +39,7 @@ func (s *simulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
 		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{n.stored, n.savedSamples, n.isPaused || n.hasEnded || n.getStatus().Copy.Epoch != s.getNewest().Epoch}
+			survey.stored[h] = storedRange{n.stored, n.savedSamples}
 		}
 	}
 	return survey
@@ -80,22 +78,14 @@ func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Me
 // covers, and that no other member of configuration stored in survey.
 func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
 	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
-	if subject == nil || s.hasLostDisk {
+	if subject == nil || subject.Retiring || s.hasLostDisk { // The request to retire ended its window.
 		return nil
 	}
 	stores := func(member *topology.Member, b *batch) bool {
 		return survey.stored[s.hostsByAddress[member.Address]].log.contains(b)
 	}
-	isGuarded := func(b *batch) bool {
-		if subject.History != nil && s.isInWindow(b, *subject.History, survey.moment, getOwnTrimOffset(configuration, subject)) {
-			return true
-		}
-		// A silent member is not assumed to have log that its peers may have released under an earlier policy.
-		isSilent := survey.stored[s.hostsByAddress[subject.Address]].isSilent
-		return s.isCovered(configuration, subject, b, survey.moment) && (!isSilent || !s.hasPolicyWindowChangedSince(b.sealedAt))
-	}
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && isGuarded(b) && !s.isArchived(b) &&
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isCovered(configuration, subject, b, survey.moment) && !s.isArchived(b) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}
@@ -103,78 +93,30 @@ func (s *simulation) findLastCopy(configuration *topology.Configuration, name st
 	return nil
 }
 
-func (s *simulation) hasPolicyWindowChangedSince(at time.Duration) bool {
-	for index, e := range s.epochs[1:] {
-		if e.committedAt >= at && e.configuration.Policy.History != s.epochs[index].configuration.Policy.History {
-			return true
-		}
-	}
-	return false
-}
-
-// checkRetirements repeats the check of a removal when a retiring member leaves. Stopped nodes count too.
-func (s *simulation) checkRetirements(previous, next *topology.Configuration) {
-	for _, member := range previous.Members {
-		if !member.Retiring || next.FindMember(member.ID) != nil || slices.ContainsFunc(s.epochs, func(e *epoch) bool {
-			return e.change.AllowHistoryLoss && isRetiring(e.configuration.FindMember(member.ID))
-		}) {
-			continue
-		}
-		survey := s.surveyDisks()
-		for _, h := range s.listHosts(kindNode) {
-			survey.stored[h] = storedRange{log: h.disk.stored, isSilent: true}
-		}
-		configuration := *previous
-		configuration.Members = slices.Clone(previous.Members)
-		configuration.FindMember(member.ID).History = nil // The request ended its own window.
-		if last := s.findLastCopy(&configuration, member.Name, survey); last != nil {
-			s.fail(checkHistory, "%s retires with the last copy of %+v, inside the policy's window", member.Name, last.Start)
-		}
-	}
-}
-
-func isRetiring(member *topology.Member) bool { return member != nil && member.Retiring }
-
 // isCovered reports whether the policy's window or the member's own covers b.
 func (s *simulation) isCovered(configuration *topology.Configuration, member *topology.Member, b *batch, when moment) bool {
 	return s.isInWindow(b, configuration.Policy.History, when, configuration.TrimOffset) ||
 		member.History != nil && s.isInWindow(b, *member.History, when, getOwnTrimOffset(configuration, member))
 }
 
-// checkHistoryChange runs when a change is committed. The disks are
+// checkShorterWindow runs when a change of a member is committed. The disks are
 // those of the time of the request, and the members those of the commit.
-func (s *simulation) checkHistoryChange(previous, next *topology.Configuration, change topology.Change) {
-	s.checkRetirements(previous, next)
-	if change.Kind.GetOrigin() != topology.OriginOperator {
-		return
-	}
+func (s *simulation) checkShorterWindow(previous, next *topology.Configuration, change topology.Change) {
 	survey := s.operations[change.Request].disks
 	last := s.findLastCopy(previous, change.Name, survey)
-	switch change.Kind {
-	case topology.KindRemoveStandby:
-		if last != nil && isRetiring(next.FindMemberByName(change.Name)) && !change.AllowHistoryLoss &&
-			s.isInWindow(last, previous.Policy.History, survey.moment, previous.TrimOffset) {
-			return // It stays until the others have the log that is held for them, which checkRetirements checks.
-		}
-	case topology.KindSetMember:
-		if last != nil {
-			last = s.getNewestTimeline().findSegmentEnd(last) // A window keeps whole segments.
-		}
-		keeps := func(window topology.HistoryWindow, trimOffset ids.Offset) bool {
-			// A node may underestimate an age, and then keeps the log although the true clock would not.
-			return window.Age > 0 && survey.measureKnownAge(s.hostsByAddress[previous.FindMemberByName(change.Name).Address], last) < window.Age ||
-				s.isInWindow(last, window, survey.moment, trimOffset)
-		}
-		if member := next.FindMemberByName(change.Name); last == nil || keeps(next.Policy.History, next.TrimOffset) ||
-			member.History != nil && keeps(*member.History, getOwnTrimOffset(next, member)) {
-			return
-		}
-	default:
+	if last == nil {
 		return
 	}
-	if last != nil && !change.AllowHistoryLoss {
-		s.fail(checkHistory, "%s of %s gives up the last copy of %+v, inside its history window", change.Kind, change.Name, last.Start)
-	} else if last != nil {
+	last = s.getNewestTimeline().findSegmentEnd(last) // A window keeps whole segments.
+	member := next.FindMemberByName(change.Name)
+	isKept := slices.ContainsFunc(listClaims(next, member), func(c claim) bool {
+		// A node may underestimate an age, and then keeps the log although the true clock would not.
+		return c.window.Age > 0 && survey.measureKnownAge(s.hostsByAddress[member.Address], last) < c.window.Age ||
+			s.isInWindow(last, c.window, survey.moment, c.trimOffset)
+	})
+	if !isKept && !change.AllowHistoryLoss {
+		s.fail(checkCopies, "the shorter window of %s gives up the last copy of %+v; the evidence is %+v", change.Name, last.Start, change.Copies)
+	} else if !isKept {
 		s.count("last copy was given up on request")
 	}
 }

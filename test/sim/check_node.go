@@ -52,6 +52,7 @@ func (n *nodeShell) checkRecovery() {
 		s.count("restart lost log that had been durable")
 	}
 	disk.durable, n.stored = n.tip, append(n.log.ListDetached(), ids.Range{First: state.First, End: state.End})
+	n.observeCopy(true)
 	n.checkRecoveredHistory()
 	if stored := n.getStatus().Report.Epoch; stored < disk.reportedEpoch && !disk.hasRegressed {
 		s.fail(checkEpochs, "%s starts in epoch %d, and its predecessor reported epoch %d", n.boot, stored, disk.reportedEpoch)
@@ -77,6 +78,7 @@ func (n *nodeShell) observeReportedEpoch() {
 func (n *nodeShell) checkState() {
 	s, state, view := n.sim, n.log.GetState(), n.core.GetReadView(n.readClock())
 	n.observeConfiguration(view.IsPrimary)
+	previous := n.tip
 	n.observeLog(state)
 	if view.Saved != n.saved.getEnd() || !n.tip.hasPrefix(n.saved) {
 		if view.Saved.Position < n.saved.getEnd().Position && n.tip.hasPrefix(n.saved) {
@@ -89,6 +91,7 @@ func (n *nodeShell) checkState() {
 			s.recordSaved(n, n.saved)
 		}
 	}
+	n.observeCopy(!n.tip.hasPrefix(previous))
 	n.checkInvariant()
 	n.checkStaleness(&view)
 	n.checkReadable(&view)
@@ -149,7 +152,6 @@ func (n *nodeShell) observeLog(state wal.State) {
 		n.checkRelease(state.First.Position)
 	}
 	n.observeStoredLog(state)
-	n.host.disk.stored = n.stored
 	n.first = state.First.Position
 }
 

@@ -21,6 +21,8 @@ type disk struct {
 	memory *vfs.Memory
 	// durable is the last batch that the log reported durable, or nil.
 	durable *batch
+	// lastDurable is durable, or what that was before the log became empty.
+	lastDurable *batch
 	// term is the newest one that a process on this disk has known.
 	term ids.Term
 	// reportedEpoch is the last that a process on this disk showed to an operator.
@@ -94,7 +96,10 @@ func (h *host) wipeDisk() {
 
 func (h *host) replaceDisk(replacement *disk) {
 	h.killProcess()
-	h.disk = replacement
+	destroyed := h.sim.getStoredCopy(h.disk)
+	if h.disk = replacement; h.kind == kindNode {
+		h.sim.recordDestruction(h, destroyed)
+	}
 	h.sim.recordDataLoss(h)
 }
 
@@ -147,6 +152,9 @@ func (h *host) flipBit(path string, bitIndex int64) {
 		h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
 		d.flips = append(d.flips, bitFlip{path, bitIndex / 8, byte(d.readByte(path, bitIndex/8))})
 		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
+		if h.kind == kindNode {
+			h.sim.recordDestruction(h, h.sim.findSegmentRange(path))
+		}
 	}
 }
 

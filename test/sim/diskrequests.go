@@ -41,7 +41,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 		n.flush, n.isInsideFlush = request, true
 		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
 	case replication.DiskArchive:
-		n.startArchiveRequest(request)
+		n.startArchiveRequest(request, n.getEpoch())
 	default:
 		delay := n.drawSyncDuration()
 		if request.Kind == replication.DiskRecordSaved && n.sim.drawChance(0.2) {
@@ -65,6 +65,10 @@ func (n *nodeShell) awaitDisk(run func()) {
 }
 
 func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
+	if request.Kind == replication.DiskAdopt && n.isInsideFlush { // It may wait for a mutex that the suspended flush holds.
+		n.schedule(n.drawSyncDuration(), func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
+		return
+	}
 	if request.Kind == replication.DiskDiscard && n.crash == nil && n.sim.drawChance(n.sim.truncationCrashRate) {
 		n.armTruncationCrash()
 		defer n.disarmTruncationCrash()

@@ -57,6 +57,15 @@ type host struct {
 	appliedEpoch, doubtedEpoch ids.Epoch
 	// lostDataIn is the epoch in which a fault last destroyed data on its disk.
 	lostDataIn ids.Epoch
+	// destroyed is the saved log that faults have taken from its disks.
+	destroyed ids.RangeSet
+	// unreported is the log that it brought along when it was last admitted, of which the cluster knew nothing.
+	unreported ids.RangeSet
+	// disturbedAt is the last time at which a fault may have kept it from answering.
+	disturbedAt time.Duration
+	// removalRequestedAt and mayLoseHistory describe the latest request to remove it.
+	removalRequestedAt moment
+	mayLoseHistory     bool
 }
 
 func (s *simulation) addHost(kind hostKind, name string, site int) *host {

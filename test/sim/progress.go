@@ -22,7 +22,7 @@ const progressTimeout = 45 * time.Second
 func (s *simulation) healCluster() {
 	s.trace(nil, "faults end")
 	s.isHealed, s.control, s.diskBytes = true, controlFaults{}, vfs.DefaultMemoryCapacity
-	s.truncationCrashRate, s.delayControl, s.store.maxDelay = 0, nil, min(s.store.maxDelay, 20*time.Millisecond)
+	s.truncationCrashRate, s.delayControl = 0, nil
 	for _, h := range s.listServers() {
 		h.disk.hungUntil, h.disk.extraSyncLatency = 0, 0
 		delete(s.linkFaults, h)
@@ -162,7 +162,7 @@ func (s *simulation) findUnfinishedWork() string {
 			return member.Name + " " + problem
 		}
 	}
-	if problem := s.findUnfinishedArchiveWork(); problem != "" {
+	if problem := cmp.Or(s.findUnfinishedArchiveWork(), s.findUnrecordedLoss()); problem != "" {
 		return problem
 	}
 	var sharedStart ids.Position

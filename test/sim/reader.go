@@ -56,7 +56,10 @@ func (r *reader) openStream() {
 	}
 	if r.next = view.FirstOffset; r.request.From != nil {
 		r.next = *r.request.From
+	} else if refusal == nil {
+		r.node.checkFirstOffset(r.next)
 	}
+	r.node.checkComplete()
 	r.handleRefusal(refusal)
 }
 
@@ -116,6 +119,9 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 	case n.hasEnded || n.hasSeenIOError:
 	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !s.hasLostDisk, code == wire.CodeInternal:
 		s.fail(checkReads, "%s refused a read without cause: %v", n.boot, refusal)
+	}
+	if refusal.Code == wire.CodeReleased {
+		n.checkReleased(r.next)
 	}
 	if refusal.Code == wire.CodeReleased || refusal.Code == wire.CodeDiverged {
 		r.last = nil

@@ -133,6 +133,9 @@ func (s *simulation) recordSaved(claimant *nodeShell, tip *batch) {
 		s.checkSavedRecords(t, b)
 	}
 	if t == s.getNewestTimeline() {
+		if s.ledger.floor == ids.UnboundedPoint {
+			s.ledger.floor = tip.End()
+		}
 		s.checkDurability(claimant, tip)
 	} else {
 		s.count("deposed primary saved records after an override")

@@ -49,6 +49,7 @@ type simulation struct {
 	calls                 []*call
 	lastSavedCall         *call
 	operations            map[ids.RequestID]*operation
+	ledger                ledger
 
 	// What the fault model depends on.
 	proposals           [][]topology.Process
@@ -141,6 +142,7 @@ func (s *simulation) startCluster(chosen parameters) {
 	for _, h := range s.hosts {
 		s.schedule(s.drawDuration(0, 20*time.Millisecond), h.startProcess)
 	}
+	s.observeDisturbances()
 	s.startLoad()
 }
 

@@ -98,14 +98,14 @@ func (w *sweep) formatReport() string {
 	return report.String()
 }
 
-func runSweep(t *testing.T, firstSeed, seedCount uint64) *sweep {
+func runSweep(t *testing.T, firstSeed, seedCount uint64, run func(*simulation)) *sweep {
 	t.Helper()
 	outcome := &sweep{seedCounts: map[string]int{}, totalCounts: map[string]int{}}
 	forEachSeed(firstSeed, seedCount, func(seed uint64) bool {
 		s := newSimulation(seed, newFlagTracer())
-		failure := s.catchViolation(s.runSeed)
+		failure := s.catchViolation(func() { run(s) })
 		if failure != nil {
-			t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run TestSeeds -trace-events -seed %[1]d", seed, failure)
+			t.Errorf("seed %d: %v\n\treplay: go test ./test/sim -run %s -trace-events -seed %[1]d", seed, failure, t.Name())
 		}
 		return outcome.recordRun(s, failure)
 	})
@@ -115,11 +115,11 @@ func runSweep(t *testing.T, firstSeed, seedCount uint64) *sweep {
 func TestSeeds(t *testing.T) {
 	switch {
 	case newFlagTracer().output != nil:
-		runSweep(t, *firstSeedFlag, 1)
+		runSweep(t, *firstSeedFlag, 1, (*simulation).runSeed)
 	case *seedCountFlag > 0:
-		t.Log(runSweep(t, *firstSeedFlag, *seedCountFlag).formatReport())
+		t.Log(runSweep(t, *firstSeedFlag, *seedCountFlag, (*simulation).runSeed).formatReport())
 	default:
-		outcome := runSweep(t, *firstSeedFlag, getQuickSeedCount())
+		outcome := runSweep(t, *firstSeedFlag, getQuickSeedCount(), (*simulation).runSeed)
 		for _, state := range requiredStates {
 			if outcome.seedCounts[state] == 0 && !testing.Short() {
 				t.Errorf("no seed reached the state %q, so the checks that depend on it did not run", state)

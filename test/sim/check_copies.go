@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// checkDroppedCopy runs when a holder has given up dropped by a decision that it took in epoch decidedIn. No
+// window may lose its last copy, unless its member had lost its hold or a fault had taken the member's own copy.
+func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decidedIn ids.Epoch) {
+	newest := s.getNewest()
+	gone := s.selectGone(dropped, newest)
+	if len(gone) == 0 {
+		return
+	}
+	s.ledger.gone = s.ledger.gone.Union(gone)
+	gone = s.selectFollowed(gone)
+	for _, h := range s.listMemberHosts(newest) {
+		covered := s.selectCoveredSince(gone, h, decidedIn)
+		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
+			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
+		}
+		s.recordLoss(covered, newest)
+	}
+	for _, inherited := range s.ledger.inherited {
+		if last := s.findRecords(s.selectCovered(gone.Intersect(inherited.ranges), inherited.claim).Subtract(s.getAllDestroyed())); last != nil {
+			s.fail(checkCopies, "%s gave up the last copy of %+v, which the window of %s would cover had that not been removed", holder, last.Start, inherited.name)
+		}
+	}
+}
+
+// selectFollowed leaves out the log from before the newest override.
+func (s *simulation) selectFollowed(set ids.RangeSet) ids.RangeSet {
+	return set.Intersect(ids.NewSuffix(s.ledger.floor))
+}
+
+func (s *simulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
+	return slices.ContainsFunc(s.epochs[since-1:], func(e *epoch) bool {
+		member := findMemberAt(e.configuration, h)
+		return member != nil && member.State == topology.StateNeedsResync
+	})
+}
+
+// observeCopy runs when the log of n may have changed. mayBeDamage is true after a restart or a truncation.
+func (n *nodeShell) observeCopy(mayBeDamage bool) {
+	s, d := n.sim, n.host.disk
+	var before ids.RangeSet
+	if !isExtension(d.stored, n.stored) {
+		before = s.getCopy(n.host)
+	}
+	if d.stored = n.stored; d.durable != nil {
+		d.lastDurable = d.durable
+	}
+	if len(before) == 0 {
+		return
+	}
+	switch dropped := before.Subtract(s.getStoredCopy(d)); {
+	case mayBeDamage && d.hasRegressed && n.host.lostDataIn > 0:
+		s.recordDestruction(n.host, dropped)
+	case s.findMember(n.host) != nil:
+		s.checkDroppedCopy(string(n.boot), dropped, max(1, n.getEpoch()))
+	}
+}
+
+// isExtension reports whether later differs from earlier only by log at its end.
+func isExtension(earlier, later storedLog) bool {
+	last := len(later) - 1
+	return len(earlier) == len(later) && slices.Equal(earlier[:last], later[:last]) &&
+		earlier[last].First == later[last].First && earlier[last].End.Position <= later[last].End.Position
+}
+
+// getEpoch returns 0 if the node knows no configuration.
+func (n *nodeShell) getEpoch() ids.Epoch {
+	if configuration := n.core.GetConfiguration(); configuration != nil {
+		return configuration.Epoch
+	}
+	return 0
+}
+
+// checkExpiry runs when n has deleted expired from the archive, by a request that it made in epoch decidedIn.
+// The archive claims every member's window, and its own.
+func (s *simulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn ids.Epoch) {
+	covered := expired.Subtract(s.getArchivedCopy(s.getNewest()))
+	for _, e := range s.epochs[decidedIn-1:] {
+		age := e.configuration.Policy.Archive.Age
+		own := claim{topology.HistoryWindow{Age: age, UntilTrim: age == 0}, e.configuration.ForcedTrimOffset}
+		own.window.Age -= min(max(0, age-1), 2*s.maxClockOffset) // It compares two wall clocks.
+		covered = s.selectCovered(covered, append(listAllClaims(e.configuration), own)...)
+	}
+	if last := s.findRecords(s.selectFollowed(covered)); last != nil {
+		s.fail(checkArchive, "%s expired %+v, which a window covers", n.boot, last.Start)
+	}
+	s.checkDroppedCopy("the archive", expired, decidedIn)
+}
+
+// checkDepartures runs when change is committed, before next is the newest configuration.
+func (s *simulation) checkDepartures(previous, next *topology.Configuration, change topology.Change) {
+	if member := previous.FindMemberByName(change.Name); change.Kind == topology.KindRemoveStandby {
+		h := s.hostsByAddress[member.Address]
+		if h.mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
+			h.removalRequestedAt = s.operations[change.Request].disks.moment
+			s.inheritClaim(previous, member, change.AllowHistoryLoss)
+		}
+	}
+	for _, h := range s.listMemberHosts(previous) {
+		if findMemberAt(next, h) == nil {
+			s.checkLastCopies(h.Name, s.getCopy(h), next, h.mayLoseHistory)
+			s.checkCopyCount(h, next)
+		}
+	}
+	if previous.Policy.Archive.URL != next.Policy.Archive.URL {
+		s.checkLastCopies("the archive", s.getArchivedCopy(previous), next, change.AllowHistoryLoss)
+	}
+}
+
+func (s *simulation) inheritClaim(configuration *topology.Configuration, member *topology.Member, isLossAllowed bool) {
+	if h := s.hostsByAddress[member.Address]; member.History != nil && !isLossAllowed {
+		had := s.getCopy(h).Subtract(ids.NewSuffix(ids.Point{Position: h.removalRequestedAt.saved}))
+		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
+	}
+}
+
+// checkLastCopies runs when a holder that has had is no part of next.
+func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.Configuration, isLossAllowed bool) {
+	gone := s.selectGone(had, next)
+	var covered ids.RangeSet
+	for _, member := range next.Members {
+		if member.State != topology.StateNeedsResync { // That member has lost its claim at a stated limit.
+			covered = covered.Union(s.selectCovered(s.selectFollowed(gone), listClaims(next, &member)...))
+		}
+	}
+	for _, inherited := range s.ledger.inherited {
+		covered = covered.Union(s.selectCovered(s.selectFollowed(gone).Intersect(inherited.ranges), inherited.claim))
+	}
+	if last := s.findRecords(covered.Subtract(s.getAllDestroyed())); last != nil && !isLossAllowed {
+		s.fail(checkCopies, "%s leaves with the last copy of %+v, which a window covers", holder, last.Start)
+	} else if last != nil {
+		s.count("last copy was given up on request")
+	}
+	s.recordLoss(gone, next)
+}
+
+// checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1
+// copies, or one on each reachable member if those are fewer.
+func (s *simulation) checkCopyCount(leaving *host, next *topology.Configuration) {
+	if !leaving.isReachableSince(leaving.removalRequestedAt.at - minReachableAge) {
+		return
+	}
+	// uncopied[count] is the log that has fewer than count + 1 copies.
+	window := s.selectCovered(s.selectFollowed(s.getCopy(leaving)), getPolicyClaim(next)).Subtract(ids.NewSuffix(ids.Point{Position: leaving.removalRequestedAt.saved}))
+	uncopied, reachableCount := slices.Repeat([]ids.RangeSet{window}, next.Policy.SyncStandbys+1), 0
+	for _, h := range s.listMemberHosts(next) {
+		if !findMemberAt(next, h).Retiring && h.isReachableSince(s.now-minReachableAge) {
+			reachableCount++
+		}
+		copied := s.getCopy(h).Union(h.destroyed) // Nobody may know of that fault yet.
+		for count := len(uncopied) - 1; count > 0; count-- {
+			uncopied[count] = uncopied[count].Subtract(copied.Subtract(uncopied[count-1]))
+		}
+		uncopied[0] = uncopied[0].Subtract(copied)
+	}
+	if expected := min(len(uncopied), reachableCount); expected > 0 {
+		if last := s.findRecords(uncopied[expected-1]); last != nil {
+			s.fail(checkCopies, "%s is reachable, and leaves %+v with fewer than %d copies", leaving, last.Start, expected)
+		}
+		s.count("reachable member left the window its copies")
+	}
+}
+
+// minReachableAge is how long the cluster may take to notice that a member is reachable again.
+const minReachableAge = 2 * time.Second
+
+func (h *host) isReachableSince(since time.Duration) bool {
+	return h.isRunning() && max(h.process.startedAt, h.disturbedAt) < since
+}
+
+// observeDisturbances notes the nodes that a fault may keep from answering.
+func (s *simulation) observeDisturbances() {
+	s.schedule(20*time.Millisecond, s.observeDisturbances)
+	isNetworkFaulty := len(s.cutCounts) > 0 || s.control != controlFaults{} || len(s.linkFaults) > 0
+	primary := s.getPrimaryHost()
+	for _, h := range s.hosts {
+		if h.kind == kindNode && (isNetworkFaulty || h.isDisturbed() || primary.isDisturbed()) {
+			h.disturbedAt = s.now
+		}
+	}
+}
+
+func (h *host) isDisturbed() bool {
+	const minBytesPerSecond = 25 << 10
+	isSlow := func(bytesPerSecond int) bool {
+		return bytesPerSecond > 0 && bytesPerSecond < max(minBytesPerSecond, h.sim.maxRecordBytes*101)
+	}
+	n, now := h.getNode(), h.sim.now
+	return n == nil || n.isPaused || h.disk.hungUntil > now || h.disk.syncFactor > 1 || h.disk.extraSyncLatency > 0 ||
+		isSlow(h.bytesPerSecond) || isSlow(h.egress.bytesPerSecond) ||
+		slices.ContainsFunc(n.sockets, func(open *socket) bool {
+			return open.isBroken || open.stalledUntil > now || open.peer != nil && (open.peer.isBroken || open.peer.stalledUntil > now)
+		})
+}
+
+// checkRecordedLoss requires that what the primary records as lost is lost, and for a cause.
+func (s *simulation) checkRecordedLoss(previous *topology.Configuration, change topology.Change) {
+	recorded := s.selectFollowed(change.Lost)
+	if kept := s.findRecords(recorded.Subtract(s.ledger.gone).Subtract(s.selectGone(recorded, previous))); kept != nil {
+		s.fail(checkCopies, "%+v is recorded as lost, and a holder has it", kept.Start)
+	}
+	if !s.ledger.hasCauseOfLoss {
+		s.fail(checkCopies, "%+v is recorded as lost, without a disk fault, a limit or an operator's permission", change.Lost)
+	}
+}
+
+// findUnrecordedLoss requires that the configuration shows what a window has lost.
+func (s *simulation) findUnrecordedLoss() string {
+	newest := s.getNewest()
+	lost := s.selectCovered(s.selectGone(s.selectFollowed(s.ledger.lost), newest), listAllClaims(newest)...)
+	if last := s.findRecords(lost.Subtract(s.ledger.recorded).SelectRecords()); last != nil {
+		return fmt.Sprintf("a window has lost %+v, and no loss is recorded", last.Start)
+	}
+	return ""
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// The ledger is the simulator's own answer to who has which saved log, and who claims it. It uses the
+// saved log, the true clock, the committed configurations, the disks and the store, and no report of the product.
+
+// ledger is what the checks remember of log that lost its last copy.
+type ledger struct {
+	// floor ends the log that the newest override inherited. The ledger does not follow losses before it.
+	floor ids.Point
+	// gone is all log that ever lost its last copy, or that a fault took from a disk.
+	gone ids.RangeSet
+	// lost is the part of gone that a window has covered ever since, and recorded what any configuration lists as lost.
+	lost, recorded ids.RangeSet
+	// inherited holds the windows of members that left without --allow-history-loss.
+	inherited []inheritedClaim
+	// hasCauseOfLoss is set by a disk fault, a stated limit or an operator's permission.
+	hasCauseOfLoss bool
+}
+
+// claim is one history window, without the log before trimOffset.
+type claim struct {
+	window     topology.HistoryWindow
+	trimOffset ids.Offset
+}
+
+// inheritedClaim is the window of a removed member, over the log that it had.
+type inheritedClaim struct {
+	claim
+	name   string
+	ranges ids.RangeSet
+}
+
+func getPolicyClaim(configuration *topology.Configuration) claim {
+	return claim{configuration.Policy.History, configuration.TrimOffset}
+}
+
+// listClaims returns nil if member is nil.
+func listClaims(configuration *topology.Configuration, member *topology.Member) []claim {
+	switch {
+	case member == nil:
+		return nil
+	case member.History == nil:
+		return []claim{getPolicyClaim(configuration)}
+	default:
+		return []claim{getPolicyClaim(configuration), {*member.History, getOwnTrimOffset(configuration, member)}}
+	}
+}
+
+func listAllClaims(configuration *topology.Configuration) (claims []claim) {
+	for index := range configuration.Members {
+		claims = append(claims, listClaims(configuration, &configuration.Members[index])...)
+	}
+	return claims
+}
+
+// selectCovered returns the saved log of set that one of claims covers now.
+func (s *simulation) selectCovered(set ids.RangeSet, claims ...claim) (covered ids.RangeSet) {
+	t := s.getNewestTimeline()
+	end := t.getTip().getEnd()
+	for _, c := range claims {
+		index := sort.Search(len(t.batches), func(index int) bool {
+			return s.isInWindow(t.batches[index], c.window, moment{s.now, end.Position}, c.trimOffset)
+		})
+		if index < len(t.batches) {
+			covered = covered.Union(set.Intersect(ids.RangeSet{{First: t.batches[index].Start, End: end}}))
+		}
+	}
+	return covered
+}
+
+// selectCoveredSince returns the part of set that a window of the member at h has covered in every epoch from since on.
+func (s *simulation) selectCoveredSince(set ids.RangeSet, h *host, since ids.Epoch) ids.RangeSet {
+	for _, e := range s.epochs[since-1:] {
+		set = s.selectCovered(set, listClaims(e.configuration, findMemberAt(e.configuration, h))...)
+	}
+	return set
+}
+
+// findMemberAt returns nil if h is not a member.
+func findMemberAt(configuration *topology.Configuration, h *host) *topology.Member {
+	if member := configuration.FindMemberByName(h.Name); member != nil && member.Address == h.Address {
+		return member
+	}
+	return nil
+}
+
+func (s *simulation) listMemberHosts(configuration *topology.Configuration) (hosts []*host) {
+	for _, member := range configuration.Members {
+		hosts = append(hosts, s.hostsByAddress[member.Address])
+	}
+	return hosts
+}
+
+// findRecords returns the first saved batch in set that has a record, or nil.
+func (s *simulation) findRecords(set ids.RangeSet) *batch {
+	t := s.getNewestTimeline()
+	for _, r := range set {
+		index := sort.Search(len(t.batches), func(index int) bool {
+			b := t.batches[index]
+			return b.End().Position > r.First.Position && b.End().Offset > r.First.Offset
+		})
+		if index < len(t.batches) && t.batches[index].Start.Position < r.End.Position {
+			return t.batches[index]
+		}
+	}
+	return nil
+}
+
+// getStoredCopy returns the saved log that the disk has flushed, whether or not a process runs on it.
+func (s *simulation) getStoredCopy(d *disk) ids.RangeSet {
+	t, saved := s.getNewestTimeline(), d.lastDurable
+	for saved != nil && !t.contains(saved) {
+		saved = saved.parent
+	}
+	return ids.NewRangeSet(d.stored...).Subtract(ids.NewSuffix(saved.getEnd()))
+}
+
+// getCopy is getStoredCopy without the segments that have a flipped bit.
+func (s *simulation) getCopy(h *host) ids.RangeSet {
+	stored := s.getStoredCopy(h.disk)
+	if h.hasFlippedBit() {
+		for _, flip := range h.disk.flips {
+			stored = stored.Subtract(s.findSegmentRange(flip.path))
+		}
+	}
+	return stored
+}
+
+// findSegmentRange returns the log of the segment file at path, or nil for any other file. An unfinished segment has no end.
+func (s *simulation) findSegmentRange(path string) ids.RangeSet {
+	t := s.getNewestTimeline()
+	digits, _, _ := strings.Cut(filepath.Base(path), "-")
+	start, err := strconv.ParseUint(digits, 16, 64)
+	index := sort.Search(len(t.batches), func(index int) bool { return t.batches[index].Start.Position >= ids.Position(start) })
+	if err != nil || index == len(t.batches) {
+		return nil
+	}
+	first := t.batches[index]
+	if last := t.findSegmentEnd(first); last != t.getTip() {
+		return ids.RangeSet{{First: first.Start, End: last.End()}}
+	}
+	return ids.NewSuffix(first.Start)
+}
+
+// getArchivedCopy returns the saved log that the store has intact, if configuration has an archive.
+func (s *simulation) getArchivedCopy(configuration *topology.Configuration) ids.RangeSet {
+	if configuration.Policy.Archive.URL == "" {
+		return nil
+	}
+	var ranges []ids.Range
+	for _, segment := range s.store.segments {
+		if s.getNewestTimeline().contains(s.batches[batchKey{segment.End.Position, segment.Checksum}]) {
+			ranges = append(ranges, ids.Range{First: segment.Start, End: segment.End})
+		}
+	}
+	return ids.NewRangeSet(ranges...)
+}
+
+// selectGone returns the part of set that no holder of configuration has.
+func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.Configuration) ids.RangeSet {
+	for _, h := range s.listMemberHosts(configuration) {
+		if len(set) > 0 {
+			set = set.Subtract(s.getCopy(h))
+		}
+	}
+	if len(set) > 0 {
+		set = set.Subtract(s.getArchivedCopy(configuration))
+	}
+	return set
+}
+
+// getDestroyed returns the log that faults took from h, and that it has not copied again.
+func (s *simulation) getDestroyed(h *host) ids.RangeSet {
+	if len(h.destroyed) == 0 {
+		return nil
+	}
+	return h.destroyed.Subtract(s.getCopy(h))
+}
+
+func (s *simulation) getAllDestroyed() (destroyed ids.RangeSet) {
+	for _, h := range s.hosts {
+		destroyed = destroyed.Union(s.getDestroyed(h))
+	}
+	return destroyed.Union(s.store.destroyed)
+}
+
+// recordDestruction runs after a fault has taken destroyed from the disk of h.
+func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
+	h.destroyed = h.destroyed.Union(destroyed)
+	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(destroyed), true
+	if s.findMember(h) != nil {
+		s.recordLoss(s.selectGone(destroyed, s.getNewest()), s.getNewest())
+	}
+}
+
+// recordLoss runs when gone has lost its last copy for a valid cause.
+func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Configuration) {
+	s.ledger.gone = s.ledger.gone.Union(gone)
+	if covered := s.selectCovered(gone, listAllClaims(configuration)...); s.findRecords(covered) != nil {
+		s.count("covered log lost its last copy")
+		s.ledger.lost = s.ledger.lost.Union(covered)
+	}
+}
+
+// updateLedger runs when change has made next the newest configuration.
+func (s *simulation) updateLedger(previous, next *topology.Configuration, change topology.Change) {
+	l := &s.ledger
+	l.lost = s.selectCovered(s.selectCovered(l.lost, listAllClaims(previous)...), listAllClaims(next)...)
+	l.recorded = l.recorded.Union(next.GetLostRanges())
+	for _, member := range next.Members {
+		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
+			h.unreported = s.getCopy(h)
+			if before := findMemberAt(previous, h); before != nil { // A resync changes nothing about what its windows were owed.
+				h.unreported = h.unreported.Subtract(s.selectCovered(h.unreported, listClaims(previous, before)...))
+			}
+		}
+	}
+	isLimit := slices.Contains([]topology.Kind{topology.KindDropHold, topology.KindDropArchiveHold, topology.KindSkipArchive}, change.Kind)
+	l.hasCauseOfLoss = l.hasCauseOfLoss || isLimit || change.AllowHistoryLoss
+	isWindowChanged := previous.Policy.History != next.Policy.History || previous.Policy.Archive != next.Policy.Archive ||
+		change.Kind == topology.KindSetMember && !reflect.DeepEqual(previous.FindMemberByName(change.Name).History, next.FindMemberByName(change.Name).History)
+	if isLimit || isWindowChanged || change.Kind == topology.KindTrim || change.Kind == topology.KindRemoveStandby && change.AllowHistoryLoss {
+		l.inherited = nil // The change may end the window of whoever took them over.
+	}
+}
