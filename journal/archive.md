@@ -108,6 +108,7 @@ The tests add what a server may also do: 503 SlowDown, an error inside a 200, a 
 - A catch-up read from the record before the standby's end, to get batches without records too. The simulator found a standby whose last segment had no records, and whose previous one had rightly expired.
 - Setting `archive_url` reset a standby's whole archive state, including the primary's terms, which arrive only with Attach. The simulator had set the URL from the start; the test against S3 hung. A scenario now sets it later.
 - A hold returned from the archive when the primary's record of it reached the archive's end. That record is raised to the primary's first position, so a lagging standby lost its protection, in 3 of 2,000 seeds. Only its acknowledgement counts now.
+- Every finished segment was assumed to have a record, so a listing went on after the last end offset. After an override one can hold only the start of a term, and readers then took the next for damaged. Listings now continue from a position.
 - The read-ahead window first doubled at each wait. Over 512 MiB from SeaweedFS that reached 77% of 16 bare parallel reads; growing fourfold reached 93% (one run each, on a busy machine).
 - SeaweedFS answers two seconds after its start, but the tests' first writes take about 15 s more. The cause was not found.
 

@@ -69,8 +69,8 @@ func TestStoreOutageStopsWritesInsteadOfLeavingAGap(t *testing.T) {
 		c.maxRecordBytes = 2000
 		c.store.fault, c.store.faultyUntil = archive.ErrFull, time.Hour
 		c.waitFor("the disk is full", func() bool { return c.n1.getNode().log.GetFreeBytes() <= 0 })
-		c.require(c.getArchiveStatus().Failure.Fault == wire.ArchiveFull, "the archive's status is %+v", c.getArchiveStatus())
 		c.runFor(2 * time.Second)
+		c.require(c.getArchiveStatus().Failure.Fault == wire.ArchiveFull, "the archive's status is %+v", c.getArchiveStatus())
 		c.store.faultyUntil = 0
 		c.waitForWrites()
 		c.saveBytes(256 << 10)

@@ -2,9 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -14,12 +12,9 @@ import (
 
 // SendSegments answers request as a member would: it passes the segments to write, newest first.
 func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *semaphore.Weighted, write func(*wire.SegmentData) error) error {
-	previous, first, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Position > request.From })
+	previous, _, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Position > request.From })
 	if err != nil {
 		return err
-	}
-	if first == nil {
-		return fmt.Errorf("position %d is %w", request.From, ErrNotFound)
 	}
 	// A segment's file names its predecessor, or itself if that is unknown.
 	segments := []Segment{{}}
@@ -27,7 +22,7 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 		segments[0] = *previous
 	}
 	end := request.To
-	for segment, err := range l.ListSegments(ctx, first.Start.Offset) {
+	for segment, err := range l.listAfter(ctx, segments[0].End) {
 		if err != nil {
 			return err
 		}
@@ -35,7 +30,9 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 			end = min(end, segment.Start.Position) // A stripe may end inside a segment.
 			break
 		}
-		segments = append(segments, segment)
+		if segments = append(segments, segment); segment.End.Position <= request.From {
+			segments = segments[1:]
+		}
 	}
 	for index, segment := range slices.Backward(segments[1:]) {
 		if segment.End.Position != end {
@@ -56,18 +53,22 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 	return nil
 }
 
-func (l *Log) sendSegment(ctx context.Context, segment *Segment, data wire.SegmentData, budget *semaphore.Weighted, write func(*wire.SegmentData) error) (err error) {
-	reader := l.NewReader(ctx, segment.Start.Offset, segment.End.Offset, budget)
+func (l *Log) sendSegment(ctx context.Context, segment *Segment, data wire.SegmentData, budget *semaphore.Weighted, write func(*wire.SegmentData) error) error {
+	x, err := l.archive.loadIndex(ctx, *segment)
+	if err != nil {
+		return l.handleReadFailure(ctx, segment, err)
+	}
+	reader := newSegmentReader(ctx, l.archive, x, budget)
 	defer reader.Close()
 	reader.windowBytes = maxWindowBytes / 4 // A node fetches four stripes at once.
-	for err == nil && !data.IsLast {
-		if data.Batches, err = reader.Next(); err == nil {
-			data.IsLast = reader.last.end == segment.End
-			err = write(&data)
+	for !data.IsLast {
+		if data.Batches, err = reader.Next(); err != nil {
+			return l.handleReadFailure(ctx, segment, err)
+		}
+		data.IsLast = reader.last.end == segment.End
+		if err := write(&data); err != nil {
+			return err
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
-	}
-	return err
+	return nil
 }

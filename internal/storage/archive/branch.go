@@ -96,7 +96,7 @@ func (l *Log) readNewestBranch(ctx context.Context) (branch Branch, err error) {
 	return branch, nil
 }
 
-// recoverTerms rebuilds the term history from the newest segment that ends after offset, if that
+// recoverTerms rebuilds the term history from the newest segment that ends at offset or later, if that
 // is of a later term than the log's last. Otherwise it returns nil.
 func (l *Log) recoverTerms(ctx context.Context, offset ids.Offset) (terms record.TermHistory, err error) {
 	var newest Segment
@@ -134,7 +134,7 @@ func (l *Log) findFork(ctx context.Context, forcedTerm ids.Term) (fork *wire.Arc
 			continue
 		}
 		keptCount := 0
-		for segment, err := range l.listObjects(ctx, l.archive.Cluster, term.Start.Offset) {
+		for segment, err := range l.listObjects(ctx, l.archive.Cluster, term.Start.Offset+1) {
 			if err != nil {
 				return nil, err
 			}

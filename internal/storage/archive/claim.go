@@ -81,7 +81,7 @@ func (l *Log) ReadClaim(ctx context.Context) (claim Claim, err error) {
 
 // findFirstPoint returns the start of the first object, or the zero Point.
 func (l *Log) findFirstPoint(ctx context.Context) (ids.Point, error) {
-	for first, err := range l.ListSegments(ctx, 0) {
+	for first, err := range l.listAfter(ctx, ids.Point{}) {
 		return first.Start, err
 	}
 	return ids.Point{}, nil

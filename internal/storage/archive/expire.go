@@ -55,7 +55,7 @@ func (u *Uploader) isExpired(segment *Segment, task *Task) bool {
 // upload. So one clock that jumps ahead deletes nothing. A segment that was stored again is as old as any after it.
 func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end ids.Point, err error) {
 	var storeTime time.Time
-	for last, err := range l.ListSegments(ctx, u.last.Start.Offset) {
+	for last, err := range l.listAfter(ctx, u.last.Start) {
 		if storeTime = last.StoredAt; err != nil {
 			return end, err
 		}
@@ -63,7 +63,7 @@ func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end 
 	}
 	end = u.start.expired
 	count := 0
-	for segment, err := range l.ListSegments(ctx, end.Offset) {
+	for segment, err := range l.listAfter(ctx, end) {
 		if count++; err != nil || !u.isExpired(&segment, task) || count > auditSegmentCount {
 			return end, err
 		}

@@ -26,7 +26,7 @@ type inventory struct {
 func (v *inventory) refresh(ctx context.Context, l *Log, from ids.Point, maxCount int) (end ids.Point, err error) {
 	var found inventory
 	end = ids.UnboundedPoint
-	for segment, err := range l.ListSegments(ctx, from.Offset) {
+	for segment, err := range l.listAfter(ctx, from) {
 		if err != nil {
 			return from, err
 		}
@@ -80,7 +80,7 @@ func (v *inventory) getReadable() ids.RangeSet {
 
 // checkSuspect lists the store around a range again, and rereads the object that has its start. local may be nil.
 func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, suspect ids.Range) error {
-	before, found, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Offset > suspect.First.Offset })
+	before, _, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Offset >= suspect.First.Offset })
 	if err != nil {
 		return err
 	}
@@ -88,10 +88,11 @@ func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, susp
 	if before != nil {
 		from = before.End
 	}
-	if _, err := v.refresh(ctx, l, from, 1); err != nil {
+	if _, err := v.refresh(ctx, l, from, firstPageEntries); err != nil {
 		return err
 	}
-	if found != nil && found.GetRange() == suspect {
+	found, err := l.findAfter(ctx, suspect.First)
+	if err == nil && found != nil && found.GetRange() == suspect {
 		_, err = l.verifyAgainstLocal(ctx, found, local)
 	}
 	if err != nil && !isUnreadable(err) {

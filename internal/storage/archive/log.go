@@ -43,11 +43,11 @@ func (l *Log) listOwners() []topology.Ancestor {
 // isOnBranch needs only the last batch's term, since one process writes each term.
 func (l *Log) isOnBranch(s *Segment) bool { return l.terms.FindTermBefore(s.End.Position) == s.Term }
 
-// listObjects iterates over one cluster's segments, of every branch, that end after offset.
-func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, offset ids.Offset) iter.Seq2[Segment, error] {
+// listObjects iterates over one cluster's segments, of every branch, that end at minEnd or later.
+func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, minEnd ids.Offset) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
 		directory := getLogDirectory(cluster, l.id)
-		for entry, err := range listEntries(ctx, l.archive.store, directory+"/segments", formatSegmentPrefix(directory, offset+1)) {
+		for entry, err := range listEntries(ctx, l.archive.store, directory+"/segments", formatSegmentPrefix(directory, minEnd)) {
 			var segment Segment
 			if err == nil {
 				segment, err = ParseSegment(directory, entry)
@@ -62,19 +62,38 @@ func (l *Log) listObjects(ctx context.Context, cluster ids.ClusterID, offset ids
 // ListSegments iterates, in order, over the segments that end after offset. Of several objects
 // with one segment it gives the newest copy of the latest owner. It stops after an error.
 func (l *Log) ListSegments(ctx context.Context, offset ids.Offset) iter.Seq2[Segment, error] {
+	return l.listSegments(ctx, offset+1, 0)
+}
+
+// listAfter is ListSegments for a boundary. It includes a segment without records that starts
+// there, as one may after a change of term.
+func (l *Log) listAfter(ctx context.Context, boundary ids.Point) iter.Seq2[Segment, error] {
+	return l.listSegments(ctx, boundary.Offset, boundary.Position)
+}
+
+// findAfter returns the first result of listAfter, or nil.
+func (l *Log) findAfter(ctx context.Context, boundary ids.Point) (*Segment, error) {
+	for segment, err := range l.listAfter(ctx, boundary) {
+		return &segment, err
+	}
+	return nil, nil //nolint:nilnil // The end of the archive is no error.
+}
+
+func (l *Log) listSegments(ctx context.Context, minEnd ids.Offset, after ids.Position) iter.Seq2[Segment, error] {
 	var merged iter.Seq2[Segment, error] = func(func(Segment, error) bool) {}
 	for _, owner := range l.listOwners() {
-		if owner.End.Offset > offset {
-			merged = mergeSegments(l.listOwnedSegments(ctx, owner, offset), merged)
+		if owner.End.Offset >= minEnd && owner.End.Position > after {
+			merged = mergeSegments(l.listOwnedSegments(ctx, owner, minEnd, after), merged)
 		}
 	}
 	return merged
 }
 
-func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, offset ids.Offset) iter.Seq2[Segment, error] {
+func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, minEnd ids.Offset, after ids.Position) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		for segment, err := range l.listObjects(ctx, owner.Cluster, offset) {
-			if segment.End.Offset > owner.End.Offset || (err != nil || l.isOnBranch(&segment)) && !yield(segment, err) {
+		for segment, err := range l.listObjects(ctx, owner.Cluster, minEnd) {
+			isOwned := segment.End.Position > after && segment.End.Position <= owner.End.Position && l.isOnBranch(&segment)
+			if segment.End.Offset > owner.End.Offset || (err != nil || isOwned) && !yield(segment, err) {
 				return
 			}
 		}

@@ -78,8 +78,12 @@ func (l *Log) NewReader(ctx context.Context, from, end ids.Offset, budget *semap
 	return r
 }
 
-func newSegmentReader(ctx context.Context, a *Archive, x *segmentIndex) *Reader {
-	r := &Reader{archive: a, budget: semaphore.NewWeighted(BudgetBytes), index: x, next: x.Start.Offset, end: x.End.Offset, windowBytes: maxWindowBytes}
+// newSegmentReader returns a Reader of all batches of one object, also of those after its last record.
+func newSegmentReader(ctx context.Context, a *Archive, x *segmentIndex, budget *semaphore.Weighted) *Reader {
+	r := &Reader{
+		archive: a, budget: cmp.Or(budget, semaphore.NewWeighted(BudgetBytes)), index: x, end: ids.UnboundedOffset, windowBytes: maxWindowBytes,
+		upcoming: func() (*segmentIndex, error) { return nil, io.EOF },
+	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
 }
@@ -184,7 +188,7 @@ func (r *Reader) advanceSegment() error {
 		if x.Start.Offset == r.next {
 			r.entry = 0 // With the checkpoint, however long that is.
 		}
-		r.pullSegment, r.stopListing = iter.Pull2(r.log.ListSegments(r.ctx, x.End.Offset))
+		r.pullSegment, r.stopListing = iter.Pull2(r.log.listAfter(r.ctx, x.End))
 	}
 	r.upcoming = sync.OnceValues(func() (*segmentIndex, error) {
 		if segment, err, isFound := r.pullSegment(); isFound {

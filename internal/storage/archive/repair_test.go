@@ -369,3 +369,47 @@ func TestDrillDoesNotHideItsOrigin(t *testing.T) {
 	_, err = ReadSnapshot(t.Context(), store, "")
 	require.ErrorContains(t, err, "it lacks the 6 records")
 }
+
+// TestEveryRangeIsSentAndRead has segments without records, and pages of a listing that end at any of them.
+func TestEveryRangeIsSentAndRead(t *testing.T) {
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	for index := range 90 {
+		if index%7 < 2 || index == 89 {
+			f.term++
+			f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
+			f.appendCheckpoint()
+		} else {
+			f.appendSegments(1, 1+index%5, 10)
+		}
+	}
+	f.upload(uploader)
+	end, log := f.log.GetState().LastCheckpoint, f.getArchivedLog()
+	child := f.restore(store, "child")
+	childUploader := new(Uploader)
+	child.audit(childUploader)
+	for _, next := range []*Uploader{uploader, NewUploader(nil)} {
+		f.audit(next)
+		require.Equal(t, "ranges", fmt.Sprint(next.GetExtent().Ranges), fmt.Sprint(ids.RangeSet{{End: end}}))
+		require.Equal(t, "duplicates", next.GetExtent().DuplicateCount, 0)
+	}
+	requireOffsets(t, "inherited log", childUploader.GetExtent().Inherited)
+	f.requireRead(log, 0, end.Offset)
+	var total wire.ArchiveCheck
+	for !total.IsFinished {
+		check, err := log.Verify(t.Context(), f.log, total.End, func() bool { return true })
+		require.NoError(t, err)
+		require.Equal(t, "problems", fmt.Sprint(check.Problems), "[]")
+		total.End, total.IsFinished, total.SegmentCount = check.End, check.IsFinished, total.SegmentCount+check.SegmentCount
+	}
+	require.Equal(t, "verified segments", total.SegmentCount, 90)
+	for from := ids.Position(0); from < end.Position; from += 53 {
+		var first ids.Position
+		require.NoError(t, log.SendSegments(t.Context(), &wire.Fetch{From: from, To: end.Position}, nil, func(data *wire.SegmentData) error {
+			header, err := record.ParseHeader(data.Batches)
+			first = header.Start.Position
+			return err
+		}))
+		require.Equal(t, fmt.Sprint("start of the last segment that is sent from ", from), first, f.log.FindSegmentStart(from).Position)
+	}
+}

@@ -218,7 +218,7 @@ func (a *Archive) visitBatches(ctx context.Context, segment *Segment, visit func
 	if err != nil {
 		return 0, err
 	}
-	reader := newSegmentReader(ctx, a, x)
+	reader := newSegmentReader(ctx, a, x, nil)
 	defer reader.Close()
 	for {
 		batches, err := reader.Next()

@@ -95,7 +95,7 @@ func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Ran
 	buffer, err := source.Read(nil, end.Position, end.Position+record.MaxBatchBytes, 0)
 	if err != nil || len(buffer) == 0 {
 		// A detached range may end inside a segment, unless an object starts there.
-		next, err := l.FindNext(ctx, end.Offset)
+		next, err := l.findAfter(ctx, end)
 		if err != nil || next == nil || next.Start != end {
 			return nil, cmp.Or(err, errBlocked)
 		}
@@ -115,15 +115,13 @@ func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Ran
 
 // chooseCopyNumber makes segment the newest copy, since no object is overwritten.
 func (l *Log) chooseCopyNumber(ctx context.Context, segment *Segment, damaged ids.RangeSet) error {
-	for stored, err := range l.ListSegments(ctx, segment.Start.Offset) {
-		if err != nil || stored.End != segment.End || l.isInherited(&stored) {
-			return err
-		}
-		_, isDamaged := damaged.Find(segment.Start.Position)
-		if segment.CopyNumber = stored.CopyNumber + 1; segment.CopyNumber > maxCopyNumber || isDamaged && segment.CopyNumber > maxDamagedCopies {
-			return errBlocked
-		}
-		break
+	stored, err := l.findAfter(ctx, segment.Start)
+	if err != nil || stored == nil || stored.End != segment.End || l.isInherited(stored) {
+		return err
+	}
+	_, isDamaged := damaged.Find(segment.Start.Position)
+	if segment.CopyNumber = stored.CopyNumber + 1; segment.CopyNumber > maxCopyNumber || isDamaged && segment.CopyNumber > maxDamagedCopies {
+		return errBlocked
 	}
 	return nil
 }
@@ -218,7 +216,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 		return nil
 	}
 	var originals []Segment
-	for original, err := range l.ListSegments(ctx, lacking[0].First.Offset) {
+	for original, err := range l.listAfter(ctx, lacking[0].First) {
 		if err != nil {
 			return err
 		}

@@ -27,15 +27,15 @@ func (l *Log) Verify(ctx context.Context, local Source, from ids.Offset, isLate 
 		return check, err
 	}
 	var previous *Segment
-	for segment, err := range l.ListSegments(ctx, max(from, 1)-1) {
+	for segment, err := range l.listAfter(ctx, ids.Point{Offset: from}) {
 		if err != nil {
 			return check, err
 		}
-		if segment.End.Offset <= from {
+		if from > 0 && segment.End.Offset <= from {
 			previous = &segment
 			continue
 		}
-		if check.SegmentCount > 0 && (isLate() || len(check.Problems) >= maxCheckProblems) {
+		if check.End > from && segment.End.Offset > check.End && (isLate() || len(check.Problems) >= maxCheckProblems) {
 			return check, nil
 		}
 		addProblem := func(first, end ids.Offset, reason string) {
