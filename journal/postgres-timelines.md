@@ -75,6 +75,14 @@ A file copy that starts without a recovery stays on the timeline. It has no slot
 A restore follows the first record of each segment, and of each timeline, back to the record that it names. If that does not end there, the recovery aborts, unless it starts after the seam.
 The search now finds a range within a section, so this reads a few hundred KiB instead of the previous segment. Where both servers wrote records of equal lengths, nothing shows the seam.
 
+The check costs a few round trips, which read-ahead mostly hides. `TestRestoreComparison -restore-transactions 32000` read 17 or 18 segments, alternately with both builds, at a load average above 100.
+The flush took 0.14 to 0.69 ms, except for 20 ms in the new build's second local run. Its other changes to restores are in these figures too.
+
+| Reading alone, s | 9caaa5da337e | With the check |
+|---|---|---|
+| A local standby | 0.75, 0.87, 0.95 | 0.90, 1.80, 0.86 |
+| A standby 40 ms away | 1.17, 1.37, 1.23 | 1.38, 1.63, 1.39 |
+
 By hand, with the nodes and receivers of 9caaa5da337e and only `restore-wal` replaced: after two point-in-time recoveries, an old and a new backup both restored the right rows.
 After two servers had shared timeline 2, the recovery aborted at the seam.
 
@@ -94,3 +102,5 @@ waited for the next segment on the new timeline, which had not grown that far: o
 
 My first version of that cut the stream after a page's header. PostgreSQL then reads a record of zeros, stops its walreceiver, and never starts another, because it has already received
 the position that it waits for. The next run of the test found that too.
+
+Since those two fixes, 24 seeds of 24 or 36 steps have passed: 144 steps on PostgreSQL 15, 216 on 17 and 312 on 18. Twelve of those seeds also used `postgres restore`.
