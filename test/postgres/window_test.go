@@ -10,6 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 func TestPostgresRestoreFindsWALInALongerWindow(t *testing.T) {
@@ -34,19 +35,18 @@ func TestPostgresRestoreFindsWALInALongerWindow(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for _, node := range []string{"main-1", "main-2", "main-3", "west-2", "west-3"} {
-		clustertest.WaitUntil(t, func() error {
-			if result := windowed.cluster.Run("", "read", "--node", node, "--from", "0", "--count", "1", "--json"); result.Status != 3 {
-				return fmt.Errorf("%s has not released offset 0: %v", node, result)
-			}
-			return nil
+		windowed.cluster.AwaitFullStatus(node+" has released offset 0", func(status *admin.Status) bool {
+			first := status.FindMember(node).FirstOffset
+			return first != nil && *first > 0
 		})
 	}
 
-	for index, flags := range []string{"--site west", "--site main", ""} {
+	for index, flags := range []string{"--site west", "--site main", "--node west-2", ""} {
 		name := fmt.Sprint("restored-", index)
 		f.copyDirectory("backup", name, "recovery.signal")
 		expectCommits(f.startServer(name, "restore_command="+windowed.formatRestoreCommand(flags)).awaitWritable(), 1)
 	}
-	f.copyDirectory("backup", "one-node", "recovery.signal")
-	f.startServer("one-node", "restore_command="+windowed.formatRestoreCommand("--node west-2")).expectFailure("was released")
+	windowed.cluster.Must(windowed.cluster.Kill("west-1"))
+	f.copyDirectory("backup", "no-holder", "recovery.signal")
+	f.startServer("no-holder", "restore_command="+windowed.formatRestoreCommand("--node west-2 --timeout 2s")).expectFailure("exit code 200")
 }
