@@ -56,13 +56,16 @@ func (p *primary) inheritOwed(now time.Time) {
 	}
 	locate := node.newLocator(now.Add(2*maxRetentionStoreInterval), node.saved.Position)
 	var windows retention.Claim
-	if configuration.Policy.Archive.URL != "" && configuration.Archive.Generation <= node.ledger.Epoch {
+	if account := node.ledger.FindAccount(""); account != nil && account.Archive == configuration.Archive.ID {
 		windows = append(windows, locate(configuration.Policy.Archive.GetWindow(), configuration.Archive.StartOffset))
 	}
 	for index := range configuration.Members {
-		if member := &configuration.Members[index]; member.WindowsEpoch <= node.ledger.Epoch {
-			windows = append(windows, retention.ListWindows(configuration, member, locate)...)
-		}
+		windows = append(windows, retention.ListWindows(configuration, &configuration.Members[index], func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+			if !slices.Contains(node.ledger.Windows, window) {
+				return ids.UnboundedPoint
+			}
+			return locate(window, trimOffset)
+		})...)
 	}
 	p.owed = windows.Select(node.ledger.Owed)
 }
@@ -117,9 +120,11 @@ func (p *primary) describeArchiveHolder() retention.Holder {
 	holder := retention.Holder{Account: wire.Account{Member: topology.ArchiveHolder, Archive: agreed.ID}}
 	if a.isExtentCurrent && a.generation == agreed.Generation {
 		if holder.Has, holder.End, holder.Contact = a.extent.Ranges, a.extent.End.Position, retention.Silent; a.failure.Fault == "" && !a.extent.IsPartial {
+			holder.Contact = retention.Reachable
+		}
+		if holder.Epoch, holder.Cold = a.extentEpoch, a.extent.Cold; holder.Contact == retention.Reachable && holder.Epoch == p.node.getEpoch() {
 			holder.Contact = retention.Confirmed
 		}
-		holder.Cold = a.extent.Cold
 	} else if account := p.node.ledger.FindAccount(""); account != nil && account.Archive == agreed.ID {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
@@ -143,7 +148,7 @@ func (p *primary) updatePlan(now time.Time) {
 	p.plan = retention.Decide(&input)
 	p.owed = p.plan.Owed
 
-	node.ledger = &wire.Ledger{Owed: p.owed, Epoch: configuration.Epoch, Saved: saved.Position}
+	node.ledger = &wire.Ledger{Owed: p.owed, Windows: configuration.ListHistoryWindows(), Saved: saved.Position}
 	for _, holder := range input.Holders {
 		if holder.Contact != retention.Unknown {
 			holder.Has = holder.Has.Subtract(ids.NewSuffix(saved))

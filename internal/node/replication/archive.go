@@ -167,7 +167,7 @@ func (n *Node) startUpload(now time.Time) {
 	}
 	if a.report.Assignment != a.order.Assignment || a.uploader == nil {
 		a.uploader, a.uploadAt = archive.NewUploader(a.order.Extent), time.Time{}
-		a.report.Assignment, a.report.Extent, a.report.Upload = a.order.Assignment, nil, wire.ArchiveFailure{}
+		a.report.Assignment, a.report.Epoch, a.report.Extent, a.report.Upload = a.order.Assignment, 0, nil, wire.ArchiveFailure{}
 	}
 	configuration, uploader := n.GetConfiguration(), a.uploader
 	task := &archive.Task{
@@ -195,6 +195,7 @@ func (n *Node) startUpload(now time.Time) {
 				return
 			}
 			if a.uploader == uploader {
+				a.report.Epoch = configuration.Epoch
 				if a.report.Upload = describeArchiveFailure(err); err != nil {
 					n.logger.Warn("cannot extend the archive", "error", err)
 					a.uploadAt = now.Add(archiveRetryDelay)

@@ -34,6 +34,8 @@ type archiveLead struct {
 	// extent is nil while it is unknown. Until isExtentCurrent, it is from an earlier term.
 	extent          *wire.ArchiveExtent
 	isExtentCurrent bool
+	// extentEpoch is the latest epoch whose windows an uploader has applied to extent.
+	extentEpoch ids.Epoch
 	// uploader was elected at electedAt. It is 0 if there is none.
 	uploader     ids.MemberID
 	electedAt    time.Time
@@ -164,6 +166,9 @@ func (p *primary) observeUploader(now time.Time) {
 		return
 	}
 	isCurrent := report.Generation == a.generation && report.Assignment == p.makeArchiveOrder(a.uploader).Assignment
+	if isCurrent && report.Extent != nil {
+		a.extentEpoch = max(a.extentEpoch, report.Epoch)
+	}
 	if extent := report.Extent; isCurrent && extent != nil && extent != a.extent {
 		if a.isExtentCurrent && extent.DuplicateCount > max(a.extent.DuplicateCount, 1) { // Its predecessor may have been committing one.
 			a.duplicatedAt = now

@@ -45,7 +45,12 @@ func (n *Node) describeEarlierLog() earlierLog {
 	if n.backfill.directory == nil || len(readable) == 0 {
 		return earlier // It serves only reads with allow_unconfirmed, which ask for what it stores.
 	}
-	start := readable[len(readable)-1].First
+	start := readable[len(readable)-1].First // An empty log will start in that range.
+	if state := n.log.GetState(); state.End.Position > 0 {
+		if own, found := readable.Find(state.First.Position); found {
+			start = own.First
+		}
+	}
 	for _, other := range earlier.holders { // A holder's longer window is not this node's.
 		if stored, found := other.getReadable().Find(start.Position); found {
 			start.Offset = max(start.Offset, stored.First.Offset)

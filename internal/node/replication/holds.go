@@ -169,9 +169,20 @@ func (p *primary) findArchiveGap(now time.Time) (topology.Change, bool) {
 		isFilling && hold < windowStart.Position && windowStart.Offset > configuration.Archive.StartOffset
 }
 
-// mayLeave reports whether the removal of the retiring s may complete. Whoever has just
-// lost its link is expected back, both as a holder and as s.
+// mayLeave reports whether the removal of the retiring s may complete.
 func (p *primary) mayLeave(now time.Time, s *standby) bool {
+	return p.hasOtherCopies(now, s, func(other *standby) bool {
+		return other.attached && other.ack.Durable.Position >= p.node.saved.Position
+	})
+}
+
+// mayLeaveAfterSwap is mayLeave, given that a swap of the commit set brings a replacement up to date.
+func (p *primary) mayLeaveAfterSwap(now time.Time, s *standby) bool {
+	return p.hasOtherCopies(now, s, func(other *standby) bool { return other.isShippable() && p.isCaughtUp(other) })
+}
+
+// hasOtherCopies expects back whoever has just lost its link, both as a holder and as s.
+func (p *primary) hasOtherCopies(now time.Time, s *standby, hasSavedEnd func(*standby) bool) bool {
 	var copies []topology.Copy
 	holderCount := 0
 	for index := range p.plan.Assignments {
@@ -181,7 +192,7 @@ func (p *primary) mayLeave(now time.Time, s *standby) bool {
 		if member := p.node.GetConfiguration().FindMember(holder.Member); member != nil && !member.Retiring && isExpected {
 			holderCount++
 		}
-		if described.IsCurrent = other != nil && other.isShippable() && p.isCaughtUp(other); other == s {
+		if described.IsCurrent = other != nil && hasSavedEnd(other); other == s {
 			described.IsSilent = !isExpected
 		}
 		copies = append(copies, described)

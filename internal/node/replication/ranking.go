@@ -90,7 +90,7 @@ func (p *primary) rankStandby(now time.Time, s *standby) rank {
 	isLocal := s.member.Site == p.node.member.Site
 	isIncumbent := slices.Contains(configuration.CommitSet, s.process)
 	// A retiring member that still has log for others is a better member than one that lacks it.
-	isNeeded := s.member.Retiring && isIncumbent && (len(p.node.backfill.missing) > 0 || !p.mayLeave(now, s))
+	isNeeded := s.member.Retiring && isIncumbent && (len(p.node.backfill.missing) > 0 || !p.mayLeaveAfterSwap(now, s))
 	isLeaving := (s.member.Retiring || !s.member.SyncEligible) && !isNeeded
 	if !s.isServing(now, s.process) {
 		s.healthySince = now

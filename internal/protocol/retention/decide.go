@@ -219,7 +219,7 @@ func (d *decision) findMissing() {
 			if a.Contact >= Reachable && !a.IsOverLimit {
 				archived = archived.Subtract(hold)
 			}
-			if archive.Contact >= Reachable {
+			if archive.Contact >= Reachable && archive.Epoch >= member.WindowsEpoch { // Otherwise it may be expiring that log.
 				a.Held = a.Held.Subtract(archived)
 			}
 			// An outage of the archive stops the release of that hold, but makes no node copy it.

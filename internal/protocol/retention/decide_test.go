@@ -132,7 +132,8 @@ func (o oracle) isMissing(h Holder) bool {
 
 func (o oracle) isHeld(h Holder) bool {
 	isArchived := o.hasHolder(func(a Holder) bool {
-		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has)
+		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has) &&
+			h.Member != topology.ArchiveHolder && a.Epoch >= o.Configuration.FindMember(h.Member).WindowsEpoch
 	})
 	isShipped := o.isInHold(h) && !o.isIn(h.Has) && h.Contact >= Reachable && !h.IsOverLimit
 	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!isArchived || h.Archive == "" || isShipped)

@@ -67,6 +67,17 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 	return !isTrimmed && c.Policy.History.Includes(*window) || own != nil && own.Includes(*window) && (!isTrimmed || !own.UntilTrim)
 }
 
+// ListHistoryWindows returns the policy's window and the members' own, each once.
+func (c *Configuration) ListHistoryWindows() []HistoryWindow {
+	windows := []HistoryWindow{c.Policy.History}
+	for _, member := range c.Members {
+		if member.History != nil && !slices.Contains(windows, *member.History) {
+			windows = append(windows, *member.History)
+		}
+	}
+	return windows
+}
+
 // markChangedWindows sets WindowsEpoch in c, which follows previous.
 func (c *Configuration) markChangedWindows(previous *Configuration) {
 	for index := range c.Members {
@@ -169,14 +180,22 @@ func (a *assessment) findLastCopies() ids.RangeSet {
 	return only.SelectFrom(a.policyStart).Union(only.Intersect(a.subject.Held)).Union(a.findWindowLoss()).SelectRecords()
 }
 
-// countFullCopies returns the number of other members that have all that the subject has of the policy's window.
-func (a *assessment) countFullCopies() (count int) {
+// countCopies returns the fewest copies, up to maxCount, that other members have of any
+// record which the subject has of the policy's window.
+func (a *assessment) countCopies(maxCount int) int {
+	// uncopied[index] is the log that has at most index copies.
+	uncopied := slices.Repeat([]ids.RangeSet{a.subject.Ranges.SelectFrom(a.policyStart)}, maxCount)
 	for _, holder := range a.holders {
-		if holder.Member != ArchiveHolder && len(a.subject.Ranges.Subtract(holder.GetSavedRanges()).SelectFrom(a.policyStart).SelectRecords()) == 0 {
-			count++
+		for index := maxCount - 1; index >= 0 && holder.Member != ArchiveHolder; index-- {
+			if uncopied[index] = uncopied[index].Subtract(holder.GetSavedRanges()); index > 0 {
+				uncopied[index] = uncopied[index].Union(uncopied[index-1])
+			}
 		}
 	}
-	return count
+	if count := slices.IndexFunc(uncopied, func(set ids.RangeSet) bool { return len(set.SelectRecords()) > 0 }); count >= 0 {
+		return count
+	}
+	return maxCount
 }
 
 // SelectEvidence returns the part of copies on which the outcome of change depends. It is
@@ -188,7 +207,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 	}
 	summarize := func(copies []Copy) (ids.RangeSet, int) {
 		change.Copies = copies
-		return c.FindHistoryLoss(change), min(new(c.assessCopies(subject, copies)).countFullCopies(), c.Policy.SyncStandbys+1)
+		return c.FindHistoryLoss(change), new(c.assessCopies(subject, copies)).countCopies(c.Policy.SyncStandbys + 1)
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
 		copies = append(slices.Clip(copies), c.assessCopies(subject, nil).subject)
@@ -234,7 +253,8 @@ func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int)
 	if member.Retiring && !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
 		return false
 	}
-	return a.subject.IsSilent || a.countFullCopies() >= min(c.Policy.SyncStandbys+1, holderCount)
+	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)
+	return a.subject.IsSilent || a.countCopies(expectedCount) == expectedCount
 }
 
 // parseMemberHistory returns nil for "default".

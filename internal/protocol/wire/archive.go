@@ -104,6 +104,8 @@ type ArchiveReport struct {
 	Assignment Stamp          `json:"assignment,omitempty"`
 	Extent     *ArchiveExtent `json:"extent,omitempty"`
 	Upload     ArchiveFailure `json:"upload,omitzero"`
+	// Epoch is that of its last finished step. Extent shows all that it has expired under earlier ones.
+	Epoch ids.Epoch `json:"epoch,omitempty"`
 	// Progress changes every few seconds while the store answers the uploader.
 	Progress uint64 `json:"progress,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.

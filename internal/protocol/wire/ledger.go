@@ -13,7 +13,7 @@ type Account struct {
 	Member ids.MemberID `json:"member"`
 	Name   string       `json:"name,omitempty"`
 	Has    ids.RangeSet `json:"has,omitempty"`
-	// Epoch is the one that it knew then. It is 0 for the archive.
+	// Epoch is the one that it knew then.
 	Epoch ids.Epoch `json:"epoch,omitempty"`
 	// End starts its hold. An empty log has the position at which it is about to start.
 	End ids.Position `json:"end"`
@@ -27,8 +27,9 @@ type Ledger struct {
 	Log      ids.LogID    `json:"log,omitempty"`
 	Accounts []Account    `json:"accounts,omitempty"`
 	Owed     ids.RangeSet `json:"owed,omitempty"`
-	// Epoch and Saved are the epoch and the saved position at that time.
-	Epoch ids.Epoch    `json:"epoch"`
+	// Windows holds the members' windows for which Owed was computed, each once.
+	Windows []topology.HistoryWindow `json:"windows,omitempty"`
+	// Saved is the saved position at that time.
 	Saved ids.Position `json:"saved_position"`
 }
 
