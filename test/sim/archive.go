@@ -43,6 +43,8 @@ type objectStore struct {
 	// segments holds the keys that exist, and archived the last batch of each that ever has.
 	segments map[string]archive.Segment
 	archived map[*batch]bool
+	// extendedAt is when it last got a segment for the first time.
+	extendedAt time.Duration
 	// destroyed is the saved log that faults have taken from the store.
 	destroyed ids.RangeSet
 }
@@ -207,7 +209,9 @@ func (s *simulation) checkNewSegment(n *nodeShell, entry archive.Entry) archive.
 	if s.count("segment was archived"); n.configuration.Term != s.getNewest().Term {
 		s.count("uploader of an earlier term archived a segment")
 	}
-	s.store.archived[last] = true
+	if !s.store.archived[last] {
+		s.store.archived[last], s.store.extendedAt = true, s.now
+	}
 	return segment
 }
 

@@ -74,6 +74,7 @@ func (n *nodeShell) findMissingHistory(member *topology.Member) string {
 	if status := n.getStatus(); !status.Backfill.IsComplete {
 		return fmt.Sprintf("is not complete: %+v", status.Backfill)
 	}
+	n.checkComplete()
 	now := moment{s.now, n.saved.End().Position}
 	for _, other := range s.getNewest().Members {
 		holder := s.getMemberHost(other.ID).getNode()

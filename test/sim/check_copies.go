@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // checkDroppedCopy runs when a holder has given up dropped by a decision that it took in epoch decidedIn. No
@@ -220,6 +223,36 @@ func (s *simulation) findUnrecordedLoss() string {
 	lost := s.selectCovered(s.selectGone(s.selectFollowed(s.ledger.lost), newest), listAllClaims(newest)...)
 	if last := s.findRecords(lost.Subtract(s.ledger.recorded).SelectRecords()); last != nil {
 		return fmt.Sprintf("a window has lost %+v, and no loss is recorded", last.Start)
+	}
+	return ""
+}
+
+// findWrongArchiveWindow requires that the archive has what any window covers and a member has, and that its oldest segment is claimed.
+func (s *simulation) findWrongArchiveWindow() string {
+	newest := s.getNewest()
+	if newest.Policy.Archive.URL == "" {
+		return ""
+	}
+	archived, claims := s.getArchivedCopy(newest), append(listAllClaims(newest), claim{newest.Policy.Archive.GetWindow(), newest.ForcedTrimOffset})
+	for _, h := range s.listMemberHosts(newest) {
+		lacked := s.getCopy(h).Subtract(archived).SelectFrom(ids.Point{Offset: newest.Archive.StartOffset})
+		if first := s.findRecords(s.selectCovered(lacked, claims...)); first != nil {
+			return fmt.Sprintf("the archive lacks %+v, which a window covers and %s has", first.Start, h)
+		}
+	}
+	return s.findUnexpiredSegment(claims)
+}
+
+// findUnexpiredSegment applies only if the wall clocks are right. The archive also measures ages by the store's time of its last upload.
+func (s *simulation) findUnexpiredSegment(claims []claim) string {
+	age, segments := s.getNewest().Policy.Archive.Age, slices.Collect(maps.Values(s.store.segments))
+	if len(segments) == 0 || age == 0 || s.maxClockOffset > 0 || s.isEnabled("clock step") || len(s.timelines) > 1 {
+		return ""
+	}
+	byKey := func(left, right archive.Segment) int { return cmp.Compare(left.Key, right.Key) }
+	oldest, newest := slices.MinFunc(segments, byKey), slices.MaxFunc(segments, byKey)
+	if newest.StoredAt.Sub(oldest.StoredAt) > age && len(s.selectCovered(ids.RangeSet{oldest.GetRange()}, claims...)) == 0 {
+		return fmt.Sprintf("the archive has not expired %+v", oldest.GetRange())
 	}
 	return ""
 }

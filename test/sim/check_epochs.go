@@ -110,7 +110,7 @@ func (s *simulation) recordOverride(kind topology.Kind) {
 	if kind == topology.KindTrustDisks && !s.hasLostDisk {
 		return
 	}
-	s.hasLostDisk = true
+	s.hasLostDisk, s.lastSavedCall = true, nil
 	s.startTimeline(s.getNewest().Term)
 	s.ledger = ledger{floor: ids.UnboundedPoint, hasCauseOfLoss: true}
 	for _, h := range s.listHosts(kindNode) {

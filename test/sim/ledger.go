@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -201,8 +202,30 @@ func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
 	h.destroyed = h.destroyed.Union(destroyed)
 	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(destroyed), true
 	if s.findMember(h) != nil {
-		s.recordLoss(s.selectGone(destroyed, s.getNewest()), s.getNewest())
+		s.recordLoss(s.selectNoticed(h, s.selectGone(destroyed, s.getNewest())), s.getNewest())
 	}
+}
+
+// selectNoticed returns the part of set that the cluster must have known to exist under a window. If a window
+// is set while the only holder of some log is cut off, and that loses its disk, nobody can know of the loss.
+func (s *simulation) selectNoticed(holder *host, set ids.RangeSet) (noticed ids.RangeSet) {
+	const reportDelay = time.Second
+	t := s.getNewestTimeline()
+	for _, c := range listAllClaims(s.getNewest()) {
+		var knownAt time.Duration
+		for index, e := range s.epochs[:len(s.epochs)-1] {
+			if !slices.ContainsFunc(listAllClaims(e.configuration), func(earlier claim) bool { return earlier.window == c.window }) {
+				knownAt = s.epochs[index+1].committedAt + reportDelay
+			}
+		}
+		covered := s.selectCovered(set, c)
+		if index, _ := slices.BinarySearch(t.savedAt, knownAt); s.now > knownAt && s.now > holder.disturbedAt+reportDelay {
+			noticed = noticed.Union(covered)
+		} else if index < len(t.batches) {
+			noticed = noticed.Union(covered.Intersect(ids.NewSuffix(t.batches[index].Start)))
+		}
+	}
+	return noticed
 }
 
 // recordLoss runs when gone has lost its last copy for a valid cause.
@@ -210,6 +233,7 @@ func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Confi
 	s.ledger.gone = s.ledger.gone.Union(gone)
 	if covered := s.selectCovered(gone, listAllClaims(configuration)...); s.findRecords(covered) != nil {
 		s.count("covered log lost its last copy")
+		s.trace(nil, "a window has lost %+v", covered)
 		s.ledger.lost = s.ledger.lost.Union(covered)
 	}
 }
@@ -217,7 +241,10 @@ func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Confi
 // updateLedger runs when change has made next the newest configuration.
 func (s *simulation) updateLedger(previous, next *topology.Configuration, change topology.Change) {
 	l := &s.ledger
-	l.lost = s.selectCovered(s.selectCovered(l.lost, listAllClaims(previous)...), listAllClaims(next)...)
+	// A new window is owed only the log that exists when it is set.
+	l.lost = s.selectCovered(l.lost, selectElements(listAllClaims(next), func(c claim) bool {
+		return slices.ContainsFunc(listAllClaims(previous), func(earlier claim) bool { return earlier.window == c.window })
+	})...)
 	l.recorded = l.recorded.Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {

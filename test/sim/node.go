@@ -57,6 +57,7 @@ func startNode(p *process) error {
 	p.repeat(replication.TickInterval, n.tick)
 	p.repeat(s.scrubInterval, n.scrubLog)
 	p.scheduleSoon(n.maintainLog)
+	p.scheduleSoon(n.recheckDamage)
 	return nil
 }
 
@@ -153,6 +154,15 @@ func (n *nodeShell) maintainLog() {
 	}
 	n.schedule(pause, n.maintainLog)
 	n.checkBackgroundError(err)
+}
+
+// recheckDamage waits until the node serves, as package node does.
+func (n *nodeShell) recheckDamage() {
+	if !n.isReadable {
+		n.schedule(100*time.Millisecond, n.recheckDamage)
+		return
+	}
+	n.checkBackgroundError(n.log.RecheckDamage())
 }
 
 func (n *nodeShell) scrubLog() {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +45,8 @@ func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, fi
 		if problem == "" {
 			return
 		}
-		if s.now >= deadline {
+		// A store stays slow after the faults end, so its backlog may take any time.
+		if isArchiving := failed == checkProgress && s.now < s.store.extendedAt+10*time.Second && s.isProbeSaved; s.now >= deadline && !isArchiving {
 			s.traceStatus()
 			s.fail(failed, "after %v, %s", timeout, problem)
 		}
@@ -58,7 +60,7 @@ func (s *simulation) checkProgress() {
 	s.isLoadEnabled = false
 	s.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
 		s.superviseCluster()
-		if s.lastSavedCall == nil || s.lastSavedCall.submittedAt < healedAt {
+		if s.isProbeSaved = s.lastSavedCall != nil && s.lastSavedCall.submittedAt >= healedAt; !s.isProbeSaved {
 			s.submitProbeCall()
 			return "no append has been saved"
 		}
@@ -162,7 +164,7 @@ func (s *simulation) findUnfinishedWork() string {
 			return member.Name + " " + problem
 		}
 	}
-	if problem := cmp.Or(s.findUnfinishedArchiveWork(), s.findUnrecordedLoss()); problem != "" {
+	if problem := cmp.Or(s.findUnfinishedArchiveWork(), s.findWrongArchiveWindow(), s.findUnrecordedLoss()); problem != "" {
 		return problem
 	}
 	var sharedStart ids.Position
@@ -198,17 +200,20 @@ func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
 // findUnreleasedLog requires that, with every member caught up, only the
 // history window is left: in the log, and in files.
 func (n *nodeShell) findUnreleasedLog(member *topology.Member) string {
-	segments, window := n.log.ListSegments(), n.configuration.Policy.History
-	if len(segments) > 1 && member.History == nil {
-		isOutsideWindow := window.Age > 0 || window.Bytes > 0 && segments[1].Position+ids.Position(window.Bytes) <= n.saved.End().Position
-		if isOutsideWindow || segments[1].Offset <= n.configuration.TrimOffset && n.configuration.TrimOffset > 0 {
-			return fmt.Sprintf("has not released the segment that ends at %+v", segments[1])
-		}
+	s, segments := n.sim, n.log.ListSegments()
+	isClaimed := func(end ids.Position) bool {
+		return slices.ContainsFunc(listClaims(n.configuration, member), func(c claim) bool {
+			isAwaited := c == getPolicyClaim(n.configuration) && c.window.Age > 0 // The check waits until that window is empty.
+			return !isAwaited && s.isInWindow(n.tip.findPrefix(end), c.window, moment{s.now, n.saved.End().Position}, c.trimOffset)
+		})
+	}
+	if len(segments) > 1 && !isClaimed(segments[1].Position) {
+		return fmt.Sprintf("has not released the segment that ends at %+v", segments[1])
 	}
 	segmentCount := len(segments)
 	for _, detached := range n.log.ListDetached() {
 		last := n.tip.findPrefix(detached.End.Position)
-		if member.History == nil && (window.Age > 0 || !n.sim.isInWindow(last, window, moment{n.sim.now, n.saved.End().Position}, n.configuration.TrimOffset)) {
+		if !isClaimed(detached.End.Position) {
 			return fmt.Sprintf("has not released the detached range %+v", detached)
 		}
 		for b := last; b != nil && detached.Contains(b.Start.Position); b = b.parent {

@@ -46,6 +46,7 @@ var requiredStates = []string{
 	"log was relayed", "log was compressed", "producer was released", "link ran out of credit", "client asked a witness",
 	"clock was stepped", "hold was inherited", "last copy was given up on request",
 	"log was detached", "history was backfilled", "gap in a log was closed", "transfer of history failed", "primary backfilled",
+	"covered log lost its last copy", "epoch: record_loss", "reachable member left the window its copies", "node called itself complete",
 	"removed process forged a configuration",
 }
 
