@@ -195,7 +195,11 @@ func (s *simulation) addStandby() {
 		s.scheduleRestart(added)
 	}
 	if added != nil {
-		s.submitAnywhere(topology.Change{Kind: topology.KindAddStandby, Member: added.describeMember(s.drawChance(0.8))})
+		member := added.describeMember(s.drawChance(0.8))
+		if s.drawChance(0.3) {
+			member.History = new(drawOwnWindow(s.random))
+		}
+		s.submitAnywhere(topology.Change{Kind: topology.KindAddStandby, Member: member})
 	}
 }
 

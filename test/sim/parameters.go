@@ -134,10 +134,12 @@ func (p *parameters) drawTopology(s *scheduler) {
 		{Bytes: 1}, {Bytes: 1}, {Bytes: 4 << 10}, {Bytes: 64 << 10}, {Age: time.Second}, {UntilTrim: true},
 	}...)
 	for range drawElement(random, 0, 0, 1, 2) {
-		p.ownWindows = append(p.ownWindows, drawElement(random, []topology.HistoryWindow{
-			{Bytes: 16 << 10}, {Age: 3 * time.Second}, {Age: time.Hour}, {Age: time.Hour}, {UntilTrim: true},
-		}...))
+		p.ownWindows = append(p.ownWindows, drawOwnWindow(random))
 	}
+}
+
+func drawOwnWindow(random *rand.Rand) topology.HistoryWindow {
+	return drawElement(random, []topology.HistoryWindow{{Bytes: 16 << 10}, {Age: 3 * time.Second}, {Age: time.Hour}, {Age: time.Hour}, {UntilTrim: true}}...)
 }
 
 // drawWideArea gives a site that has a relay enough standbys to need one.
