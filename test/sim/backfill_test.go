@@ -106,7 +106,7 @@ func TestBackfillSurvivesItsSourcesAndThePrimary(t *testing.T) {
 			c.n5.flipBit(c.n5.disk.listSegmentFiles()[1], 800)
 		},
 		"forged segments": func(c *scenario) {
-			c.forgedSegmentRate = 0.05
+			c.forgedSegmentRate = 0.2
 			c.waitFor("several segments were forged", func() bool { return c.counts["source sent a forged segment"] >= 3 })
 			c.forgedSegmentRate = 0
 		},

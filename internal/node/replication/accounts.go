@@ -146,7 +146,8 @@ func (p *primary) updatePlan(now time.Time) {
 		input.Holders = append(input.Holders, p.describeArchiveHolder())
 	}
 	p.plan = retention.Decide(&input)
-	p.owed = p.plan.Owed
+	// After a restart, the holders may have more saved log than anyone knows to be saved.
+	p.owed, p.plan.Lost = p.plan.Owed, p.plan.Lost.Subtract(ids.NewSuffix(saved))
 
 	node.ledger = &wire.Ledger{Owed: p.owed, Windows: configuration.ListHistoryWindows(), Saved: saved.Position}
 	for _, holder := range input.Holders {
@@ -222,7 +223,7 @@ func (p *primary) findLackedLog(member *retention.Assignment) ids.RangeSet {
 func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Source) *wire.Directory {
 	configuration, assignment := p.node.GetConfiguration(), p.plan.Find(recipient.ID)
 	directory := &wire.Directory{Epoch: configuration.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable}
-	directory.Absent = ids.NewSuffix(ids.Point{}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable)
+	directory.Absent = ids.NewRangeSet(ids.Range{End: p.node.saved}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable)
 	lacked, shared := p.findLackedLog(assignment), ids.Point{Position: p.plan.SharedFrom}
 	if len(lacked.SelectFrom(shared)) > 0 {
 		directory.SharedFrom = shared.Position

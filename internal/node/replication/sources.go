@@ -250,7 +250,8 @@ func (n *Node) retireTransfers(now time.Time) {
 		}
 		from, to := transfer.Request.From, transfer.Request.To
 		var err error
-		switch timeout := transferTimeout << min(b.failures[transfer.source].silenceCount, maxFailureDoublings); {
+		failure := b.failures[transfer.source]
+		switch timeout := transferTimeout << min(failure.silenceCount, maxFailureDoublings); {
 		case !found || from >= end || to <= frontier.First.Position:
 		case transfer.hasEnded && (to < end || hasNextSegment):
 			return false
@@ -258,6 +259,7 @@ func (n *Node) retireTransfers(now time.Time) {
 			err = fmt.Errorf("it has no segment that ends at position %d", end)
 		case !slices.ContainsFunc(holders, func(h holder) bool { return h.member == transfer.source }):
 		case !transfer.isLocal && n.findImporter(min(to, end)) != "":
+		case errors.Is(failure.cause, errSilentSource) && now.Before(failure.retryAt): // Its stripe would wait for the doubled timeout.
 		case now.Sub(transfer.progressedAt) > timeout:
 			err = fmt.Errorf("%w for %v", errSilentSource, timeout)
 		default:
