@@ -55,8 +55,12 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	if !isExtension(d.stored, n.stored) {
 		before = s.getCopy(n.host)
 	}
+	isReplaced := d.stored == nil
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
+	}
+	if isReplaced { // An old image may bring back log of which nobody knows.
+		s.ledger.gone = s.ledger.gone.Union(s.getStoredCopy(d))
 	}
 	if len(before) == 0 {
 		return

@@ -169,6 +169,7 @@ func TestSilentMemberStaysWithTheOnlyCopyOfALongerWindow(t *testing.T) {
 		c.require(!c.tryRemoval(c.n6), "n6 was removed with the last copy of the first records")
 		refusal := c.findRefusal(c.n1, first.Offset)
 		c.require(refusal != nil && refusal.Code == wire.CodeUnavailable, "n1 answers %v for a record that only n6 has", refusal)
+		c.require(len(c.n1.getNode().getStatus().Primary.Unavailable) > 0, "the primary reports no log as unavailable")
 		c.n6.startProcess()
 		c.waitForWholeLog(c.n1, first.Position)
 	})

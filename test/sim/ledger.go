@@ -20,7 +20,7 @@ import (
 type ledger struct {
 	// floor ends the log that the newest override inherited. The ledger does not follow losses before it.
 	floor ids.Point
-	// gone is all log that ever lost its last copy, or that a fault took from a disk.
+	// gone is all log that ever lost its last copy, or that a fault took from a disk or put back on one.
 	gone ids.RangeSet
 	// lost is the part of gone that a window has covered ever since, and recorded what any configuration lists as lost.
 	lost, recorded ids.RangeSet

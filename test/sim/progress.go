@@ -92,6 +92,11 @@ func (s *simulation) superviseCluster() {
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
 	s.releaseArchiveHold()
+	for _, h := range s.listMemberHosts(newest) {
+		if n := h.getNode(); n != nil && n.isReadable && len(s.ledger.lost) > 0 && h.hasFlippedBit() {
+			n.runStep(n.scrubLog) // Until its next pass, nobody may know of the loss.
+		}
+	}
 	for _, h := range s.listHosts(kindWitness) {
 		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second &&
 			newest.HasProcess(h.Name, true) && w.core.GetStatus().NeedsTrustDisks {
