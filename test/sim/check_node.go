@@ -28,6 +28,8 @@ type nodeObservation struct {
 	termBeforeDiscard ids.Term
 	// wasJoiningBeforeDiscard is true if it was joining in that configuration.
 	wasJoiningBeforeDiscard bool
+	// startedWithOldIdentity is true if its disk had failed to store the primary's account of history.
+	startedWithOldIdentity bool
 	// savedSamples holds its saved position at each tick at which that had grown.
 	savedSamples []moment
 	holdObservation
@@ -39,6 +41,7 @@ type nodeObservation struct {
 // every saved batch that it had reported durable.
 func (n *nodeShell) checkRecovery() {
 	s, disk, state := n.sim, n.host.disk, n.log.GetState()
+	n.startedWithOldIdentity = disk.hasOldIdentity
 	n.epochAtStart, n.first, n.quarantineCount = s.getNewest().Epoch, state.First.Position, n.countQuarantines()
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
@@ -118,6 +121,9 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 	n.host.disk.term = max(n.host.disk.term, n.termBeforeDiscard)
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return
+	}
+	if n.startedWithOldIdentity {
+		s.ledger.lost, n.startedWithOldIdentity = nil, false // It cannot know of a loss that is not recorded yet.
 	}
 	for _, standby := range n.getStatus().Primary.Standbys {
 		if current.FindMember(standby.Member) == nil {

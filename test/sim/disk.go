@@ -35,6 +35,8 @@ type disk struct {
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool
+	// hasOldIdentity is set while the last attempt to store the identity has failed.
+	hasOldIdentity bool
 	// hasFailedSync is set while reads may show writes that the device lacks.
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.

@@ -112,7 +112,7 @@ func (n *nodeShell) completeDiskRequest(request *replication.DiskRequest) {
 	n.isRecordingSaved = n.isRecordingSaved && request.Kind != replication.DiskRecordSaved
 	n.core.HandleDiskCompletion(n.readClock(), request)
 	if request.Kind == replication.DiskStoreIdentity {
-		n.hasIdentityError = request.Err != nil
+		n.hasIdentityError, n.host.disk.hasOldIdentity = request.Err != nil, request.Err != nil
 		n.observeReportedEpoch()
 	}
 }

@@ -55,6 +55,8 @@ func (s *simulation) traceLink(from, to *host, message wire.Message) {
 	switch typed := message.(type) {
 	case *wire.Ship:
 		s.trace(to, "<- %s ship %d bytes, urgent %v, limits %+v, saved %+v", from, len(typed.Batches), typed.Urgent, typed.Limits, typed.Saved)
+	case *wire.Ledger:
+		s.trace(to, "<- %s ledger: owed %v, accounts %v", from, typed.Owed, typed.Accounts)
 	case *wire.RepairData:
 		s.trace(to, "<- %s repair data, %d bytes", from, len(typed.Batches))
 	default:

@@ -10,9 +10,18 @@ import (
 type Claim []ids.Point
 
 // Select returns the part of set that c covers.
-func (c Claim) Select(set ids.RangeSet) (selected ids.RangeSet) {
+func (c Claim) Select(set ids.RangeSet) ids.RangeSet {
+	var parts []ids.Range
 	for _, start := range c {
-		selected = selected.Union(set.SelectFrom(start))
+		parts = append(parts, set.SelectFrom(start)...)
+	}
+	selected := ids.NewRangeSet(parts...)
+	for index := range selected {
+		for _, part := range parts { // The window with the lowest position need not have the lowest offset.
+			if merged := &selected[index]; merged.Contains(part.First.Position) {
+				merged.First.Offset = min(merged.First.Offset, part.First.Offset)
+			}
+		}
 	}
 	return selected
 }

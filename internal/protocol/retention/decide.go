@@ -210,7 +210,10 @@ func (d *decision) findMissing() {
 		if member != nil && a.Epoch < member.WindowsEpoch {
 			lacked = d.existing // It may have released more since, by shorter windows.
 		}
-		if a.Missing = a.Windows.Select(lacked).Union(hold); isAbandoned(member) {
+		if a.Missing = a.Windows.Select(lacked); a == d.archive {
+			a.Missing = a.Missing.SelectRecords() // It fills no hole without a record, which would then pin log for ever.
+		}
+		if a.Missing = a.Missing.Union(hold); isAbandoned(member) {
 			continue
 		}
 		a.Held = a.Missing
