@@ -37,7 +37,7 @@ func (c *cluster) checkState() {
 	c.refreshStatus()
 	c.wiped = slices.DeleteFunc(c.wiped, func(name string) bool {
 		member := c.status.findMember(name)
-		return member.Name == "" || member.Reachable && member.Current && member.Readable && c.isRunning(name)
+		return member.Name == "" || member.Reachable && member.Current && member.Readable && c.isAvailable(name)
 	})
 	stored := c.takeInventory(c.status.listMembers())
 	c.excuseForcedLosses(stored)

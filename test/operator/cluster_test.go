@@ -92,6 +92,8 @@ type cluster struct {
 	removals map[string]*removal
 	// wiped has the members that are not yet current after they lost their disks.
 	wiped []string
+	// isolated has the nodes that reach no other process.
+	isolated []string
 
 	// checkCounts says how often each check had something to judge.
 	checkCounts    map[string]int
@@ -155,6 +157,10 @@ func (c *cluster) waitUntil(findProblem func(*status) error) {
 
 func (c *cluster) isRunning(name string) bool {
 	return c.FindProcess(name).State == devcluster.StateRunning
+}
+
+func (c *cluster) isAvailable(name string) bool {
+	return c.isRunning(name) && !slices.Contains(c.isolated, name)
 }
 
 // submit runs a command that changes the configuration, and reports whether it committed an epoch.

@@ -45,7 +45,7 @@ func (c *cluster) parseWindow(text string) *topology.HistoryWindow {
 func (c *cluster) listUnprotected(excluded string) offsetSet {
 	unprotected := newOffsetSet(0, c.ledger.getSavedEnd()+maxAppendRecords)
 	for _, member := range c.status.Members {
-		if member.Name != excluded && member.Complete && c.removals[member.Name] == nil && c.isRunning(member.Name) && !slices.Contains(c.wiped, member.Name) {
+		if member.Name != excluded && member.Complete && c.removals[member.Name] == nil && c.isAvailable(member.Name) && !slices.Contains(c.wiped, member.Name) {
 			stored, lastSegmentOffset := c.inspectDisk(member.Name)
 			kept := stored.certain.Union(newOffsetSet(lastSegmentOffset, unbounded))
 			unprotected = unprotected.Subtract(kept.Intersect(c.ledger.listRequiredOf(member.Name).Union(newOffsetSet(c.ledger.getSavedEnd(), unbounded))))
@@ -123,18 +123,25 @@ type removal struct {
 	copyCount int
 }
 
+// listHolders returns the members, other than excluded, that can take a copy from a retiring one.
+func (c *cluster) listHolders(excluded ...string) []string {
+	return slices.DeleteFunc(c.status.listMembers(), func(name string) bool {
+		return slices.Contains(excluded, name) || c.removals[name] != nil || !c.isAvailable(name)
+	})
+}
+
 func (c *cluster) removeStandby(name string, flag lossFlag) bool {
 	c.t.Helper()
 	stored, _ := c.inspectDisk(name)
 	started := &removal{flag: flag, stored: stored.certain.Intersect(c.ledger.listRequired(c.ledger.policy))}
-	if member := c.status.findMember(name); member.Reachable && member.Connected && member.Readable && c.isRunning(name) {
-		holders := slices.DeleteFunc(slices.Clone(c.status.Members), func(other memberStatus) bool { return other.Name == name || c.removals[other.Name] != nil })
+	holders := c.listHolders(name)
+	if member := c.status.findMember(name); member.Reachable && member.Connected && member.Readable && c.isAvailable(name) {
 		started.copyCount = min(c.syncStandbys+1, len(holders))
 	}
 	savedEnd := c.ledger.getSavedEnd()
 	return c.giveUpCopy(name, flag, func() {
 		for _, earlier := range c.removals {
-			earlier.copyCount = min(earlier.copyCount, max(0, len(c.status.Members)-len(c.removals)-1))
+			earlier.copyCount = min(earlier.copyCount, len(holders))
 		}
 		if earlier := c.removals[name]; earlier != nil {
 			started.flag = started.flag || earlier.flag

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -49,14 +50,32 @@ func (c *cluster) deleteObject(object archivedObject) {
 	_ = os.Remove(object.path) // It may have expired meanwhile.
 }
 
+// lowerCopyCounts allows for unreachable members: they take no copy, and are removed at once.
+func (c *cluster) lowerCopyCounts(unreachable ...string) {
+	for name, started := range c.removals {
+		if started.copyCount = min(started.copyCount, len(c.listHolders(unreachable...))); slices.Contains(unreachable, name) {
+			started.copyCount = 0
+		}
+	}
+}
+
+// isolateNode cuts a node off from the other processes, but not from the commands. Its undo ends every partition.
+func (c *cluster) isolateNode(name string) (undo func()) {
+	c.logf("fault: %s is cut off", name)
+	c.lowerCopyCounts(name)
+	c.isolated = append(c.isolated, name)
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{name}}))
+	return func() {
+		c.logf("no node is cut off")
+		c.isolated = nil
+		c.Heal()
+	}
+}
+
 // stopProcesses kills or pauses the named processes.
 func (c *cluster) stopProcesses(isKill bool, names ...string) (undo func()) {
 	c.logf("fault: %v stop, killed %t", names, isKill)
-	for _, name := range names {
-		if started := c.removals[name]; started != nil {
-			started.copyCount = 0 // An unreachable member is removed at once.
-		}
-	}
+	c.lowerCopyCounts(names...)
 	if isKill {
 		c.Must(c.Kill(names...))
 	} else {
@@ -105,22 +124,18 @@ func (c *cluster) mayLoseDisk(name string) bool {
 	return len(endangered.Intersect(stored.disks[name].possible).Intersect(stored.finished)) == 0
 }
 
-// destroyData wipes the disk of a stopped node or, if segmentIndex is not negative, deletes one of its older segments.
-func (c *cluster) destroyData(name string, segmentIndex int) bool {
+// destroyData applies a fault to the disk of a stopped node, if the fault model allows that.
+func (c *cluster) destroyData(name, description string, destroy func(names ...string) error) bool {
 	if !c.mayLoseDisk(name) {
 		return false
 	}
-	if files := c.listSegmentFiles(name); segmentIndex >= 0 && len(files) > 2 {
-		file := files[segmentIndex%(len(files)-2)]
-		c.logf("fault: %s loses its segment at offset %d", name, file.offset)
-		c.Must(os.Remove(file.path))
-	} else {
-		c.logf("fault: %s loses its disk", name)
-		c.Must(c.Wipe(name))
-	}
+	c.logf("fault: %s %s", name, description)
+	c.Must(destroy(name))
 	c.wiped = append(c.wiped, name)
 	for _, started := range c.removals {
 		started.copyCount = 0
 	}
 	return true
 }
+
+func (c *cluster) wipeDisk(name string) bool { return c.destroyData(name, "loses its disk", c.Wipe) }

@@ -82,7 +82,7 @@ func TestRetirementWaitsForTheReplacementsToHaveTheWindow(t *testing.T) {
 		c.waitForMember(name, "removed", func(member memberStatus) bool { return member.Name == "" })
 	}
 	c.stopProcesses(true, "main-1")
-	require.Equal(t, "main-1 may lose its disk", c.destroyData("main-1", -1), true)
+	require.Equal(t, "main-1 may lose its disk", c.wipeDisk("main-1"), true)
 	c.checkRecovery()
 }
 
@@ -116,7 +116,7 @@ func TestLogIsHeldForAMemberThatSkippedAGap(t *testing.T) {
 	c.appendSegments(80)
 	for _, name := range []string{"main-3", "main-4"} {
 		start := c.stopProcesses(true, name)
-		require.Equal(t, name+" may lose its disk", c.destroyData(name, -1), true)
+		require.Equal(t, name+" may lose its disk", c.wipeDisk(name), true)
 		c.limitProcess(name, slowDisk)
 		start()
 		c.waitUntilCurrent(name)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"testing"
@@ -33,7 +34,7 @@ func TestSeededOperator(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			o := &operator{cluster: startCluster(t, 3, random.IntN(3)), random: random, undos: map[int][]func(){}}
+			o := &operator{cluster: startCluster(t, 3, random.IntN(3)), random: random, undos: map[int][]func(){}, hasImage: map[string]bool{}}
 			defer func() { o.logf("checks: %v", o.checkCounts) }()
 			stopLoad := o.startLoad(seed)
 			o.runSteps(o.drawActions())
@@ -53,6 +54,7 @@ type operator struct {
 	undos map[int][]func()
 	// hasWitnessFault keeps a majority of the witnesses running, so that each command has an outcome.
 	hasWitnessFault bool
+	hasImage        map[string]bool
 }
 
 // drawActions gives each seed weights of its own, and omits some actions, so that rare combinations occur.
@@ -75,6 +77,7 @@ func (o *operator) drawActions() (actions []func()) {
 		{1, o.changeWitnesses},
 		{5, func() { o.scheduleUndo(o.stopProcesses(o.random.IntN(3) > 0, o.drawNode())) }},
 		{1, func() { o.scheduleUndo(o.stopProcesses(true, o.status.listMembers()...)) }},
+		{2, func() { o.scheduleUndo(o.isolateNode(o.drawNode())) }},
 		{3, o.destroyAnyData},
 		{2, func() { o.scheduleUndo(o.limitProcess(o.drawNode(), slowDisk)) }},
 		{2, o.fillAnyDisk},
@@ -194,7 +197,19 @@ func (o *operator) breakStore() {
 func (o *operator) destroyAnyData() {
 	name := o.drawNode()
 	o.scheduleUndo(o.stopProcesses(true, name))
-	if o.destroyData(name, draw(o, -1, -1, o.random.IntN(1000))) && o.random.IntN(2) == 0 {
+	switch files, kind := o.listSegmentFiles(name), o.random.IntN(4); {
+	case o.hasImage[name]:
+		o.hasImage[name] = !o.destroyData(name, "returns to an old image", o.RestoreImage)
+	case kind == 0:
+		o.Must(o.SaveImage(name))
+		o.hasImage[name] = true
+	case kind == 1 && len(files) > 2:
+		file := draw(o, files[:len(files)-2]...)
+		o.destroyData(name, fmt.Sprint("loses its segment at offset ", file.offset), func(...string) error { return os.Remove(file.path) })
+	default:
+		o.wipeDisk(name)
+	}
+	if o.random.IntN(2) == 0 {
 		o.scheduleUndo(o.limitProcess(name, slowDisk))
 		o.Must(o.Start(name))
 	}
