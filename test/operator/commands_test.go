@@ -226,6 +226,9 @@ func (c *cluster) trimLog(offset int, flag lossFlag) bool {
 	isCommitted := c.submitWithFlag(flag, "trim", strconv.Itoa(offset))
 	if isCommitted {
 		c.ledger.trim(offset, bool(flag))
+		if archive := c.ledger.archive; archive != nil && len(c.listArchivedObjects()) == 0 { // It may have yet to start.
+			archive.bounds = archive.bounds.Subtract(newOffsetSet(0, offset))
+		}
 	}
 	return isCommitted
 }
@@ -244,8 +247,7 @@ func (c *cluster) setArchive(next *store, flag lossFlag) bool {
 		c.ledger.excuse(unprotected, c.ledger.listPromises()...)
 	}
 	if next != nil {
-		first := c.ledger.getSavedEnd() + maxAppendRecords
-		c.ledger.archive = &promise{description: "the archive's window", window: c.archiveAge, bounds: newOffsetSet(first, unbounded)}
+		c.ledger.archive = c.ledger.newPromise("the archive's window", c.archiveAge, c.ledger.trimOffset)
 	}
 	return true
 }

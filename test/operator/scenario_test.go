@@ -263,3 +263,25 @@ func TestDamagedDetachedRangeIsNoCopyUntilItIsReplaced(t *testing.T) {
 	c.expectCommitted(c.removeStandby("east-2", keepHistory))
 	c.checkRecovery()
 }
+
+func TestWindowOfADeadPrimaryIsUnavailableAndNotReleased(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, 0)
+	c.expectCommitted(c.setMemberWindow("main-1", "until_trim", keepHistory) && c.setArchive(c.newStore(), keepHistory))
+	c.appendSegments(12)
+	c.checkRecovery()
+	c.stopProcesses(true, "main-1")
+	c.appendSegments(1)
+	c.expectCommitted(c.submit("switchover"))
+	c.appendSegments(1)
+	c.expectCommitted(c.setArchive(nil, keepHistory))
+	c.appendSegments(1)
+	c.checkState()
+	for _, name := range mainNodes[1:] {
+		c.expectRightAnswer(readRequest{node: name, first: 1, count: 1})
+	}
+	if output := c.Run("", "check").Stdout; !strings.Contains(output, "no reachable holder has offsets 0 to ") {
+		t.Fatalf("check does not call the window of main-1 unavailable: %s", output)
+	}
+	c.checkRecovery()
+}
