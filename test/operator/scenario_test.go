@@ -264,24 +264,28 @@ func TestDamagedDetachedRangeIsNoCopyUntilItIsReplaced(t *testing.T) {
 	c.checkRecovery()
 }
 
-func TestWindowOfADeadPrimaryIsUnavailableAndNotReleased(t *testing.T) {
+// The archive's window starts at a later offset than the log that it has, which must not hide that log from a longer window.
+func TestWindowOfADeadMemberIsUnavailableAndNotReleased(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4, 0)
-	c.expectCommitted(c.setMemberWindow("main-1", "until_trim", keepHistory) && c.setArchive(c.newStore(), keepHistory))
+	c.expectCommitted(c.setMemberWindow("main-4", "1h", keepHistory) && c.setArchive(c.newStore(), keepHistory))
 	c.appendSegments(12)
 	c.checkRecovery()
-	c.stopProcesses(true, "main-1")
-	c.appendSegments(1)
-	c.expectCommitted(c.submit("switchover"))
-	c.appendSegments(1)
+	c.expectCommitted(c.setMemberWindow("main-4", "default", keepHistory) && c.releaseArchive())
+	c.waitUntilReleased(0, "main-4")
+	c.appendSegments(8)
+	c.expectCommitted(c.setMemberWindow("main-4", "1h", keepHistory))
+	c.checkRecovery()
+	c.stopProcesses(true, "main-4")
 	c.expectCommitted(c.setArchive(nil, keepHistory))
+	c.ledger.own["main-4"].bounds = newOffsetSet(0, unbounded) // It has copied those from the archive.
 	c.appendSegments(1)
 	c.checkState()
 	for _, name := range mainNodes[1:] {
 		c.expectRightAnswer(readRequest{node: name, first: 1, count: 1})
 	}
 	if output := c.Run("", "check").Stdout; !strings.Contains(output, "no reachable holder has offsets 0 to ") {
-		t.Fatalf("check does not call the window of main-1 unavailable: %s", output)
+		t.Fatalf("check does not call the window of main-4 unavailable: %s", output)
 	}
 	c.checkRecovery()
 }

@@ -15,7 +15,8 @@ var UnboundedPoint = Point{Position: Position(UnboundedOffset), Offset: Unbounde
 // It is immutable, and its zero value is the empty set.
 type RangeSet []Range
 
-// NewRangeSet returns the union of ranges.
+// NewRangeSet returns the union of ranges. A range from SelectFrom may start at a higher offset than
+// its position has, so a merged range takes the lowest offset, and hides no record of another.
 func NewRangeSet(ranges ...Range) (set RangeSet) {
 	byFirst := func(left, right Range) int { return cmp.Compare(left.First.Position, right.First.Position) }
 	for _, next := range slices.SortedStableFunc(slices.Values(ranges), byFirst) {
@@ -23,8 +24,10 @@ func NewRangeSet(ranges ...Range) (set RangeSet) {
 		case next.First.Position >= next.End.Position:
 		case last < 0 || set[last].End.Position < next.First.Position:
 			set = append(set, next)
-		case set[last].End.Position < next.End.Position:
-			set[last].End = next.End
+		default:
+			if set[last].First.Offset = min(set[last].First.Offset, next.First.Offset); set[last].End.Position < next.End.Position {
+				set[last].End = next.End
+			}
 		}
 	}
 	return set

@@ -41,3 +41,13 @@ func TestRangeSetMatchesBitOperations(t *testing.T) {
 		}
 	}
 }
+
+func TestUnionWithATrimmedRangeHidesNoRecord(t *testing.T) {
+	whole := ids.NewRangeSet(ids.Range{First: ids.Point{Position: 100, Offset: 10}, End: ids.Point{Position: 900, Offset: 90}})
+	trimmed := whole.SelectFrom(ids.Point{Offset: 50})
+	for _, other := range []ids.RangeSet{whole, whole.SelectFrom(ids.Point{Position: 200, Offset: 20})} {
+		if _, found := trimmed.Union(other).FindOffset(30); !found {
+			t.Errorf("the union of %v and %v lacks offset 30", trimmed, other)
+		}
+	}
+}
