@@ -47,14 +47,14 @@ type accountState struct {
 	sentLedger    *wire.Ledger
 }
 
-// inheritOwed leaves out what an age window may have passed since the ledger was stored, and the windows
+// inheritOwed leaves out what a window may have passed since the ledger was stored, and the windows
 // that are newer than the ledger: they may cover log that was rightly released in between.
 func (p *primary) inheritOwed(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	if node.ledger == nil {
 		return
 	}
-	locate := node.newLocator(now.Add(2*maxRetentionStoreInterval), node.saved.Position)
+	locate := node.newLocator(now.Add(2*maxRetentionStoreInterval), p.markerEnd)
 	var windows retention.Claim
 	if account := node.ledger.FindAccount(""); account != nil && account.Archive == configuration.Archive.ID {
 		windows = append(windows, locate(configuration.Policy.Archive.GetWindow(), configuration.Archive.StartOffset))
