@@ -9,6 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// bulkBytesPerSecond is the mean write rate of configureBulkLoad. A sample of two seconds can be 12% above it.
+const bulkBytesPerSecond = 3_000_000
+
 // configureBulkLoad adds n7 to n9, so that two remote sites have three standbys each, and
 // writes about 3 MB/s of incompressible records.
 func configureBulkLoad(p *parameters) {
@@ -146,7 +149,7 @@ func configureOneRemoteSite(p *parameters) {
 func TestHeldBackRelayIsNotReplaced(t *testing.T) {
 	runScenario(t, configureOneRemoteSite, func(c *scenario) {
 		relay, targets := c.waitForRelay(c.listAsyncHosts()...)
-		c.n1.egress.bytesPerSecond = c.measureCopyRate() * 5 / 2 // The relay gets half of the write rate.
+		c.n1.egress.bytesPerSecond = bulkBytesPerSecond * 5 / 2 // The relay gets half of the write rate.
 		for end := c.now + 4*time.Second; c.now < end; c.runFor(10 * time.Millisecond) {
 			name := c.findStandbyStatus(relay).Relay
 			c.require(name == "", "%s replaced the relay %s", name, relay)
@@ -160,7 +163,7 @@ func TestHeldBackRelayIsNotReplaced(t *testing.T) {
 func TestWarmTargetsGetTheirBacklogFromTheRelay(t *testing.T) {
 	runScenario(t, configureOneRemoteSite, func(c *scenario) {
 		_, targets := c.waitForRelay(c.listAsyncHosts()...)
-		c.n1.egress.bytesPerSecond = c.measureCopyRate() * 5 / 2
+		c.n1.egress.bytesPerSecond = bulkBytesPerSecond * 5 / 2
 		c.runFor(2 * time.Second) // The backlog must outlast the trial, or the targets rightly leave the relay.
 		countShippedBytes := func() (byteCount int) {
 			applyToEach(targets, func(h *host) { byteCount += h.shippedBytes })
@@ -178,11 +181,4 @@ func TestWarmTargetsGetTheirBacklogFromTheRelay(t *testing.T) {
 		c.require(countShippedBytes() == before, "the primary shipped %d bytes to the targets, expected 0", countShippedBytes()-before)
 		c.n1.egress.bytesPerSecond = 0
 	})
-}
-
-// measureCopyRate returns the bytes per second of one copy of the log. It averages over the whole
-// run, because half a second of this load can be 20% above the mean.
-func (c *scenario) measureCopyRate() int {
-	t := c.getNewestTimeline()
-	return int(float64(t.getTip().End().Position) / (c.now - t.savedAt[0]).Seconds())
 }

@@ -290,3 +290,34 @@ func TestConnectedStandbyWithAHungDiskIsLeftToTheArchive(t *testing.T) {
 		c.requireCount("epoch: drop_hold", 0)
 	})
 }
+
+func TestNodesKeepTheHoldOfAStandbyThatCannotReadTheArchive(t *testing.T) {
+	runScenario(t, useArchiveWithRoom, func(c *scenario) {
+		added := c.addHost(kindNode, "n7", 1)
+		c.store.unreachable[added] = true
+		added.startProcess()
+		c.addStandby(added)
+		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
+		end := added.getNode().tip.End().Position
+		added.killProcess()
+		c.writeHistory(128 << 10)
+		c.runFor(time.Second)
+		c.require(c.n1.getNode().first <= end, "n1 has left the log from position %d to the archive", end)
+	})
+}
+
+func TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog(t *testing.T) {
+	runScenario(t, keepHistory, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		for _, h := range holders[:3] {
+			c.require(c.tryRemoval(h), "the removal of %s is refused", h)
+			c.runFor(200 * time.Millisecond)
+		}
+		retiring := holders[2]
+		c.require(c.findMember(retiring) != nil, "%s has left the window with two copies", retiring)
+		applyToEach(holders[2:], (*host).killProcess)
+		c.runFor(11 * time.Second)
+		c.require(c.findMember(retiring) != nil, "%s has left, and no reachable member has the first records", retiring)
+		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}

@@ -12,7 +12,7 @@ import (
 func (c *scenario) replaceCommitSet() (incomplete, holders []*host) {
 	holders = c.listHosts(kindNode)[:5]
 	c.n6.killProcess()
-	c.writeHistory(2 << 20)
+	c.writeHistory(6 << 20) // The swaps over slow links can take 10 s, in which each new member copies 2 MiB.
 	incomplete = []*host{c.startStandby("n7", 0), c.startStandby("n8", 0), c.startStandby("n9", 0)}
 	for _, h := range incomplete {
 		h.bytesPerSecond = 50 << 10

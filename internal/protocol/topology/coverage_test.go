@@ -217,3 +217,15 @@ func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
 		}
 	}
 }
+
+// Its window may have been shorter in between.
+func TestReportOfAnEarlierEpochIsNoCopy(t *testing.T) {
+	current := newHistoryConfiguration(t)
+	for epoch, expected := range map[ids.Epoch]string{current.Epoch: "", current.Epoch - 1: "100 to 899"} {
+		successor := editCopy(makeCopy(4, 100, 1000), func(c *Copy) { c.Epoch = epoch })
+		change := Change{Kind: KindRemoveStandby, Name: "west-1", Copies: []Copy{makeCopy(1, 900, 1000), successor, makeCopy(5, 100, 1000)}}
+		if actual := formatLoss(current, change); actual != expected {
+			t.Errorf("with a report of epoch %d, the removal loses %q, expected %q", epoch, actual, expected)
+		}
+	}
+}
