@@ -72,6 +72,7 @@ has the current figures.
 | **Testing and measurement** | |
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
+| [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
 | [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |
 | [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |

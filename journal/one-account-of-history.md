@@ -40,6 +40,8 @@ A stored ledger may be a minute old, so a new primary cuts it by its age windows
 It now needs a holder with a window as long. Windows in different units are never as long; `standby set NAME history default` is the way out, and is
 allowed while the policy's window covers everything.
 
+[history-ledger](history-ledger.md) has the faults that the simulator then found in this design.
+
 ## Wrong guesses
 
 - The guard for a shorter window first used the best lower bound of the policy's window as what the member goes on keeping. That needs an upper bound:
