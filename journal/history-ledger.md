@@ -54,6 +54,7 @@ It passed the 300 seeds of the old checks. With the ledger, 59 of 1,500 failed.
 | The union of a trimmed and an untrimmed window took the trimmed one's offset. A loss went unrecorded. | `Claim.Select` takes the lowest. |
 | A hole without records in the archive pinned all later log on a node. | The archive misses only records. |
 | A follower of an idle log got `released` when the markers after its last record were released. This one is older. | The cursor steps over them. |
+| After a restart, a window in bytes was measured from the stored saved point. Released log became owed, and then a recorded loss. | Owed log is inherited by the end of the log. |
 | A transfer that had just begun on a silent source kept the newest stripe for the doubled timeout. | All its transfers end together. |
 
 A window's start is a point whose position and offset are separate lower bounds. That is easy to misuse: in a union, or as the end of a range, it hides records.
@@ -77,7 +78,7 @@ A window's start is a point whose position and offset are separate lower bounds.
 | A hold is left to an archive that its member cannot read | Every node can read it once the faults end. | `TestNodesKeepTheHoldOfAStandbyThatCannotReadTheArchive` |
 | A retiring member that dies leaves with the last reachable copy | The ledger counts the disks of stopped nodes. | `TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog` |
 | A report of an earlier epoch counts as a copy | It needs a window that is shortened and lengthened between two reports. | `topology.TestReportOfAnEarlierEpochIsNoCopy` |
-| The uploader expires by the order of an earlier epoch | The order follows the epoch within 100 ms. | only `retention`'s review: no test |
+| The uploader expires by the order of an earlier epoch | The order follows the epoch within 100 ms. | no test yet |
 
 Four mutants first seemed to be caught, by a seed that failed without them too. Run the unchanged code first.
 

@@ -120,6 +120,9 @@ func (s *simulation) attachCopies(change topology.Change) topology.Change {
 	newest := s.getNewest()
 	subject, isFound := newest.FindHistorySubject(change)
 	if !isFound {
+		if change.Kind == topology.KindRemoveStandby || change.Kind == topology.KindSetMember && change.Key == "history" {
+			change.IfEpoch = newest.Epoch // In a later epoch it may need evidence. The server ties every change to its epoch.
+		}
 		return change
 	}
 	var copies, views []topology.Copy
