@@ -26,8 +26,8 @@ type ReadOptions struct {
 	// Since, if From and After are not set, starts at the first record whose Time is not before it.
 	// It fails with [ErrReleased] if records of that time may have been released, and are not archived.
 	Since time.Time
-	// IncludeArchive makes a read without From, After or Since start at the first
-	// archived record. Those three reach archived records by themselves.
+	// IncludeArchive makes a read without From, After or Since start at the oldest record
+	// of the archive or of any member's history window. Those three reach such records by themselves.
 	IncludeArchive bool
 	// Count, if positive, ends the read after that many records.
 	Count uint64

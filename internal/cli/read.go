@@ -60,7 +60,7 @@ that record, the command fails with status 1. --from cannot detect that.`,
 		options.Since, err = units.ParseTime(text, time.Now())
 		return err
 	})
-	flags.BoolVar(&options.IncludeArchive, "include-archive", false, "start at the first archived record; --from, --after and --since reach the archive without it")
+	flags.BoolVar(&options.IncludeArchive, "include-archive", false, "start at the oldest record of the archive or of any member; --from, --after and --since reach those without it")
 	flags.Uint64Var(&options.Count, "count", 0, "stop after this `number` of records")
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "wait for new records")
 	flags.StringVar(&options.Node, "node", "", "read only from the node with this `name`")

@@ -96,8 +96,8 @@ func (a *archive) extendStart(ctx context.Context) error {
 		extended.source.Site = ""
 		node, err = extended.findHolder(ctx, a.firstOffset-1)
 	}
-	holder, isReadable := extended, err == nil
-	if isReadable {
+	holder := extended
+	if err == nil {
 		holder.source.Node, holder.source.Site = node, ""
 	} else if findGapEnd(err) == 0 {
 		return err
@@ -110,37 +110,11 @@ func (a *archive) extendStart(ctx context.Context) error {
 	if err := extended.findFirstChunk(ctx, record, err); err != nil {
 		return err
 	}
-	if extended.firstOffset >= a.firstOffset && isReadable {
-		// That node has forwarded the read to one with a longer window, whose start it does not tell.
-		offset, err := extended.findOldestOffset(ctx, a.firstOffset-1)
-		if err == nil {
-			extended.first, extended.firstOffset, err = extended.readNextChunk(ctx, offset)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	if extended.firstOffset >= a.firstOffset {
 		return client.ErrReleased // None of that node's earlier records is WAL.
 	}
 	*a = extended
 	return nil
-}
-
-// findOldestOffset bisects for the start of the readable records that reach up to high.
-func (a *archive) findOldestOffset(ctx context.Context, high client.Offset) (client.Offset, error) {
-	for low := client.Offset(0); low < high; {
-		middle := low + (high-low)/2
-		switch _, err := a.findHolder(ctx, middle); {
-		case err == nil:
-			high = middle
-		case errors.Is(err, client.ErrReleased) || findGapEnd(err) != 0:
-			low = middle + 1
-		default:
-			return 0, err
-		}
-	}
-	return high, nil
 }
 
 // findHolder returns the name of a node of the source that serves the record at offset.

@@ -18,23 +18,20 @@ import (
 // readAheadTimeout is how long a reader may take over one message before it loses what was read ahead for it.
 const readAheadTimeout = 250 * time.Millisecond
 
-// findFirstArchived makes a read start at the first record that the archive should have, if that precedes the node's.
-func (s *Service) findFirstArchived(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
+// findFirstArchived returns the first offset that the archive should have, or UnboundedOffset if that cannot precede the node's.
+func (s *Service) findFirstArchived(ctx context.Context, view *replication.ReadView) (ids.Offset, error) {
 	archived := s.replica.GetArchiveView()
 	switch {
-	case view.FirstOffset <= archived.TrimOffset:
-		return nil
+	case view.FirstOffset <= archived.TrimOffset || archived.Log == nil && archived.Refusal == nil:
+		return ids.UnboundedOffset, nil
 	case archived.Refusal != nil:
-		return archived.Refusal
-	case archived.Log == nil:
-		return nil
+		return 0, archived.Refusal
 	}
 	first, err := archived.Log.FindFirstClaimed(ctx, archived.TrimOffset)
 	if err != nil {
-		return s.explainArchiveFailure(ctx, &archived, view, err)
+		return 0, s.explainArchiveFailure(ctx, &archived, view, err)
 	}
-	request.From = new(min(first, view.FirstOffset))
-	return nil
+	return first, nil
 }
 
 func (s *Service) findArchivedTime(ctx context.Context, since time.Time, view *replication.ReadView) (ids.Offset, error) {

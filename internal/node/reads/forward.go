@@ -73,10 +73,10 @@ func (s *Service) checkForwarded(data *wire.ReadData, next ids.Offset) error {
 	return nil
 }
 
-// findTimeAtHolder returns the first offset of a time that precedes the local log.
-func (s *Service) findTimeAtHolder(ctx context.Context, since time.Time, view *replication.ReadView) (found ids.Offset, err error) {
-	forwards := view.ListForwards(max(s.log.GetState().First.Offset, 1) - 1)
-	err = s.askHolders(ctx, forwards, func(replication.Forward) wire.ReadRequest { return wire.ReadRequest{Since: since, Count: 1} },
+// findStartAtHolder returns the offset at which request starts at the first holder that answers.
+func (s *Service) findStartAtHolder(ctx context.Context, forwards []replication.Forward, request wire.ReadRequest) (found ids.Offset, err error) {
+	request.Count = 1
+	err = s.askHolders(ctx, forwards, func(replication.Forward) wire.ReadRequest { return request },
 		func(data *wire.ReadData) (bool, error) {
 			found = data.From
 			return true, nil

@@ -23,8 +23,10 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 	case request.From != nil:
 	case !request.Since.IsZero():
 		err = s.findTime(ctx, &request, view, isForwarded)
+	case request.IncludeArchive && isForwarded:
+		request.From = new(view.GetOldestStored())
 	case request.IncludeArchive:
-		err = s.findFirstArchived(ctx, &request, view)
+		err = s.findOldest(ctx, &request, view)
 	}
 	if err != nil {
 		return nil, err
@@ -38,6 +40,42 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 		return nil, refusal
 	}
 	return cursor, nil
+}
+
+// findOldest sets request.From to the oldest record of any holder. It refuses to skip one that only an unreachable member has.
+func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
+	first, err := s.findFirstArchived(ctx, view)
+	if err != nil {
+		return err
+	}
+	first = min(first, view.FirstOffset, view.GetOldestStored())
+	starts, unreachable := view.ListHolderStarts(), view.GetOldestClaimed()
+	if len(starts) == 0 && request.AllowUnconfirmed || len(starts) > 0 && starts[0].First <= unreachable {
+		unreachable = ids.UnboundedOffset
+	}
+	for _, start := range starts {
+		if start.First >= first {
+			break
+		}
+		// The holder's window may have moved since its report.
+		switch found, err := s.findStartAtHolder(ctx, []replication.Forward{start.Forward}, wire.ReadRequest{IncludeArchive: true}); {
+		case err == nil:
+			first = min(first, max(found, start.First))
+		case ctx.Err() != nil || errors.Is(err, &wire.Error{Code: wire.CodeOverloaded}):
+			return err
+		default:
+			unreachable = min(unreachable, start.First)
+		}
+	}
+	if unreachable < first {
+		refusal := wire.NewError(wire.CodeUnavailable, "the node reaches no holder of offsets %d to %d, which a history window may still cover", unreachable, first-1)
+		if len(starts) > 0 { // Otherwise the primary has yet to say who holds what.
+			refusal.NextOffset = first
+		}
+		return refusal
+	}
+	request.From = &first
+	return nil
 }
 
 // findTime sets request.From. A read that follows may start at the log's end only once the node
@@ -89,7 +127,8 @@ func convertToUnixNano(since time.Time) int64 {
 
 // findEarlierTime asks the other holders for a time before the local log, which absence reports.
 func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *replication.ReadView, absence error) (ids.Offset, error) {
-	offset, forwardError := s.findTimeAtHolder(ctx, since, view)
+	forwards := view.ListForwards(max(s.log.GetState().First.Offset, 1) - 1)
+	offset, forwardError := s.findStartAtHolder(ctx, forwards, wire.ReadRequest{Since: since})
 	if forwardError == nil {
 		return offset, nil
 	}

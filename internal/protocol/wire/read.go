@@ -21,7 +21,7 @@ type ReadRequest struct {
 	From *ids.Offset `json:"from,omitempty"`
 	// Since, in place of From, starts at the first record of that time or later.
 	Since time.Time `json:"since,omitzero"`
-	// IncludeArchive makes a read without From or Since start at the first archived offset.
+	// IncludeArchive makes a read without From or Since start at the oldest offset of the archive or of any member.
 	IncludeArchive bool `json:"include_archive,omitempty"`
 	// Count, if positive, ends the stream after that many records.
 	Count  uint64 `json:"count,omitempty"`
