@@ -116,6 +116,7 @@ func (s setup) countSentBytes() (total float64) {
 func newPgbenchInstallation(t *testing.T) *installation {
 	t.Setenv("TMPDIR", devcluster.GetDiskTemporaryDirectory())
 	i := newInstallation(t)
+	i.isDurable = true
 	i.initDatabase("template")
 	template := i.startServer("template").awaitWritable()
 	i.run("pgbench", "--initialize", "--quiet", "--scale", pgbenchScale, template.dsn)

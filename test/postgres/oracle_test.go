@@ -30,7 +30,6 @@ var (
 const oracleSettings = `
 shared_buffers = 2MB
 max_connections = 10
-fsync = off
 autovacuum = off
 min_wal_size = 2MB
 wal_writer_delay = 10s

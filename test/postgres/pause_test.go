@@ -24,6 +24,7 @@ func TestCommitPause(t *testing.T) {
 	}
 	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartDirect(t, newLocalTopology())}
 	f.installRestoreCommand(f.cluster.GetContextPath())
+	f.isDurable = true
 	primary, receiver := f.startPrimary()
 	primary.takeBackup("backup")
 	conn, err := pgx.Connect(t.Context(), primary.dsn)

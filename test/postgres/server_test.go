@@ -25,6 +25,8 @@ type installation struct {
 	t               testing.TB
 	binaryDirectory string
 	directory       string
+	// isDurable makes the databases flush, as a benchmark needs. No test loses power, and a recovery would flush a thousand files.
+	isDurable bool
 }
 
 func newInstallation(t testing.TB) *installation {
@@ -62,6 +64,9 @@ func (i *installation) run(program string, arguments ...string) string {
 
 func (i *installation) initDatabase(name string, arguments ...string) {
 	i.run("initdb", append(arguments, "--no-sync", "--auth=trust", "--username=postgres", "--pgdata", name)...)
+	if !i.isDurable {
+		i.writeFile(name+"/postgresql.conf", "fsync = off\n")
+	}
 }
 
 // copyDirectory copies a data directory, and adds the given empty files.

@@ -40,6 +40,7 @@ func TestVisibilityComparison(t *testing.T) {
 		t.Skip("a benchmark: pass -visibility 10s to run it")
 	}
 	f := newFixture(t, pgdemo.NewTopology())
+	f.isDurable = true
 	f.initDatabase("primary")
 	settings := []string{"max_wal_size=8GB", "shared_buffers=1GB", "max_standby_streaming_delay=-1"}
 	primary := f.startServer("primary", append(settings, synchronousSetting)...).awaitWritable()
