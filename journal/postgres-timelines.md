@@ -48,10 +48,13 @@ If either side has no more WAL before such a record, these count, in this order:
 1. A checkpoint record, which has the time in seconds, or 16 MiB of equal records. Without that bound, a failover during a bulk load would compare all of it.
 2. The slot. Only an accepted server gets one, no backup or standby copies it, and it retains all WAL that the receiver has not confirmed. This is the usual proof after
    a segment switch, when the server may recycle the log's last segment. The slot used to be created first, which also made every refused test restore retain WAL forever.
-3. For a new timeline only: any equal bytes other than padding, or a first record whose `xl_prev` is the log's last record. A restored server has no slot, and may have nothing else.
+3. For a new timeline only: the log has no more, and all that it has is equal.
 
-Otherwise the server needs `--allow-fork`. A difference is refused with or without that flag. What remains is a copy with records of equal lengths that has recycled them, and
-has either the flag or a further promotion.
+Otherwise the server needs `--allow-fork`. A difference is refused with or without that flag.
+
+The first version of rule 3 took any equal bytes, or a first record whose `xl_prev` is the log's last record, because a restored server has no slot. An independent check then attached
+the child of a second server that had written records of equal lengths and recycled them, without any flag. A restored server has `wal_keep_size`, and so better evidence, which made that rule unnecessary.
+What remains is such a copy with the flag, or one that also wrote the same checkpoint in the same second.
 
 ### Who may take over
 
@@ -66,7 +69,9 @@ While the database writes nothing, a copy has all of its WAL, and no comparison 
 
 The first version accepted any server once a fence was in force. A test restore could then win between Patroni's fence and its promotion. So a fence for a replica stores that
 replica's clock, and admits only a standby that was promoted later. The log's own timestamp would have needed no new record, but a skew of 100 ms would then block a failover.
-A fence without `--dsn` still admits any server that has the whole log, since it is how the operator puts a restore into service.
+A fence without `--dsn` at first still admitted any server that had the whole log, as the way to put a restore into service. But the docs say to fence *before* a restore, and a listed
+test restore then took over at once. Such a fence now stores the clock of its own host, usually the replica's, and admits the same promotions. A restore is named by listing only its host.
+Naming it in the fence was rejected: two restores that end in the same second have the same history file and first record.
 
 A file copy that starts without a recovery stays on the timeline. It has no slot, so the last condition applies to it too. A snapshot of the file system has the slot, and cannot be told apart.
 

@@ -150,7 +150,7 @@ func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale bool) {
 		fmt.Fprintf(output, "The last commit that it replayed is of %s.\n", recovery.LastCommitTime.Format(time.RFC3339Nano))
 	}
 	fmt.Fprintf(output, "The database in %s is shut down, and continues on timeline %d when you start it.\n", recovery.Directory, recovery.NewTimeline)
-	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence`, and list its host in `epochlog postgres attach`.")
+	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence`, and list its host instead of the old one in `epochlog postgres attach`.")
 	if !recovery.IsLogEnd {
 		fmt.Fprintln(output, "If the log has later commits, only `epochlog postgres receive --allow-fork` accepts it.")
 	}

@@ -10,7 +10,7 @@
 //
 //	 0  magic           "PGWL"
 //	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5
-//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence, 4 lifts it, 5 is a fence for a replica
+//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
 //	 7  reserved        u8   zero
 //	 8  system ID       u64
@@ -19,7 +19,7 @@
 //	28  section offset  u64  of the log record that starts this section
 //
 // A fence and its lifting are only a header, whose LSN and section offset are
-// zero; see [Fence]. A fence for a replica adds that replica's clock, as a u64 of Unix
+// zero; see [Fence]. Kind 5 adds the clock of the replica, or else of the caller, as a u64 of Unix
 // microseconds. Readers skip records of other writers, which a log accepted until it had a kind.
 package postgres
 
@@ -111,8 +111,8 @@ type unixMicroseconds uint64
 // fence refuses the servers on timeline and before, unless that is 0.
 type fence struct {
 	timeline Timeline
-	// time, if not 0, is when the replica that the fence is for was still a replica.
-	// A server that was promoted earlier is another one.
+	// time is when the replica that the fence is for was still a replica, so a server that
+	// was promoted earlier is another one. It is 0 in a fence of version 2.
 	time unixMicroseconds
 }
 

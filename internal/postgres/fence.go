@@ -78,7 +78,7 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	if err != nil {
 		return FenceState{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
 	}
-	added := fence{timeline: a.last.Timeline}
+	added := fence{timeline: a.last.Timeline, time: unixMicroseconds(time.Now().UnixMicro())}
 	if candidate != nil {
 		// The replica may follow a promoted server that no receiver has reached yet.
 		added = fence{timeline: max(added.timeline, candidate.flushed.Timeline), time: candidate.time}

@@ -21,13 +21,14 @@ var errUnproven = fmt.Errorf("%w: the server cannot prove that it has the log's 
 
 var errBrokenLink = errors.New("a WAL record does not name the one before it as its predecessor")
 
-// evidence grades the signs that two pieces of WAL are from one server.
+// evidence grades the signs that two pieces of WAL are from one server. Equal bytes alone are none,
+// since two servers write them if their records have the same lengths.
 type evidence int
 
 const (
 	evidenceNone evidence = iota
-	// evidenceConsistent is what two servers can share by writing records of the same lengths.
-	evidenceConsistent
+	// evidenceComplete means that all WAL that the log retains is equal, although none of it is unique.
+	evidenceComplete
 	evidenceUnique
 )
 
@@ -53,7 +54,7 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 			return logError{cmp.Or(err, errors.New("another receiver has extended the log"))}
 		}
 	}
-	if end := min(source.flushed.LSN, shared.LSN+linkHeadBytes, a.getSegmentStart(shared.LSN)+a.segmentBytes); found == evidenceNone && end > shared.LSN {
+	if end := min(source.flushed.LSN, shared.LSN+linkHeadBytes, a.getSegmentStart(shared.LSN)+a.segmentBytes); end > shared.LSN {
 		head, err := source.readWAL(ctx, shared.LSN, end)
 		if hasSQLState(err, stateUndefinedFile) {
 			return newGapError(shared, err)
@@ -61,7 +62,7 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 			return err
 		}
 		if shared.LSN%a.segmentBytes == 0 {
-			if found, err = a.checkLink(ctx, source.walFormat, source.history, shared.LSN, head); errors.Is(err, errBrokenLink) {
+			if err := a.checkLink(ctx, source.walFormat, source.history, shared.LSN, head); errors.Is(err, errBrokenLink) {
 				return newDivergenceError(shared)
 			} else if err != nil {
 				return logError{err}
@@ -71,10 +72,10 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 	if source.slotStart != 0 && source.slotStart <= shared.LSN {
 		return nil // The server was accepted before, and all that it has not confirmed since was compared.
 	}
-	if found == evidenceConsistent && source.flushed.Timeline > shared.Timeline {
-		return nil // A recovery has no slot, and may keep no more. Its server still has to pass checkSuccession.
+	if found == evidenceComplete && source.flushed.Timeline > shared.Timeline {
+		return nil // A promoted server has no slot. It still has to pass checkSuccession.
 	}
-	return fmt.Errorf("%w before %s, because it has recycled that WAL and has no slot that confirmed it; if it is the database that wrote it, pass --allow-fork; otherwise %s",
+	return fmt.Errorf("%w before %s, because it has recycled that WAL and has no slot that confirmed it; if it is the database that wrote it, or was recovered from this log, pass --allow-fork; otherwise %s",
 		errUnproven, shared, adviceToRestore)
 }
 
@@ -82,6 +83,7 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 // that no two servers write alike, or where either side has no more.
 func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (found evidence, err error) {
 	var recordBytes LSN
+	var hasCompared bool
 	for to, windowBytes := shared.LSN, LSN(minComparedBytes); to > 0; windowBytes = min(4*windowBytes, maxComparedBytes) {
 		from := max(a.getSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (Position{Timeline: source.history.findOwner(to - 1).timeline, LSN: to - 1}); a.isInFirstSection(last) {
@@ -108,7 +110,6 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		case !bytes.Equal(stored, sent):
 			return evidenceNone, newDivergenceError(shared)
 		}
-		found = max(found, evidenceConsistent)
 		for record := range source.listRecords(from, stored) {
 			switch recordBytes += record.length; record.recordType {
 			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
@@ -120,46 +121,50 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		if recordBytes >= maxComparedBytes {
 			return evidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
 		}
+		hasCompared = true
+	}
+	if hasCompared {
+		found = max(found, evidenceComplete)
 	}
 	return found, nil
 }
 
 // checkLink follows the first record in head back into the log. head is WAL from begin
 // on, where a segment or a timeline of line begins.
-func (a *archive) checkLink(ctx context.Context, format walFormat, line history, begin LSN, head []byte) (evidence, error) {
+func (a *archive) checkLink(ctx context.Context, format walFormat, line history, begin LSN, head []byte) error {
 	firstLSN := begin
 	if begin%format.pageBytes == 0 {
 		page, isValid := format.parsePage(begin, head)
 		if !isValid || hasAbortedRecord(format, begin, head[:min(LSN(len(head)), page.firstRecordLSN-begin)]) {
-			return evidenceNone, nil
+			return nil
 		}
 		firstLSN = page.firstRecordLSN
 	}
 	first, isValid := format.parseRecord(begin, head, firstLSN)
 	if !isValid || first.previous == 0 || first.previous >= begin {
-		return evidenceNone, nil
+		return nil
 	}
 	wal, err := a.readWAL(ctx, line, first.previous, min(format.skipBytes(first.previous, recordHeaderBytes), begin))
 	if errors.Is(err, errReleasedWAL) || errors.Is(err, errMissingWAL) {
-		return evidenceNone, nil
+		return nil
 	} else if err != nil {
-		return evidenceNone, err
+		return err
 	}
 	if first.previous+LSN(len(wal)) == begin {
 		wal = append(wal, head...) // Its header may continue there.
 	}
 	previous, isValid := format.parseRecord(first.previous, wal, first.previous)
 	if !isValid {
-		return evidenceNone, errBrokenLink
+		return errBrokenLink
 	}
 	expectedLSN := format.getNextRecordLSN(previous.lsn, previous.length)
 	if previous.recordType == typeSwitch {
 		expectedLSN = format.getSegmentStart(format.skipBytes(previous.lsn, previous.length)-1) + format.segmentBytes + longPageHeaderBytes
 	}
 	if expectedLSN != firstLSN {
-		return evidenceNone, errBrokenLink
+		return errBrokenLink
 	}
-	return evidenceConsistent, nil
+	return nil
 }
 
 // hasAbortedRecord reports whether a page of wal, which starts at the page begin, follows a record that a crash cut off.

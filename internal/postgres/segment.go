@@ -154,7 +154,7 @@ func (a *archive) checkTimelineEnd(ctx context.Context, line history, position P
 // checkStoredLink finds the WAL of two servers on one timeline, which 9caaa5da337e could store.
 // PostgreSQL would take the seam for the end of the WAL, and open without the later commits.
 func (a *archive) checkStoredLink(ctx context.Context, format walFormat, line history, begin LSN, head []byte) error {
-	_, err := a.checkLink(ctx, format, line, begin, head)
+	err := a.checkLink(ctx, format, line, begin, head)
 	if errors.Is(err, errBrokenLink) {
 		return fmt.Errorf("%w: its WAL at %s does not continue its WAL before, so it is from a server that had diverged; "+
 			"restore a backup that was taken after that point, or set a recovery target before it", ErrMismatch, Position{Timeline: line.findOwner(begin).timeline, LSN: begin})

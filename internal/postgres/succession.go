@@ -14,10 +14,10 @@ import (
 var errNotFencedIn = errors.New("the server may be a copy of the database, and nothing has put it into service")
 
 // checkSuccession keeps a copy from displacing the database. While the database writes nothing, a copy has
-// all of the log's WAL, so only the operator's intent tells them apart: a fence, a switchover,
+// all of the log's WAL, so only the operator's intent tells them apart: a promotion after a fence, a switchover,
 // or a receiver that has no other server to choose.
 func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *server) error {
-	isNewTimeline, advice := source.flushed.Timeline > a.last.Timeline, "list only its host"
+	isNewTimeline, advice := source.flushed.Timeline > a.last.Timeline, "list only its host and its standbys"
 	if !isNewTimeline && source.hasSlot { // Neither a base backup nor a standby has the slot.
 		return nil
 	}
@@ -26,12 +26,11 @@ func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *serv
 		if isMeant, err := source.isMeantBy(ctx, a.fence); err != nil || isMeant {
 			return err
 		}
-		advice, cause = "run `epochlog postgres fence`", r.checkOtherReceivers(ctx, source)
+		cause = r.checkOtherReceivers(ctx, source)
 	}
-	if cause == nil {
-		cause = source.checkOtherHosts(ctx)
-	}
-	if cause == nil {
+	if cause != nil {
+		advice = "stop that receiver, and start this one again"
+	} else if cause = source.checkOtherHosts(ctx); cause == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: it is on timeline %d, and %w; only if it is to replace the database, %s", errNotFencedIn, source.flushed.Timeline, cause, advice)
@@ -70,12 +69,9 @@ func (s *server) checkOtherHosts(ctx context.Context) error {
 	return fmt.Errorf("the database may still be at %s", formatHost(s.otherHosts[index]))
 }
 
-// isMeantBy reports whether a server on a new timeline is one that the fence is for. Without a fence, it must be
-// a standby that was promoted after its primary had shut down cleanly, and had sent it that last checkpoint.
+// isMeantBy reports whether a server on a new timeline is a standby that was promoted after the fence,
+// or without a fence, after its primary had shut down cleanly and had sent it that last checkpoint.
 func (s *server) isMeantBy(ctx context.Context, current fence) (bool, error) {
-	if current.timeline != 0 && current.time == 0 {
-		return true, nil
-	}
 	// The timeline of a promoted standby starts with this record, whose data starts with the time.
 	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0), 8)
 	if err == nil && first.recordType == typeEndOfRecovery {

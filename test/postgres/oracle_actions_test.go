@@ -117,16 +117,16 @@ func (r *oracleRun) retireDatabase() {
 }
 
 // offerServer starts a receiver for a server, and returns it if the log accepts that server. Otherwise it returns the cause.
-func (r *oracleRun) offerServer(offered *oracleServer, arguments ...string) (receiver *process, cause string) {
-	receiver = r.startReceiver(offered.server, arguments...)
-	clustertest.WaitUntil(r.t, func() error {
+func (f *fixture) offerServer(offered *server, arguments ...string) (receiver *process, cause string) {
+	receiver = f.startReceiver(offered, arguments...)
+	clustertest.WaitUntil(f.t, func() error {
 		if receiver.hasExited() {
 			receiver, cause = nil, receiver.readLog()
 			return nil
 		}
-		counts, err := query[int64](offered.server, "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'epochlog' AND flush_lsn = pg_current_wal_flush_lsn()")
+		counts, err := query[int64](offered, "SELECT count(*) FROM pg_stat_replication WHERE application_name = 'epochlog' AND flush_lsn = pg_current_wal_flush_lsn()")
 		if err == nil && counts[0] == 0 {
-			err = fmt.Errorf("the log has neither accepted nor refused %s: %s", offered.name, receiver.readLog())
+			err = fmt.Errorf("the log has neither accepted nor refused %s: %s", offered.getAddress(), receiver.readLog())
 		}
 		return err
 	})
@@ -137,12 +137,12 @@ func (r *oracleRun) offerServer(offered *oracleServer, arguments ...string) (rec
 func (r *oracleRun) putIntoService(successor *oracleServer, target recoveryTarget) {
 	rows, isFork := slices.Clone(r.listRows(target)), target != r.getLatestTarget()
 	require.Equal(r.t, "the rows of "+successor.name, successor.awaitOutcome(), fmt.Sprint(rows))
-	receiver, cause := r.offerServer(successor)
+	receiver, cause := r.offerServer(successor.server)
 	if receiver != nil && !slices.Equal(rows, r.listRows(r.getLatestTarget())) {
 		r.t.Fatalf("the log accepted %s without --allow-fork, although it lacks commits", successor.name)
 	} else if receiver == nil && isFork {
 		r.dropFollower()
-		receiver, cause = r.offerServer(successor, "--allow-fork")
+		receiver, cause = r.offerServer(successor.server, "--allow-fork")
 	}
 	if receiver == nil {
 		r.t.Fatalf("the log refused %s, which was recovered to %+v: %s", successor.name, target, cause)
@@ -299,7 +299,7 @@ func (r *oracleRun) promoteTwins() {
 		second.awaitWritable().execute("CHECKPOINT")
 		arguments = nil // With no WAL left to compare, --allow-fork is the operator's word that this is the database.
 	}
-	if receiver, _ := r.offerServer(second, arguments...); receiver != nil {
+	if receiver, _ := r.offerServer(second.server, arguments...); receiver != nil {
 		r.t.Fatalf("the log accepted a second server on timeline %d, with the arguments %q", first.timeline, arguments)
 	}
 	r.discardServer(second)

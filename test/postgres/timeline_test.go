@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -123,6 +124,37 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 	f.startRecovery("backup", "restored", "").awaitWritable().expectRows("{1,2,5}")
 }
 
+// The second server's first record after the log's end names the log's last record, since both wrote equal lengths.
+func TestPostgresRefusesASecondServersChildWithoutTheLogsWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.stop(syscall.SIGINT)
+	receiver.stop(syscall.SIGTERM)
+	f.copyDirectory("primary", "second")
+	require.NoError(t, os.RemoveAll(f.getPath("second", "pg_replslot", "epochlog")))
+	first, second := primary.restart("primary", quietSetting, synchronousSetting).awaitWritable(), f.startServer("second", quietSetting).awaitWritable()
+	resumeFirst, resumeSecond := first.suspendBackgroundWriter(), second.suspendBackgroundWriter()
+	receiver = f.startReceiver(first)
+	for index, current := range []*server{first, second} {
+		current.execute("SELECT pg_switch_wal()", fmt.Sprintf("SELECT pg_logical_emit_message(true, '', '%d')", index), "SELECT pg_switch_wal()")
+	}
+	first.awaitSavedWAL()
+	receiver.stop(syscall.SIGTERM)
+	resumeFirst()
+	resumeSecond()
+	first.stop(syscall.SIGQUIT)
+
+	// The child's WAL starts where the log ends.
+	second.execute("CHECKPOINT", "CHECKPOINT")
+	second.stop(syscall.SIGINT)
+	f.copyDirectory("second", "child", "recovery.signal")
+	child := f.startServer("child", "restore_command=false", keepWALSetting).awaitWritable()
+	if receiver, cause := f.offerServer(child); receiver != nil || !strings.Contains(cause, "cannot prove") {
+		t.Fatalf("the log accepted the child, or refused it with %q, expected \"cannot prove\"", cause)
+	}
+}
+
 func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
@@ -214,7 +246,8 @@ func TestPostgresRestoreDoesNotDisplaceADatabaseThatIsShutDown(t *testing.T) {
 	primary.restart("primary", synchronousSetting).execute("INSERT INTO commits VALUES (2)")
 }
 
-func TestPostgresFencePutsAListedRestoreIntoService(t *testing.T) {
+// An operator fences the database in order to restore it, while an earlier test restore has all of its WAL.
+func TestPostgresFencePutsNoTestRestoreIntoService(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary()
@@ -222,14 +255,30 @@ func TestPostgresFencePutsAListedRestoreIntoService(t *testing.T) {
 	primary.execute("INSERT INTO commits VALUES (1)")
 	primary.stop(syscall.SIGQUIT)
 	receiver.stop(syscall.SIGTERM)
-	restored := f.startRecovery("backup", "restored", "", synchronousSetting).awaitWritable()
-	f.startReceiver(joinHosts("", primary.getPort(), restored.getPort())).awaitOutput("run `epochlog postgres fence`")
+	drill := f.startRecovery("backup", "drill", "").awaitWritable()
+	drill.execute("DELETE FROM commits")
 	f.cluster.MustRun("", "postgres", "fence")
+	receiver = f.startReceiver(joinHosts("", primary.getPort(), drill.getPort()))
+	receiver.awaitOutput(drill.getAddress() + ": the server may be a copy")
+	receiver.stop(syscall.SIGTERM)
+
+	restored := f.startRecovery("backup", "restored", "", synchronousSetting).awaitWritable()
+	f.startReceiver(restored)
 	restored.execute("INSERT INTO commits VALUES (2)")
+	f.startRecovery("backup", "checked", "").awaitWritable().expectRows("{1,2}")
 }
 
-func TestPostgresFenceForAReplicaAdmitsNoEarlierCopy(t *testing.T) {
+func TestPostgresFenceAdmitsOnlyALaterPromotion(t *testing.T) {
 	t.Parallel()
+	for _, hasDSN := range []bool{true, false} {
+		t.Run(fmt.Sprint("dsn=", hasDSN), func(t *testing.T) {
+			t.Parallel()
+			checkFenceAdmitsOnlyALaterPromotion(t, hasDSN)
+		})
+	}
+}
+
+func checkFenceAdmitsOnlyALaterPromotion(t *testing.T, hasDSN bool) {
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary()
 	primary.takeBackup("backup")
@@ -244,7 +293,11 @@ func TestPostgresFenceForAReplicaAdmitsNoEarlierCopy(t *testing.T) {
 	promoted.execute("SELECT pg_promote()")
 	replica.awaitCondition("count(*) = 1 FROM commits")
 
-	f.cluster.MustRun("", "postgres", "fence", "--dsn", replica.dsn)
+	arguments := []string{"postgres", "fence"}
+	if hasDSN {
+		arguments = append(arguments, "--dsn", replica.dsn)
+	}
+	f.cluster.MustRun("", arguments...)
 	receiver = f.startReceiver(joinHosts("", restored.getPort(), promoted.getPort(), primary.getPort(), replica.getPort()))
 	receiver.awaitOutput(promoted.getAddress() + ": the server may be a copy")
 	replica.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (2)")
