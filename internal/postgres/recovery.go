@@ -200,7 +200,7 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 	} else if line == nil {
 		return fmt.Errorf("%w: the backup is of a copy on timeline %d, of which the log has no WAL", ErrMismatch, b.getEnd().Timeline)
 	}
-	return a.checkCheckpoint(ctx, line, b)
+	return a.checkBackupOrigin(ctx, line, b)
 }
 
 // replayLog fails with ErrNotRestored if the result must not be used.
@@ -235,8 +235,8 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 		end, newTimeline, err = readRecoveryEnd(o.DataDirectory)
 	}
 	// PostgreSQL takes any WAL that does not continue its own for the end. A later timeline is that of a failover since the start.
-	if err == nil && len(targets) == 0 && end.Timeline <= a.last.Timeline {
-		if err = a.checkReplayed(ctx, end, defaultPageBytes); err != nil {
+	if err == nil && !o.hasTarget() && end.Timeline <= a.last.Timeline {
+		if err = a.checkReplayed(ctx, end, cmp.Or(o.TargetTimeline, a.last.Timeline), defaultPageBytes); err != nil {
 			err = fmt.Errorf("the recovery is incomplete: %w", err)
 		}
 	}

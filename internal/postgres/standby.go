@@ -149,17 +149,18 @@ func checkReplayedLog(ctx context.Context, logClient *client.Client, options Res
 	} else if err != nil {
 		return fmt.Errorf("it may lack commits, since the log cannot be read: %w", err)
 	}
-	return a.checkReplayed(ctx, Position{Timeline: parent, LSN: replayedLSN}, pageBytes)
+	return a.checkReplayed(ctx, Position{Timeline: parent, LSN: replayedLSN}, a.last.Timeline, pageBytes)
 }
 
-// checkReplayed fails if the archive has a whole record, or a timeline, after the end of a server's recovery.
-func (a *archive) checkReplayed(ctx context.Context, end Position, pageBytes LSN) (err error) {
-	isBehind := end.Timeline < a.last.Timeline
-	if !isBehind {
-		isBehind, err = a.hasRecordAfter(ctx, end.LSN, pageBytes)
+// checkReplayed fails if a server's recovery ended before timeline, or before a whole record that the archive has of it.
+func (a *archive) checkReplayed(ctx context.Context, end Position, timeline Timeline, pageBytes LSN) error {
+	timelineEnd, err := a.findTimelineEnd(ctx, timeline)
+	logEnd, isBehind := Position{Timeline: timeline, LSN: timelineEnd}, end.Timeline < timeline
+	if err == nil && !isBehind {
+		isBehind, err = a.hasRecordBetween(ctx, end.LSN, logEnd, pageBytes)
 	}
 	if isBehind || err != nil {
-		return errors.Join(fmt.Errorf("it has replayed up to %s, and the log ends at %s", end, a.last.getEnd()), err)
+		return errors.Join(fmt.Errorf("it has replayed up to %s, and the log ends at %s", end, logEnd), err)
 	}
 	return nil
 }

@@ -45,10 +45,11 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	from := a.getSegmentStart(b.getStart().LSN)
 	needed := Position{Timeline: a.history.findOwner(from).timeline, LSN: from}
 	if err = a.copyWAL(ctx, a.history, from, b.getEnd().LSN, io.Discard); err == nil {
-		err = a.checkCheckpoint(ctx, a.history, b)
+		err = a.checkBackupOrigin(ctx, a.history, b)
 	}
-	if err == nil && b.isFromStandby {
-		err = a.checkIncludedWAL(ctx, b)
+	if err == nil && b.isFromStandby && !slices.ContainsFunc(b.includedWAL, func(included walDigest) bool { return included.end == b.getEnd().LSN }) {
+		err = fmt.Errorf("%w that can be checked: it is of a standby and lacks its WAL, which alone shows whom that standby followed; "+
+			"take it with --wal-method=stream, or from the primary", ErrInvalidBackup)
 	}
 	if err != nil {
 		return TrimPlan{}, fmt.Errorf("the backup cannot be restored from this log: %w", err)
@@ -86,6 +87,14 @@ func waitForBackupEnd(ctx context.Context, logClient *client.Client, source Sour
 	}
 }
 
+// checkBackupOrigin refuses the backup of a copy that diverged from the timeline with the given history.
+func (a *archive) checkBackupOrigin(ctx context.Context, line history, b *backup) error {
+	if err := a.checkCheckpoint(ctx, line, b); err != nil || !b.isFromStandby {
+		return err
+	}
+	return a.checkIncludedWAL(ctx, line, b)
+}
+
 // checkCheckpoint compares the checkpoint in the backup's pg_control with the
 // log's record at its LSN. A copy of the database, such as a test restore, has
 // the same system ID and may reuse timeline numbers, but not that record.
@@ -111,19 +120,15 @@ func (a *archive) checkCheckpoint(ctx context.Context, line history, b *backup) 
 
 // checkIncludedWAL compares the WAL in a standby's backup with the log's. Its checkpoint
 // is a restartpoint, which may precede the divergence of a copy that the standby followed.
-func (a *archive) checkIncludedWAL(ctx context.Context, b *backup) error {
+func (a *archive) checkIncludedWAL(ctx context.Context, line history, b *backup) error {
 	for _, included := range b.includedWAL {
 		digest := sha256.New()
-		if err := a.copyWAL(ctx, a.history, included.begin, included.end, digest); err != nil {
+		if err := a.copyWAL(ctx, line, included.begin, included.end, digest); err != nil {
 			return err
 		}
 		if !bytes.Equal(digest.Sum(nil), included.sum) {
 			return fmt.Errorf("%w: its WAL from %s to %s differs from the backup's, so the backup is of a copy that diverged", ErrMismatch, included.begin, included.end)
 		}
-	}
-	if !slices.ContainsFunc(b.includedWAL, func(included walDigest) bool { return included.end == b.getEnd().LSN }) {
-		return fmt.Errorf("%w that can be checked: it is of a standby and lacks its WAL, which alone shows whom that standby followed; "+
-			"take it with --wal-method=stream, or from the primary", ErrInvalidBackup)
 	}
 	return nil
 }

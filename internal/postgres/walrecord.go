@@ -209,8 +209,13 @@ func (f walFormat) findIncompleteRecord(begin LSN, wal []byte) LSN {
 // hasRecordAfter reports whether the log's last timeline has more after lsn, at
 // which a WAL record starts, than an incomplete record.
 func (a *archive) hasRecordAfter(ctx context.Context, lsn, pageBytes LSN) (bool, error) {
-	format, end := walFormat{a.database, pageBytes}, a.last.getEnd().LSN
-	line := history{{timeline: a.last.Timeline, end: openEnd}} // The log may have released its history.
+	return a.hasRecordBetween(ctx, lsn, a.last.getEnd(), pageBytes)
+}
+
+// hasRecordBetween is hasRecordAfter for the timeline that ends at timelineEnd.
+func (a *archive) hasRecordBetween(ctx context.Context, lsn LSN, timelineEnd Position, pageBytes LSN) (bool, error) {
+	format, end := walFormat{a.database, pageBytes}, timelineEnd.LSN
+	line := history{{timeline: timelineEnd.Timeline, end: openEnd}} // The log may have released its history.
 	lsn += format.getPageHeaderBytes(lsn)
 	if end < lsn+recordLengthBytes {
 		return false, nil

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -156,9 +157,13 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 		r.members, hosts = append(r.members, member), append(hosts, member.logProxy.address)
 		r.startPatroni(member)
 	}
+	// Only these versions need the setting outside Patroni's configuration.
+	version, err := r.newProgram(patroniPath, "--version").Output()
+	require.NoError(t, err)
 	for _, member := range r.members {
-		member.awaitCondition("true")
-		member.changeSetting("synchronous_standby_names", "epochlog")
+		if member.awaitCondition("true"); regexp.MustCompile(`3\.(1\.2|2\.\d|3\.[01])\s`).Match(version) {
+			member.changeSetting("synchronous_standby_names", "epochlog")
+		}
 	}
 	r.cluster.MustRun("", "postgres", "attach", "--host", strings.Join(hosts, ","), "--user", "replicator", "--wait")
 	leader := r.awaitLeader(1)

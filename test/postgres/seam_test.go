@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -52,4 +53,23 @@ func TestPostgresRecoveryRefusesToCrossFromOneServersWALToAnothers(t *testing.T)
 	f.startRecovery("backup", "across", "").expectFailure("does not continue its WAL before")
 	f.startRecovery("backup", "before", "", "recovery_target_name=before", "recovery_target_action=promote").awaitWritable().expectRows("{1}")
 	f.startRecovery("later-backup", "after", "").awaitWritable().awaitCondition("count(*) = 11 FROM commits")
+}
+
+// PostgreSQL takes a record with a wrong checksum for the end of the WAL, and opens.
+func TestPostgresRestoreCommandRefusesToEndAtAnInvalidRecord(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting, keepWALSetting)
+	primary.suspendBackgroundWriter()
+	primary.takeBackup("backup")
+	primary.awaitCondition("restart_lsn = pg_current_wal_lsn() FROM pg_replication_slots")
+	receiver.stop(syscall.SIGTERM)
+	numbers, err := query[int64](primary, "SELECT div(pg_current_wal_lsn() - '0/0', 1 << 20)::bigint")
+	require.NoError(t, err)
+	primary.execute("SELECT pg_logical_emit_message(false, '', 'intact')", "INSERT INTO commits SELECT 1"+localCommit, "SELECT pg_switch_wal()")
+	withChangedFile(t, f.getPath("primary", "pg_wal", fmt.Sprintf("%08X%016X", 1, numbers[0])),
+		func(wal []byte) []byte { return bytes.Replace(wal, []byte("intact"), []byte("broken"), 1) },
+		func() { f.appendSegment(primary, "primary", uint64(numbers[0])) })
+	f.expectRestoreFailure(3, "the recovery is incomplete", "backup", "restored")
+	f.expectRestoreFailure(3, "the recovery is incomplete", "backup", "restored", "--target-timeline", "1")
 }

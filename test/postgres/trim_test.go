@@ -204,7 +204,7 @@ func TestPostgresTrimAcceptsOnlyBackupsThatTheLogContinues(t *testing.T) {
 	expectCommits(f.startRecovery("good", "restored", "").awaitWritable(), 1, 2, 3)
 }
 
-func TestPostgresTrimRefusesTheStandbyOfACopyThatDivergedAfterItsRestartpoint(t *testing.T) {
+func TestPostgresTrimAndRestoreRefuseTheStandbyOfACopyThatDivergedAfterItsRestartpoint(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary()
@@ -225,4 +225,5 @@ func TestPostgresTrimRefusesTheStandbyOfACopyThatDivergedAfterItsRestartpoint(t 
 	f.startReceiver(primary)
 	primary.execute("INSERT INTO commits SELECT generate_series(1, 1000)")
 	f.expectTrimRefusal("backup", "differs from the backup's")
+	f.expectRestoreFailure(3, "differs from the backup's", "backup", "restored")
 }
