@@ -150,7 +150,7 @@ func (p *postmaster) runRecovery(ctx context.Context) (lastCommitTime time.Time,
 		return lastCommitTime, context.Cause(ctx)
 	}
 	if slices.Contains(problems, "FATAL:  recovery ended before configured recovery target was reached") {
-		problems = append(problems, "A time counts as reached only at a later commit. To replay the whole log, give no target.")
+		problems = append(problems, "The WAL of that timeline lacks the target; a time counts as reached only at a later commit. To replay the whole log, give no target.")
 	}
 	if !lastCommitTime.IsZero() {
 		problems = append(problems, "The last commit that it replayed is of "+lastCommitTime.Format(timestampLayout))

@@ -200,7 +200,24 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 	} else if line == nil {
 		return fmt.Errorf("%w: the backup is of a copy on timeline %d, of which the log has no WAL", ErrMismatch, b.getEnd().Timeline)
 	}
-	return a.checkBackupOrigin(ctx, line, b)
+	if err := a.checkBackupOrigin(ctx, line, b); err != nil {
+		return err
+	}
+	return a.checkAncestor(ctx, b.getEnd(), cmp.Or(o.TargetTimeline, a.last.Timeline))
+}
+
+// checkAncestor fails unless timeline descends from a backup's end. PostgreSQL would advise to remove backup_label.
+func (a *archive) checkAncestor(ctx context.Context, backupEnd Position, timeline Timeline) error {
+	line, err := a.findHistory(ctx, timeline)
+	if err != nil {
+		return err
+	} else if line == nil {
+		return fmt.Errorf("the log has no timeline %d; its latest is %d", timeline, a.last.Timeline)
+	} else if index := line.find(backupEnd.Timeline); index < 0 || backupEnd.LSN > line[index].end {
+		return fmt.Errorf("timeline %d does not descend from the backup, which ends at %s; use an older backup, or pass --target-timeline %d",
+			timeline, backupEnd, backupEnd.Timeline)
+	}
+	return nil
 }
 
 // replayLog fails with ErrNotRestored if the result must not be used.
@@ -229,10 +246,13 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 		return Recovery{}, err
 	}
 	// Without recovery.signal, a server could be started on the copy.
+	var line history
 	var end Position
-	var newTimeline Timeline
 	if err == nil {
-		end, newTimeline, err = readRecoveryEnd(o.DataDirectory)
+		line, err = readNewestHistory(o.DataDirectory)
+	}
+	if err == nil { // The parent is the timeline that was followed, even if the replay ended before that began.
+		end = Position{Timeline: line[len(line)-2].timeline, LSN: line[len(line)-1].begin}
 	}
 	// PostgreSQL takes any WAL that does not continue its own for the end. A later timeline is that of a failover since the start.
 	if err == nil && !o.hasTarget() && end.Timeline <= a.last.Timeline {
@@ -243,32 +263,31 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 	if err != nil {
 		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
 	}
-	recovery := Recovery{Directory: o.DataDirectory, Timeline: end.Timeline, LSN: end.LSN.String(), NewTimeline: newTimeline, IsLogEnd: len(targets) == 0}
+	recovery := Recovery{Directory: o.DataDirectory, Timeline: line.findOwner(end.LSN - 1).timeline, LSN: end.LSN.String(), NewTimeline: line.getTimeline(), IsLogEnd: len(targets) == 0}
 	if !lastCommitTime.IsZero() {
 		recovery.LastCommitTime = new(lastCommitTime.UTC())
 	}
 	return recovery, nil
 }
 
-// readRecoveryEnd reads the history file that the recovery in directory has written.
-func readRecoveryEnd(directory string) (end Position, newTimeline Timeline, err error) {
+// readNewestHistory reads the history file that the recovery in directory has written.
+func readNewestHistory(directory string) (history, error) {
+	var timeline Timeline
 	entries, err := os.ReadDir(filepath.Join(directory, walDirectory))
 	for _, entry := range entries {
 		if name, err := parseFileName(entry.Name()); err == nil && !name.isSegment {
-			newTimeline = max(newTimeline, name.timeline)
+			timeline = max(timeline, name.timeline)
 		}
 	}
-	content, readErr := os.ReadFile(filepath.Join(directory, walDirectory, formatHistoryName(newTimeline)))
+	content, readErr := os.ReadFile(filepath.Join(directory, walDirectory, formatHistoryName(timeline)))
 	if err := cmp.Or(err, readErr); err != nil {
-		return end, 0, err
+		return nil, err
 	}
-	// The last line is the parent's. In the whole history, a later line could hide it.
-	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	line, err := parseHistory(newTimeline, []byte(lines[len(lines)-1]))
-	if err != nil {
-		return end, 0, err
+	line, err := parseHistory(timeline, content)
+	if err == nil && len(line) < 2 {
+		err = fmt.Errorf("%s names no parent", formatHistoryName(timeline))
 	}
-	return Position{Timeline: line[0].timeline, LSN: line[len(line)-1].begin}, newTimeline, nil
+	return line, err
 }
 
 // clearDirectories removes what a recovery has written to directories that were empty.

@@ -82,6 +82,12 @@ func TestPostgresRecoveriesToBeforeEarlierTimelines(t *testing.T) {
 		restored.expectRows(step.expected)
 		restored.stop(syscall.SIGQUIT)
 	}
+	restored, recovery := f.restoreBackup("backup", "early", "--target-name", "one")
+	restored.expectRows("{1}")
+	require.Equal(t, "the timeline on which the recovery ended", recovery.Timeline, 1)
+	f.expectRestoreFailure(3, "pass --target-timeline 2", "timeline-2-backup", "refused")
+	f.expectRestoreFailure(3, "timeline 1 does not descend", "timeline-2-backup", "refused", "--target-timeline", "1")
+	f.expectRestoreFailure(3, "the log has no timeline 9", "backup", "refused", "--target-timeline", "9")
 }
 
 // Both servers write records of equal lengths, so that only the content of their WAL differs.
