@@ -26,6 +26,10 @@ Three checks cover what PostgreSQL accepts in silence:
 - The backup of a copy. `pg_basebackup` switches the segment, so two copies of one timeline have their checkpoints at the same LSN. The record itself is compared.
 - The end. The new history file's switch point must have no whole record of the log after it.
 
+An independent check then found two restores that still exited with 0. The backup of a standby that had followed a copy has the log's checkpoint, so its own WAL is now compared too, as
+`postgres trim` does. And `--target-timeline` alone had counted as a target, which turned off the check of the end. The report also named the timeline that was followed, although a
+recovery to before a failover ends on an ancestor.
+
 A Debian backup has no `postgresql.conf`, and the default `max_prepared_transactions = 0` fails a replay. The parameters that `pg_control` records are therefore the defaults.
 
 ## A target that the backup inherited

@@ -85,7 +85,9 @@ func TestPostgresAgreesWithAStockArchive(t *testing.T) {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err)
 		t.Run(text, func(t *testing.T) {
-			t.Parallel()
+			if text != *oracleSeeds { // A parallel subtest starts after every other test, and a single one would then run alone.
+				t.Parallel()
+			}
 			r := startOracleRun(t, seed)
 			actions := r.listActions()
 			for step := range *oracleStepCount {
