@@ -34,6 +34,7 @@ has the current figures.
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
 | [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
+| [remembered-damage](remembered-damage.md) | How does known damage outlast a restart, and how is a segment replaced? |
 | [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |
 | [verify](verify.md) | How are replicas compared while the log moves, without delaying writes? |
 | **Witnesses** | |
@@ -73,6 +74,7 @@ has the current figures.
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |
+| [seeded-operator](seeded-operator.md) | What do careless commands between faults lose, on real processes? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
 | [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |
 | [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |

@@ -48,8 +48,13 @@ func (c *cluster) checkState() {
 			continue
 		}
 		c.countCheck("complete")
-		d := stored.disks[member.Name]
-		had := d.possible.Union(before.disks[member.Name].possible).Union(newOffsetSet(int(d.possible.GetEnd().Offset), unbounded))
+		// The status was taken between the inventories. A member that only lags is complete.
+		var had offsetSet
+		for _, d := range []disk{before.disks[member.Name], stored.disks[member.Name]} {
+			if len(d.possible) > 0 {
+				had = had.Union(d.possible).Union(newOffsetSet(int(d.possible.GetEnd().Offset), unbounded))
+			}
+		}
 		if lacked := c.ledger.listRequiredOf(member.Name).Subtract(had); len(lacked) > 0 {
 			c.reportViolation("complete", "status calls %s complete, and its disk lacks %s of its windows", member.Name, formatOffsets(lacked))
 		}

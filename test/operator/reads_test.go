@@ -19,10 +19,17 @@ type readRequest struct {
 }
 
 // promisedRecords is what the ledger requires at one moment. A read is judged by what it required both before and after.
-type promisedRecords struct{ all, policy, archive offsetSet }
+type promisedRecords struct {
+	all, policy offsetSet
+	// archived omits what has yet to be uploaded.
+	archived offsetSet
+	// policyPromise tells whether the policy's window was replaced meanwhile.
+	policyPromise *promise
+}
 
-func (l *ledger) listPromised() *promisedRecords {
-	return &promisedRecords{l.listRequired(l.listPromises()...), l.listRequired(l.policy), l.listRequired(l.archive)}
+func (c *cluster) listPromised() *promisedRecords {
+	l := c.ledger
+	return &promisedRecords{l.listRequired(l.listPromises()...), l.listRequired(l.policy), l.listRequired(l.archive).Intersect(c.takeInventory(nil).archived), l.policy}
 }
 
 type finishedRead struct {
@@ -68,12 +75,12 @@ func (c *cluster) read(request readRequest) finishedRead {
 // expectRightAnswer accepts any error but a false "released".
 func (c *cluster) expectRightAnswer(request readRequest) finishedRead {
 	read := c.read(request)
-	c.checkRead(read, c.ledger.listPromised())
+	c.checkRead(read, c.listPromised())
 	return read
 }
 
 func (c *cluster) checkFinishedReads() {
-	count, promised := len(c.finishedReads), c.ledger.listPromised()
+	count, promised := len(c.finishedReads), c.listPromised()
 	for range count {
 		c.checkRead(<-c.finishedReads, promised)
 	}
@@ -105,9 +112,12 @@ func (c *cluster) checkRead(read finishedRead, promised *promisedRecords) {
 	if first+count < min(first+read.count, read.savedEnd) {
 		c.reportViolation("read", "%s: it ended at offset %d without an error, although %d records were saved", read.description, first+count, read.savedEnd)
 	}
-	expected := promised.policy.Intersect(read.promised.policy)
+	var expected offsetSet
+	if promised.policyPromise == read.promised.policyPromise { // A longer window takes back records that had left the shorter one.
+		expected = promised.policy.Intersect(read.promised.policy)
+	}
 	if read.includesArchive {
-		expected = expected.Union(promised.archive.Intersect(read.promised.archive))
+		expected = expected.Union(promised.archived.Intersect(read.promised.archived))
 	}
 	// A read without a start may begin after a loss.
 	if read.first < 0 && len(expected) > 0 && int(expected[len(expected)-1].First.Offset) < first {
