@@ -115,12 +115,13 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 	}
 	for _, h := range s.listMemberHosts(previous) {
 		if findMemberAt(next, h) == nil {
-			s.checkLastCopies(h.Name, s.getCopy(h), next, h.mayLoseHistory)
+			gone := s.checkLastCopies(h.Name, s.getCopy(h), next, h.mayLoseHistory)
+			s.recordLoss(s.selectNoticed(h, gone), next)
 			s.checkCopyCount(h, next)
 		}
 	}
 	if previous.Policy.Archive.URL != next.Policy.Archive.URL {
-		s.checkLastCopies("the archive", s.getArchivedCopy(previous), next, change.AllowHistoryLoss)
+		s.recordLoss(s.checkLastCopies("the archive", s.getArchivedCopy(previous), next, change.AllowHistoryLoss), next)
 	}
 }
 
@@ -131,8 +132,8 @@ func (s *simulation) inheritClaim(configuration *topology.Configuration, member 
 	}
 }
 
-// checkLastCopies runs when a holder that has had is no part of next.
-func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.Configuration, isLossAllowed bool) {
+// checkLastCopies runs when a holder that has had is no part of next. It returns the log that no other holder has.
+func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topology.Configuration, isLossAllowed bool) ids.RangeSet {
 	gone := s.selectGone(had, next)
 	var covered ids.RangeSet
 	for _, member := range next.Members {
@@ -148,7 +149,8 @@ func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topo
 	} else if last != nil {
 		s.count("last copy was given up on request")
 	}
-	s.recordLoss(gone, next)
+	s.ledger.gone = s.ledger.gone.Union(gone)
+	return gone
 }
 
 // checkCopyCount requires that a reachable member leaves the policy's window with sync_standbys + 1

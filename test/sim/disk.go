@@ -99,6 +99,9 @@ func (h *host) wipeDisk() {
 func (h *host) replaceDisk(replacement *disk) {
 	h.killProcess()
 	destroyed := h.sim.getStoredCopy(h.disk)
+	if durable := h.disk.durable; durable != nil { // Its acknowledgement may yet save more.
+		h.destroyed = h.destroyed.Union(ids.NewRangeSet(ids.Range{First: destroyed.GetEnd(), End: durable.End()}).Intersect(ids.NewRangeSet(h.disk.stored...)))
+	}
 	if h.disk = replacement; h.kind == kindNode {
 		h.sim.recordDestruction(h, destroyed)
 	}
