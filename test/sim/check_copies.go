@@ -226,7 +226,10 @@ func (s *simulation) checkRecordedLoss(previous *topology.Configuration, change 
 // findUnrecordedLoss requires that the configuration shows what a window has lost.
 func (s *simulation) findUnrecordedLoss() string {
 	newest := s.getNewest()
-	lost := s.selectCovered(s.selectGone(s.selectFollowed(s.ledger.lost), newest), listAllClaims(newest)...)
+	var lost ids.RangeSet
+	for _, c := range listAllClaims(newest) {
+		lost = lost.Union(s.selectCovered(s.selectGone(s.selectFollowed(s.ledger.lost[c.window]), newest), c))
+	}
 	if last := s.findRecords(lost.Subtract(s.ledger.recorded).SelectRecords()); last != nil {
 		return fmt.Sprintf("a window has lost %+v, and no loss is recorded", last.Start)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -22,8 +23,10 @@ type ledger struct {
 	floor ids.Point
 	// gone is all log that ever lost its last copy, or that a fault took from a disk or put back on one.
 	gone ids.RangeSet
-	// lost is the part of gone that a window has covered ever since, and recorded what any configuration lists as lost.
-	lost, recorded ids.RangeSet
+	// lost holds, for each current window, the part of gone that it covered then. A new window is owed only the log that exists when it is set.
+	lost map[topology.HistoryWindow]ids.RangeSet
+	// recorded is what any configuration has listed as lost.
+	recorded ids.RangeSet
 	// inherited holds the windows of members that left without --allow-history-loss.
 	inherited []inheritedClaim
 	// hasCauseOfLoss is set by a disk fault, a stated limit or an operator's permission.
@@ -234,17 +237,21 @@ func (s *simulation) recordLoss(gone ids.RangeSet, configuration *topology.Confi
 	if covered := s.selectCovered(gone, listAllClaims(configuration)...); s.findRecords(covered) != nil {
 		s.count("covered log lost its last copy")
 		s.trace(nil, "a window has lost %+v", covered)
-		s.ledger.lost = s.ledger.lost.Union(covered)
+		if s.ledger.lost == nil {
+			s.ledger.lost = map[topology.HistoryWindow]ids.RangeSet{}
+		}
+		for _, c := range listAllClaims(configuration) {
+			s.ledger.lost[c.window] = s.ledger.lost[c.window].Union(s.selectCovered(gone, c))
+		}
 	}
 }
 
 // updateLedger runs when change has made next the newest configuration.
 func (s *simulation) updateLedger(previous, next *topology.Configuration, change topology.Change) {
 	l := &s.ledger
-	// A new window is owed only the log that exists when it is set.
-	l.lost = s.selectCovered(l.lost, selectElements(listAllClaims(next), func(c claim) bool {
-		return slices.ContainsFunc(listAllClaims(previous), func(earlier claim) bool { return earlier.window == c.window })
-	})...)
+	maps.DeleteFunc(l.lost, func(window topology.HistoryWindow, _ ids.RangeSet) bool {
+		return !slices.ContainsFunc(listAllClaims(next), func(c claim) bool { return c.window == window })
+	})
 	l.recorded = l.recorded.Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
