@@ -27,7 +27,7 @@ func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decid
 		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
-		s.recordLoss(covered, newest)
+		s.recordLoss(covered, s.getConfiguration(decidedIn))
 	}
 	for _, inherited := range s.ledger.inherited {
 		if last := s.findRecords(s.selectCovered(gone.Intersect(inherited.ranges), inherited.claim).Subtract(s.getAllDestroyed())); last != nil {
