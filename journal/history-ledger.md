@@ -67,6 +67,12 @@ A window's start is a point whose position and offset are separate lower bounds.
 - Several failures were the ledger's. It took the saved end before the step in which a lone primary saves and releases. It carried a loss into a window that was set later.
   It expected the cluster to know of log that an old disk image brought back.
 
+## Still open
+
+- A standby enters the commit set before it has stored the ledger. If it restarts in those milliseconds and the primary's disk is destroyed, a loss of history is not
+  recorded. One of the last 3,000 seeds shows it (`TestSeeds`, seed 2002759 at f34a6a6). A candidate would have to store its first ledger before it is proposed.
+- Of two voting witnesses, one applies its own removal and then loses its disk, before the other has learned of that commit. The other waits for it for ever, and names no override.
+
 ## Broken on purpose
 
 23 rules of retention were broken, one at a time, with `go test -overlay`. Each mutant ran 440 seeds, 100 with an archive, and the scenarios of history.
