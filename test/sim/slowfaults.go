@@ -11,6 +11,8 @@ import (
 // linkFault applies to everything that one host sends or receives.
 type linkFault struct {
 	extraRoundTrip time.Duration
+	// jitter is the most that is added to a round trip at random.
+	jitter time.Duration
 	// lossRate is the share of packets that TCP has to retransmit.
 	lossRate float64
 }
@@ -18,6 +20,9 @@ type linkFault struct {
 func (s *simulation) drawFaultDelay(h *host) time.Duration {
 	fault := s.linkFaults[h]
 	delay := fault.extraRoundTrip / 2
+	if fault.jitter > 0 {
+		delay += s.drawDuration(0, fault.jitter/2)
+	}
 	if fault.lossRate > 0 && s.drawChance(fault.lossRate) {
 		delay += s.drawRetransmissionDelay()
 	}

@@ -119,9 +119,8 @@ type queueState struct {
 	queueSampledAt time.Time
 }
 
-// observeLinkDelay takes a new s.linkDelay. A queue in this host's interface, or on the way to
-// a site, delays every link to that site, and a slow peer only its own. So the host is told
-// the lowest queueing delay among the site's members of the wait set.
+// observeLinkDelay takes a new s.linkDelay. A queue on the way to one site delays no other, so
+// the host is told only of the site with the longest.
 func (p *primary) observeLinkDelay(now time.Time, s *standby, serviceTime time.Duration) {
 	signal := s.baseline.Observe(traffic.Network, now, s.linkDelay, serviceTime)
 	s.excessDelay, s.queueSampledAt = signal.QueueDelay, now
@@ -129,18 +128,18 @@ func (p *primary) observeLinkDelay(now time.Time, s *standby, serviceTime time.D
 		return
 	}
 	var otherSitesDelay time.Duration
-	signal.QueueDelay = p.getQueueDelay(now, s.member.Site)
 	for _, entry := range p.waitSet {
 		if site := entry.standby.member.Site; site != s.member.Site {
 			otherSitesDelay = max(otherSitesDelay, p.getQueueDelay(now, site))
 		}
 	}
-	if signal.QueueDelay >= otherSitesDelay {
+	if p.getQueueDelay(now, s.member.Site) >= otherSitesDelay {
 		p.node.ready.NetworkSignals = append(p.node.ready.NetworkSignals, signal)
 	}
 }
 
-// getQueueDelay returns 0 without a recent sample from site.
+// getQueueDelay returns the lowest among the links to site, since a slow peer delays only its own.
+// It returns 0 without a recent sample.
 func (p *primary) getQueueDelay(now time.Time, site string) (delay time.Duration) {
 	hasSample := false
 	for _, entry := range p.waitSet {

@@ -10,6 +10,8 @@ type Baseline struct {
 	windowStartedAt   time.Time
 	// lowest is the minimum of all samples.
 	lowest time.Duration
+	// isChecked is true once current has been compared with lowest.
+	isChecked bool
 }
 
 // Signal is what one delay sample says about a queue.
@@ -18,7 +20,8 @@ type Signal struct {
 	Duration time.Duration
 	// QueueDelay is the delay above the baseline, or 0 if that is within the tolerance.
 	QueueDelay time.Duration
-	// BaselineRise is set once in each window while the baseline is above its lowest value.
+	// BaselineRise is set halfway through a window whose minimum is above the lowest delay so far,
+	// and again while that minimum falls.
 	// A standing queue looks the same as a slower peer until the lower classes pause.
 	BaselineRise time.Duration
 }
@@ -27,8 +30,9 @@ type Signal struct {
 // part of delay, such as the peer's flush. A queue that is short beside it is tolerated.
 func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime time.Duration) (signal Signal) {
 	if b.windowStartedAt.IsZero() {
-		*b = Baseline{delay, delay, now, delay}
+		*b = Baseline{current: delay, previous: delay, windowStartedAt: now, lowest: delay}
 	}
+	isShrinking := delay < b.current
 	b.current, b.lowest = min(b.current, delay), min(b.lowest, delay)
 	baseline := min(b.current, b.previous)
 	signal.Duration = delay + serviceTime
@@ -39,11 +43,13 @@ func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime t
 	if delay-baseline > tolerance+serviceTime/2 {
 		signal.QueueDelay = delay - baseline
 	}
-	if now.Sub(b.windowStartedAt) >= profile.baselineWindow {
-		if baseline-b.lowest > tolerance {
-			signal.BaselineRise = baseline - b.lowest
+	switch age := now.Sub(b.windowStartedAt); {
+	case age >= profile.baselineWindow:
+		b.previous, b.current, b.windowStartedAt, b.isChecked = b.current, delay, now, false
+	case age >= profile.baselineWindow/2 && (!b.isChecked || isShrinking) && profile.isBuffered:
+		if b.isChecked = true; b.current-b.lowest > tolerance {
+			signal.BaselineRise = b.current - b.lowest
 		}
-		b.previous, b.current, b.windowStartedAt = b.current, delay, now
 	}
 	return signal
 }

@@ -5,8 +5,7 @@ type Class uint8
 
 // The classes, by falling priority.
 const (
-	// ClassWarm is log for a standby on trial for the commit set. The rate limit applies to it,
-	// but no pause does, because the delay may be that of the peer that it would replace.
+	// ClassWarm is log for a standby on trial for the commit set.
 	ClassWarm Class = iota
 	// ClassCandidate is log for the standby that would next enter the commit set.
 	ClassCandidate

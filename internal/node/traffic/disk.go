@@ -11,9 +11,7 @@ type diskBaselines [48]Baseline
 
 func (b *diskBaselines) observe(now time.Time, byteCount int, duration time.Duration) Signal {
 	blockCount := uint64(min(max(byteCount>>12, 4), 1<<20))
-	signal := b[bits.Len64(blockCount*blockCount)].Observe(Disk, now, duration, 0)
-	signal.BaselineRise = 0 // Each caller waits for its I/O, so no queue stands.
-	return signal
+	return b[bits.Len64(blockCount*blockCount)].Observe(Disk, now, duration, 0)
 }
 
 // ObserveFlush reports a flush of byteCount that writes waited for.

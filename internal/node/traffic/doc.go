@@ -4,11 +4,11 @@
 // that they saw. Every other Class asks first, and gets what the commits leave.
 //
 // The bottleneck is usually a queue outside the process, of unknown capacity, so a Scheduler
-// steers by delay, with two mechanisms:
+// learns it from the commits' delay, and predicts the queue from the bytes that enter it:
 //
-//   - It pauses the lower classes while the delay is above its baseline, which drains the queue.
-//   - It limits all traffic to a little more than the highest recent rate, which bounds how
-//     far the queue can grow before the next delay sample arrives.
+//   - It grants while the predicted queue is short. A commit that passes sooner shortens it.
+//   - A delay that the prediction does not explain pauses the lower classes. If it then shrinks
+//     it was their queue, and the capacity falls. Otherwise it is jitter, and is tolerated.
 //
 // Scheduler and Baseline are deterministic state machines, which the simulator runs.
 // Limiter gives a Scheduler its lock and timer. See journal/traffic-classes.md.

@@ -2,73 +2,44 @@ package traffic
 
 import "time"
 
+// jitterStepDivisor is the part of an error that one measurement or one jitterTimeout corrects.
 const (
-	// maxJitterTolerance bounds the queue that can pass for jitter.
-	maxJitterTolerance = 12 * time.Millisecond
-	jitterFactor       = 3
-	sampleGapDivisor   = 10
-	// jitterDecay applies at each rateInterval, so that pauses recur and measure the jitter anew.
-	jitterDecay = 0.99
-	// stallRecovery is the time within which the samples that a stall held up have all arrived.
-	stallRecovery = 2 * time.Millisecond
+	jitterStepDivisor = 4
+	jitterTimeout     = 250 * time.Millisecond
 )
 
-// jitterFilter hides the delay that commits have without the lower classes. During a pause
-// our own queue can only shrink, so it measures by how much the delay rises then.
-type jitterFilter struct {
-	jitter    time.Duration
-	sampledAt time.Time
-	// pausedAt is the time of the sample that began the current pause.
-	pausedAt time.Time
-	// lowestDelay is the minimum among the operations that began after pausedAt, or 0.
-	lowestDelay time.Duration
+// jitterMeter measures the unexplained delay that a pause does not remove.
+//
+// It takes one sample for each round trip without a grant. The first has all granted bytes ahead
+// of it. A queue of those is shorter at each later one, so a delay that is not has another cause.
+type jitterMeter struct {
+	jitter time.Duration
+	// roundStartedAt is the time of the last grant, or of the last sample that counted after it.
+	roundStartedAt time.Time
+	// roundDelay is that sample, if hasRound.
+	roundDelay time.Duration
+	hasRound   bool
+	// The jitter falls unless a jump of the delay from previousDelay confirms it. A queue grows gradually.
+	previousDelay time.Duration
+	confirmedAt   time.Time
 }
 
-// observe reports whether signal shows a queue.
-func (f *jitterFilter) observe(now time.Time, signal Signal, isPaused bool) (isQueue bool) {
-	delay := signal.QueueDelay
-	switch {
-	case !isPaused:
-		f.pausedAt, f.lowestDelay = now, 0
-	case f.lowestDelay > 0:
-		f.lowestDelay = min(f.lowestDelay, delay)
-		f.jitter += max(0, min(delay-f.lowestDelay, maxJitterTolerance)-f.jitter) / 8
-	case now.Sub(f.pausedAt) > signal.Duration:
-		f.lowestDelay = delay
+func (m *jitterMeter) observeGrant(now time.Time) { m.roundStartedAt, m.hasRound = now, false }
+
+// observe takes the unexplained delay of a commit that began at startedAt.
+func (m *jitterMeter) observe(now, startedAt time.Time, delay time.Duration) {
+	if !startedAt.Before(m.roundStartedAt) {
+		if m.hasRound && delay >= m.roundDelay {
+			// The lower of two samples is about half of the highest.
+			m.jitter += max(0, 2*m.roundDelay-m.jitter) / jitterStepDivisor
+		}
+		m.roundStartedAt, m.roundDelay, m.hasRound = now, delay, true
 	}
-	// Rare samples miss the pauses, and the queue can grow by more than this between two of them anyway.
-	tolerance := max(jitterFactor*f.jitter, now.Sub(f.sampledAt)/sampleGapDivisor)
-	f.sampledAt = now
-	return delay > min(tolerance, maxJitterTolerance)
-}
-
-func (f *jitterFilter) decay() { f.jitter = time.Duration(jitterDecay * float64(f.jitter)) }
-
-// peakMeter finds the longest delay that lasted. A queue drains gradually, whereas the delay
-// of a stalled peer or process is gone as soon as it resumes.
-type peakMeter struct {
-	peak time.Duration
-	// pending is the minimum since pendingSince, which is zero without a sample.
-	pending      time.Duration
-	pendingSince time.Time
-}
-
-func (m *peakMeter) observe(now time.Time, delay time.Duration) {
-	if m.settle(now); m.pendingSince.IsZero() {
-		m.pending, m.pendingSince = delay, now
+	switch step := m.jitter / jitterStepDivisor; {
+	case delay > m.jitter-step && delay-m.previousDelay > step:
+		m.confirmedAt = now
+	case now.Sub(m.confirmedAt) >= jitterTimeout:
+		m.jitter, m.confirmedAt = m.jitter-step, now
 	}
-	m.pending = min(m.pending, delay)
-}
-
-func (m *peakMeter) settle(now time.Time) {
-	if now.Sub(m.pendingSince) >= stallRecovery {
-		*m = peakMeter{peak: max(m.peak, m.pending)}
-	}
-}
-
-// takePeak returns the peak since the last call.
-func (m *peakMeter) takePeak(now time.Time) (peak time.Duration) {
-	m.settle(now)
-	peak, m.peak = m.peak, 0
-	return peak
+	m.previousDelay = delay
 }

@@ -9,12 +9,13 @@ const (
 	// The rate is not limited on a device that no commit has used for commitTimeout.
 	commitTimeout = 2 * time.Second
 
-	// quantumDuration times the gain above 1 is how long a commit may wait behind one grant.
-	quantumDuration = 2500 * time.Microsecond
-	// maxBurstDuration is the unused time that carries over, since timers fire late.
-	maxBurstDuration = 2 * time.Millisecond
-	// A queue pauses the lower classes for pauseFactor times its delay, since commits go on
-	// filling it. A sample without a queue ends the pause.
+	// targetDelay is the queue that the lower classes may keep. A grant has half of it.
+	targetDelay = 500 * time.Microsecond
+	// They may add the age of the latest confirmed commit over probeDivisor. That finds unused
+	// capacity, however slow or rare the samples are.
+	probeDivisor = 3
+	// An unexplained delay pauses them for pauseFactor times its peak, since commits go on
+	// filling the queue. A sample without one ends the pause.
 	pauseFactor = 4
 	maxPause    = 200 * time.Millisecond
 	// A class with one sender has no request waiting just after its grant. While the device is
@@ -40,21 +41,13 @@ type Scheduler struct {
 	// virtualTime is the start tag of the last grant, as in start-time fair queueing.
 	virtualTime int64
 
-	// freeAt is when the bytes so far will have passed at the limit.
-	freeAt      time.Time
-	limit       rateLimit
-	interval    interval
-	committedAt time.Time
-
-	// pausedUntil is set by a queue, and drainedUntil by a rise of a baseline.
+	committedAt, grantedAt time.Time
+	capacity               capacity
+	backlog                backlog
+	jitterMeter            jitterMeter
+	// pausedUntil is set by an unexplained delay, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
-	// hasQueue is true if the latest commit met one.
-	hasQueue bool
-	// grantedTime is how long the granted bytes that may still be queued take at the limit.
-	grantedTime time.Duration
-	jitter      jitterFilter
-	queueDelays peakMeter
-	stalls      stallLimit
+	stalls                    stallLimit
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -77,7 +70,7 @@ type Usage struct {
 
 // NewScheduler returns a Scheduler that knows nothing about the device's capacity.
 func NewScheduler(profile *Profile) *Scheduler {
-	return &Scheduler{profile: profile, limit: newRateLimit()}
+	return &Scheduler{profile: profile, capacity: newCapacity(initialBytesPerSecond)}
 }
 
 // Submit queues request until TakeGrant returns it.
@@ -112,26 +105,39 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 	if next == nil {
 		return nil, time.Time{}
 	}
-	openAt := findLatest(s.freeAt, findLatest(s.pausedUntil, s.drainedUntil))
+	freeAt := s.getFreeTime(now)
+	openAt := findLatest(freeAt, findLatest(s.pausedUntil, s.drainedUntil))
 	for index := range s.queues {
 		if queue := &s.queues[index]; len(queue.requests) == 0 && queue.startTag < next.startTag {
 			openAt = findLatest(openAt, queue.expectedUntil)
 		}
 	}
 	if warm := &s.queues[ClassWarm]; len(warm.requests) > 0 {
-		next, openAt = warm, s.freeAt
+		next, openAt = warm, findLatest(freeAt, s.pausedUntil)
 	}
 	switch starvedAt := starved.servedAt.Add(maxStarvation); {
 	case !now.Before(starvedAt):
 		return s.grantFirst(now, starved), time.Time{}
 	case !now.Before(openAt):
 		s.virtualTime = next.startTag
+		s.jitterMeter.observeGrant(now)
 		return s.grantFirst(now, next), time.Time{}
 	case starvedAt.Before(openAt):
-		return nil, starvedAt
-	default:
-		return nil, openAt
+		openAt = starvedAt
 	}
+	s.capacity.isLimiting = true
+	return nil, openAt
+}
+
+// getFreeTime returns when the predicted queue is short enough for a grant.
+func (s *Scheduler) getFreeTime(now time.Time) time.Time {
+	if !s.HasCommits(now) {
+		return s.stalls.freeAt
+	}
+	freeAt := s.backlog.emptyAt.Add(-targetDelay)
+	// The age includes that commit's queue, which must lower the allowance and not raise it.
+	queue := max(0, s.backlog.confirmedEmptyAt.Sub(s.backlog.confirmed.at))
+	return freeAt.Add(-max(0, freeAt.Sub(s.backlog.confirmed.at)-2*queue) / (probeDivisor + 1))
 }
 
 func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
@@ -139,7 +145,7 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	queue.requests = slices.Delete(queue.requests, 0, 1)
 	queue.expectedUntil = time.Time{}
 	if quantum := s.getQuantum(now); request.ByteCount > quantum {
-		if request.ByteCount = quantum; s.isContended(now) {
+		if request.ByteCount = quantum; now.After(queue.servedAt) {
 			queue.expectedUntil = now.Add(anticipation)
 		}
 	}
@@ -147,73 +153,55 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	queue.startTag = min(queue.startTag, s.virtualTime) + int64(request.ByteCount)*classes[0].weight/classes[request.Class].weight
 	queue.usage.GrantedBytes += int64(request.ByteCount)
 	queue.usage.WaitTime += now.Sub(queue.servedAt)
-	queue.servedAt = now
-	if s.Charge(now, request.ByteCount); s.HasCommits(now) {
-		s.interval.grantedBytes += request.ByteCount
-		s.grantedTime += s.limit.getDuration(request.ByteCount)
-	}
+	queue.servedAt, s.grantedAt = now, now
+	s.Charge(now, request.ByteCount)
 	return request
 }
 
 func (s *Scheduler) getQuantum(now time.Time) int {
 	switch {
 	case s.HasCommits(now):
-	case s.isContended(now): // Another process is using the device.
+	case now.Sub(s.pausedUntil) < commitTimeout: // Another process is using the device.
 		return s.profile.minQuantumBytes
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	byteCount := int(s.limit.getBytesPerSecond() * (s.limit.gain - 1) * quantumDuration.Seconds())
+	byteCount := int(s.capacity.bytesPerSecond * targetDelay.Seconds() / 2)
 	return min(max(byteCount, s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
-
-func (s *Scheduler) isContended(now time.Time) bool { return now.Sub(s.pausedUntil) < commitTimeout }
 
 // HasCommits reports whether a commit of this host has used the device lately.
 func (s *Scheduler) HasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
 
 // Charge counts bytes that were used without a grant. A negative byteCount returns an unused part of one.
 func (s *Scheduler) Charge(now time.Time, byteCount int) {
-	if !s.HasCommits(now) {
-		s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(s.stalls.charge(now, byteCount))
-		return
-	}
-	if now.Sub(s.interval.startedAt) >= rateInterval {
-		s.endInterval(now)
-	}
-	s.interval.totalBytes += byteCount
-	s.freeAt = findLatest(s.freeAt, now.Add(-maxBurstDuration)).Add(s.limit.getDuration(byteCount))
-	if latest := now.Add(rateInterval); s.freeAt.After(latest) {
-		s.freeAt = latest // Commits can exceed the rate. If that builds a queue, its delay shows it.
+	if s.HasCommits(now) {
+		s.backlog.add(now, byteCount, &s.capacity)
+	} else {
+		s.stalls.charge(now, byteCount)
 	}
 }
 
-func (s *Scheduler) endInterval(now time.Time) {
-	queueDelay := s.queueDelays.takePeak(now)
-	if !s.hasQueue {
-		queueDelay = 0
-	}
-	s.limit.update(s.profile, now, s.interval, queueDelay)
-	s.jitter.decay()
-	s.interval = interval{startedAt: now, hasPause: now.Before(s.pausedUntil), isContended: s.isContended(now)}
-}
-
-// ObserveCommit takes the delay of an operation that writes wait for.
+// ObserveCommit takes the delay of an operation that writes wait for. Of several that began
+// together, the first to end counts: a queue delays them all, and a slow peer only its own.
 func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	s.committedAt = now
-	if s.hasQueue = s.jitter.observe(now, signal, now.Before(s.pausedUntil)); !s.hasQueue {
-		signal.QueueDelay, s.interval.hasClearSample = 0, true
-		s.grantedTime = min(s.grantedTime, signal.Duration) // All that was granted before it began has passed.
+	if signal.BaselineRise > 0 {
+		s.drainedUntil = getPauseEnd(now, signal.BaselineRise)
 	}
-	s.queueDelays.observe(now, signal.QueueDelay)
-	if signal.QueueDelay == 0 && now.Before(s.pausedUntil) {
-		s.pausedUntil, s.freeAt = now, findLatest(s.freeAt, now)
+	startedAt := now.Add(-signal.Duration)
+	if !startedAt.After(s.backlog.confirmed.at) {
+		return
 	}
-	if s.profile.isBuffered {
-		// A pause drains only what the lower classes have queued. Any further delay has another cause.
-		signal.QueueDelay = min(signal.QueueDelay, s.grantedTime)
+	unexplained := s.backlog.confirm(startedAt, signal.QueueDelay, max(0, s.jitterMeter.jitter-minInterval), &s.capacity)
+	s.jitterMeter.observe(now, startedAt, unexplained)
+	jitter := s.jitterMeter.jitter
+	isLate := unexplained > targetDelay+jitter && now.Sub(s.grantedAt) < commitTimeout
+	s.capacity.observe(delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}, jitter)
+	s.backlog.predict(&s.capacity)
+	if s.pausedUntil = now; isLate {
+		s.pausedUntil = getPauseEnd(now, s.capacity.lateDelay)
 	}
-	s.pause(now, signal)
 }
 
 // ObserveLowerClass takes the delay of a granted operation. It is all that shows the commits
@@ -223,16 +211,13 @@ func (s *Scheduler) ObserveLowerClass(now time.Time, signal Signal) {
 		s.stalls.observeStall(now)
 		signal.QueueDelay = s.profile.minTolerance // A long pause as well would waste the next budget.
 	}
-	s.pause(now, signal)
+	if signal.QueueDelay > 0 {
+		s.pausedUntil = getPauseEnd(now, signal.QueueDelay)
+	}
 }
 
-func (s *Scheduler) pause(now time.Time, signal Signal) {
-	if signal.QueueDelay > 0 {
-		s.pausedUntil, s.interval.hasPause = now.Add(min(pauseFactor*signal.QueueDelay, maxPause)), true
-	}
-	if signal.BaselineRise > 0 {
-		s.drainedUntil = now.Add(min(pauseFactor*signal.BaselineRise, maxPause))
-	}
+func getPauseEnd(now time.Time, delay time.Duration) time.Time {
+	return now.Add(min(pauseFactor*delay, maxPause))
 }
 
 // GetUsage returns the totals of class.

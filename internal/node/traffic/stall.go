@@ -21,6 +21,8 @@ type stallLimit struct {
 	// bytesPerSecond is the limit at stalledAt, and byteCount what was granted since.
 	bytesPerSecond float64
 	byteCount      int
+	// freeAt is when the next grant is within the limit.
+	freeAt time.Time
 }
 
 func (l *stallLimit) observeStall(now time.Time) {
@@ -28,13 +30,12 @@ func (l *stallLimit) observeStall(now time.Time) {
 	*l = stallLimit{stalledAt: now, bytesPerSecond: max(stallFactor*rate, minBytesPerSecond)}
 }
 
-// charge returns how long byteCount takes at the limit.
-func (l *stallLimit) charge(now time.Time, byteCount int) time.Duration {
+func (l *stallLimit) charge(now time.Time, byteCount int) {
 	if l.stalledAt.IsZero() {
 		*l = stallLimit{stalledAt: now, bytesPerSecond: math.Inf(1)}
 	}
 	l.byteCount += byteCount
-	return time.Duration(float64(byteCount) / l.getBytesPerSecond(now) * float64(time.Second))
+	l.freeAt = findLatest(l.freeAt, now.Add(-targetDelay)).Add(time.Duration(float64(byteCount) / l.getBytesPerSecond(now) * float64(time.Second)))
 }
 
 func (l *stallLimit) getBytesPerSecond(now time.Time) float64 {
