@@ -122,7 +122,7 @@ type queueState struct {
 // observeLinkDelay takes a new s.linkDelay. A queue on the way to one site delays no other, so
 // the host is told only of the site with the longest.
 func (p *primary) observeLinkDelay(now time.Time, s *standby, serviceTime time.Duration) {
-	signal := s.baseline.Observe(traffic.Network, now, s.linkDelay, serviceTime)
+	signal := s.baseline.Observe(now, s.linkDelay, serviceTime)
 	s.excessDelay, s.queueSampledAt = signal.QueueDelay, now
 	if !s.isAwaited || now.Sub(p.sealedAt) > delayReportPeriod {
 		return

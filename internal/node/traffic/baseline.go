@@ -2,16 +2,38 @@ package traffic
 
 import "time"
 
-// Baseline is the delay of one operation without a queue: the minimum of its recent samples.
-// The zero value has none.
-type Baseline struct {
-	// current is the minimum since windowStartedAt, and previous that of the window before.
+const (
+	// A link's delay counts as a queue from minLinkTolerance plus its lowest delay over linkToleranceDivisor.
+	minLinkTolerance     = 250 * time.Microsecond
+	linkToleranceDivisor = 8
+	// A lasting rise of that delay becomes the baseline after one to two linkWindows.
+	linkWindow = time.Second
+)
+
+// recentMinimum is the minimum of the current window and of the one before. The zero value has no sample.
+type recentMinimum struct {
 	current, previous time.Duration
-	windowStartedAt   time.Time
+	startedAt         time.Time
+}
+
+// observe adds a sample, and returns the minimum.
+func (m *recentMinimum) observe(now time.Time, sample, window time.Duration) time.Duration {
+	if m.startedAt.IsZero() {
+		*m = recentMinimum{sample, sample, now}
+	} else if now.Sub(m.startedAt) >= window {
+		*m = recentMinimum{sample, m.current, now}
+	}
+	m.current = min(m.current, sample)
+	return min(m.current, m.previous)
+}
+
+// Baseline is a link's round trip without a queue. The zero value has no sample.
+type Baseline struct {
+	recent recentMinimum
 	// lowest is the minimum of all samples.
 	lowest time.Duration
-	// isChecked is true once current has been compared with lowest.
-	isChecked bool
+	// checkedAt is when the window's minimum was last compared with lowest.
+	checkedAt time.Time
 }
 
 // Signal is what one delay sample says about a queue.
@@ -20,40 +42,28 @@ type Signal struct {
 	Duration time.Duration
 	// QueueDelay is the delay above the baseline, or 0 if that is within the tolerance.
 	QueueDelay time.Duration
-	// BaselineRise is set halfway through a window whose minimum is above the lowest delay so far,
-	// and again while that minimum falls.
-	// A standing queue looks the same as a slower peer until the lower classes pause.
+	// BaselineRise is set halfway through a window whose minimum is above the lowest delay so far, and
+	// again while that minimum falls. A standing queue looks the same as a slower peer until the lower classes pause.
 	BaselineRise time.Duration
 }
 
 // Observe adds a sample. serviceTime is further time that the operation took and that is no
 // part of delay, such as the peer's flush. A queue that is short beside it is tolerated.
-func (b *Baseline) Observe(profile *Profile, now time.Time, delay, serviceTime time.Duration) (signal Signal) {
-	if b.windowStartedAt.IsZero() {
-		*b = Baseline{current: delay, previous: delay, windowStartedAt: now, lowest: delay}
+func (b *Baseline) Observe(now time.Time, delay, serviceTime time.Duration) Signal {
+	if b.recent.startedAt.IsZero() || delay < b.lowest {
+		b.lowest = delay
 	}
-	isShrinking := delay < b.current
-	b.current, b.lowest = min(b.current, delay), min(b.lowest, delay)
-	baseline := min(b.current, b.previous)
-	signal.Duration = delay + serviceTime
-	tolerance := profile.getTolerance(baseline)
-	if profile.isBuffered {
-		tolerance = profile.getTolerance(b.lowest) // Otherwise a standing queue would compound.
-	}
+	isShrinking := delay < b.recent.current
+	baseline := b.recent.observe(now, delay, linkWindow)
+	tolerance := minLinkTolerance + b.lowest/linkToleranceDivisor // With baseline, a standing queue would compound.
+	signal := Signal{Duration: delay + serviceTime}
 	if delay-baseline > tolerance+serviceTime/2 {
 		signal.QueueDelay = delay - baseline
 	}
-	switch age := now.Sub(b.windowStartedAt); {
-	case age >= profile.baselineWindow:
-		b.previous, b.current, b.windowStartedAt, b.isChecked = b.current, delay, now, false
-	case age >= profile.baselineWindow/2 && (!b.isChecked || isShrinking) && profile.isBuffered:
-		if b.isChecked = true; b.current-b.lowest > tolerance {
-			signal.BaselineRise = b.current - b.lowest
+	if halfway := b.recent.startedAt.Add(linkWindow / 2); now.After(halfway) && (isShrinking || b.checkedAt.Before(halfway)) {
+		if b.checkedAt = now; b.recent.current-b.lowest > tolerance {
+			signal.BaselineRise = b.recent.current - b.lowest
 		}
 	}
 	return signal
-}
-
-func (p *Profile) getTolerance(baseline time.Duration) time.Duration {
-	return p.minTolerance + time.Duration(p.toleratedShare*float64(baseline))
 }

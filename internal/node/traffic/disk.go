@@ -2,16 +2,24 @@ package traffic
 
 import (
 	"context"
-	"math/bits"
 	"time"
 )
 
-// diskBaselines holds a Baseline for each half octave of an operation's size.
-type diskBaselines [48]Baseline
+// A lasting rise of a disk's write time becomes the baseline after one to two diskWindows.
+const diskWindow = 4 * time.Second
+
+// diskBaselines bounds the time of a write without a queue by a latency plus a time for each byte.
+// A tolerance in proportion to the write would compound, because a delayed flush makes the next one larger.
+type diskBaselines struct{ latency, perMebibyte recentMinimum }
 
 func (b *diskBaselines) observe(now time.Time, byteCount int, duration time.Duration) Signal {
-	blockCount := uint64(min(max(byteCount>>12, 4), 1<<20))
-	return b[bits.Len64(blockCount*blockCount)].Observe(Disk, now, duration, 0)
+	mebibytes := float64(max(byteCount, 1)) / (1 << 20)
+	latency := b.latency.observe(now, duration, diskWindow)
+	transferTime := time.Duration(mebibytes * float64(b.perMebibyte.observe(now, time.Duration(float64(duration)/mebibytes), diskWindow)))
+	if duration <= latency+transferTime+targetDelay {
+		return Signal{Duration: duration}
+	}
+	return Signal{Duration: duration, QueueDelay: duration - max(latency, transferTime)}
 }
 
 // ObserveFlush reports a flush of byteCount that writes waited for.

@@ -209,7 +209,7 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 func (s *Scheduler) ObserveLowerClass(now time.Time, signal Signal) {
 	if signal.QueueDelay >= minStall && s.stalls.byteCount > 0 {
 		s.stalls.observeStall(now)
-		signal.QueueDelay = s.profile.minTolerance // A long pause as well would waste the next budget.
+		signal.QueueDelay = targetDelay // A long pause as well would waste the next budget.
 	}
 	if signal.QueueDelay > 0 {
 		s.pausedUntil = getPauseEnd(now, signal.QueueDelay)

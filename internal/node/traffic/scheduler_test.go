@@ -55,7 +55,7 @@ func (m *interfaceModel) runFor(duration time.Duration) (maxDelay time.Duration,
 			maxDelay = max(maxDelay, m.emptyAt.Sub(m.now))
 		}
 		for ; len(m.inFlight) > 0 && !m.now.Before(m.inFlight[0][1]); m.inFlight = m.inFlight[1:] {
-			m.ObserveCommit(m.now, m.baseline.Observe(Network, m.now, m.now.Sub(m.inFlight[0][0]), 0))
+			m.ObserveCommit(m.now, m.baseline.Observe(m.now, m.now.Sub(m.inFlight[0][0]), 0))
 		}
 		for request, _ := m.TakeGrant(m.now); request != nil; request, _ = m.TakeGrant(m.now) {
 			m.enqueue(request.ByteCount)
@@ -141,7 +141,7 @@ func TestSlowWritesOfALowerClassPauseIt(t *testing.T) {
 	require.Equal(t, "pause on an idle disk", measurePause(200*time.Microsecond), 0)
 	require.Equal(t, "pause after jitter", measurePause(600*time.Microsecond), 0)
 	require.Equal(t, "pause behind another process", measurePause(5200*time.Microsecond), 20*time.Millisecond)
-	for end := now.Add(2*Disk.baselineWindow + time.Second); now.Before(end); {
+	for end := now.Add(2*diskWindow + time.Second); now.Before(end); {
 		measurePause(5 * time.Millisecond)
 	}
 	require.Equal(t, "pause on a disk that is always that slow", measurePause(5*time.Millisecond), 0)
