@@ -180,11 +180,15 @@ func (p *primary) reviewThrottle(now time.Time, s *standby) {
 		return
 	}
 	link := s.link
+	waitTime := link.networkWait + link.diskWait
+	if !link.requestedAt.IsZero() {
+		waitTime += now.Sub(link.requestedAt)
+	}
 	switch {
 	case s.isFedAtOnce() || p.isCaughtUp(s):
 	case s.ack.IsYieldingDisk:
 		s.throttle = wire.ThrottleOwnDisk
-	case link.networkWait+link.diskWait < rateMeterInterval/2:
+	case waitTime < rateMeterInterval/2:
 	case link.diskWait > link.networkWait:
 		s.throttle = wire.ThrottlePrimaryDisk
 	default:

@@ -25,6 +25,11 @@ type delivery struct {
 	isLate bool
 }
 
+// measureTimeSince returns how long the bytes between two deliveries took to enter or to pass, whichever is longer.
+func (d delivery) measureTimeSince(start delivery) time.Duration {
+	return max(d.enteredAt.Sub(start.enteredAt), d.passedAt.Sub(start.passedAt))
+}
+
 // capacity is the highest rate at which the device has passed bytes on. Only late deliveries
 // lower it, so it outlasts low demand.
 type capacity struct {
@@ -56,7 +61,7 @@ func (c *capacity) observe(latest delivery, jitter time.Duration) {
 		c.lateAt, c.lateDelay = latest.enteredAt, max(c.lateDelay, latest.passedAt.Sub(latest.enteredAt))
 	} else {
 		// A queue that shrank during the pause kept the device busy, unless it was far shorter than that.
-		elapsed := latest.enteredAt.Sub(c.onTime.enteredAt)
+		elapsed := latest.measureTimeSince(c.onTime)
 		if c.isLimiting && jitter < minInterval && elapsed >= minInterval && elapsed < intervalCount*c.lateDelay {
 			*c = newCapacity(min(c.bytesPerSecond, float64(latest.totalBytes-c.onTime.totalBytes)/elapsed.Seconds()))
 		}
@@ -68,7 +73,7 @@ func (c *capacity) observe(latest delivery, jitter time.Duration) {
 		elapsed := latest.passedAt.Sub(start.enteredAt) // Neither a queue nor jitter can inflate this rate.
 		if index >= intervalCount/2-1 {
 			// That one is too low by the queue at start. Over a longer time, the jitter at start is the lesser error.
-			elapsed = max(latest.enteredAt.Sub(start.enteredAt), latest.passedAt.Sub(start.passedAt))
+			elapsed = latest.measureTimeSince(start)
 		}
 		if start.totalBytes > 0 && latest.enteredAt.Sub(start.enteredAt) >= interval {
 			c.rates[0] = max(c.rates[0], float64(latest.totalBytes-start.totalBytes)/elapsed.Seconds())

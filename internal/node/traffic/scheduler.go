@@ -194,10 +194,8 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 		return
 	}
 	unexplained := s.backlog.confirm(startedAt, signal.QueueDelay, max(0, s.jitterMeter.jitter-minInterval), &s.capacity)
-	s.jitterMeter.observe(now, startedAt, unexplained)
-	jitter := s.jitterMeter.jitter
-	isLate := unexplained > targetDelay+jitter && now.Sub(s.grantedAt) < commitTimeout
-	s.capacity.observe(delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}, jitter)
+	isLate := s.jitterMeter.observe(now, startedAt, unexplained) && now.Sub(s.grantedAt) < commitTimeout
+	s.capacity.observe(delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}, s.jitterMeter.jitter)
 	s.backlog.predict(&s.capacity)
 	if s.pausedUntil = now; isLate {
 		s.pausedUntil = getPauseEnd(now, s.capacity.lateDelay)
