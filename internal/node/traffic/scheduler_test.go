@@ -240,3 +240,48 @@ func TestDelayThatNoGrantCanHaveCausedStartsNoPause(t *testing.T) {
 		t.Fatalf("the first request waits for %v, expected at most 1ms", retryAt.Sub(m.now))
 	}
 }
+
+// A delay that shrinks during the pause is a queue, and shows the capacity at once.
+func TestLowerClassGetsWhatIsLeftRightAfterTheCapacityChanges(t *testing.T) {
+	m := newInterfaceModel(ClassStandby)
+	m.runFor(time.Second)
+	for _, factor := range []float64{8, 0.125} {
+		m.bytesPerSecond *= factor
+		m.runFor(150 * time.Millisecond)
+		spareShare := 1 - float64(m.commitBytes)/m.commitInterval.Seconds()/m.bytesPerSecond
+		m.requireSteadyState(t, 200*time.Millisecond, 4*time.Millisecond, 0.9*spareShare)
+	}
+}
+
+// The disk is one queue. Each flush takes all that has arrived since the last, so a delayed one makes the next larger.
+func TestLowerClassFillsADiskWithoutInflatingItsFlushes(t *testing.T) {
+	const bytesPerSecond, commitShare = 30e6, 0.6
+	scheduler, now := NewScheduler(Disk), time.Unix(1, 0)
+	var baselines diskBaselines
+	var flushBytes, grantedBytes int
+	var longestFlush time.Duration
+	emptyAt, flushStartedAt, flushEndsAt, readEndsAt := now, now, now, now.Add(time.Second)
+	enqueue := func(byteCount int) time.Time {
+		emptyAt = findLatest(emptyAt, now).Add(time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second)))
+		return emptyAt
+	}
+	for end := now.Add(61 * time.Second); now.Before(end); now = now.Add(modelStep) {
+		if duration := now.Sub(flushStartedAt); now.After(flushEndsAt) {
+			scheduler.ObserveCommit(now, baselines.observe(now, flushBytes, duration))
+			scheduler.Charge(now, flushBytes)
+			flushBytes, longestFlush = 4096+int(commitShare*bytesPerSecond*duration.Seconds()), max(longestFlush, duration)
+			flushStartedAt, flushEndsAt = now, enqueue(flushBytes)
+		}
+		if !readEndsAt.IsZero() && now.After(readEndsAt) {
+			scheduler.Submit(now, &Request{Class: ClassArchive, ByteCount: 256 << 10})
+			readEndsAt = time.Time{}
+		}
+		if request, _ := scheduler.TakeGrant(now); request != nil {
+			grantedBytes, readEndsAt = grantedBytes+request.ByteCount, enqueue(request.ByteCount)
+		}
+	}
+	// One read takes 9 ms, and flushes that each wait for one take 22 ms.
+	if share := float64(grantedBytes) / 60 / bytesPerSecond; share < 0.3 || longestFlush > 25*time.Millisecond {
+		t.Fatalf("the share is %.2f of a spare 0.4 and the longest flush %v, expected at least 0.3 and at most 25ms", share, longestFlush)
+	}
+}
