@@ -22,6 +22,7 @@ has the current figures.
 | [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
+| [queue-prediction](queue-prediction.md) | How is our own queue told from jitter, and when does a link need more connections? |
 | [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |
 | [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |

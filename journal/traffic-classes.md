@@ -1,5 +1,7 @@
 # Traffic classes
 
+[queue-prediction](queue-prediction.md) replaced the rate limit and the jitter filter of this entry.
+
 ## The problem
 
 With the primary's interface at 4 of its 8 copies, commits waited seconds while asynchronous standbys stayed fresh. The pacers of [catch-up-pacing.md](catch-up-pacing.md) only limited what a standby

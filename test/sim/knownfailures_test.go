@@ -23,15 +23,13 @@ type knownFailure struct {
 }
 
 const (
-	causeProbing  = "the traffic scheduler's probing queues log before commits"
+	causeBursts   = "the lower classes add about 3 ms to bursts of commits, which alone queue for up to 24"
 	causeEstimate = "members are swapped without an estimate of what the swap gains"
 )
 
 // knownFailures concern latency and needless swaps only. No safety check can be listed.
 var knownFailures = []knownFailure{
-	{"TestAsyncStandbysLagOnAFullInterface/with_the_scheduler", causeProbing, regexp.MustCompile(`^the queueing delay is \d\d\.\d+ms`)},
-	{"TestWarmCandidateDoesNotFloodAFullInterface", causeProbing, regexp.MustCompile(`^the queueing delay is \d\d\.\d+ms`)},
-	{"TestFullInterfaceLeavesACandidateForTheCommitSet", causeProbing, regexp.MustCompile(`^writes paused for [23]\d\d\.\d+ms`)},
+	{"TestWarmCandidateDoesNotFloodAFullInterface", causeBursts, regexp.MustCompile(`^the queueing delay is [23]\d\.\d+ms`)},
 	{"TestMembersThatAreSlowAlikeAreNotSwapped/every_standby's_disk_20ms", causeEstimate, regexp.MustCompile(`^[12] epochs were committed`)},
 	{"TestBusyMachinesCauseNoChurn", causeEstimate, regexp.MustCompile(`^the commit set changed [2-4] times`)},
 }

@@ -1,0 +1,52 @@
+# Telling our queue from jitter
+
+## The problem
+
+The scheduler of [traffic-classes](traffic-classes.md) paused on any delay above a tolerance of at most 12 ms, and limited traffic to 1.1 to 1.3 times what it had *sent*. One number did two jobs:
+
+- **Too low for jitter.** With 100 ms of it and no limit, simulated standbys got only the floor, and trailed by 4.9 s after 5 s. Standbys that wait for a core looked the same.
+- **Too high for a full link.** The tolerance became the queue, and bursts of commits passed for jitter. `TestWarmCandidateDoesNotFloodAFullInterface` exceeded its 25 ms in 61 of 120 seeds, at worst with 56.
+- **On a disk** it granted half of what was free, so the archive's backlog had an exemption from grants.
+
+## The design
+
+The queue is first in, first out, so an acknowledgement confirms every byte that entered before its commit. That gives a capacity, and with it a predicted queue that includes the commits' own bursts.
+The prediction holds the queue short. The tolerance applies only to the delay that the prediction does not explain, so it needs no cap.
+
+| Option | Verdict |
+|---|---|
+| Raise the cap on the tolerance | It would be the queue on every full link. Not built. |
+| Compare the delay in phases with and without grants | It needs many phases under noise, and a capacity that falls must be met in one round trip. Not built. |
+| Cycles of 1.25 and 0.75 times the delivery rate, as in BBR | It ignores delay, but climbs a quarter in each cycle, and each probe queues. Not built. Its measure of the delivery rate is used. |
+| The kernel's round trip from `TCP_INFO` | It would exclude waits for a core, but not jitter, and a disk has none. Not built. |
+| **Predict the queue, and let a pause decide about the rest** | Built. |
+
+## What went wrong, in order
+
+*Model* is the package's own queue. *Burst* is the longest queue in the test above, in which commits alone take two thirds of 9.5 MB/s. *Jitter* is the longest lag under 100 ms of it.
+
+1. **A standing queue entered the baseline**, since the prediction keeps the device busy. The drain that checks a rise now comes halfway through a window, and lasts while the minimum falls. Without the latter, the model compounded to 1.8 s.
+2. **A warm candidate ignored pauses**, and sent at a capacity that was three times too high: 139 ms. It now pauses too. A commit's first acknowledgement counts, so one slow peer pauses nobody.
+3. **The capacity fell only as its window of 160 ms expired**: 39 ms in the model after a fall to a quarter. It is now cut to the rate at which the queue drained.
+   Measuring that only between late samples that overlap seemed more exact, but missed most queues: 165 ms.
+4. **That cut starved standbys under jitter** (4.4 s). It lowered the capacity below the commits' rate, which then explained every delay, so no jitter was learned.
+   The capacity now holds during a pause, and is not cut above 20 ms of jitter: 2.5 s to 0.7.
+5. **Tolerated jitter sustained itself** on a full link: it allowed a queue, which confirmed it. Only a jump of the delay confirms it now, and only its part above 20 ms allows a queue. Bursts of commits rarely teach more.
+6. **A rate over 20 ms was up to 24% too high**, when measured between two noisy samples. Short times now use a bound that noise cannot raise, and predictions use 0.9 of the capacity. With 0.8, rare commits left the lower classes 0.34 of an idle link.
+7. **A pause ended between two samples**, when a draining queue was short, and before the cut: 73 ms. Its length now follows the peak.
+8. **A wait for a core shrinks during a pause**, just as a queue does, so each one cut the capacity, and standbys trailed by 2 s. A delay that returns after a cut now counts as jitter: 0.4 s.
+   Counting its height let a creeping queue raise the jitter step by step (36 ms), so its fall counts.
+9. **On a disk, the tolerance compounded.** Each size of flush had its own baseline, and tolerated as much again. A delayed flush makes the next one larger, which then tolerated more. One latency and one time for each byte replace those 48 baselines.
+
+Grants of 8 KiB, a probe of a quarter instead of a third, and no probe after a commit that queued changed *burst* by less than its noise. The last starved the lower classes under jitter (0.14 of a spare 0.5).
+
+## Results in the simulator and the model
+
+| | Before | After |
+|---|---|---|
+| *Jitter* | grows without end | 0.3 to 1.3 s, at the onset |
+| Standbys that get a core every 5 to 80 ms: longest lag | over 2 s in one seed of three | 0.2 to 0.5 s |
+| *Burst*, 120 seeds: above 25 ms, and the worst | 61, 56 ms | 7, 30 ms |
+| A disk that flushes fill to 0.6: the lower class's share | 0.22 | over 0.3 |
+
+With no grants at all, *burst* has a median of 12 ms and reaches 24. The lower classes add 3 ms to the median, and fill the link to 0.999. So that test stays a known failure.
