@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Time epochlog binaries in turn, each with its own client, using only documented commands.
+"""Time epochlog binaries in turn, each with its own client unless --driver is given, using only documented commands.
 
 Usage: compare.py [--rounds 3] [--scenarios single,birchmoor] LABEL=BINARY[,VARIABLE=VALUE...] ...
 """
@@ -28,9 +28,18 @@ class Scenario:
     flush_delay: str = ""
     # If set, each node of the main site runs on that many cores of its own.
     core_count: int = 0
+    # It needs a version that has `dev up --separate-cores`, or --driver.
+    separates_cores: bool = False
 
 
 SCENARIOS = {
+    "polled": Scenario("birchmoor", LOAD + " --poll", replaces_standby=True, separates_cores=True),
+    "polled-wal": Scenario("birchmoor", LOAD + " --poll --size wal --skew 1", replaces_standby=True, separates_cores=True),
+    "polled-steady": Scenario("birchmoor", LOAD + " --poll", separates_cores=True),
+    "polled-three": Scenario("three", LOAD + " --poll", separates_cores=True),
+    "polled-bursty": Scenario("birchmoor", LOAD + " --poll --size wal --skew 1 --bursty", separates_cores=True),
+    "separate": Scenario("birchmoor", LOAD, replaces_standby=True, separates_cores=True),
+    "separate-single": Scenario("three", "", separates_cores=True),
     "single": Scenario("three", ""),
     "three": Scenario("three", LOAD),
     "steady": Scenario("birchmoor", LOAD),
@@ -77,12 +86,12 @@ def pin_process(pid: int, cores: list[int]) -> None:
     subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(pid)], check=True, stdout=subprocess.DEVNULL)
 
 
-def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory: Path) -> list[float]:
+def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory: Path, driver: str | None) -> list[float]:
     """Return the figures of COLUMNS: times in ms, and CPU time in cores."""
 
     def start_command(arguments: str, **variables: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
-            [candidate.binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            [driver or candidate.binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
 
     def finish_command(process: subprocess.Popen[bytes]) -> bytes:
@@ -93,7 +102,10 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
 
     write_three_node_topology(directory / "three")
     variables = {"GOMAXPROCS": str(scenario.core_count)} if scenario.core_count else {}
-    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB --topology {scenario.topology}", **variables))
+    flags = f"--topology {scenario.topology}" + (f" --executable {candidate.binary}" if driver else "")
+    if scenario.separates_cores or b"--separate-cores" in finish_command(start_command("dev up --help")):
+        flags += f" --separate-cores={scenario.separates_cores}"
+    started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB {flags}", **variables))
     try:
         pids = {process["name"]: process["pid"] for process in json.loads(started)["processes"]}
         if scenario.flush_delay:
@@ -130,6 +142,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--directory", help="on the disk to measure")
+    parser.add_argument("--driver", type=os.path.abspath, help="one binary for the load generator and the placement of all candidates")
     arguments = parser.parse_args()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -141,7 +154,7 @@ def main() -> None:
             for candidate in arguments.candidates:
                 directory, title = Path(tempfile.mkdtemp(dir=arguments.directory)), f"{name} {candidate.label}"
                 try:
-                    trials.setdefault(title, []).append(run_trial(candidate, SCENARIOS[name], arguments.seconds, directory))
+                    trials.setdefault(title, []).append(run_trial(candidate, SCENARIOS[name], arguments.seconds, directory, arguments.driver))
                 finally:
                     shutil.rmtree(directory)
                     os.sync()  # The deletion would otherwise delay the next trial's flushes.

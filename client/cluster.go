@@ -44,7 +44,7 @@ func newCluster(options Options) (*cluster, error) {
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
 	return &cluster{
-		Cluster: session.NewCluster(options.Nodes, options.Witnesses), options: options,
+		Cluster: session.NewCluster(options.Nodes, options.Witnesses), options: options, readers: readerGroup{busyPolls: options.BusyPoll},
 		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind},
 	}, nil
 }

@@ -46,7 +46,10 @@ type Options struct {
 	// BufferBytes bounds the memory of appends that await their outcome. At
 	// the bound, new appends block. One append may exceed it, if it is alone.
 	BufferBytes int
-	Hooks       Hooks
+	// BusyPoll, on Linux, polls for replies while they keep arriving, instead of sleeping. That saves about
+	// 0.1 ms for each append, and takes a core or two. It is off because an application needs its cores.
+	BusyPoll bool
+	Hooks    Hooks
 }
 
 // Hooks observe a Client, for metrics and logs. Any of them may be nil. They

@@ -14,11 +14,12 @@ import (
 // replies, so the others share pollers, if minPollingCores leave a processor for those.
 const (
 	maxOwnReaders   = 64
-	minPollingCores = 8
+	minPollingCores = 4
 )
 
 // readerGroup reads the connections of a Client and its clones.
 type readerGroup struct {
+	busyPolls             bool
 	mutex                 sync.Mutex
 	ownCount, polledCount int
 	// pollers is nil while polledCount is 0.
@@ -56,10 +57,10 @@ func (g *readerGroup) acquire() *poller.Group {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	coreCount := runtime.GOMAXPROCS(0)
-	isPolled := g.ownCount >= maxOwnReaders && coreCount >= minPollingCores
+	isPolled := (g.busyPolls || g.ownCount >= maxOwnReaders) && coreCount >= minPollingCores
 	if isPolled && g.pollers == nil {
 		// It fails only for lack of descriptors, which a goroutine does not need.
-		if g.pollers, _ = poller.NewGroup(poller.Options{PollerCount: coreCount / 2}); g.pollers != nil {
+		if g.pollers, _ = poller.NewGroup(poller.Options{PollerCount: coreCount / 2, MaySpin: func(int) bool { return g.busyPolls }}); g.pollers != nil {
 			go g.pollers.Run()
 		}
 	}

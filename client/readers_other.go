@@ -9,7 +9,7 @@ import (
 )
 
 // readerGroup gives each connection a goroutine; see readers_linux.go.
-type readerGroup struct{}
+type readerGroup struct{ busyPolls bool }
 
 func (*readerGroup) add(_ *transport.Conn, read func() (isOpen bool)) (start func()) {
 	return func() { read() }

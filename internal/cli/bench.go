@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/bench"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -81,6 +84,7 @@ The exit status is 1 if a record mismatched, else 4 or 3 if an append failed.`,
 	flags.Var((*units.Duration)(&options.Timeout), "timeout", "abort when nothing is saved for this long")
 	flags.StringVar(&verifyNode, "verify-node", "", "read the records back from the node with this `name` (default: the primary)")
 	flags.BoolVar(&options.SkipVerification, "no-verify", false, "do not read the records back")
+	flags.BoolVar(&options.Polls, "poll", false, "offer the load from threads that never sleep, so that the figures are the cluster's")
 	flags.BoolVar(&hasTimeline, "timeline", false, "also report latency for every 100 ms")
 	addJSONFlag(command)
 	command.AddCommand(newBenchTailCommand())
@@ -92,6 +96,10 @@ func runBench(command *cobra.Command, options bench.Options, clientCount int, ve
 	if err != nil {
 		return err
 	}
+	if err := useSpareCores(command); err != nil {
+		return err
+	}
+	clientOptions.BusyPoll = options.Polls
 	target, err := bench.NewLogTarget(clientOptions)
 	if err != nil {
 		return err
@@ -126,6 +134,15 @@ func runBench(command *cobra.Command, options bench.Options, clientCount int, ve
 		return err
 	}
 	return nil
+}
+
+// useSpareCores keeps the load generator off the cores of a development cluster that it measures.
+func useSpareCores(command *cobra.Command) error {
+	processes, err := devcluster.SendRequest(command.Context(), filepath.Dir(config.FindContextPath(findContextPath(command))), devcluster.Request{Action: devcluster.ActionList})
+	if err != nil {
+		return nil //nolint:nilerr // It is another cluster.
+	}
+	return devcluster.UseSpareCores(processes)
 }
 
 func writeBenchReport(output io.Writer, report *bench.Report) {

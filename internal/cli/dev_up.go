@@ -31,6 +31,8 @@ const (
 )
 
 type devUpFlags struct {
+	executable                     string
+	separateCores                  bool
 	topology                       string
 	historyBytes                   units.LargeBytes
 	detach, directLocal, supervise bool
@@ -50,6 +52,9 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().Var(&flags.historyBytes, "history-bytes", "saved log that each node keeps")
 	command.Flags().BoolVarP(&flags.detach, "detach", "d", false, "run in the background, and return when the cluster is writable")
 	command.Flags().BoolVar(&flags.directLocal, "direct-local", false, "bypass the link emulator inside each site, for benchmarks")
+	command.Flags().BoolVar(&flags.separateCores, "separate-cores", false,
+		fmt.Sprintf("give the first three nodes, and bench, cores of their own (default: with %d cores or more)", devcluster.MinSeparateCores))
+	command.Flags().StringVar(&flags.executable, "executable", "", "run the nodes and witnesses with the binary at this `path`, to compare builds")
 	command.Flags().BoolVar(&flags.supervise, supervisedFlag, false, "")
 	_ = command.Flags().MarkHidden(supervisedFlag)
 	addJSONFlag(command)
@@ -57,7 +62,10 @@ func newDevUpCommand() *cobra.Command {
 }
 
 func runDevUp(command *cobra.Command, flags devUpFlags) (err error) {
-	options := devcluster.Options{Directory: getDevDirectory(command), DirectLocal: flags.directLocal}
+	options := devcluster.Options{Directory: getDevDirectory(command), DirectLocal: flags.directLocal, Executable: flags.executable, SeparateCores: flags.separateCores}
+	if !command.Flags().Changed("separate-cores") {
+		options.SeparateCores = len(devcluster.ListCores()) >= devcluster.MinSeparateCores
+	}
 	if options.Topology, err = devcluster.LoadTopology(flags.topology); err != nil {
 		return err
 	}

@@ -43,6 +43,9 @@ type Process struct {
 	CacheBytes     int64
 	ReserveBytes   int64
 	MaxConnections int
+	// NeverPolls is the negation of the key busy_poll. It saves up to two cores under load, for
+	// about a third more latency. Set it where CPU time is billed. See journal/commit-path.md.
+	NeverPolls bool
 }
 
 // processKeys are the keys that a process's file shares with its entry in a topology.
@@ -55,6 +58,7 @@ type processKeys struct {
 	CacheBytes     size   `toml:"cache_bytes,omitzero"`
 	ReserveBytes   size   `toml:"reserve_bytes,omitzero"`
 	MaxConnections int    `toml:"max_connections,omitempty"`
+	BusyPoll       *bool  `toml:"busy_poll,omitempty"`
 }
 
 type processFile struct {
@@ -82,7 +86,7 @@ func LoadProcess(path string) (*Process, error) {
 		Cluster: file.Cluster, Name: file.Name, Site: file.Site, Address: file.Address,
 		ListenAddress: cmp.Or(file.ListenAddress, file.Address), HealthAddress: file.HealthAddress,
 		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, Proxy: file.Proxy, ArchiveSettingsPath: archiveSettingsPath,
-		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections,
+		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections, NeverPolls: file.BusyPoll != nil && !*file.BusyPoll,
 	}, err
 }
 
@@ -95,6 +99,9 @@ func (p *Process) Encode(path string) ([]byte, error) {
 			CacheBytes: size{p.CacheBytes}, ReserveBytes: size{p.ReserveBytes}, MaxConnections: p.MaxConnections,
 		},
 		DataDirectory: p.DataDirectory, Proxy: p.Proxy, TLS: p.TLS, Witnesses: p.Witnesses,
+	}
+	if p.NeverPolls {
+		file.BusyPoll = new(false)
 	}
 	if p.ListenAddress != p.Address {
 		file.ListenAddress = p.ListenAddress

@@ -69,7 +69,7 @@ func (h *Host) awaitAppend(ctx context.Context, message wire.Append) wire.Append
 	if refusal != nil {
 		return message.NewResult(refusal.Code, refusal.Message)
 	}
-	r.startFlush(r.handleEvents(event{request: request}))
+	r.postEvents(event{request: request})
 	select {
 	case result := <-call:
 		return result

@@ -41,9 +41,7 @@ func (r *replica) GetArchiveView() replication.ArchiveView {
 	if configuration := r.GetConfiguration(); configuration == nil || configuration.Policy.Archive.URL == "" {
 		return replication.ArchiveView{}
 	}
-	result := make(chan replication.ArchiveView, 1)
-	r.post(func(time.Time) { result <- r.core.GetArchiveView() })
-	return <-result
+	return queryReplica(r, func(time.Time) replication.ArchiveView { return r.core.GetArchiveView() })
 }
 
 // ReportArchiveRead implements reads.Replica.

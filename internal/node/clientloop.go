@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // clientLoop is the state of one poller, which reads the requests of its sessions and writes
@@ -27,22 +28,26 @@ type clientLoop struct {
 	hasResults atomic.Bool
 }
 
-func (h *Host) openClientLoops() (err error) {
-	for index := range countClientLoops() {
+func (h *Host) openPollers() (err error) {
+	for index := range countPollers() {
 		h.clientLoops = append(h.clientLoops, &clientLoop{host: h, index: index})
 	}
 	h.pollers, err = poller.NewGroup(poller.Options{
-		PollerCount: len(h.clientLoops),
+		PollerCount: len(h.clientLoops), IsFirstReserved: true, MaySpin: h.maySpin,
 		FinishRound: func(index int) { h.clientLoops[index].finishRound() },
-		GetMaxSpin:  h.spinPolicy.getMaxSpin,
 	})
+	if err == nil {
+		h.writeQueue, err = vfs.NewWriteQueue(h.pollers.GetWakeDescriptor(committerIndex))
+	}
 	return err
 }
 
 // finishRound runs after the poller has read its ready sockets. Submitting comes first,
 // because the replies take longer and the next commit does not wait for them.
 func (l *clientLoop) finishRound() {
-	l.submitEvents()
+	if l.submitEvents(); l.index == committerIndex {
+		l.host.commit()
+	}
 	l.answerResults()
 	for _, c := range l.writers {
 		c.writeReplies()
@@ -61,7 +66,7 @@ func (l *clientLoop) addEvent(target *replica, added event) {
 
 func (l *clientLoop) submitEvents() {
 	if len(l.events) > 0 {
-		l.target.takeTurn(false, l.events...)
+		l.target.postEvents(l.events...)
 		clear(l.events)
 		l.events = l.events[:0]
 	}

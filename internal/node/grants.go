@@ -56,10 +56,12 @@ func (c *linkConnection) sendGranted(frame *replication.Frame) error {
 }
 
 // scheduleFlush makes a flush that no write waits for ask for the disk before each of its
-// writes, until something does wait for it. Only the owner calls it.
+// writes, until something does wait for it. Only the committer calls it.
 func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
 	for _, request := range requests {
-		if request.Kind == replication.DiskFlush && !request.IsUrgent {
+		if request.Kind == replication.DiskStore {
+			request.Throttle = pieceThrottle{}
+		} else if request.Kind == replication.DiskFlush && !request.IsUrgent {
 			r.stopYielding()
 			var ctx context.Context
 			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
@@ -70,3 +72,9 @@ func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
 		r.stopYielding()
 	}
 }
+
+// pieceThrottle never waits. It keeps each write short, because one of the journal may queue behind it.
+type pieceThrottle struct{}
+
+func (pieceThrottle) AcquireWrite(maxBytes int) int   { return min(maxBytes, maintenanceStepBytes) }
+func (pieceThrottle) ObserveWrite(int, time.Duration) {}

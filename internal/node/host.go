@@ -40,13 +40,16 @@ type Host struct {
 	receivers receiverRegistry
 
 	clientLoops []*clientLoop
-	pollers     *poller.Group
+	// The first of the pollers is the committer, which owns writeQueue.
+	pollers    *poller.Group
+	writeQueue *vfs.WriteQueue
+	// committerDone is closed once no event will run.
+	committerDone chan struct{}
 	// sessions holds each open *session as a key.
 	sessions sync.Map
 	// uploads covers the appends that are arriving, and unsaved those that a replica has.
 	uploads, unsaved *budget
 	readLimits       *reads.Limits
-	spinPolicy       spinPolicy
 	stripes          transport.StripeRegistry
 	// bandwidth is asked by all traffic that no write waits for.
 	bandwidth traffic.Limiters
@@ -68,14 +71,15 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, err
 	}
 	h := &Host{
-		process:     process,
-		logger:      logger,
-		credentials: credentials,
-		dialer:      &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
-		metrics:     newMetrics(),
-		uploads:     newBudget(maxUploadBytes),
-		unsaved:     newBudget(maxUnsavedBytes),
-		bandwidth:   traffic.NewLimiters(),
+		process:       process,
+		logger:        logger,
+		credentials:   credentials,
+		dialer:        &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
+		metrics:       newMetrics(),
+		committerDone: make(chan struct{}),
+		uploads:       newBudget(maxUploadBytes),
+		unsaved:       newBudget(maxUnsavedBytes),
+		bandwidth:     traffic.NewLimiters(),
 	}
 	h.readLimits, h.metrics.bandwidth = reads.NewLimits(h.bandwidth), h.bandwidth
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
@@ -84,6 +88,9 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	}
 	h.disk.Archive = h.newArchiveAccess(h.disk.Log)
 	h.replicas = map[ids.LogID]*replica{ids.DefaultLog: h.replica}
+	if err := h.openPollers(); err != nil {
+		return nil, errors.Join(err, h.close())
+	}
 	return h, nil
 }
 
@@ -94,10 +101,9 @@ var errStopped = errors.New("the node is stopping")
 func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", h.process.ListenAddress)
 	if err != nil {
-		return errors.Join(err, h.closeReplicas())
-	}
-	if err := h.openClientLoops(); err != nil {
-		return errors.Join(err, socket.Close(), h.closeReplicas())
+		h.pollers.Stop()
+		h.runPollers()
+		return errors.Join(err, h.closeStorage())
 	}
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
 	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{Receive: h.handleControl, Logger: h.logger})
@@ -120,21 +126,28 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 	if configuration := h.GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
 	}
-	h.workers.start(h.pollers.Run)
 	for _, r := range h.replicas {
 		r.start()
 	}
+	h.workers.start(h.runPollers)
 	h.stop(h.listener.Serve(h.lifetime, socket))
-	h.mesh.Close()
 	h.pollers.Stop()
+	<-h.committerDone
+	h.mesh.Close()
 	if cause := context.Cause(h.lifetime); !errors.Is(cause, errStopped) {
 		return cause // The disk may hang, so the workers are not waited for.
 	}
 	h.workers.stop()
-	return h.closeReplicas()
+	return h.closeStorage()
 }
 
-func (h *Host) closeReplicas() (err error) {
+func (h *Host) runPollers() {
+	defer close(h.committerDone)
+	h.pollers.Run()
+}
+
+func (h *Host) closeStorage() error {
+	err := h.writeQueue.Close()
 	for _, r := range h.replicas {
 		err = errors.Join(err, r.close())
 	}

@@ -5,29 +5,24 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
 	// maxRetainedBufferBytes is the largest frame buffer that a link keeps.
 	maxRetainedBufferBytes = 2 << 20
-	// A frame of up to maxInlineSendBytes is sent by the goroutine that caused it, and a
-	// flush of up to maxInlineFlushBytes is run by the one that received the log. With
-	// more, the work takes longer than waking a thread for it.
-	maxInlineSendBytes  = 64 << 10
-	maxInlineFlushBytes = 128 << 10
-	// maxInlineDepth keeps a busy link from capturing a goroutine that has other work.
-	maxInlineDepth = 2
+	// The committer itself sends a frame of up to maxInlineSendBytes. With more, the work
+	// takes longer than waking a thread for it.
+	maxInlineSendBytes = 64 << 10
 )
 
-// linkConnection carries one replication link, at either end. One goroutine reads it. It
+// linkConnection carries one replication link, at either end. The committer reads it. It
 // has one writer, because the replica gives it one frame at a time.
 type linkConnection struct {
 	replica *replica
@@ -35,14 +30,12 @@ type linkConnection struct {
 	// lifetime ends when the link is closed.
 	lifetime context.Context
 	close    context.CancelFunc
-	// conn is set before the first frame.
+	// conn and socket are set before the first frame.
 	conn   *transport.Conn
+	socket *poller.Socket
 	buffer []byte
-	// inlineDepth counts the nested calls of send.
-	inlineDepth atomic.Int32
 	stripeState
-	// arrivalReportedAt belongs to the reader. It is zero between frames.
-	arrivalReportedAt time.Time
+	arrival arrivalReporter
 }
 
 func (r *replica) newLinkConnection() *linkConnection {
@@ -59,30 +52,36 @@ func (r *replica) dialLink(link *replication.Link) {
 	c := r.newLinkConnection()
 	c.link, link.Connection = link, c
 	r.host.workers.start(func() {
-		var err error
-		if c.conn, err = r.host.dialer.Dial(c.lifetime, link.Peer, wire.ServiceReplication); err == nil {
-			r.post(func(time.Time) { r.core.HandleConnected(link) })
-			err = c.receiveFrames()
+		conn, err := r.host.dialer.Dial(c.lifetime, link.Peer, wire.ServiceReplication)
+		if err == nil {
+			err = c.startReading(conn)
 		}
-		c.fail(err)
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		r.post(func(time.Time) { r.core.HandleConnected(link) })
 	})
 }
 
 func (h *Host) serveLink(_ context.Context, conn *transport.Conn) {
 	conn.BufferInput()
 	c := h.newLinkConnection()
-	c.conn, c.link = conn, h.core.Accept(conn.Peer.Name, c)
-	stopped := make(chan struct{})
-	// On a worker, because a flush to a hung disk must not keep the listener from stopping.
-	h.workers.start(func() {
-		defer close(stopped)
-		err := c.acceptStripes()
-		if err == nil {
-			err = c.receiveFrames()
-		}
-		c.fail(err)
-	})
-	wait.Receive(h.lifetime, stopped)
+	defer c.close()
+	c.link = h.core.Accept(conn.Peer.Name, c)
+	if c.acceptStripes(conn) == nil && c.startReading(conn) == nil {
+		<-c.lifetime.Done()
+	}
+}
+
+// startReading hands conn to the committer.
+func (c *linkConnection) startReading(conn *transport.Conn) (err error) {
+	c.conn, c.arrival.connection, conn.Frames.ReportArrival = conn, c, c.arrival.report
+	c.socket, err = c.replica.host.pollers.AdoptPinned(conn, c.receiveFrames)
+	if context.AfterFunc(c.lifetime, func() { _ = conn.Close() }); err == nil {
+		c.socket.Start()
+	}
+	return err
 }
 
 func (c *linkConnection) fail(cause error) {
@@ -91,29 +90,39 @@ func (c *linkConnection) fail(cause error) {
 	}
 }
 
-// send never blocks.
-func (c *linkConnection) send(frame *replication.Frame) {
+// send never blocks. It reports whether the frame has been sent, and the replica told.
+func (c *linkConnection) send(frame *replication.Frame) bool {
 	r := c.replica
 	if frame.GrantedBytes > 0 {
 		r.host.workers.start(func() { c.finishFrame(frame, c.sendGranted(frame)) })
-		return
+		return false
 	}
-	if c.inlineDepth.Load() >= maxInlineDepth || !r.encoder.IsCheap(frame, maxInlineSendBytes) {
+	if !r.encoder.IsCheap(frame, maxInlineSendBytes) {
 		r.host.workers.start(func() { c.finishFrame(frame, c.sendFrame(frame)) })
-		return
+		return false
 	}
-	c.inlineDepth.Add(1)
-	defer c.inlineDepth.Add(-1)
 	encoded, err := c.encodeFrame(frame)
 	isComplete := false
 	if err == nil {
 		isComplete, err = c.conn.TrySend(encoded)
 	}
-	if isComplete || err != nil {
-		c.finishFrame(frame, err)
-	} else {
+	switch {
+	case err != nil:
+		c.fail(err)
+	case isComplete:
+		r.core.HandleSent(frame)
+	default:
 		r.host.workers.start(func() { c.finishFrame(frame, c.conn.FinishSend()) })
 	}
+	return isComplete
+}
+
+// Write implements io.Writer for the goroutine that has the link's frame. It blocks.
+func (c *linkConnection) Write(data []byte) (int, error) {
+	if err := c.conn.Send(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (c *linkConnection) sendFrame(frame *replication.Frame) error {
@@ -164,69 +173,56 @@ func (c *linkConnection) finishFrame(frame *replication.Frame, err error) {
 	}
 }
 
-// receiveFrames delivers messages until the link fails. It holds a small flush back while
-// more input is at hand, and then runs it itself: log that arrives meanwhile could not be
-// flushed any sooner, so it waits in the socket.
-func (c *linkConnection) receiveFrames() error {
-	r := c.replica
-	context.AfterFunc(c.lifetime, func() { _ = c.conn.Close() })
-	var flush *replication.DiskRequest
-	defer func() { r.startFlush(flush) }()
-	c.conn.Frames.ReportArrival = c.reportArrival
-	spinner, handled := poller.Spinner{}, make(chan struct{}, 1)
-	for {
-		c.conn.SetReadBlocking(flush == nil && !spinner.Spin(r.host.spinPolicy.getMaxSpin()))
-		message, err := readLinkMessage(c.conn.Frames)
-		if message == wire.Signal(wire.TypeStriped) && c.stripedFrames != nil {
-			r.startFlush(flush)
-			flush = nil
-			message, err = readLinkMessage(c.stripedFrames)
-		}
+// receiveFrames runs on the committer, and delivers the messages that have arrived.
+func (c *linkConnection) receiveFrames() {
+	for r := c.replica; c.lifetime.Err() == nil; {
+		message, err := c.readMessage()
 		if errors.Is(err, transport.ErrWouldBlock) {
-			if flush != nil {
-				r.startFlush(r.runDiskRequest(flush))
-				flush = nil
-			}
-			continue
-		} else if err != nil {
-			return err
+			return
 		}
-		spinner.EndWait()
-		c.arrivalReportedAt = time.Time{}
-		flush = cmp.Or(r.handleEvents(event{run: func(now time.Time) {
-			r.core.HandleMessage(now, c.link, message)
-			handled <- struct{}{}
-		}}), flush)
-		<-handled // The message aliases the connection's buffer.
-		if _, isShip := message.(*wire.Ship); !isShip || flush != nil && !flush.IsUrgent || r.getUnflushedBytes() > maxInlineFlushBytes {
-			r.startFlush(flush)
-			flush = nil
+		if r.isViewStale = true; err != nil {
+			r.core.HandleClosed(clock.Now(), c.link, err)
+			return
 		}
+		r.core.HandleMessage(clock.Now(), c.link, message)
 	}
 }
 
-// reportArrival tells the replica, once a tick, of a frame that takes longer than that to arrive.
-func (c *linkConnection) reportArrival(byteCount int) {
-	if now := time.Now(); c.arrivalReportedAt.IsZero() {
-		c.arrivalReportedAt = now
-	} else if now.Sub(c.arrivalReportedAt) >= replication.TickInterval {
-		c.arrivalReportedAt = now
+// readMessage returns a message that is valid until the next call.
+func (c *linkConnection) readMessage() (wire.Message, error) {
+	if c.recycleStriped(); !c.isStripedNext {
+		message, err := c.arrival.readMessage(c.conn.Frames)
+		if message != wire.Signal(wire.TypeStriped) || c.stripedFrames == nil {
+			return message, err
+		}
+	}
+	return c.takeStriped()
+}
+
+// arrivalReporter belongs to the reader of one stream of frames.
+type arrivalReporter struct {
+	connection *linkConnection
+	// reportedAt is zero between frames.
+	reportedAt time.Time
+}
+
+// report tells the replica, once a tick, of a frame that takes longer than that to arrive.
+func (a *arrivalReporter) report(byteCount int) {
+	if c, now := a.connection, time.Now(); a.reportedAt.IsZero() {
+		a.reportedAt = now
+	} else if now.Sub(a.reportedAt) >= replication.TickInterval {
+		a.reportedAt = now
 		c.replica.post(func(time.Time) { c.replica.core.HandleArrival(c.link, int64(byteCount)) })
 	}
 }
 
-func readLinkMessage(frames *wire.Reader) (wire.Message, error) {
+func (a *arrivalReporter) readMessage(frames *wire.Reader) (wire.Message, error) {
 	frameType, body, err := frames.ReadFrame(wire.MaxFrameBytes)
 	if err != nil {
 		return nil, err
 	}
-	if frameType == wire.TypeStriped {
+	if a.reportedAt = (time.Time{}); frameType == wire.TypeStriped {
 		return wire.Signal(frameType), nil
 	}
 	return wire.ParseLinkMessage(frameType, body)
-}
-
-func (r *replica) getUnflushedBytes() int64 {
-	state := r.disk.Log.GetState()
-	return int64(state.End.Position - state.Durable.Position)
 }

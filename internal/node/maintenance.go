@@ -18,9 +18,9 @@ const (
 	unchangedMaintenancePause = time.Second
 )
 
-// noteLogChanges wakes the maintenance if the log has changed. Only the owner calls it.
+// noteLogChanges wakes the maintenance if the log has changed. Only the committer calls it.
 func (r *replica) noteLogChanges() {
-	if state := r.disk.Log.GetState(); state.First != r.maintained.First || state.Durable != r.maintained.Durable {
+	if state := r.disk.Log.GetState(); state.First != r.maintained.First || state.Stored != r.maintained.Stored {
 		r.maintained = state
 		wait.Notify(r.logChanges)
 	}

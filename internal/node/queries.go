@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -40,9 +41,21 @@ func (r *replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 
 // GetStatus describes the node to an operator.
 func (r *replica) GetStatus() wire.NodeStatus {
-	result := make(chan wire.NodeStatus, 1)
-	r.post(func(now time.Time) { result <- r.core.GetStatus(now) })
-	return <-result
+	return queryReplica(r, r.core.GetStatus)
+}
+
+// queryReplica returns the result of an event. Once the committer has stopped, it runs that itself.
+func queryReplica[T any](r *replica, query func(now time.Time) T) T {
+	result := make(chan T, 1)
+	r.post(func(now time.Time) { result <- query(now) })
+	select {
+	case value := <-result:
+		return value
+	case <-r.host.committerDone:
+		r.queue.mutex.Lock()
+		defer r.queue.mutex.Unlock()
+		return query(clock.Now())
+	}
 }
 
 // GetLocation says where the primary is.

@@ -174,7 +174,7 @@ func (r *replica) StartWALAppend(ctx context.Context, message wire.Append, recor
 		return refusal
 	}
 	request.LogKind = topology.LogKindPostgres
-	r.startFlush(r.handleEvents(event{request: request, body: body}))
+	r.postEvents(event{request: request, body: body})
 	return nil
 }
 

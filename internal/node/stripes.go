@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,11 @@ type stripeState struct {
 	stripeWriter atomic.Pointer[transport.StripeWriter]
 	// stripedFrames is nil at the dialing end.
 	stripedFrames *wire.Reader
+	// Another goroutine reads them, one frame ahead. It takes its memory from freeBuffers, which is nil until it runs.
+	freeBuffers chan []byte
+	// The committer owns these fields. It has yet to recycle the first of received if isStripedTaken.
+	received                      []stripedMessage
+	isStripedNext, isStripedTaken bool
 
 	// The link's writer owns the remaining fields.
 	dialing       sync.Once
@@ -51,9 +57,9 @@ func (c *linkConnection) selectOutput(encoded []byte) (io.Writer, error) {
 	_, bodyLength := wire.ParseFrameHeader([wire.FrameHeaderSize]byte(encoded))
 	stripes := c.findStripes()
 	if c.intervalBytes += bodyLength; stripes == nil || bodyLength <= maxInlineSendBytes {
-		return c.conn, nil
+		return c, nil
 	}
-	return stripes, wire.WriteMessage(c.conn, wire.Signal(wire.TypeStriped))
+	return stripes, wire.WriteMessage(c, wire.Signal(wire.TypeStriped))
 }
 
 // sendPinned lets the stripes encrypt a frame straight from the log's cache. It
@@ -74,7 +80,7 @@ func (c *linkConnection) sendPinned(frame *replication.Frame) (isSent bool, err 
 	if err := c.lifetime.Err(); err != nil { // As in encodeFrame.
 		return true, err
 	}
-	if err := wire.WriteMessage(c.conn, wire.Signal(wire.TypeStriped)); err != nil {
+	if err := wire.WriteMessage(c, wire.Signal(wire.TypeStriped)); err != nil {
 		return true, err
 	}
 	return true, stripes.WriteParts(append([][]byte{prefix}, log.Parts...), log.Release)
@@ -90,9 +96,58 @@ func (c *linkConnection) dialStripes() {
 }
 
 // acceptStripes must precede the first read at the accepting end.
-func (c *linkConnection) acceptStripes() error {
-	stripes, err := c.replica.host.stripes.Register(c.lifetime, c.conn)
+func (c *linkConnection) acceptStripes(conn *transport.Conn) error {
+	stripes, err := c.replica.host.stripes.Register(c.lifetime, conn)
 	c.stripedFrames = wire.NewReader(stripes)
-	c.stripedFrames.ReportArrival = c.reportArrival
 	return err
+}
+
+type stripedMessage struct {
+	message wire.Message
+	err     error
+	buffer  []byte
+}
+
+// takeStriped returns the link's next message, which is on its stripes, or transport.ErrWouldBlock.
+func (c *linkConnection) takeStriped() (wire.Message, error) {
+	if c.freeBuffers == nil {
+		c.freeBuffers = make(chan []byte, 2)
+		c.freeBuffers <- nil
+		c.replica.host.workers.start(c.receiveStriped)
+	}
+	if c.isStripedNext = len(c.received) == 0; c.isStripedNext {
+		return nil, transport.ErrWouldBlock
+	}
+	c.isStripedTaken = true
+	return c.received[0].message, c.received[0].err
+}
+
+func (c *linkConnection) recycleStriped() {
+	if c.isStripedTaken {
+		c.freeBuffers <- c.received[0].buffer
+		c.received, c.isStripedTaken = slices.Delete(c.received, 0, 1), false
+	}
+}
+
+// receiveStriped decrypts and verifies the next frame while the committer appends the last.
+func (c *linkConnection) receiveStriped() {
+	arrival := arrivalReporter{connection: c}
+	c.stripedFrames.ReportArrival = arrival.report
+	for {
+		message, err := arrival.readMessage(c.stripedFrames)
+		next := stripedMessage{message, err, c.stripedFrames.SwapBuffer(nil)}
+		c.socket.Post(func() {
+			c.received = append(c.received, next)
+			c.socket.Schedule()
+		})
+		if err != nil {
+			return
+		}
+		select {
+		case buffer := <-c.freeBuffers:
+			c.stripedFrames.SwapBuffer(buffer)
+		case <-c.lifetime.Done():
+			return
+		}
+	}
 }

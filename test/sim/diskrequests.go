@@ -18,6 +18,7 @@ type flusher struct {
 	isInsideFlush bool
 	// isWriting is true from the start of a request that changes log until its completion.
 	isWriting        bool
+	isJournaling     bool
 	isRecordingSaved bool
 
 	resumeCoroutine func() (struct{}, bool)
@@ -25,8 +26,12 @@ type flusher struct {
 }
 
 func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
+	if request.Kind == replication.DiskJournal {
+		n.startJournalWrite(request)
+		return
+	}
 	if request.Kind <= replication.DiskRepair {
-		if n.isWriting {
+		if n.isWriting || n.isJournaling && request.Kind != replication.DiskStore {
 			n.sim.fail(checkDurable, "%s starts a disk request of kind %d during another write", n.boot, request.Kind)
 		}
 		n.isWriting = true
@@ -37,7 +42,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	}
 	n.isRecordingSaved = n.isRecordingSaved || request.Kind == replication.DiskRecordSaved
 	switch request.Kind {
-	case replication.DiskFlush:
+	case replication.DiskFlush, replication.DiskStore:
 		n.flush, n.isInsideFlush = request, true
 		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
 	case replication.DiskArchive:
@@ -49,6 +54,31 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 		}
 		n.schedule(delay, func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
 	}
+}
+
+// startJournalWrite lets time pass between the write and its sync, in which a crash may tear it.
+func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
+	if n.isJournaling || n.isWriting && (n.flush == nil || n.flush.Kind != replication.DiskStore) {
+		n.sim.fail(checkDurable, "%s writes to its journal during another write", n.boot)
+	}
+	n.isJournaling = true
+	n.checkStoredEpoch()
+	n.sim.count("log was journaled")
+	write := request.Journal
+	n.scheduleSoon(func() {
+		n.awaitDisk(func() {
+			_, err := write.File.WriteAt(write.Data, write.Offset)
+			n.schedule(n.drawSyncDuration(), func() {
+				n.awaitDisk(func() {
+					if err == nil {
+						err = write.File.Sync()
+					}
+					request.Err = write.Finish(err)
+					n.scheduleSoon(func() { n.completeDiskRequest(request) })
+				})
+			})
+		})
+	})
 }
 
 func (n *nodeShell) drawSyncDuration() time.Duration {
@@ -109,6 +139,10 @@ func (n *nodeShell) continueFlush() {
 
 func (n *nodeShell) completeDiskRequest(request *replication.DiskRequest) {
 	n.isWriting = n.isWriting && request.Kind > replication.DiskRepair
+	n.isJournaling = n.isJournaling && request.Kind != replication.DiskJournal
+	if request == n.flush {
+		n.flush = nil
+	}
 	n.isRecordingSaved = n.isRecordingSaved && request.Kind != replication.DiskRecordSaved
 	n.core.HandleDiskCompletion(n.readClock(), request)
 	if request.Kind == replication.DiskStoreIdentity {

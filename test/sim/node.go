@@ -29,7 +29,7 @@ type nodeShell struct {
 
 func startNode(p *process) error {
 	s, memory := p.sim, p.host.disk.memory
-	log, err := wal.Open(wal.Options{FS: memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes})
+	log, err := wal.Open(wal.Options{FS: memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes})
 	if err != nil {
 		return err
 	}

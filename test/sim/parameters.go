@@ -22,8 +22,8 @@ type parameters struct {
 	// ownWindows holds the history windows of the last nodes.
 	ownWindows []topology.HistoryWindow
 
-	cacheBytes, reserveBytes, diskBytes int64
-	stripeBytes, creditBytes            int64
+	cacheBytes, reserveBytes, diskBytes    int64
+	stripeBytes, creditBytes, journalBytes int64
 	// forgedSegmentRate is the share of the segments in transfers whose last batch is replaced.
 	forgedSegmentRate                   float64
 	stateStorageInterval, scrubInterval time.Duration
@@ -65,7 +65,7 @@ func newReferenceParameters() parameters {
 	policy.SegmentBytes = 4 << 10
 	return parameters{
 		nodeSites: []int{0, 0, 0, 1, 1, 2}, witnessSites: []int{0, 0, 1, 1, 2}, siteCount: 3, policy: policy,
-		stripeBytes: 16 << 10, creditBytes: replication.DefaultCreditBytes, cacheBytes: 16 << 10, reserveBytes: 256 << 10, diskBytes: vfs.DefaultMemoryCapacity,
+		stripeBytes: 16 << 10, journalBytes: 128 << 10, creditBytes: replication.DefaultCreditBytes, cacheBytes: 16 << 10, reserveBytes: 256 << 10, diskBytes: vfs.DefaultMemoryCapacity,
 		stateStorageInterval: time.Second, scrubInterval: time.Hour,
 		localLatency: 100 * time.Microsecond, remoteLatency: 10 * time.Millisecond,
 		syncLatency: 500 * time.Microsecond, maxWakeupDelay: 50 * time.Microsecond, windowBytes: 1 << 20,
@@ -162,6 +162,7 @@ func (p *parameters) drawMachines(s *scheduler) {
 	p.syncLatency = s.drawScale(100*time.Microsecond, 20*time.Millisecond)
 	p.maxWakeupDelay = s.drawScale(10*time.Microsecond, 3*time.Millisecond)
 	p.windowBytes = drawElement(random, 2<<10, 1<<20, 1<<20)
+	p.journalBytes = drawElement[int64](random, 8<<10, 64<<10, 256<<10)
 	p.creditBytes = drawElement[int64](random, 4<<10, 64<<10, replication.DefaultCreditBytes)
 	p.encodesControl = s.drawChance(0.03)
 	p.maxClockOffset = drawElement(random, 0, time.Second, 3*time.Hour)

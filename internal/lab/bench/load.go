@@ -103,6 +103,9 @@ func (r *run) startSlot(connectionIndex int) {
 func (r *run) runOpenLoop() {
 	appendRate := float64(r.options.Rate) / float64(r.options.BatchSize)
 	schedulerCount := max(1, min(int(appendRate/appendsPerScheduler+0.5), runtime.GOMAXPROCS(0)/2))
+	if r.options.Polls {
+		schedulerCount = (schedulerCount + 1) / 2 // None of their time goes to sleeping and waking.
+	}
 	connectionShares := newShares(r.options.Connections, r.options.Skew)
 	var pool sync.Pool
 	pool.New = func() any {
@@ -118,7 +121,9 @@ func (r *run) runOpenLoop() {
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() {
-			defer usePreciseSleep()()
+			if !r.options.Polls {
+				defer usePreciseSleep()()
+			}
 			for index := first; ; index += schedulerCount {
 				due := r.options.Bursts.getDueTime(time.Duration(float64(index) * float64(time.Second) / appendRate))
 				now, isDue := r.waitUntil(due)
@@ -160,6 +165,10 @@ func (r *run) waitUntil(due time.Duration) (time.Duration, bool) {
 		}
 		if remaining <= 0 {
 			return now, true
+		}
+		if r.options.Polls {
+			_, _ = unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			continue
 		}
 		duration := unix.NsecToTimespec(int64(min(remaining, maxSleep)))
 		_ = unix.Nanosleep(&duration, nil) // After an interruption, the loop sleeps again.

@@ -45,6 +45,8 @@ type Options struct {
 	Timeout time.Duration
 	// Interval is the resolution of the timeline. It defaults to 100 ms.
 	Interval time.Duration
+	// Polls makes an open loop wait for its schedule without sleeping.
+	Polls bool
 	// SkipVerification leaves out reading the records back.
 	SkipVerification bool
 	// OnStart is called when every connection is open and the load begins.

@@ -25,7 +25,7 @@ type child struct {
 
 // startChild runs command with its output appended to logPath, and calls
 // reportCrash if it exits without having been told to.
-func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessState)) (*child, error) {
+func startChild(command *exec.Cmd, logPath string, cores []int, reportCrash func(*os.ProcessState)) (*child, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,11 @@ func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessS
 		// Pdeathsig fires when the forking thread ends, so the thread is kept.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := command.Start()
+		ownCores := ListCores()
+		err := setAffinity(0, cores) // The child inherits it.
+		if err == nil {
+			err = errors.Join(command.Start(), setAffinity(0, ownCores))
+		}
 		startResult <- err
 		if err == nil {
 			_ = command.Wait()
@@ -57,7 +61,7 @@ func startChild(command *exec.Cmd, logPath string, reportCrash func(*os.ProcessS
 // StartProgram runs a program that is not part of a cluster, with its output
 // appended to logPath. It ends with the caller, or when stop sends stopSignal.
 func StartProgram(command *exec.Cmd, logPath string, stopSignal syscall.Signal) (stop func(), err error) {
-	started, err := startChild(command, logPath, func(*os.ProcessState) {})
+	started, err := startChild(command, logPath, nil, func(*os.ProcessState) {})
 	if err != nil {
 		return nil, err
 	}

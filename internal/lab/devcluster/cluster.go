@@ -40,6 +40,8 @@ type Options struct {
 	Topology *config.Topology
 	// DirectLocal bypasses the link emulator inside each site.
 	DirectLocal bool
+	// SeparateCores gives the first nodes cores of their own, and moves the calling process to the shared ones.
+	SeparateCores bool
 }
 
 // manifest is what the supervisor needs to reopen a cluster.
@@ -54,6 +56,7 @@ type Cluster struct {
 	lockedDirectory *os.File
 	emulator        *linkemulator.Emulator
 	admin           *admin.Client
+	cores           corePlan
 
 	mutex     sync.Mutex
 	manifest  manifest
@@ -119,6 +122,11 @@ func (c *Cluster) startAll() error {
 	}
 	if c.admin, err = admin.OpenClient(c.GetContextPath()); err != nil {
 		return err
+	}
+	if c.options.SeparateCores {
+		if err := c.separateCores(); err != nil {
+			return err
+		}
 	}
 	c.ResetLinks()
 	var names []string
@@ -196,7 +204,7 @@ func (c *Cluster) registerProcess(definition Definition) error {
 		return err
 	}
 	c.emulator.AddHost(definition.Host, listener)
-	c.processes = append(c.processes, &managedProcess{Definition: definition})
+	c.processes = append(c.processes, &managedProcess{Definition: definition, cores: c.selectCores(definition)})
 	return nil
 }
 

@@ -39,12 +39,15 @@ type Process struct {
 	// PID is 0 while the process is stopped.
 	PID    int    `json:"pid"`
 	Limits Limits `json:"limits,omitzero"`
+	// Cores is empty if it may run on any.
+	Cores []int `json:"cores,omitempty"`
 }
 
 type managedProcess struct {
 	Definition
 	child  *child // nil until the first start
 	paused bool
+	cores  []int
 	limits Limits
 	// limitsPipe is the stdin of child.
 	limitsPipe io.Writer
@@ -53,14 +56,13 @@ type managedProcess struct {
 func (p *managedProcess) isStopped() bool { return p.child == nil || p.child.hasExited() }
 
 func (p *managedProcess) getSnapshot() Process {
-	switch {
-	case p.isStopped():
-		return Process{Definition: p.Definition, State: StateStopped, Limits: p.limits}
-	case p.paused:
-		return Process{Definition: p.Definition, State: StatePaused, PID: p.child.command.Process.Pid, Limits: p.limits}
-	default:
-		return Process{Definition: p.Definition, State: StateRunning, PID: p.child.command.Process.Pid, Limits: p.limits}
+	snapshot := Process{Definition: p.Definition, State: StateStopped, Limits: p.limits, Cores: p.cores}
+	if !p.isStopped() {
+		if snapshot.State, snapshot.PID = StateRunning, p.child.command.Process.Pid; p.paused {
+			snapshot.State = StatePaused
+		}
 	}
+	return snapshot
 }
 
 // ListProcesses returns every process, in order of creation.
@@ -168,7 +170,7 @@ func (c *Cluster) startProcess(process *managedProcess) error {
 	if err != nil {
 		return err
 	}
-	started, err := startChild(command, c.GetLogPath(process.Name), func(state *os.ProcessState) {
+	started, err := startChild(command, c.GetLogPath(process.Name), process.cores, func(state *os.ProcessState) {
 		c.crashMutex.Lock()
 		defer c.crashMutex.Unlock()
 		c.crashes = append(c.crashes, c.describeCrash(process.Name, state))

@@ -107,3 +107,11 @@ func (f *slowFile) Sync() error {
 	f.disk.waitForFlush()
 	return f.File.Sync()
 }
+
+// GetDescriptor implements vfs.KernelFile, for as long as the disk has no limit.
+func (f *slowFile) GetDescriptor() (uintptr, bool) {
+	if f.disk.flushDelay.Load() > 0 || f.disk.queue.Load().BytesPerSecond > 0 {
+		return 0, false
+	}
+	return vfs.GetDescriptor(f.File)
+}

@@ -82,3 +82,6 @@ func (f *boundedFile) Allocate(size int64) error {
 	}
 	return f.File.Allocate(size)
 }
+
+// GetDescriptor implements vfs.KernelFile. Such writes do not extend a file.
+func (f *boundedFile) GetDescriptor() (uintptr, bool) { return vfs.GetDescriptor(f.File) }

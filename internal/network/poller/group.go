@@ -17,6 +17,10 @@ const (
 	shrinkInterval = 500 * time.Millisecond
 	saturatedShare = 0.9
 	targetShare    = 0.55
+	// A reserved poller gives up the other sockets when it is busy for reservedShare, and takes
+	// them back when they need less than lightShare of one.
+	reservedShare = 0.75
+	lightShare    = 0.2
 )
 
 // Options configures a Group.
@@ -24,8 +28,10 @@ type Options struct {
 	PollerCount int
 	// FinishRound, if set, runs on the poller with that index after each round.
 	FinishRound func(pollerIndex int)
-	// GetMaxSpin, if set, returns how long a poller may busy-poll before it blocks.
-	GetMaxSpin func() time.Duration
+	// MaySpin, if set, says whether the poller with that index may busy-poll while work keeps arriving.
+	MaySpin func(pollerIndex int) bool
+	// IsFirstReserved keeps the first poller for the pinned sockets, unless the load is light.
+	IsFirstReserved bool
 }
 
 // Group is a set of pollers. Each socket belongs to one at a time, so what only its handler
@@ -35,6 +41,7 @@ type Group struct {
 	pollers     []*poller
 	activeCount atomic.Int64
 	socketCount atomic.Uint64
+	running     sync.WaitGroup
 
 	// mutex guards the measurement of the load.
 	mutex                  sync.Mutex
@@ -63,11 +70,11 @@ func NewGroup(options Options) (*Group, error) {
 
 // Run handles rounds until Stop.
 func (g *Group) Run() {
-	var running sync.WaitGroup
+	g.running.Add(len(g.pollers))
 	for _, p := range g.pollers {
-		running.Go(p.run)
+		go p.run()
 	}
-	running.Wait()
+	g.running.Wait()
 	// Only now can no socket be on its way to another poller.
 	for _, p := range g.pollers {
 		p.runTasks()
@@ -88,6 +95,9 @@ func (g *Group) Stop() {
 // if that poller is blocked.
 func (g *Group) Wake(pollerIndex int) { g.pollers[pollerIndex].wake() }
 
+// GetWakeDescriptor returns an eventfd that causes a round of a poller. It is open until Run returns.
+func (g *Group) GetWakeDescriptor(pollerIndex int) int { return g.pollers[pollerIndex].wakeDescriptor }
+
 // Expand uses every poller for duration, which replaces that of an earlier call. It prepares for
 // a burst on all sockets, which would be over before the Group had grown by itself.
 func (g *Group) Expand(duration time.Duration) {
@@ -103,35 +113,53 @@ func (g *Group) Expand(duration time.Duration) {
 }
 
 // recordLoad reports that one poller was busy for busyTime of elapsed.
-func (g *Group) recordLoad(now time.Time, busyTime, elapsed time.Duration) {
+func (g *Group) recordLoad(p *poller, now time.Time, busyTime, elapsed time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	reservedCount, maxShare := g.countReserved(), saturatedShare
+	sharedCount := g.activeCount.Load() - reservedCount
+	if int64(p.index) < reservedCount && sharedCount > 0 {
+		busyTime = 0
+	} else if sharedCount == 0 {
+		maxShare = reservedShare
+	}
 	g.busyTime += busyTime
-	activeCount := g.activeCount.Load()
 	switch period := now.Sub(g.measuredSince); {
 	case now.Before(g.expandedUntil):
-	case busyTime.Seconds() > saturatedShare*elapsed.Seconds() && now.Sub(g.grownAt) > loadInterval:
-		g.activeCount.Store(min(activeCount+(activeCount+1)/2, int64(len(g.pollers))))
+	case busyTime.Seconds() > maxShare*elapsed.Seconds() && now.Sub(g.grownAt) > loadInterval:
+		g.activeCount.Store(min(reservedCount+sharedCount+max(1, (sharedCount+1)/2), int64(len(g.pollers))))
 		g.grownAt = now
 	case period > shrinkInterval:
-		g.activeCount.Store(min(activeCount, 1+int64(g.busyTime.Seconds()/period.Seconds()/targetShare)))
+		load := g.busyTime.Seconds() / period.Seconds()
+		if sharedCount = min(sharedCount, 1+int64(load/targetShare)); load < lightShare {
+			sharedCount = 1 - reservedCount
+		}
+		g.activeCount.Store(reservedCount + sharedCount)
 	default:
 		return
 	}
 	g.busyTime, g.measuredSince = 0, now
 }
 
+func (g *Group) countReserved() int64 {
+	if g.options.IsFirstReserved {
+		return 1
+	}
+	return 0
+}
+
 // selectPoller deals the sockets out evenly, and so that one more active poller takes its
 // share from the others and moves no other socket.
 func (g *Group) selectPoller(socketIndex uint64) *poller {
-	selected := uint64(0)
+	activeCount, selected := g.activeCount.Load(), uint64(0)
+	pollers := g.pollers[min(g.countReserved(), activeCount-1):activeCount]
 	// rank is the socket's index among those of its poller. Poller n takes every (n+1)th of each.
-	for next, rank := uint64(1), socketIndex; next < uint64(g.activeCount.Load()); next++ {
+	for next, rank := uint64(1), socketIndex; next < uint64(len(pollers)); next++ {
 		if rank%(next+1) == next {
 			selected, rank = next, rank/(next+1)*next+selected
 		} else {
 			rank -= rank / (next + 1)
 		}
 	}
-	return g.pollers[selected]
+	return pollers[selected]
 }

@@ -34,6 +34,8 @@ type poller struct {
 	// wakeDescriptor is an eventfd that ends a blocked wait.
 	wakeDescriptor int
 	state          atomic.Int32
+	// blockedSince is not 0 during CallBlocking.
+	blockedSince atomic.Int64
 
 	// mutex guards tasks and isClosed. wakers keeps wakeDescriptor open during a write.
 	mutex     sync.Mutex
@@ -47,6 +49,7 @@ type poller struct {
 	scheduled []*Socket
 	// leaving holds the sockets that move to another poller after this round.
 	leaving []*Socket
+	spinner spinner
 	// The poller was busy for busyTime since measuredSince.
 	busyTime      time.Duration
 	measuredSince time.Time
@@ -80,6 +83,7 @@ func (p *poller) post(task func()) {
 }
 
 func (p *poller) wake() {
+	defer p.replaceIfBlocked()
 	if p.state.Load() == stateWoken || p.state.Swap(stateWoken) != stateBlocked {
 		return
 	}
@@ -97,17 +101,16 @@ var increment = [8]byte{1}
 
 func (p *poller) run() {
 	var events [maxRoundEvents]unix.EpollEvent
-	var spinner Spinner
 	var round []*Socket
 	for options := &p.group.options; !p.isStopped; {
-		mayBlock := len(p.scheduled) == 0 && (options.GetMaxSpin == nil || !spinner.Spin(options.GetMaxSpin()))
+		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.MaySpin == nil || !options.MaySpin(p.index) || !p.spinner.spin())
 		eventCount := p.takeEvents(events[:], mayBlock && p.state.CompareAndSwap(stateRunning, stateBlocked))
 		isWoken := p.state.Swap(stateRunning) == stateWoken
 		if !isWoken && eventCount == 0 && len(p.scheduled) == 0 {
 			continue
 		}
-		spinner.EndWait()
 		startedAt := time.Now()
+		p.spinner.endWait(startedAt)
 		if isWoken {
 			p.runTasks()
 		}
@@ -126,12 +129,13 @@ func (p *poller) run() {
 		p.moveSockets()
 		p.measureRound(startedAt)
 	}
+	p.group.running.Done()
 }
 
 // scheduleMisplaced moves the sockets that belong to another poller, without waiting for their input.
 func (p *poller) scheduleMisplaced() {
 	for _, socket := range p.sockets {
-		if p.group.selectPoller(socket.index) != p {
+		if socket.isMisplaced(p) {
 			socket.Schedule()
 		}
 	}
@@ -149,7 +153,7 @@ func (p *poller) moveSockets() {
 func (p *poller) measureRound(startedAt time.Time) {
 	now := time.Now()
 	if p.busyTime += now.Sub(startedAt); now.Sub(p.measuredSince) >= loadInterval {
-		p.group.recordLoad(now, p.busyTime, now.Sub(p.measuredSince))
+		p.group.recordLoad(p, now, p.busyTime, now.Sub(p.measuredSince))
 		p.busyTime, p.measuredSince = 0, now
 	}
 }

@@ -76,7 +76,7 @@ type polledConn struct {
 
 func startPolledServer(t *testing.T) *polledServer {
 	t.Helper()
-	group, err := NewGroup(Options{PollerCount: 4, GetMaxSpin: func() time.Duration { return time.Millisecond }})
+	group, err := NewGroup(Options{PollerCount: 4, MaySpin: func(int) bool { return true }})
 	require.NoError(t, err)
 	var running sync.WaitGroup
 	running.Go(group.Run)
@@ -404,7 +404,7 @@ func TestGroupGrowsWhenSaturatedAndShrinksToItsLoad(t *testing.T) {
 			now = now.Add(loadInterval + 1)
 			activeCount := group.activeCount.Load()
 			for range activeCount {
-				group.recordLoad(now, time.Duration(min(1, coreCount/float64(activeCount))*float64(loadInterval)), loadInterval)
+				group.recordLoad(group.pollers[0], now, time.Duration(min(1, coreCount/float64(activeCount))*float64(loadInterval)), loadInterval)
 			}
 		}
 		return group.activeCount.Load()
@@ -430,8 +430,8 @@ func TestExpandSpreadsIdleSocketsUntilItsDurationEnds(t *testing.T) {
 		}
 		return len(used) == len(group.pollers)
 	})
-	group.recordLoad(time.Now().Add(time.Minute), 0, loadInterval)
+	group.recordLoad(group.pollers[0], time.Now().Add(time.Minute), 0, loadInterval)
 	require.Equal(t, "the pollers within the duration", group.activeCount.Load(), 4)
-	group.recordLoad(time.Now().Add(2*time.Hour), 0, loadInterval)
+	group.recordLoad(group.pollers[0], time.Now().Add(2*time.Hour), 0, loadInterval)
 	require.Equal(t, "the pollers after the duration", group.activeCount.Load(), 1)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/network/rawio"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -43,6 +44,8 @@ type Socket struct {
 	// sent is signalled when unsent becomes empty.
 	sent       sync.Cond
 	writeError error
+	// writable is set only for a pinned socket. It is signalled when the kernel takes output again.
+	writable chan struct{}
 }
 
 // Adopt takes conn over from the Go runtime; its deadlines no longer work. After Start, handle
@@ -52,10 +55,14 @@ func (g *Group) Adopt(conn *transport.Conn, handle func()) (*Socket, error) {
 	s := &Socket{index: g.socketCount.Add(1) - 1, handle: handle}
 	s.sent.L = &s.mutex
 	s.poller.Store(g.selectPoller(s.index))
-	return s, conn.Detach(func(descriptor uintptr) (_ transport.PolledStream, err error) {
+	return s, s.detach(conn, s)
+}
+
+func (s *Socket) detach(conn *transport.Conn, stream transport.PolledStream) error {
+	return conn.Detach(func(descriptor uintptr) (_ transport.PolledStream, err error) {
 		// Closing the original descriptor is the only way to leave the runtime's poller.
 		s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
-		return s, os.NewSyscallError("fcntl", err)
+		return stream, os.NewSyscallError("fcntl", err)
 	})
 }
 
@@ -100,6 +107,15 @@ func (s *Socket) Schedule() {
 func (s *Socket) handleEvents(events uint32) {
 	s.isHungUp = s.isHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLERR|unix.EPOLLHUP) != 0
 	s.isReadable = s.isReadable || s.isHungUp || events&unix.EPOLLIN != 0
+	if s.isPinned() {
+		if events&unix.EPOLLOUT != 0 || s.isHungUp {
+			wait.Notify(s.writable)
+		}
+		if s.isReadable {
+			s.Schedule()
+		}
+		return
+	}
 	s.mutex.Lock()
 	if len(s.unsent) > 0 {
 		if s.unsent = s.unsent[s.send(s.unsent):]; len(s.unsent) == 0 || s.writeError != nil {
@@ -114,12 +130,16 @@ func (s *Socket) handleEvents(events uint32) {
 // callHandler leaves a socket that belongs elsewhere to that poller. It stays marked as
 // scheduled, so that no list of this one keeps it.
 func (s *Socket) callHandler() {
-	if p := s.poller.Load(); p.group.selectPoller(s.index) != p && s.descriptor >= 0 {
+	if p := s.poller.Load(); s.isMisplaced(p) && s.descriptor >= 0 {
 		p.leaving = append(p.leaving, s)
 		return
 	}
 	s.isScheduled, s.turnBytes = false, 0
 	s.handle()
+}
+
+func (s *Socket) isMisplaced(current *poller) bool {
+	return !s.isPinned() && current.group.selectPoller(s.index) != current
 }
 
 func (s *Socket) move() {
@@ -185,14 +205,18 @@ func (s *Socket) HasUnsentOutput() bool {
 	return len(s.unsent) > 0
 }
 
-// AwaitSent implements transport.PolledStream.
-func (s *Socket) AwaitSent() error {
+// WriteSome implements transport.PolledStream. It takes all of data, as Write does.
+func (s *Socket) WriteSome(data []byte, mayWait bool) (int, error) {
+	byteCount, err := s.Write(data)
+	if err != nil || !mayWait {
+		return byteCount, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.unsent) > 0 {
 		s.sent.Wait()
 	}
-	return s.writeError
+	return byteCount, s.writeError
 }
 
 // Close implements io.Closer. The socket's poller closes the descriptor, so that its
@@ -210,6 +234,7 @@ func (s *Socket) closeDescriptor() {
 		_ = unix.Close(s.descriptor) // The descriptor is released whatever the result.
 		s.descriptor, s.unsent, s.writeError = -1, nil, net.ErrClosed
 		s.sent.Broadcast()
+		wait.Notify(s.writable)
 		s.Schedule()
 	}
 }

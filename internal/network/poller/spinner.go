@@ -6,32 +6,66 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Spinner decides whether a wait for input busy-polls. That takes a core, and saves the
-// 50 to 100 µs in which an idle one wakes up. Its zero value is ready for use.
-type Spinner struct {
-	// startedAt is the start of the current wait, or zero.
-	startedAt time.Time
-	lastWait  time.Duration
+const (
+	// maxSpin is how long a poller busy-polls for its next work, if its last wait was shorter too.
+	maxSpin = time.Millisecond
+	// An empty poll that takes over lossThreshold has given the CPU to another thread. Polling
+	// pauses once such losses are maxLossShare of a lossInterval.
+	lossThreshold = 200 * time.Microsecond
+	lossInterval  = 200 * time.Millisecond
+	maxLossShare  = 0.05
+	// The pause doubles for as long as each attempt ends in one.
+	minSpinPause = 250 * time.Millisecond
+	maxSpinPause = 16 * time.Second
+)
+
+// spinner decides whether a wait for work busy-polls. On a core of its own, that saves the
+// 50 to 190 µs in which an idle one wakes up. On a core that others need it is slower than
+// sleeping, because a thread that yields waits for their whole time slice, and one that is woken does not.
+type spinner struct {
+	// startedAt is the start of the current wait, or zero, and polledAt its last poll.
+	startedAt, polledAt time.Time
+	lastWait            time.Duration
+	// lostTime was lost since measuredSince.
+	lostTime      time.Duration
+	measuredSince time.Time
+	pause         time.Duration
+	pausedUntil   time.Time
 }
 
-// Spin reports whether the caller should poll once more instead of blocking: this wait
-// and the previous one are both shorter than maxSpin.
-func (s *Spinner) Spin(maxSpin time.Duration) bool {
-	if maxSpin == 0 {
-		return false
-	}
+// spin reports whether the caller should poll once more instead of blocking.
+func (s *spinner) spin() bool {
 	if s.startedAt.IsZero() {
 		s.startedAt = time.Now()
-		return s.lastWait < maxSpin
+		s.polledAt = s.startedAt
+		return s.lastWait < maxSpin && s.startedAt.After(s.pausedUntil)
 	}
-	// The kernel may have put a thread that this one woke on the same CPU.
+	if s.lastWait >= maxSpin || s.polledAt.Sub(s.startedAt) >= maxSpin || s.polledAt.Before(s.pausedUntil) {
+		return false
+	}
+	// The kernel often wakes a thread, its own disk workers too, on this CPU.
 	_, _ = unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	return max(s.lastWait, time.Since(s.startedAt)) < maxSpin
+	s.observePoll(time.Now())
+	return true
 }
 
-// EndWait reports that input has arrived.
-func (s *Spinner) EndWait() {
+func (s *spinner) observePoll(now time.Time) {
+	if duration := now.Sub(s.polledAt); duration > lossThreshold {
+		s.lostTime += duration
+	}
+	switch s.polledAt = now; {
+	case s.lostTime.Seconds() > maxLossShare*lossInterval.Seconds():
+		s.pause = min(max(2*s.pause, minSpinPause), maxSpinPause)
+		s.pausedUntil = now.Add(s.pause)
+		s.lostTime, s.measuredSince = 0, s.pausedUntil
+	case now.Sub(s.measuredSince) > lossInterval:
+		s.lostTime, s.measuredSince, s.pause = 0, now, s.pause/2
+	}
+}
+
+// endWait reports that there is work at now.
+func (s *spinner) endWait(now time.Time) {
 	if !s.startedAt.IsZero() {
-		s.startedAt, s.lastWait = time.Time{}, time.Since(s.startedAt)
+		s.startedAt, s.lastWait = time.Time{}, now.Sub(s.startedAt)
 	}
 }

@@ -38,15 +38,10 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 
 // writeSome sends a prefix of data. Unless mayWait, it returns ErrWouldBlock instead of waiting.
 func (s *socket) writeSome(data []byte, mayWait bool) (int, error) {
-	polled := s.polled.Load()
-	if polled == nil {
-		return s.runtime.WriteSome(data, mayWait)
+	if polled := s.polled.Load(); polled != nil {
+		return (*polled).WriteSome(data, mayWait)
 	}
-	byteCount, err := (*polled).Write(data)
-	if err == nil && mayWait {
-		err = (*polled).AwaitSent()
-	}
-	return byteCount, err
+	return s.runtime.WriteSome(data, mayWait)
 }
 
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {

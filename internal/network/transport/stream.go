@@ -11,11 +11,11 @@ import (
 var ErrWouldBlock error = syscall.EAGAIN
 
 // PolledStream is the I/O of a socket that a poller has taken over from the Go runtime.
-// Write takes all of its data without blocking.
+// Write does not block.
 type PolledStream interface {
 	io.ReadWriteCloser
-	// AwaitSent blocks until the kernel has taken what Write kept.
-	AwaitSent() error
+	// WriteSome takes a prefix of data. With mayWait, it blocks until the kernel has taken that.
+	WriteSome(data []byte, mayWait bool) (int, error)
 }
 
 // Detach takes the socket out of the Go runtime's poller, so that its deadlines no longer work.
@@ -38,10 +38,4 @@ func (c *Conn) Detach(adopt func(descriptor uintptr) (PolledStream, error)) erro
 		_ = stream.Close()
 	}
 	return err
-}
-
-// SetReadBlocking says whether a read waits for input, or returns ErrWouldBlock and can be
-// resumed. Only the goroutine that reads may call it.
-func (c *Conn) SetReadBlocking(isBlocking bool) {
-	c.getSocket().runtime.isReadNonblocking = !isBlocking
 }

@@ -17,9 +17,8 @@ const maxUnsentBytes = 256 << 10
 
 // runtimeStream waits on the Go runtime's network poller.
 type runtimeStream struct {
-	raw               syscall.RawConn
-	reader, writer    transfer
-	isReadNonblocking bool
+	raw            syscall.RawConn
+	reader, writer transfer
 }
 
 // transfer holds the arguments and results of a call, so that making it allocates nothing.
@@ -53,7 +52,7 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 }
 
 func (s *runtimeStream) Read(buffer []byte) (int, error) {
-	return s.reader.run(s.raw.Read, buffer, !s.isReadNonblocking)
+	return s.reader.run(s.raw.Read, buffer, true)
 }
 
 func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {

@@ -7,8 +7,6 @@ import "net"
 // runtimeStream uses the blocking calls of a net.Conn, so TrySend leaves everything to FinishSend.
 type runtimeStream struct {
 	net.Conn
-	// isReadNonblocking has no effect: only a data node sets it.
-	isReadNonblocking bool
 }
 
 func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {

@@ -69,7 +69,7 @@ func (n *Node) reviewBackfill(now time.Time) {
 	b.unavailable = windows.Select(b.directory.Unavailable.Subtract(stored)).SelectRecords()
 	b.earlier = n.describeEarlierLog()
 	// Older segments are checked against the log that follows them.
-	if b.mayAdopt = (n.caughtUp || n.primary != nil) && state.Durable != state.First; n.member.State == topology.StateNeedsResync {
+	if b.mayAdopt = (n.caughtUp || n.primary != nil) && state.Stored != state.First; n.member.State == topology.StateNeedsResync {
 		b.mayAdopt = false
 	}
 	b.isComplete = b.mayAdopt && len(b.missing) == 0 && len(b.unavailable) == 0 && n.hasWholeWindows(windows, stored)

@@ -200,5 +200,5 @@ func (p *primary) reviewThrottle(now time.Time, s *standby) {
 // IsFlushAwaited reports whether anything waits for the flush in progress, which must then
 // stop yielding to other users of the disk.
 func (n *Node) IsFlushAwaited() bool {
-	return n.primary != nil || n.follower.urgent || len(n.disk.queue) > 0
+	return n.IsAwaited() || len(n.disk.queue) > 0
 }

@@ -122,7 +122,7 @@ func (n *Node) isHealthy(now time.Time) bool {
 	if n.primary != nil && n.primary.isStuckAtDamage() {
 		return false
 	}
-	return n.member == nil || n.getWriteDuration(now) <= n.getPolicy().FailureTimeout
+	return n.member == nil || n.getOldestWriteDuration(now) <= n.getPolicy().FailureTimeout
 }
 
 // proposeChange sends a change that is valid only at the current epoch. It returns

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -13,8 +11,6 @@ import (
 )
 
 const (
-	// flushRetryDelay follows a flush that found the disk full.
-	flushRetryDelay = 100 * time.Millisecond
 	// identityRetryDelay follows a failure to store the identity.
 	identityRetryDelay = time.Second
 )
@@ -30,6 +26,7 @@ type Log interface {
 	HasUncertainTerms() bool
 	Append(batches []byte) error
 	AppendSplit(head, tail []byte) error
+	StartJournalWrite() *wal.JournalWrite
 	Release(before ids.Position)
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
 	FindSegmentStart(position ids.Position) ids.Point
@@ -52,11 +49,14 @@ type Disk struct {
 // DiskRequestKind says what a DiskRequest does, so that a host can schedule it.
 type DiskRequestKind uint8
 
-// At most one of the first three kinds is in progress at a time.
+// At most one of the first four kinds is in progress at a time. DiskJournal runs beside DiskStore only.
 const (
+	// DiskFlush makes log durable in the segments, and DiskStore moves log there that is durable in the journal.
 	DiskFlush DiskRequestKind = iota
+	DiskStore
 	DiskDiscard
 	DiskRepair
+	DiskJournal
 	DiskStoreIdentity
 	DiskRecordSaved
 	DiskAdopt
@@ -74,6 +74,8 @@ type DiskRequest struct {
 	// ByteCount is the size of a flush when it was requested.
 	ByteCount int64
 
+	// Journal is the write of a DiskJournal. The host may do it in its own way instead of calling Execute.
+	Journal *wal.JournalWrite
 	// Throttle may be set by the host for a flush that is not urgent, which then waits for YieldTime in all.
 	Throttle  wal.Throttle
 	YieldTime time.Duration
@@ -87,12 +89,23 @@ type DiskRequest struct {
 }
 
 // Execute blocks until the disk has done the work.
-func (r *DiskRequest) Execute(disk *Disk) { r.Err = r.run(disk) }
+func (r *DiskRequest) Execute(disk *Disk) {
+	if r.Journal != nil {
+		r.Err = r.Journal.Execute()
+	} else {
+		r.Err = r.run(disk)
+	}
+}
 
 // HandleDiskCompletion reports that request was executed.
 func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
+	if request.Kind == DiskJournal {
+		n.disk.journal.Journal = nil
+		n.finishFlush(now, now.Sub(n.disk.journalStartedAt), request.Err)
+		return
+	}
 	if request == n.disk.write {
-		n.disk.write = nil
+		n.disk.write, n.disk.isFlushBlocked = nil, false
 	}
 	request.complete(now, request.Err)
 }
@@ -102,6 +115,13 @@ type diskState struct {
 	// write is the one in progress since writeStartedAt, or nil.
 	write          *DiskRequest
 	writeStartedAt time.Time
+	// journal is in progress, since journalStartedAt, while it has a write.
+	journal          DiskRequest
+	journalStartedAt time.Time
+	// isFlushBlocked is true if the journal has refused the log, which therefore waits for write to end.
+	isFlushBlocked bool
+	// storedAt is when the segments last had all durable log, or began to get it.
+	storedAt time.Time
 	// queue holds the discards and repairs that wait for it.
 	queue []*DiskRequest
 
@@ -121,71 +141,8 @@ type diskState struct {
 	savedStorage     timer
 }
 
-func (n *Node) requestFlush() { n.disk.isFlushRequested = true }
-
 func (n *Node) startDiskRequest(request *DiskRequest) {
 	n.ready.DiskRequests = append(n.ready.DiskRequests, request)
-}
-
-// startDiskWork starts the next write. It waits for a new epoch to be stored. A flush that
-// had already started may still include later log, and safety does not depend on the order.
-func (n *Node) startDiskWork(now time.Time) {
-	d := &n.disk
-	if d.identityStartedAt.IsZero() && n.identity != d.storedIdentity && !now.Before(d.identityRetryAt) {
-		d.identityStartedAt = now
-		n.startDiskRequest(n.newIdentityRequest())
-	}
-	switch {
-	case d.write != nil || n.halted || n.getStoredEpoch() < n.getEpoch():
-		return
-	case len(d.queue) > 0 && !d.isRecordingSaved: // A discard may remove the point that is being recorded.
-		d.write, d.queue = d.queue[0], d.queue[1:]
-	case d.isFlushRequested && !now.Before(d.flushRetryAt):
-		d.write = n.newFlushRequest(now)
-	}
-	if d.write != nil {
-		d.writeStartedAt = now
-		n.startDiskRequest(d.write)
-	}
-}
-
-// newFlushRequest seals the open batch first, so whatever arrived during one flush
-// goes into the next. It returns nil if all log is durable.
-func (n *Node) newFlushRequest(now time.Time) *DiskRequest {
-	n.disk.isFlushRequested = false
-	if n.primary != nil {
-		n.primary.sealBatch(now)
-	}
-	unflushedBytes := n.getUnflushedBytes()
-	if unflushedBytes == 0 {
-		return nil
-	}
-	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.primary != nil || n.follower.urgent, ByteCount: unflushedBytes}
-	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
-	request.complete = func(now time.Time, err error) {
-		if duration := now.Sub(n.disk.writeStartedAt); request.YieldTime > duration/2 {
-			n.disk.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
-		}
-		n.finishFlush(now, err)
-	}
-	return request
-}
-
-func (n *Node) finishFlush(now time.Time, err error) {
-	n.disk.flushTimes = [2]time.Duration{now.Sub(n.disk.writeStartedAt), n.disk.flushTimes[0]}
-	if errors.Is(err, wal.ErrNoSpace) {
-		n.disk.isFlushRequested, n.disk.flushRetryAt = true, now.Add(flushRetryDelay)
-	} else if err != nil {
-		// The kernel may have dropped the dirty pages, so a retry could succeed without them.
-		n.halt(now, fmt.Errorf("flush the log: %w", err))
-		return
-	}
-	if n.primary != nil {
-		n.primary.advanceSaved(now)
-		n.primary.scheduleShipping(now)
-	} else {
-		n.follower.acknowledgeFlush()
-	}
 }
 
 // newIdentityRequest only retries after a failure. A node with a full disk must
@@ -193,7 +150,7 @@ func (n *Node) finishFlush(now time.Time, err error) {
 func (n *Node) newIdentityRequest() *DiskRequest {
 	identity := n.identity
 	return &DiskRequest{
-		Kind: DiskStoreIdentity, IsUrgent: n.getStoredEpoch() < n.getEpoch(),
+		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole(),
 		run: func(disk *Disk) error { return StoreIdentity(disk.FS, disk.Directory, identity) },
 		complete: func(now time.Time, err error) {
 			if n.disk.identityStartedAt = (time.Time{}); err != nil {
@@ -231,21 +188,4 @@ func (n *Node) recordSavedPoint(now time.Time) {
 			}
 		},
 	})
-}
-
-func (n *Node) getUnflushedBytes() int64 {
-	state := n.log.GetState()
-	return measureDistance(state.Durable.Position, state.End.Position)
-}
-
-// getWriteDuration returns how long the disk has been busy with its current write.
-func (n *Node) getWriteDuration(now time.Time) time.Duration {
-	switch d := &n.disk; {
-	case d.write != nil:
-		return now.Sub(d.writeStartedAt)
-	case !d.identityStartedAt.IsZero():
-		return now.Sub(d.identityStartedAt)
-	default:
-		return 0
-	}
 }

@@ -65,7 +65,7 @@ type BoundsResult struct {
 // batch: group commit needs no timer.
 func (n *Node) TakeReady(now time.Time, ready *Ready) {
 	n.startDiskWork(now)
-	if n.primary != nil && len(n.primary.sequencer.open) > earlyBatchBytes {
+	if n.primary != nil && now.Sub(n.primary.sealedAt) >= batchSpacing {
 		n.primary.sealBatch(now) // The standbys' flushes need not wait for the local one.
 	}
 	n.takeFrames(now)

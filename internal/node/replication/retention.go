@@ -107,7 +107,7 @@ func (n *Node) findOffsetBefore(position ids.Position) ids.Offset {
 // describeHolding returns what this node tells the primary about its history.
 func (n *Node) describeHolding() *wire.Holding {
 	b, state := &n.backfill, n.log.GetState()
-	limit := min(n.saved.Position, state.Durable.Position)
+	limit := min(n.saved.Position, state.Stored.Position)
 	holding := &wire.Holding{Epoch: n.getEpoch(), Ranges: ids.NewRangeSet(n.log.ListIntactRanges(limit)...), Tail: n.log.FindSegmentStart(limit), IsImporting: b.isImporting()}
 	if len(b.missing) > 0 && !b.isStuck {
 		holding.Backfill = b.missing[len(b.missing)-1]

@@ -12,8 +12,8 @@ const (
 	// targetBatchBytes is the size at which a batch is sealed without waiting
 	// for the flush in progress.
 	targetBatchBytes = 256 << 10
-	// earlyBatchBytes replaces it while no further append is waiting.
-	earlyBatchBytes = 10 << 10
+	// batchSpacing is the least time between two smaller batches during one flush. Each costs a message to every standby.
+	batchSpacing = 150 * time.Microsecond
 	// minTailBytes is the payload size from which an append ends its batch, and is
 	// copied only once. See journal/bulk-throughput.md.
 	minTailBytes = 16 << 10

@@ -139,6 +139,12 @@ type Reader struct {
 // NewReader returns a Reader of source.
 func NewReader(source io.Reader) *Reader { return &Reader{source: source} }
 
+// SwapBuffer returns the memory of the last frame's body, which then stays valid, and takes next in its place.
+func (r *Reader) SwapBuffer(next []byte) (previous []byte) {
+	previous, r.body = r.body, next
+	return previous
+}
+
 // ParseFrameHeader decodes the type and body length of a frame.
 func ParseFrameHeader(header [FrameHeaderSize]byte) (frameType Type, bodyLength int) {
 	return Type(header[4]), int(binary.LittleEndian.Uint32(header[:]))

@@ -54,7 +54,7 @@ func (l *Log) adoptNewest(imports []*Import, mayDetach bool) (count int, err err
 // containsImport reports whether one stored range covers all of candidate.
 func (s *snapshot) containsImport(candidate *Import) bool {
 	run, _ := s.findStored(candidate.segment.start.Position)
-	return run != nil && candidate.chain.End.Position <= run.Durable.Position
+	return run != nil && candidate.chain.End.Position <= run.Stored.Position
 }
 
 // replaceSegment renames the file of replacement over a damaged one, or to where one is
@@ -80,7 +80,7 @@ func (l *Log) replaceSegment(replacement *Import) error {
 	if err != nil || !isDamaged {
 		return err
 	}
-	if end.Position > owner.end.Position || !run.isDetached && owner.end.Position >= run.Durable.Position ||
+	if end.Position > owner.end.Position || !run.isDetached && owner.end.Position >= run.Stored.Position ||
 		view.Terms.FindTermBefore(end.Position) != replacement.chain.Terms.LastTerm() {
 		return fmt.Errorf("%w: %+v is no finished segment of the log", ErrDiscontinuous, replacement.GetRange())
 	}
@@ -169,7 +169,7 @@ func (l *Log) planAdoption(view *snapshot, imports []*Import, mayDetach bool) (d
 	for _, current := range imports {
 		added.segments = append(added.segments, current.segment)
 	}
-	if view.Durable == view.First || added.end.Position > view.First.Position || !added.isPartOf(view.Terms) {
+	if view.Stored == view.First || added.end.Position > view.First.Position || !added.isPartOf(view.Terms) {
 		return nil, nil, fmt.Errorf("%w: %+v of term %d does not precede the log, which starts at %+v", ErrDiscontinuous, added.getRange(), added.lastTerm, view.First)
 	}
 	before, after, err := view.splitAround(oldest, added)

@@ -13,7 +13,7 @@ import (
 // end of the log in memory. It stores all of them or none. A checkpoint starts
 // a new segment, and is the only batch that an empty log accepts.
 //
-// The caller bounds End minus Durable, which the cache holds beyond its capacity.
+// The caller bounds End minus Stored, which the cache holds beyond its capacity.
 func (l *Log) Append(batches []byte) error {
 	if len(batches) == 0 {
 		return nil
@@ -66,7 +66,7 @@ func (l *Log) AppendSplit(head, tail []byte) error {
 func (l *Log) storeAppended(state State, parts ...[]byte) {
 	l.space.appendableBytes -= int64(state.End.Position - l.cache.end)
 	l.cache.append(parts...)
-	l.cache.evict(state.Durable.Position)
+	l.cache.evict(state.Stored.Position)
 	l.state = state
 }
 
@@ -100,7 +100,7 @@ func newInitialState(first record.Batch) (State, error) {
 	}
 	terms, err := record.ParseCheckpointTerms(first.Body())
 	return State{
-		First: first.Start, End: first.Start, Durable: first.Start,
+		First: first.Start, End: first.Start, Durable: first.Start, Stored: first.Start,
 		LastChecksum: first.PreviousChecksum, Terms: terms,
 	}, err
 }

@@ -106,7 +106,7 @@ func (l *Log) recordDamage(view *snapshot, span Range, damage []Range) error {
 // checkSegment scans the durable part of a segment, records its damage, and
 // returns an index of its valid batches.
 func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
-	rebuilt, end := newIndex(source.start), min(source.end.Position, view.Durable.Position)
+	rebuilt, end := newIndex(source.start), min(source.end.Position, view.Stored.Position)
 	var damage []Range
 	err := l.scanSegment(source.segment, func(s *scanner) {
 		_, damage = s.scan(end, end, rebuilt.addBatch)

@@ -72,7 +72,7 @@ func getDetachedEnd(detached []segmentRun) ids.Position {
 
 func (s *snapshot) newDetachedView(run segmentRun) *snapshot {
 	return &snapshot{
-		State:    State{First: run.segments[0].start, End: run.end, Durable: run.end},
+		State:    State{First: run.segments[0].start, End: run.end, Durable: run.end, Stored: run.end},
 		segments: run.segments, cacheStart: noLimit, generation: s.generation, isDetached: true,
 	}
 }
@@ -117,7 +117,7 @@ func (l *Log) ListDetached() (ranges []ids.Range) {
 func (l *Log) ListIntactRanges(limit ids.Position) (ranges []ids.Range) {
 	view, damage := l.getSnapshotWithDamage()
 	runs := view.detached
-	if count := countSegmentsBefore(view.segments, min(limit, view.Durable.Position)+1) - 1; count > 0 {
+	if count := countSegmentsBefore(view.segments, min(limit, view.Stored.Position)+1) - 1; count > 0 {
 		runs = append(slices.Clip(runs), segmentRun{segments: view.segments[:count], end: view.segments[count].start})
 	}
 	for _, run := range runs {

@@ -9,7 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
-// Flush makes everything durable that was appended before the call. After
+// Flush stores in the segments everything that was appended before the call. After
 // ErrNoSpace it can be repeated. Any other error is final: every later write
 // returns it, and the process should exit.
 func (l *Log) Flush() error { return l.FlushThrottled(nil) }
@@ -36,10 +36,10 @@ func (l *Log) flushLocked() error {
 	if view.failure != nil {
 		return view.failure
 	}
-	if err := l.verifyUnflushed(view.Durable.Position, view.End.Position); err != nil {
+	if err := l.verifyUnflushed(view.Stored.Position, view.End.Position); err != nil {
 		return l.recordFailure(fmt.Errorf("log is damaged in memory: %w", err))
 	}
-	for durable := view.Durable; durable != view.End; {
+	for durable := view.Stored; durable != view.End; {
 		target := view.findExtent(durable.Position)
 		if err := l.flushSegment(target, target.end != view.End); err != nil {
 			return l.recordFailure(fmt.Errorf("flush the log at position %d: %w", durable.Position, err))
@@ -47,7 +47,7 @@ func (l *Log) flushLocked() error {
 		if err := l.checkWrittenFiles(); err != nil {
 			return err
 		}
-		if err := l.advanceDurable(target.end); err != nil {
+		if err := l.advanceStored(target.end); err != nil {
 			return err
 		}
 		durable = target.end
@@ -168,14 +168,16 @@ func (l *Log) allocateForBulk(file *writableFile) {
 	}
 }
 
-func (l *Log) advanceDurable(durable ids.Point) error {
+func (l *Log) advanceStored(durable ids.Point) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.failure != nil {
 		return l.failure
 	}
-	l.space.recordFlush(int64(durable.Position - l.state.Durable.Position))
-	l.state.Durable = durable
+	l.space.recordFlush(int64(durable.Position - l.state.Stored.Position))
+	if l.state.Stored = durable; durable.Position > l.state.Durable.Position {
+		l.state.Durable = durable
+	}
 	l.cache.evict(durable.Position)
 	return nil
 }

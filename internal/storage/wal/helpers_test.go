@@ -109,7 +109,7 @@ func (h *history) getBytes(fromIndex, toIndex int) (data []byte) {
 // getState returns the state of a durable log with this history.
 func (h *history) getState() (state State) {
 	for _, batch := range h.batches[h.firstIndex:] {
-		state = State{h.getPoint(h.firstIndex), batch.End(), batch.End(), batch.Checksum, nil, state.LastCheckpoint}
+		state = State{h.getPoint(h.firstIndex), batch.End(), batch.End(), batch.End(), batch.Checksum, nil, state.LastCheckpoint}
 		if batch.Kind == record.KindCheckpoint {
 			state.LastCheckpoint = batch.Start
 		}
@@ -166,7 +166,7 @@ func readRange(log *Log, from, to ids.Position) (data []byte, err error) {
 func requireContent(t require.Test, log *Log, expected *history) {
 	t.Helper()
 	state, expectedState := log.GetState(), expected.getState()
-	expectedState.Durable = state.Durable
+	expectedState.Durable, expectedState.Stored = state.Durable, state.Stored
 	require.Equal(t, "state", state, expectedState)
 	actual, err := readRange(log, state.First.Position, state.End.Position)
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ type ExportedSegment struct {
 // position and takes no further batch.
 func (l *Log) FindSegmentEndingBy(position ids.Position) (ExportedSegment, bool) {
 	view := l.getSnapshot()
-	if count := countSegmentsBefore(view.segments, min(position, view.Durable.Position)+1) - 1; count > 0 {
+	if count := countSegmentsBefore(view.segments, min(position, view.Stored.Position)+1) - 1; count > 0 {
 		return view.getExtent(count - 1).export(), true
 	}
 	for _, run := range slices.Backward(view.detached) {

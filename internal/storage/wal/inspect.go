@@ -139,10 +139,30 @@ func (i *inspector) inspectSegments() error {
 		if i.state.End.Position < i.report.First.Position {
 			i.state.End = i.report.First
 		}
+		if err := i.inspectJournal(); err != nil {
+			return err
+		}
 	}
 	i.report.End, i.report.LastChecksum = i.state.End, i.state.LastChecksum
 	i.report.Terms = append(record.TermHistory{}, mergeTerms(i.state.Terms, i.manifest.recentTerms)...)
 	return nil
+}
+
+// inspectJournal reports the log that the next start would add to the segments, as one more of them.
+func (i *inspector) inspectJournal() error {
+	content, err := readJournal(i.fs, i.directory, i.manifest.fence)
+	summary := SegmentReport{Name: journalName, Start: i.state.End}
+	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
+		i.state.replay(batch)
+		summary.Bytes, summary.BatchCount, summary.RecordCount = summary.Bytes+int64(batch.Length), summary.BatchCount+1, summary.RecordCount+batch.RecordCount
+		if err := i.visit(batch); err != nil {
+			return err
+		}
+	}
+	if summary.BatchCount > 0 {
+		i.report.Segments = append(i.report.Segments, summary)
+	}
+	return err
 }
 
 // inspectSegment scans a segment up to end, which is noLimit for the last one.

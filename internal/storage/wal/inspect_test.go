@@ -47,7 +47,7 @@ func TestInspectAgreesWithRecovery(t *testing.T) {
 	scrubWholeLog(t, log.Log)
 	state := log.GetState()
 	require.Equal(t, "damage", report.Damage, log.damage)
-	require.Equal(t, "state", State{report.First, report.End, report.Saved, report.LastChecksum, report.Terms, report.Segments[1].Start}, state)
+	require.Equal(t, "state", State{report.First, report.End, report.Saved, report.Saved, report.LastChecksum, report.Terms, report.Segments[1].Start}, state)
 }
 
 func TestQuarantineHoldsExactlyTheRemovedLog(t *testing.T) {

@@ -14,7 +14,7 @@
 //
 //   - No header after the end of the log carries its own position. Truncation
 //     and recovery erase such headers, and a recycled file held lower positions.
-//   - The cache holds every byte that is not yet durable.
+//   - The cache holds every byte that is not yet in the segments.
 package wal
 
 import (
@@ -33,7 +33,7 @@ import (
 
 const (
 	// FormatVersion is the version of the log directory, stored in its manifest.
-	FormatVersion = 3
+	FormatVersion = 4
 	// DefaultCacheBytes holds a whole segment of the default size.
 	DefaultCacheBytes = 96 << 20
 	// DefaultReserveBytes leaves room for appends that were already accepted
@@ -71,6 +71,8 @@ type Options struct {
 	CacheBytes int64
 	// ReserveBytes is the space on the volume that GetFreeBytes excludes.
 	ReserveBytes int64
+	// JournalBytes is the size of a new journal.
+	JournalBytes int64
 	// RunTasks runs the writes of a large flush, and returns when all have returned. It
 	// may run them in any order, and should run them at once. The default runs them in turn.
 	RunTasks func(tasks []func())
@@ -78,7 +80,8 @@ type Options struct {
 
 // State describes a log at one moment. An empty log has the zero State.
 type State struct {
-	First, End, Durable ids.Point
+	// Durable ends the log that survives a crash, and Stored the part of that which is in the segments.
+	First, End, Durable, Stored ids.Point
 	// LastChecksum is the checksum of the batch that ends at End.
 	LastChecksum record.Checksum
 	// Terms is shared and must not be modified.
@@ -94,6 +97,7 @@ type Log struct {
 	dataDirectory string
 	directory     string
 	reserveBytes  int64
+	journalBytes  int64
 	blockSize     int64
 	lock          io.Closer
 	manifestFile  vfs.File
@@ -117,16 +121,19 @@ type Log struct {
 	manifest         manifest
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
+	// newJournal is the file that is being filled with zeros, or nil.
+	newJournal *writableFile
 
 	// scrubStateMutex serializes the writers of the scrub state.
 	scrubStateMutex sync.Mutex
 	storedScrub     scrubState
 
 	// mutex guards the remaining fields, and is never held during I/O.
-	mutex sync.Mutex
-	state State
-	saved ids.Point
-	cache cache
+	mutex   sync.Mutex
+	state   State
+	saved   ids.Point
+	cache   cache
+	journal journal
 	// unverifiedEnd is the end of the last batch from AppendSplit.
 	unverifiedEnd ids.Position
 	// segments is never modified in place, so a copy of it is a snapshot.
@@ -164,6 +171,7 @@ func Open(options Options) (*Log, error) {
 		dataDirectory: options.Directory,
 		directory:     filepath.Join(options.Directory, logDirectoryName),
 		reserveBytes:  cmp.Or(options.ReserveBytes, DefaultReserveBytes),
+		journalBytes:  cmp.Or(options.JournalBytes, DefaultJournalBytes),
 		cache:         cache{capacity: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes))},
 	}
 	if log.runTasks = options.RunTasks; log.runTasks == nil {
@@ -184,15 +192,18 @@ func (l *Log) open() (err error) {
 		return err
 	}
 	if err := l.recoverLog(); err != nil {
-		l.pending = patch{}
+		l.pending, l.state.Durable = patch{}, l.state.Stored
 		return errors.Join(err, l.Close())
 	}
 	return nil
 }
 
-// Close releases the files and the lock. It does not flush.
-func (l *Log) Close() error {
-	err := l.applyPendingIfIdle()
+// Close releases the files and the lock. It flushes only if the segments lack log of the journal.
+func (l *Log) Close() (err error) {
+	if view := l.getSnapshot(); view.failure == nil && view.Stored != view.Durable {
+		err = ignoreError(l.Flush(), ErrNoSpace)
+	}
+	err = errors.Join(err, l.applyPendingIfIdle())
 	defer l.excludeWriters()()
 	l.mutex.Lock()
 	if errors.Is(l.failure, ErrClosed) {
@@ -202,10 +213,13 @@ func (l *Log) Close() error {
 	l.failure = ErrClosed
 	l.cache.reset(l.state.End.Position)
 	l.mutex.Unlock()
-	for _, file := range []vfs.File{l.manifestFile, l.doublewrite.file} {
+	for _, file := range []vfs.File{l.manifestFile, l.doublewrite.file, l.journal.file} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
+	}
+	if l.newJournal != nil {
+		err = errors.Join(err, l.newJournal.Close())
 	}
 	return errors.Join(err, l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
 }

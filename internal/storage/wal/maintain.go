@@ -47,7 +47,7 @@ func (l *Log) maintain(mayFill bool) (more bool, err error) {
 	}
 	refreshSpace := func(*snapshot) (bool, error) { return false, l.refreshSpace() }
 	prepareFiles := func(view *snapshot) (bool, error) { return l.prepareFiles(view, mayFill) }
-	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, prepareFiles} {
+	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, l.prepareJournal, prepareFiles} {
 		didWork, err := step(&view)
 		if err != nil && !errors.Is(err, ErrNoSpace) {
 			return false, fmt.Errorf("maintain the log: %w", err)
@@ -107,7 +107,7 @@ func (l *Log) prepareFiles(view *snapshot, mayFill bool) (bool, error) {
 // segment that outgrows its predecessor, as the first one does, is kept ahead
 // of the writer in proportion to its length, so an idle log stays small.
 func countMissingHeadroom(view *snapshot, writer *segmentWriter) int64 {
-	length, size := max(0, writer.getFileOffset(view.Durable.Position)), writer.file.size.Load()
+	length, size := max(0, writer.getFileOffset(view.Stored.Position)), writer.file.size.Load()
 	headroom := min(length, maxHeadroomBytes)
 	if size-length >= headroom/2 || writer.start != view.LastCheckpoint {
 		return 0

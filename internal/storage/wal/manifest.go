@@ -25,6 +25,7 @@ const (
 	manifestHasFirst = 1 << iota
 	manifestIsTruncating
 	manifestHasDetached
+	manifestHasFence
 )
 
 // manifest is what recovery needs to know and cannot learn from the segments. It
@@ -48,6 +49,7 @@ type manifest struct {
 
 	// detached lists the retained ranges before first, in order.
 	detached []rangeBounds
+	fence    journalFence
 }
 
 func appendSegment(body []byte, s segment) []byte {
@@ -70,6 +72,9 @@ func (m *manifest) encode(blockSize int64) []byte {
 	if len(m.detached) > 0 {
 		flags |= manifestHasDetached
 	}
+	if m.fence != (journalFence{}) {
+		flags |= manifestHasFence
+	}
 	body := appendSegment(appendFields(nil, flags), m.first)
 	body = appendSegment(appendFields(appendPoint(body, m.saved), uint64(m.savedChecksum)), m.savedSegment)
 	terms := m.recentTerms[max(0, len(m.recentTerms)+2*len(m.detached)-maxManifestTerms):] // They share the block.
@@ -82,6 +87,9 @@ func (m *manifest) encode(blockSize int64) []byte {
 	}
 	for _, bounds := range m.detached {
 		body = appendFields(appendPoint(appendFields(body, uint64(bounds.first)), bounds.end), uint64(bounds.lastTerm))
+	}
+	if flags&manifestHasFence != 0 {
+		body = appendFields(body, uint64(m.fence.generation), uint64(m.fence.limit))
 	}
 	body = appendFields(body, uint64(m.truncation.first), uint64(m.truncation.end))
 	encoded := vfs.AllocateAligned(blockSize)
@@ -111,6 +119,9 @@ func parseManifest(data []byte) (manifest, error) {
 		for count := min(input.ReadUint64(), MaxDetachedRanges); count > 0; count-- {
 			parsed.detached = append(parsed.detached, rangeBounds{ids.Position(input.ReadUint64()), input.ReadPoint(), ids.Term(input.ReadUint64())})
 		}
+	}
+	if flags&manifestHasFence != 0 {
+		parsed.fence = journalFence{journalGeneration(input.ReadUint64()), ids.Position(input.ReadUint64())}
 	}
 	parsed.truncation = truncation{ids.Position(input.ReadUint64()), ids.Position(input.ReadUint64()), string(input.GetRemainder())}
 	if input.HasFailed() {
@@ -181,7 +192,7 @@ func (l *Log) storeManifest(next manifest) error {
 
 // describeFirst records the first segment, once its file exists, and with it the detached ranges.
 func (m *manifest) describeFirst(view *snapshot) {
-	if view.Durable != view.First {
+	if view.Stored != view.First {
 		m.first, m.hasFirst, m.detached = view.segments[0], true, listBounds(view.detached)
 	}
 }
@@ -204,13 +215,13 @@ func (m *manifest) describeSaved(view *snapshot, saved ids.Point, checksum recor
 }
 
 // RecordSaved durably raises the result of GetSaved to the lower of saved and
-// Durable. It needs no free space, and does not delay Flush.
+// Stored. It needs no free space, and does not delay Flush.
 func (l *Log) RecordSaved(saved ids.Point) error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	view := l.getSnapshot()
-	if saved.Position > view.Durable.Position {
-		saved = view.Durable
+	if saved.Position > view.Stored.Position {
+		saved = view.Stored
 	}
 	if view.failure != nil || saved.Position <= max(l.manifest.saved.Position, view.First.Position) {
 		return view.failure

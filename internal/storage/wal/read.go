@@ -112,7 +112,7 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, limit read
 	read func(segment, []byte, ids.Position) error,
 ) ([]byte, error) {
 	source := view.findExtent(span.From)
-	span.To = min(span.To, source.end.Position, view.Durable.Position)
+	span.To = min(span.To, source.end.Position, view.Stored.Position)
 	if err := l.checkKnownDamage(span.From); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,10 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.recoverManifest(); err != nil {
 		return err
 	}
+	journaled, err := l.loadJournal()
+	if err != nil {
+		return err
+	}
 	if err := l.recoverSegmentList(); err != nil {
 		return err
 	}
@@ -54,7 +58,10 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.checkFiles(); err != nil {
 		return err
 	}
-	return l.refreshSpace()
+	if err := l.refreshSpace(); err != nil {
+		return err
+	}
+	return l.replayJournal(&journaled)
 }
 
 func (l *Log) recoverSegmentList() error {
@@ -143,7 +150,7 @@ func (l *Log) recoverTail() error {
 		l.state.End, l.state.LastChecksum = l.manifest.saved, l.manifest.savedChecksum
 		l.cache.reset(end)
 	}
-	l.state.Durable, l.indexes = l.state.End, []*index{tailIndex}
+	l.state.Durable, l.state.Stored, l.indexes = l.state.End, l.state.End, []*index{tailIndex}
 	if err := l.recoverTerms(); err != nil {
 		return err
 	}

@@ -13,11 +13,11 @@ import (
 func (l *Log) Release(before ids.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.state.Durable == l.state.First || l.isFirstPinned {
+	if l.state.Stored == l.state.First || l.isFirstPinned {
 		return
 	}
 	l.releaseDetached(before)
-	if count := countSegmentsBefore(l.segments, min(before, l.state.Durable.Position-1)+1) - 1; count > 0 {
+	if count := countSegmentsBefore(l.segments, min(before, l.state.Stored.Position-1)+1) - 1; count > 0 {
 		l.releaseSegments(count, true)
 		l.state.First = l.segments[0].start
 		l.cache.dropBefore(l.state.First.Position)

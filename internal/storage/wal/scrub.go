@@ -26,7 +26,7 @@ func (l *Log) Scrub(maxBytes int) (passComplete bool, err error) {
 				l.scrubPosition = run.findExtent(l.scrubPosition).start.Position
 			}
 			l.scrubGeneration, l.scrubPosition = view.generation, max(l.scrubPosition, run.First.Position)
-			if passComplete = l.scrubPosition >= run.Durable.Position; passComplete || remainingBytes <= 0 {
+			if passComplete = l.scrubPosition >= run.Stored.Position; passComplete || remainingBytes <= 0 {
 				break
 			}
 			var err error
@@ -104,7 +104,7 @@ func (l *Log) restoreIndex(view *snapshot, owner extent) error {
 	current := l.getSnapshot()
 	_, _, isDamaged := l.GetDamage()
 	if isDamaged || current.failure != nil || current.generation != view.generation ||
-		owner.start.Position < current.First.Position || owner.end.Position >= view.Durable.Position {
+		owner.start.Position < current.First.Position || owner.end.Position >= view.Stored.Position {
 		return nil
 	}
 	err = l.overwriteSegment(owner.segment, rebuilt.encode(owner.end), owner.getFileOffset(owner.end.Position))
@@ -136,7 +136,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 			if view = view.selectPosition(position); to > view.End.Position {
 				return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, to, view.End.Position)
 			}
-			if stepBytes > 0 && position >= view.First.Position && position < view.Durable.Position {
+			if stepBytes > 0 && position >= view.First.Position && position < view.Stored.Position {
 				buffer, err = l.readFromDisk(view, buffer[:0], Range{position, to}, newReadLimit(stepBytes), l.readSegmentDirectly)
 				return err
 			}
@@ -145,7 +145,7 @@ func (l *Log) DigestPaced(from, to ids.Position, pace func(readBytes int) (stepB
 					l.dropCache(source.segment)
 				}
 			}
-			buffer, err = l.readBatches(view, buffer[:0], Range{position, to}, newReadLimit(digestReadBytes), view.Durable.Position)
+			buffer, err = l.readBatches(view, buffer[:0], Range{position, to}, newReadLimit(digestReadBytes), view.Stored.Position)
 			return err
 		})
 		if err != nil {

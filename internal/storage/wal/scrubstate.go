@@ -28,7 +28,7 @@ type scrubState struct {
 // findStored returns the segment that holds the durable byte at position, and its view, which is nil if there is none.
 func (s *snapshot) findStored(position ids.Position) (*snapshot, extent) {
 	run := s.selectPosition(position)
-	if position < run.First.Position || position >= run.Durable.Position {
+	if position < run.First.Position || position >= run.Stored.Position {
 		return nil, extent{}
 	}
 	return run, run.findExtent(position)

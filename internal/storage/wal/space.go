@@ -64,7 +64,7 @@ func (l *Log) getSpace() space {
 
 func (l *Log) refreshSpace() error {
 	// What Flush consumes during the call is counted twice rather than not at all.
-	durable := l.GetState().Durable.Position
+	durable := l.GetState().Stored.Position
 	volumeFreeBytes, err := l.fs.GetFreeBytes(l.directory)
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func (l *Log) refreshSpace() error {
 	defer l.mutex.Unlock()
 	headroomBytes := -int64(l.state.End.Position - max(durable, l.state.First.Position))
 	if l.writer != nil {
-		headroomBytes += max(0, l.writer.file.getUsedBytes()-max(0, l.writer.getFileOffset(l.state.Durable.Position)))
+		headroomBytes += max(0, l.writer.file.getUsedBytes()-max(0, l.writer.getFileOffset(l.state.Stored.Position)))
 	}
 	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
 	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.unusedBytes - l.reserveBytes

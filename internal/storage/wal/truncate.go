@@ -58,6 +58,9 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 		return fmt.Errorf("truncate the log: %w", err)
 	}
 	lastIndex.truncate(to.Position)
+	if err := l.recordFailure(l.fenceJournal(to.Position)); err != nil {
+		return fmt.Errorf("truncate the log: %w", err)
+	}
 	if !l.truncateMemory(to, checksum, lastIndex) {
 		return l.failTruncation(l.emptyLog(quarantineName))
 	}
@@ -94,8 +97,10 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 	l.forgetDamage(Range{to.Position, noLimit})
 	l.state.End, l.state.LastChecksum, l.state.LastCheckpoint = to, checksum, lastIndex.points[0]
 	l.state.Terms = selectTermsBefore(l.state.Terms, to.Position)
-	if to.Position < l.state.Durable.Position {
-		l.state.Durable = to
+	for _, point := range []*ids.Point{&l.state.Durable, &l.state.Stored} {
+		if to.Position < point.Position {
+			*point = to
+		}
 	}
 	return true
 }
@@ -147,7 +152,7 @@ func (l *Log) emptyLog(quarantineName string) error {
 // emptyDirectory removes every segment file, released ones included, except for the detached ranges.
 func (l *Log) emptyDirectory(removal truncation) error {
 	l.forgetReleased()
-	if err := l.storeManifest(manifest{isTruncating: true, truncation: removal, detached: listBounds(l.getSnapshot().detached)}); err != nil {
+	if err := l.storeManifest(manifest{isTruncating: true, truncation: removal, detached: listBounds(l.getSnapshot().detached), fence: l.endJournal()}); err != nil {
 		return err
 	}
 	if err := l.applyTruncation(); err != nil {
