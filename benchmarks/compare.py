@@ -89,9 +89,9 @@ def pin_process(pid: int, cores: list[int]) -> None:
 def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory: Path, driver: str | None) -> list[float]:
     """Return the figures of COLUMNS: times in ms, and CPU time in cores."""
 
-    def start_command(arguments: str, **variables: str) -> subprocess.Popen[bytes]:
+    def start_command(arguments: str, binary: str = driver or candidate.binary, **variables: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
-            [driver or candidate.binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            [binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
 
     def finish_command(process: subprocess.Popen[bytes]) -> bytes:
@@ -121,8 +121,8 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
         time.sleep(1)
         cores = [(read_cpu_seconds(pid) - start) / (time.monotonic() - started_at) for pid, start in zip(measured, before)]
         if scenario.replaces_standby:
-            finish_command(start_command("standby remove west-3 --yes"))
-            joining = start_command("dev add west-4 --site west")
+            finish_command(start_command("standby remove west-3 --yes", candidate.binary))
+            joining = start_command("dev add west-4 --site west", candidate.binary)
         report = json.loads(finish_command(bench))
         if scenario.replaces_standby:
             finish_command(joining)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/affinity"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/bench"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
@@ -99,7 +100,9 @@ func runBench(command *cobra.Command, options bench.Options, clientCount int, ve
 	if err := useSpareCores(command); err != nil {
 		return err
 	}
-	clientOptions.BusyPoll = options.Polls
+	if clientOptions.BusyPoll = options.Polls; options.Polls {
+		affinity.AllowReservations()
+	}
 	target, err := bench.NewLogTarget(clientOptions)
 	if err != nil {
 		return err

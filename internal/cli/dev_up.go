@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/epochlog/epochlog/internal/affinity"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -64,7 +65,7 @@ func newDevUpCommand() *cobra.Command {
 func runDevUp(command *cobra.Command, flags devUpFlags) (err error) {
 	options := devcluster.Options{Directory: getDevDirectory(command), DirectLocal: flags.directLocal, Executable: flags.executable, SeparateCores: flags.separateCores}
 	if !command.Flags().Changed("separate-cores") {
-		options.SeparateCores = len(devcluster.ListCores()) >= devcluster.MinSeparateCores
+		options.SeparateCores = len(affinity.ListCores()) >= devcluster.MinSeparateCores
 	}
 	if options.Topology, err = devcluster.LoadTopology(flags.topology); err != nil {
 		return err

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
@@ -54,27 +53,3 @@ func (c *linkConnection) sendGranted(frame *replication.Frame) error {
 		return cmp.Or(c.lifetime.Err(), err)
 	})
 }
-
-// scheduleFlush makes a flush that no write waits for ask for the disk before each of its
-// writes, until something does wait for it. Only the committer calls it.
-func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
-	for _, request := range requests {
-		if request.Kind == replication.DiskStore {
-			request.Throttle = pieceThrottle{}
-		} else if request.Kind == replication.DiskFlush && !request.IsUrgent {
-			r.stopYielding()
-			var ctx context.Context
-			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
-			request.Throttle = r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby, &request.YieldTime)
-		}
-	}
-	if r.core.IsFlushAwaited() {
-		r.stopYielding()
-	}
-}
-
-// pieceThrottle never waits. It keeps each write short, because one of the journal may queue behind it.
-type pieceThrottle struct{}
-
-func (pieceThrottle) AcquireWrite(maxBytes int) int   { return min(maxBytes, maintenanceStepBytes) }
-func (pieceThrottle) ObserveWrite(int, time.Duration) {}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/epochlog/epochlog/internal/affinity"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// the log, which has no pointers and so costs the collector nothing to keep.
 	gcPercent = 40
 	// maxSpinningPollers bounds the cores that busy-polling takes. spareCoreCount are left for all other work.
-	maxSpinningPollers = 3
+	maxSpinningPollers = 4
 	spareCoreCount     = 2
 )
 
@@ -26,6 +28,7 @@ func TuneRuntime() {
 	// A goroutine that blocks in a system call keeps its processor for up to
 	// 10 ms. The pollers and the flushes mostly do, so they get their own.
 	runtime.GOMAXPROCS(max(coreCount, countPollers()+2+min(coreCount, 4)))
+	affinity.AllowReservations()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

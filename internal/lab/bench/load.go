@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/internal/affinity"
 )
 
 const (
@@ -121,7 +123,11 @@ func (r *run) runOpenLoop() {
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() {
-			if !r.options.Polls {
+			if r.options.Polls {
+				var core affinity.Reservation
+				core.Acquire()
+				defer core.Release()
+			} else {
 				defer usePreciseSleep()()
 			}
 			for index := first; ; index += schedulerCount {

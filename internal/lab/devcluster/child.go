@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/internal/affinity"
 )
 
 const terminationTimeout = 10 * time.Second
@@ -42,10 +44,10 @@ func startChild(command *exec.Cmd, logPath string, cores []int, reportCrash func
 		// Pdeathsig fires when the forking thread ends, so the thread is kept.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		ownCores := ListCores()
-		err := setAffinity(0, cores) // The child inherits it.
+		ownCores := affinity.ListCores()
+		err := affinity.MoveThread(cores) // The child inherits it.
 		if err == nil {
-			err = errors.Join(command.Start(), setAffinity(0, ownCores))
+			err = errors.Join(command.Start(), affinity.MoveThread(ownCores))
 		}
 		startResult <- err
 		if err == nil {

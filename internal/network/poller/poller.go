@@ -49,7 +49,6 @@ type poller struct {
 	scheduled []*Socket
 	// leaving holds the sockets that move to another poller after this round.
 	leaving []*Socket
-	spinner spinner
 	// The poller was busy for busyTime since measuredSince.
 	busyTime      time.Duration
 	measuredSince time.Time
@@ -102,15 +101,24 @@ var increment = [8]byte{1}
 func (p *poller) run() {
 	var events [maxRoundEvents]unix.EpollEvent
 	var round []*Socket
+	var spinner spinner
+	defer spinner.core.Release()
 	for options := &p.group.options; !p.isStopped; {
-		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.MaySpin == nil || !options.MaySpin(p.index) || !p.spinner.spin())
-		eventCount := p.takeEvents(events[:], mayBlock && p.state.CompareAndSwap(stateRunning, stateBlocked))
+		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.MaySpin == nil || !options.MaySpin(p.index) || !spinner.spin())
+		timeoutMs := 0
+		if mayBlock && p.state.CompareAndSwap(stateRunning, stateBlocked) {
+			timeoutMs = spinner.getSleepTimeoutMs()
+		}
+		eventCount := p.takeEvents(events[:], timeoutMs)
 		isWoken := p.state.Swap(stateRunning) == stateWoken
 		if !isWoken && eventCount == 0 && len(p.scheduled) == 0 {
+			if timeoutMs > 0 {
+				spinner.review(time.Now())
+			}
 			continue
 		}
 		startedAt := time.Now()
-		p.spinner.endWait(startedAt)
+		spinner.endWait(startedAt)
 		if isWoken {
 			p.runTasks()
 		}
@@ -169,12 +177,11 @@ func (p *poller) runTasks() {
 }
 
 // takeEvents tells the Go scheduler of the call only if it may block.
-func (p *poller) takeEvents(events []unix.EpollEvent, mayBlock bool) int {
+func (p *poller) takeEvents(events []unix.EpollEvent, timeoutMs int) int {
 	var eventCount uintptr
 	var errno syscall.Errno
-	if mayBlock {
-		const noTimeout = ^uintptr(0)
-		eventCount, _, errno = syscall.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), noTimeout, 0, 0)
+	if timeoutMs != 0 {
+		eventCount, _, errno = syscall.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMs), 0, 0)
 	} else {
 		eventCount, _, errno = syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	}

@@ -4,16 +4,20 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochlog/epochlog/internal/affinity"
 )
 
 const (
 	// maxSpin is how long a poller busy-polls for its next work, if its last wait was shorter too.
 	maxSpin = time.Millisecond
 	// An empty poll that takes over lossThreshold has given the CPU to another thread. Polling
-	// pauses once such losses are maxLossShare of a lossInterval.
-	lossThreshold = 200 * time.Microsecond
-	lossInterval  = 200 * time.Millisecond
-	maxLossShare  = 0.05
+	// pauses once such losses are maxLossShare of a reviewInterval.
+	lossThreshold  = 200 * time.Microsecond
+	reviewInterval = 200 * time.Millisecond
+	maxLossShare   = 0.15
+	// A poller that polls for minPollShare of a reviewInterval reserves its core.
+	minPollShare = 0.1
 	// The pause doubles for as long as each attempt ends in one.
 	minSpinPause = 250 * time.Millisecond
 	maxSpinPause = 16 * time.Second
@@ -22,15 +26,17 @@ const (
 // spinner decides whether a wait for work busy-polls. On a core of its own, that saves the
 // 50 to 190 µs in which an idle one wakes up. On a core that others need it is slower than
 // sleeping, because a thread that yields waits for their whole time slice, and one that is woken does not.
+// It belongs to one goroutine.
 type spinner struct {
 	// startedAt is the start of the current wait, or zero, and polledAt its last poll.
 	startedAt, polledAt time.Time
 	lastWait            time.Duration
-	// lostTime was lost since measuredSince.
-	lostTime      time.Duration
-	measuredSince time.Time
-	pause         time.Duration
-	pausedUntil   time.Time
+	// pollTime and lostTime count from reviewedAt.
+	pollTime, lostTime time.Duration
+	reviewedAt         time.Time
+	pause              time.Duration
+	pausedUntil        time.Time
+	core               affinity.Reservation
 }
 
 // spin reports whether the caller should poll once more instead of blocking.
@@ -52,14 +58,14 @@ func (s *spinner) spin() bool {
 func (s *spinner) observePoll(now time.Time) {
 	if duration := now.Sub(s.polledAt); duration > lossThreshold {
 		s.lostTime += duration
+	} else {
+		s.pollTime += duration
 	}
-	switch s.polledAt = now; {
-	case s.lostTime.Seconds() > maxLossShare*lossInterval.Seconds():
+	if s.polledAt = now; s.lostTime.Seconds() > maxLossShare*reviewInterval.Seconds() {
 		s.pause = min(max(2*s.pause, minSpinPause), maxSpinPause)
 		s.pausedUntil = now.Add(s.pause)
-		s.lostTime, s.measuredSince = 0, s.pausedUntil
-	case now.Sub(s.measuredSince) > lossInterval:
-		s.lostTime, s.measuredSince, s.pause = 0, now, s.pause/2
+		s.pollTime, s.lostTime, s.reviewedAt = 0, 0, s.pausedUntil
+		s.core.Release()
 	}
 }
 
@@ -68,4 +74,27 @@ func (s *spinner) endWait(now time.Time) {
 	if !s.startedAt.IsZero() {
 		s.startedAt, s.lastWait = time.Time{}, now.Sub(s.startedAt)
 	}
+	s.review(now)
+}
+
+// review ends an interval without a pause.
+func (s *spinner) review(now time.Time) {
+	elapsed := now.Sub(s.reviewedAt)
+	if elapsed < reviewInterval {
+		return
+	}
+	if s.pollTime.Seconds() >= minPollShare*elapsed.Seconds() {
+		s.core.Acquire()
+	} else {
+		s.core.Release()
+	}
+	s.pollTime, s.lostTime, s.reviewedAt, s.pause = 0, 0, now, s.pause/2
+}
+
+// getSleepTimeoutMs returns the timeout of a wait that blocks, or -1. A reserved core needs its review.
+func (s *spinner) getSleepTimeoutMs() int {
+	if s.core.IsHeld() {
+		return int(reviewInterval.Milliseconds())
+	}
+	return -1
 }

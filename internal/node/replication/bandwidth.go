@@ -196,9 +196,3 @@ func (p *primary) reviewThrottle(now time.Time, s *standby) {
 	}
 	link.networkWait, link.diskWait = 0, 0
 }
-
-// IsFlushAwaited reports whether anything waits for the flush in progress, which must then
-// stop yielding to other users of the disk.
-func (n *Node) IsFlushAwaited() bool {
-	return n.IsAwaited() || len(n.disk.queue) > 0
-}

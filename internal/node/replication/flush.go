@@ -16,6 +16,7 @@ const (
 	flushRetryDelay = 100 * time.Millisecond
 	// maxStoreFlushes bounds, in flush times beyond lazyFlushInterval, how long the journal runs ahead of a DiskStore.
 	maxStoreFlushes = 4
+	spreadDivisor   = 2
 )
 
 func (n *Node) requestFlush() { n.disk.isFlushRequested = true }
@@ -54,7 +55,12 @@ func (n *Node) isStoringRole() bool {
 		(stored == nil || stored.Term != current.Term || !slices.Equal(stored.CommitSet, current.CommitSet) || n.disk.storedIdentity.Member != n.identity.Member)
 }
 
+// startWrite lets a flush that nothing waits for take half of the time in which its log arrived.
+// That halves again with each flush of a backlog, so it limits no throughput.
 func (n *Node) startWrite(now time.Time, request *DiskRequest) {
+	if !request.IsUrgent {
+		request.Spread = min(now.Sub(n.disk.writeStartedAt), lazyFlushInterval) / spreadDivisor
+	}
 	n.disk.write, n.disk.writeStartedAt = request, now
 	n.startDiskRequest(request)
 }
@@ -84,7 +90,7 @@ func (n *Node) startFlush(now time.Time) {
 	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes}
 	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
 	request.complete = func(now time.Time, err error) {
-		duration := now.Sub(d.writeStartedAt)
+		duration := max(0, now.Sub(d.writeStartedAt)-request.PacedTime)
 		if request.YieldTime > duration/2 {
 			d.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
 		}
@@ -142,7 +148,7 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 	case d.journal.Journal != nil:
 		return now.Sub(d.journalStartedAt)
 	case d.write != nil && (d.write.Kind != DiskStore || d.isFlushBlocked):
-		return now.Sub(d.writeStartedAt)
+		return max(0, now.Sub(d.writeStartedAt)-d.write.Spread)
 	case !d.identityStartedAt.IsZero():
 		return now.Sub(d.identityStartedAt)
 	default:
@@ -156,4 +162,11 @@ func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
 		duration = now.Sub(d.writeStartedAt)
 	}
 	return max(duration, n.getWriteDuration(now))
+}
+
+// IsFlushAwaited reports whether anything waits for the flush in progress, which must then
+// stop yielding to other users of the disk.
+func (n *Node) IsFlushAwaited() bool {
+	d := &n.disk
+	return d.write != nil && (len(d.queue) > 0 || d.isFlushBlocked || d.write.Kind == DiskFlush && n.IsAwaited())
 }

@@ -1,0 +1,87 @@
+package affinity
+
+import (
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// minSharedCores remain for the threads without a reservation.
+const minSharedCores = 2
+
+var reservations struct {
+	sync.Mutex
+	// threads is nil until AllowReservations.
+	threads map[int]bool
+	// shared holds the cores of all other threads.
+	shared unix.CPUSet
+}
+
+// AllowReservations is for a program's main package: a reservation moves every thread of the process.
+func AllowReservations() {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // Otherwise it would follow the shared cores.
+	reservations.Lock()
+	defer reservations.Unlock()
+	if reservations.threads == nil {
+		reservations.threads = map[int]bool{}
+	}
+}
+
+// Reservation gives one goroutine a core on which no other thread of the process runs. The kernel
+// often starts a woken thread on its waker's core, where it delays a busy-polling thread by a whole
+// time slice. See journal/commit-path.md. The zero value holds no core.
+type Reservation struct {
+	threadID int
+	core     uint32
+}
+
+// IsHeld reports whether Acquire has succeeded since the last Release.
+func (r *Reservation) IsHeld() bool { return r.threadID != 0 }
+
+// Acquire takes the core on which the caller runs, if the process can spare it. The kernel has
+// already chosen that one for being free, which no process could do for the others on its machine.
+func (r *Reservation) Acquire() {
+	if r.IsHeld() {
+		return
+	}
+	reservations.Lock()
+	defer reservations.Unlock()
+	shared := getOwnSet()
+	if reservations.threads == nil || shared.Count() <= minSharedCores {
+		return
+	}
+	runtime.LockOSThread()
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&r.core)), 0, 0)
+	if moveThread(0, newSet(int(r.core))) != nil {
+		runtime.UnlockOSThread()
+		return
+	}
+	r.threadID = unix.Gettid()
+	shared.Clear(int(r.core))
+	reservations.threads[r.threadID] = true
+	shareCores(shared)
+}
+
+// Release must be called by the goroutine that called Acquire, before it ends.
+func (r *Reservation) Release() {
+	if !r.IsHeld() {
+		return
+	}
+	reservations.Lock()
+	defer reservations.Unlock()
+	delete(reservations.threads, r.threadID)
+	// Any other set comes from an operator who has moved the process.
+	if shared := reservations.shared; getOwnSet() == newSet(int(r.core)) {
+		shared.Set(int(r.core))
+		shareCores(shared)
+	}
+	r.threadID = 0
+	runtime.UnlockOSThread()
+}
+
+func shareCores(shared unix.CPUSet) {
+	reservations.shared = shared
+	_ = moveThreads(shared, reservations.threads) // A thread that stays costs only latency.
+}

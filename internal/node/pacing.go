@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// maxPieceBytes bounds a write that no commit waits for, because one that a commit does wait for may queue behind it.
+const maxPieceBytes = 128 << 10
+
+// scheduleFlush paces the flushes that nothing waits for, until something does. Only the committer calls it.
+func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
+	for _, request := range requests {
+		if request.Kind <= replication.DiskStore && !request.IsUrgent {
+			r.stopYielding()
+			pacer := &writePacer{request: request, startedAt: time.Now()}
+			if pacer.ctx, r.stopYielding = context.WithCancel(r.host.lifetime); request.Kind == replication.DiskFlush {
+				pacer.share = r.host.bandwidth.NewWriteThrottle(pacer.ctx, traffic.ClassStandby, &request.YieldTime)
+			}
+			request.Throttle = pacer
+		}
+	}
+	if r.core.IsFlushAwaited() {
+		r.stopYielding()
+	}
+}
+
+// writePacer spreads the pieces of a flush evenly over request.Spread. Every node gets the
+// same log at the same time, so on a shared disk their bursts would otherwise coincide.
+type writePacer struct {
+	ctx          context.Context
+	request      *replication.DiskRequest
+	startedAt    time.Time
+	writtenBytes int64
+	// share is nil for a flush with the priority of commits.
+	share wal.Throttle
+}
+
+// AcquireWrite implements wal.Throttle.
+func (p *writePacer) AcquireWrite(maxBytes int) int {
+	progress := min(1, float64(p.writtenBytes)/float64(p.request.ByteCount))
+	if now, due := time.Now(), p.startedAt.Add(time.Duration(progress*float64(p.request.Spread))); due.After(now) {
+		_ = wait.Sleep(p.ctx, due.Sub(now)) // It ends early once something waits for the flush.
+		p.request.PacedTime += time.Since(now)
+	}
+	if maxBytes = min(maxBytes, maxPieceBytes); p.share != nil {
+		return p.share.AcquireWrite(maxBytes)
+	}
+	return maxBytes
+}
+
+// ObserveWrite implements wal.Throttle.
+func (p *writePacer) ObserveWrite(byteCount int, duration time.Duration) {
+	if p.writtenBytes += int64(byteCount); p.share != nil {
+		p.share.ObserveWrite(byteCount, duration)
+	}
+}
