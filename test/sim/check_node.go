@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -22,6 +24,10 @@ type nodeObservation struct {
 	epochAtStart          ids.Epoch
 	quarantineCount       int
 	isReadable, isPrimary bool
+	// roleEpoch must be stored before a write, and proposalEpoch is the last in which it proposed a commit set.
+	roleEpoch, proposalEpoch ids.Epoch
+	// storedIdentity is what was last read from its disk.
+	storedIdentity replication.Identity
 	// retractedSaved is what the process called saved before it started a discard.
 	retractedSaved *batch
 	// termBeforeDiscard is the last that it learned while no discard was in progress.
@@ -62,13 +68,28 @@ func (n *nodeShell) checkRecovery() {
 	}
 }
 
-// checkStoredEpoch runs when a request that changes log starts.
+// checkStoredEpoch runs when a request that changes log starts. The disk must have the node's member
+// ID, and the last epoch that changed the term or the commit set or ended a proposal, unless it has refused them.
 func (n *nodeShell) checkStoredEpoch() {
-	if n.host.disk.reportedEpoch >= n.configuration.Epoch {
+	member := n.core.GetIdentity().Member
+	isStored := func() bool {
+		stored := n.storedIdentity
+		return stored.Member == member && stored.Configuration != nil && stored.Configuration.Epoch >= n.roleEpoch
+	}
+	if n.hasIdentityError || isStored() {
 		return
 	}
-	if stored := n.getStatus().Report.Epoch; stored < n.configuration.Epoch {
-		n.sim.fail(checkEpochs, "%s writes log in epoch %d, and has stored only epoch %d", n.boot, n.configuration.Epoch, stored)
+	var err error
+	n.storedIdentity = replication.Identity{}
+	n.host.disk.inspect(func() {
+		err = vfs.ReadDocument(n.host.disk.memory, filepath.Join(dataDirectory, "node.json"), replication.IdentityFormatVersion, &n.storedIdentity)
+	})
+	if err != nil && n.host.hasFlippedBit() {
+		return
+	}
+	if !isStored() {
+		n.sim.fail(checkEpochs, "%s writes log as member %d before it has stored epoch %d; it has stored %+v (error: %v)",
+			n.boot, member, n.roleEpoch, n.storedIdentity, err)
 	}
 }
 
@@ -109,6 +130,10 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 		s.fail(checkEpochs, "%s went from epoch %d back to %d", n.boot, n.configuration.Epoch, current.Epoch)
 	}
 	s.checkConfiguration(n.process, current)
+	if previous := n.configuration; previous != nil && current.Epoch > previous.Epoch &&
+		(previous.Term != current.Term || !slices.Equal(previous.CommitSet, current.CommitSet) || n.proposalEpoch == previous.Epoch) {
+		n.roleEpoch = current.Epoch
+	}
 	// The Attach that starts a discard may also bring the epoch of the resync.
 	if member := current.FindMemberByName(n.host.Name); member != nil && member.State == topology.StateJoining {
 		n.wasJoiningBeforeDiscard = true

@@ -126,6 +126,7 @@ func (n *nodeShell) handleReady() {
 	for _, control := range ready.Controls {
 		if change := control.Message.Propose; change != nil && change.Kind == topology.KindSetCommitSet {
 			n.sim.recordProposal(change)
+			n.proposalEpoch = change.IfEpoch
 		}
 		n.sendControl(control.To, control.Message)
 	}

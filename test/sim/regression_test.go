@@ -9,6 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // Random seeds found these cases. A seed stops replaying when the code changes,
@@ -44,13 +45,19 @@ func TestStandbyJoinsAPrimaryThatCannotSaveItsStartMarker(t *testing.T) {
 	})
 }
 
-// dropDoublewriteCopy leaves a node's segments with the only copy of its log, so
+// dropRedundantCopies leaves a node's segments with the only copy of its log, so
 // that a bit that flips there is damage.
-func (c *scenario) dropDoublewriteCopy(target *host) {
-	c.waitFor("no flush is in progress", func() bool { return !target.getNode().isInsideFlush })
+func (c *scenario) dropRedundantCopies(target *host) {
+	c.waitFor("the segments have all log, and no flush is in progress", func() bool {
+		state := target.getNode().log.GetState()
+		return state.Stored == state.End && !target.getNode().isInsideFlush
+	})
 	_, err := target.getNode().log.Digest(0, 0) // It completes the segments first.
 	c.require(err == nil, "digest: %v", err)
 	target.flipBit(dataDirectory+"/log/doublewrite", 0)
+	for offset := int64(0); offset < c.journalBytes; offset += vfs.MinBlockSize {
+		target.flipBit(dataDirectory+"/log/journal", 8*offset)
+	}
 }
 
 func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
@@ -65,7 +72,7 @@ func TestPrimaryWithDamageInItsOnlyCopyIsDeposed(t *testing.T) {
 		unsaved := c.n1.getNode().tip.End().Position
 		c.writers[0].submitCall(false)
 		c.runFor(100 * time.Millisecond)
-		c.dropDoublewriteCopy(c.n1)
+		c.dropRedundantCopies(c.n1)
 		c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(unsaved))
 		c.runFor(4 * time.Second) // The links time out; the batch that is in flight is then lost.
 		for _, open := range slices.Concat(c.sync1.process.sockets, c.sync2.process.sockets) {
@@ -113,7 +120,7 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 			state := log.GetState()
 			return state.LastCheckpoint.Position > marker.Position && state.Durable.Offset > state.LastCheckpoint.Offset
 		})
-		c.dropDoublewriteCopy(c.n4)
+		c.dropRedundantCopies(c.n4)
 		segments := log.ListSegments()
 		c.n4.killProcess()
 		for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
@@ -225,7 +232,7 @@ func TestPrimaryWithDamageAcrossItsSavedPositionIsDeposed(t *testing.T) {
 		saved := c.n1.getNode().tip
 		c.writers[0].submitCall(false)
 		c.runFor(100 * time.Millisecond)
-		c.dropDoublewriteCopy(c.n1)
+		c.dropRedundantCopies(c.n1)
 		for _, position := range []ids.Position{saved.Start.Position, saved.End().Position} {
 			c.n1.flipBit(c.n1.disk.listSegmentFiles()[0], 8*int64(position))
 		}

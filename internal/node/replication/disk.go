@@ -136,6 +136,8 @@ type diskState struct {
 	yieldingUntil time.Time
 
 	storedIdentity Identity
+	// roleEpoch is the last epoch for which isRoleChange was true.
+	roleEpoch ids.Epoch
 	// identityStartedAt is zero unless the identity is being stored, and identityRetryAt unless that failed.
 	identityStartedAt, identityRetryAt time.Time
 

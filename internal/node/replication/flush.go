@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -47,12 +48,18 @@ func (n *Node) startDiskWork(now time.Time) {
 	}
 }
 
-// isStoringRole is true until the node has stored its term and commit set, which witnesses that
-// have lost their disks recover from it. Any other new epoch delays no write.
+// isStoringRole is true until the node has stored its member ID and roleEpoch, unless its disk refuses that.
 func (n *Node) isStoringRole() bool {
-	stored, current := n.disk.storedIdentity.Configuration, n.GetConfiguration()
-	return n.getStoredEpoch() < n.getEpoch() &&
-		(stored == nil || stored.Term != current.Term || !slices.Equal(stored.CommitSet, current.CommitSet) || n.disk.storedIdentity.Member != n.identity.Member)
+	d := &n.disk
+	return d.identityRetryAt.IsZero() && (d.storedIdentity.getEpoch() < d.roleEpoch || d.storedIdentity.Member != n.identity.Member)
+}
+
+// isRoleChange reports whether next changes who must flush a write. Witnesses that have lost their disks
+// recover such an epoch from the nodes, so it is stored before any further log. Any other delays no write.
+// The epoch that ends a proposal counts, or those witnesses could still commit a set that is no longer awaited.
+func (n *Node) isRoleChange(previous, next *topology.Configuration) bool {
+	return previous == nil || previous.Term != next.Term || !slices.Equal(previous.CommitSet, next.CommitSet) ||
+		n.primary != nil && n.primary.proposal != nil
 }
 
 // startWrite lets a flush that nothing waits for take half of the time in which its log arrived.

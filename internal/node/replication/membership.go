@@ -19,7 +19,9 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	if next.Epoch <= n.getEpoch() {
 		return true
 	}
-	n.identity.Configuration = next
+	if n.identity.Configuration = next; n.isRoleChange(previous, next) {
+		n.disk.roleEpoch = next.Epoch
+	}
 	n.location = wire.NewLocation(next)
 	n.resetArchive(previous, next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {

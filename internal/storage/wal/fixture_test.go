@@ -85,6 +85,7 @@ func TestFixturesOpen(t *testing.T) {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(fmt.Sprintf("testdata/v%d", version))))
 		var expected fixtureContent
 		require.NoError(t, vfs.ReadDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, &expected))
+		expected.State.Stored = expected.State.End // Open leaves nothing in the journal alone.
 		if version >= 2 {
 			zeroPatchedRange(t, filepath.Join(directory, logDirectoryName))
 		}
