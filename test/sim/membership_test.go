@@ -46,7 +46,7 @@ func TestPausedStandbyContinuesAfterFailover(t *testing.T) {
 func TestRemovalFreesTheDiskThatAStuckStandbyFilled(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		c.delayProposals(topology.KindDropHold, time.Hour) // The primary would free the space by itself.
-		c.n1.disk.memory.SetCapacity(c.reserveBytes + 96<<10)
+		c.n1.disk.memory.SetCapacity(c.reserveBytes + c.journalBytes + 96<<10)
 		c.n4.pauseProcess()
 		c.waitFor("appends are refused for lack of space", func() bool { return c.counts["append result: disk_full"] > 0 })
 		c.removeStandby(c.n4)
