@@ -78,7 +78,7 @@ func readPatch(fileSystem vfs.FS, directory string) (patch, error) {
 // doublewrite is the open doublewrite file. flushMutex guards it.
 type doublewrite struct {
 	path string
-	// file is nil while the volume has had no space to create it.
+	// file is nil while the volume has had no space to create it. Setting it also requires the log's mutex.
 	file   vfs.File
 	buffer []byte
 	// stored is the patch that the file may hold.
@@ -127,6 +127,8 @@ func (l *Log) openDoublewrite() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.doublewrite.file = file
 	return nil
 }

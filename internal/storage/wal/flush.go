@@ -26,6 +26,9 @@ type Throttle interface {
 func (l *Log) FlushThrottled(throttle Throttle) error {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
+	if err := l.fenceStalePages(); err != nil {
+		return err
+	}
 	l.throttle = throttle
 	defer func() { l.throttle = nil }()
 	return l.flushLocked()

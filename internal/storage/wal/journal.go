@@ -25,13 +25,16 @@ import (
 //  1. A page is overwritten only once its bytes are in the segments.
 //  2. Within a generation, a position always has the same byte. So each start and each truncation
 //     ends the generation, and the next begins only once the segments have all durable log.
-//  3. A truncation stores a fence in the manifest before it removes anything.
+//  3. A truncation stores a fence in the manifest before it removes anything. So does a start that
+//     finds pages after the end of the log, which could otherwise chain to a batch that is appended again.
 //  4. Recovery takes only the newest generation, up to the fence, and only the batches that
 //     continue the segments' checksum chain without a gap.
 //
 // See journal/commit-path.md.
 const (
 	journalName = "journal"
+	// newJournalName is the journal while it is being filled with zeros.
+	newJournalName = journalName + ".tmp"
 	// DefaultJournalBytes lasts for over half a second at 40 MB/s.
 	DefaultJournalBytes = 32 << 20
 	// maxJournalWriteBytes is where writing the bytes twice costs more than the journal saves.
@@ -127,7 +130,7 @@ func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 		return 0, 0
 	}
 	if !j.isOpen {
-		if state.Stored != state.Durable {
+		if state.Stored != state.Durable || j.end > state.Durable.Position {
 			return 0, 0
 		}
 		j.generation, j.isOpen, j.live = j.generation+1, true, j.live[:0]
@@ -180,7 +183,7 @@ func (w *JournalWrite) Finish(err error) error {
 	if err != nil {
 		return l.recordFailure(fmt.Errorf("write the journal: %w", markNoSpace(err)))
 	}
-	if err := l.recordDetachment(cmp.Or(w.File.CheckPath(l.journal.path), l.checkLastSegment())); err != nil {
+	if err := cmp.Or(l.recordDetachment(w.File.CheckPath(l.journal.path)), l.checkWrittenFiles()); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -191,23 +194,8 @@ func (w *JournalWrite) Finish(err error) error {
 	return l.failure
 }
 
-// checkLastSegment finds the deletion of the file onto which the journal would be replayed.
-func (l *Log) checkLastSegment() error {
-	for {
-		writer := l.getWriter()
-		if err := writer.file.CheckPath(writer.path); err == nil || writer == l.getWriter() { // A Flush may have closed it.
-			return err
-		}
-	}
-}
-
-func (l *Log) getWriter() *segmentWriter {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.writer
-}
-
-// fenceJournal durably keeps the journal's log from limit on out of any recovery. The caller excludes the writers.
+// fenceJournal durably keeps the journal's log from limit on out of any recovery. The caller excludes
+// the writers. After any error, even ErrNoSpace, a restart may find the fence.
 func (l *Log) fenceJournal(limit ids.Position) error {
 	l.mutex.Lock()
 	j := &l.journal
@@ -227,6 +215,21 @@ func (l *Log) fenceJournal(limit ids.Position) error {
 	return nil
 }
 
+// fenceStalePages voids the pages that a crash left after the durable log. Open does that,
+// unless the volume is full. The caller holds flushMutex.
+func (l *Log) fenceStalePages() error {
+	l.mutex.Lock()
+	durable := l.state.Durable.Position
+	isNeeded := l.failure == nil && !l.journal.isOpen && l.journal.end > durable
+	l.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	return l.recordFailure(l.fenceJournal(durable))
+}
+
 // endJournal returns the fence for a log that becomes empty.
 func (l *Log) endJournal() journalFence {
 	l.mutex.Lock()
@@ -235,45 +238,43 @@ func (l *Log) endJournal() journalFence {
 	return journalFence{generation: l.journal.generation}
 }
 
-// prepareJournal writes the next zeros of a new journal, under a spare's name. It reports whether it did anything.
+// prepareJournal writes the next zeros of a new journal. It reports whether it did anything.
 func (l *Log) prepareJournal(*snapshot) (bool, error) {
 	l.mutex.Lock()
 	isDue := l.journal.isWanted && l.journal.file == nil
-	hasSpace := l.space.volumeFreeBytes-l.reserveBytes >= journalSpaceDivisor*l.journalBytes
+	hasSpace := l.space.volumeFreeBytes+l.newJournalBytes-l.reserveBytes >= journalSpaceDivisor*l.journalBytes
 	l.mutex.Unlock()
-	if !isDue || !hasSpace && l.newJournal == nil {
+	if !isDue || !hasSpace {
 		return false, nil
 	}
-	if l.newJournal == nil {
-		file, err := l.openWritable(l.reserveSparePath(), vfs.Create)
-		if l.newJournal = file; err != nil {
-			return false, err
+	path, size := filepath.Join(l.directory, newJournalName), roundUp(l.journalBytes, l.blockSize)
+	if end := min(size, l.newJournalBytes+maxFillBytes); end > l.newJournalBytes {
+		err := updateFile(l.fs, path, func(file vfs.File) error { return writeZeros(file, l.newJournalBytes, end) })
+		if err == nil {
+			l.newJournalBytes = end
 		}
-	}
-	file, size := l.newJournal, roundUp(l.journalBytes, l.blockSize)
-	if missingBytes := size - file.size.Load(); missingBytes > 0 && hasSpace {
-		return true, l.recordFailure(file.extend(min(missingBytes, maxFillBytes), l.blockSize))
-	}
-	l.newJournal = nil
-	if err := file.Close(); err != nil || file.size.Load() < size {
-		l.addGarbage(file.path, file.size.Load())
 		return true, err
 	}
-	if err := markNoSpace(l.fs.Rename(file.path, l.journal.path)); err != nil {
-		l.addGarbage(file.path, size)
-		return true, err
+	l.newJournalBytes = 0
+	if err := l.fs.Rename(path, l.journal.path); err != nil {
+		return true, markNoSpace(err)
 	}
-	return true, l.recordFailure(cmp.Or(l.fs.SyncDirectory(l.directory), l.openJournal(size)))
+	if err := l.fs.SyncDirectory(l.directory); err != nil {
+		return true, l.recordFailure(err)
+	}
+	return true, l.openJournal(size)
 }
 
 func (l *Log) openJournal(size int64) error {
 	file, err := l.fs.Open(l.journal.path, vfs.ReadWrite|vfs.Direct)
-	if err == nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.journal.file, l.journal.size = file, size-size%l.blockSize
+	if err != nil {
+		return err
 	}
-	return err
+	_ = file.DropCache() // Only advice: a direct write would first have to evict the cached pages.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.journal.file, l.journal.size = file, size-size%l.blockSize
+	return nil
 }
 
 // journalContent is what recovery may take from a journal.
@@ -363,5 +364,5 @@ func (l *Log) replayJournal(content *journalContent) error {
 		return err
 	}
 	l.state.Durable = l.state.End
-	return ignoreError(l.flushLocked(), ErrNoSpace)
+	return ignoreError(l.Flush(), ErrNoSpace)
 }

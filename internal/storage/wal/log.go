@@ -116,13 +116,13 @@ type Log struct {
 	doublewrite doublewrite
 
 	// maintenanceMutex serializes changes to the manifest and to unused files.
-	// Flush never acquires it.
+	// Flush acquires it only in fenceStalePages.
 	maintenanceMutex sync.Mutex
 	manifest         manifest
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
-	// newJournal is the file that is being filled with zeros, or nil.
-	newJournal *writableFile
+	// newJournalBytes is how many zeros prepareJournal has written.
+	newJournalBytes int64
 
 	// scrubStateMutex serializes the writers of the scrub state.
 	scrubStateMutex sync.Mutex
@@ -217,9 +217,6 @@ func (l *Log) Close() (err error) {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
-	}
-	if l.newJournal != nil {
-		err = errors.Join(err, l.newJournal.Close())
 	}
 	return errors.Join(err, l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
 }

@@ -53,14 +53,32 @@ func (l *Log) checkDirectory() error {
 	return l.recordDetachment(l.manifestFile.CheckPath(filepath.Join(l.directory, manifestName)))
 }
 
-// checkWrittenFiles fails the log unless a restart would find what a flush has
-// written. The caller holds flushMutex.
+// checkWrittenFiles fails the log unless a restart would find what the last flush has
+// written, onto which it would replay the journal.
 func (l *Log) checkWrittenFiles() error {
-	err := l.writer.file.CheckPath(l.writer.path)
-	if err == nil && len(l.pending.data) > 0 && l.doublewrite.file != nil {
-		err = l.doublewrite.file.CheckPath(l.doublewrite.path)
+	for {
+		writer, patchFile := l.getWrittenFiles()
+		err := writer.file.CheckPath(writer.path)
+		if err == nil && patchFile != nil {
+			err = patchFile.CheckPath(l.doublewrite.path)
+		}
+		if err == nil {
+			return nil
+		}
+		if current, _ := l.getWrittenFiles(); current == writer { // Otherwise a concurrent Flush may have closed the file.
+			return l.recordDetachment(err)
+		}
 	}
-	return l.recordDetachment(err)
+}
+
+// getWrittenFiles returns the doublewrite file only while it has log that the segment lacks.
+func (l *Log) getWrittenFiles() (writer *segmentWriter, patchFile vfs.File) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending.data) > 0 {
+		patchFile = l.doublewrite.file
+	}
+	return l.writer, patchFile
 }
 
 func (l *Log) recordDetachment(err error) error {

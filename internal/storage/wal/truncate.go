@@ -58,8 +58,8 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 		return fmt.Errorf("truncate the log: %w", err)
 	}
 	lastIndex.truncate(to.Position)
-	if err := l.recordFailure(l.fenceJournal(to.Position)); err != nil {
-		return fmt.Errorf("truncate the log: %w", err)
+	if err := l.fenceJournal(to.Position); err != nil {
+		return l.failTruncation(err)
 	}
 	if !l.truncateMemory(to, checksum, lastIndex) {
 		return l.failTruncation(l.emptyLog(quarantineName))
