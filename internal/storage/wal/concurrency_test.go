@@ -41,7 +41,7 @@ func TestConcurrentUse(t *testing.T) {
 		"real":   {Directory: t.TempDir()},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options.CacheBytes, options.ReserveBytes = 200_000, 1
+			options.CacheBytes, options.ReserveBytes, options.JournalBytes = 200_000, 1, 256<<10
 			log, err := Open(options)
 			require.NoError(t, err)
 			ctx, cancel := context.WithCancel(t.Context())
@@ -102,6 +102,9 @@ func writeAtRandom(t *testing.T, log *Log) *history {
 			expected.firstIndex = expected.countBatchesBefore(log.GetState().First.Position)
 		default:
 			require.NoError(t, log.Append(expected.addRecords(rand.N(20_000))))
+			if write := log.StartJournalWrite(); write != nil {
+				require.NoError(t, write.Execute())
+			}
 		}
 	}
 	return expected

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -24,6 +25,8 @@ type workload struct {
 	releaseLimit ids.Position
 	// quarantined must be in the log or in a quarantine.
 	quarantined []record.Batch
+	// beforeSync, if set, runs once, inside the call that syncs next.
+	beforeSync func()
 }
 
 func (w *workload) write(batches []byte) error {
@@ -90,11 +93,14 @@ func (w *workload) reseed() error {
 	return w.write(w.addSegments(2, 2, 700))
 }
 
-func (w *workload) run() error {
+// scripts are the sequences of steps that every crash test runs.
+var scripts = map[string]func(*workload) []func() error{"flushes": (*workload).listFlushSteps, "journal": (*workload).listJournalSteps}
+
+func (w *workload) listFlushSteps() []func() error {
 	recordSaved := func() error { return w.RecordSaved(w.getEnd()) }
 	addRecords := func() error { return w.write(append(w.addRecords(900), w.addRecords(5000)...)) }
 	addSegments := func() error { return w.write(w.addSegments(2, 4, 700)) }
-	for _, step := range []func() error{
+	return []func() error{
 		addSegments, w.maintain, recordSaved, addRecords, addRecords, w.cutAndRestore,
 		func() error { return w.write(w.addTermStart()) },
 		addSegments, recordSaved, w.releaseAll, addSegments, addRecords, recordSaved,
@@ -105,12 +111,7 @@ func (w *workload) run() error {
 		func() error { return w.cut(7, true) },
 		addSegments, w.releaseAll, recordSaved, w.reseed, w.maintain, recordSaved,
 		func() error { return w.cut(len(w.batches), true) },
-	} {
-		if err := step(); err != nil {
-			return err
-		}
 	}
-	return nil
 }
 
 // recoverAndCheck opens a disk image, and returns the history that it holds.
@@ -175,23 +176,51 @@ func (f labeledTest) Fatalf(format string, arguments ...any) {
 	f.T.Fatalf(f.label+": "+format, arguments...)
 }
 
-// runWorkload calls fault before every file system call of the workload.
-func runWorkload(t *testing.T, fault func(w *workload, callIndex int, t require.Test) error) (w *workload, callCount int, err error) {
+// runWorkload calls fault before every file system call of a script.
+func runWorkload(t *testing.T, script string, fault func(w *workload, callIndex int, t require.Test) error) (w *workload, callCount int, err error) {
 	w = &workload{testLog: testLog{history: &history{}, memory: vfs.NewMemory(0)}}
 	w.memory.SetFault(func(operation vfs.Operation, path string) error {
+		if run := w.beforeSync; run != nil && operation == vfs.OperationSync {
+			w.beforeSync = nil
+			run()
+		}
 		callCount++
 		return fault(w, callCount-1, labeledTest{t, fmt.Sprintf("call %d, %s %s", callCount-1, operation, path)})
 	})
-	if w.Log, err = Open(Options{FS: w.memory, Directory: testDirectory, CacheBytes: 1000, ReserveBytes: 1}); err == nil {
-		err = w.run()
+	defer w.memory.SetFault(nil)
+	w.Log, err = Open(newTestOptions(w.memory))
+	for _, step := range scripts[script](w) {
+		if err == nil {
+			err = step()
+		}
 	}
-	w.memory.SetFault(nil)
 	return w, callCount, err
+}
+
+func forEachScript(t *testing.T, run func(t *testing.T, script string)) {
+	for script := range scripts {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			run(t, script)
+		})
+	}
+}
+
+// checkEveryCall runs every script, and check before each of its file system calls.
+func checkEveryCall(t *testing.T, check func(w *workload, callIndex int, t require.Test)) {
+	forEachScript(t, func(t *testing.T, script string) {
+		_, callCount, err := runWorkload(t, script, func(w *workload, callIndex int, t require.Test) error {
+			check(w, callIndex, t)
+			return nil
+		})
+		require.NoError(t, err)
+		t.Logf("checked each of %d calls", callCount)
+	})
 }
 
 func TestCrashAtEveryCall(t *testing.T) {
 	t.Parallel()
-	_, callCount, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
+	checkEveryCall(t, func(w *workload, callIndex int, t require.Test) {
 		for seed := range *crashSeedCount {
 			image := w.memory.Clone(uint64(seed<<16 + callIndex))
 			if seed > 0 { // Seed 0 is the death of the process alone.
@@ -200,15 +229,28 @@ func TestCrashAtEveryCall(t *testing.T) {
 			log, recovered := w.recoverAndCheck(t, image)
 			w.checkContinuation(t, image, log, recovered)
 		}
-		return nil
 	})
-	require.NoError(t, err)
-	t.Logf("crashed at each of %d calls", callCount)
+}
+
+func TestInspectAgreesWithRecoveryAfterEveryCrash(t *testing.T) {
+	t.Parallel()
+	checkEveryCall(t, func(w *workload, callIndex int, t require.Test) {
+		if w.required == 0 {
+			return // There may be no directory.
+		}
+		image := w.memory.Clone(uint64(callIndex))
+		image.Crash()
+		report, batches := inspectReadOnly(t, image, testDirectory)
+		log, recovered := w.recoverAndCheck(t, image)
+		require.Equal(t, "end", report.End, log.GetState().End)
+		require.Equal(t, "damage", report.Damage, []Range{})
+		require.Equal(t, "Inspect visits the log", bytes.Equal(batches, recovered.getBytes(recovered.firstIndex, len(recovered.batches))), true)
+	})
 }
 
 func TestCrashAtEveryCallOfRecovery(t *testing.T) {
 	t.Parallel()
-	_, _, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
+	checkEveryCall(t, func(w *workload, callIndex int, t require.Test) {
 		image, seed := w.memory.Clone(uint64(callIndex)), uint64(callIndex)<<16
 		image.Crash()
 		image.SetFault(func(operation vfs.Operation, _ string) error {
@@ -220,33 +262,42 @@ func TestCrashAtEveryCallOfRecovery(t *testing.T) {
 			return nil
 		})
 		openLog(t, image)
-		return nil
 	})
-	require.NoError(t, err)
 }
 
 // After a failed sync, the page cache still shows what the device never received.
+// Unless the error is final, the log goes on, and what it then calls durable must be.
 func TestErrorAtEveryCall(t *testing.T) {
 	t.Parallel()
-	for _, injected := range []error{syscall.EIO, syscall.ENOSPC} {
-		for failingIndex, callCount := 0, 1; failingIndex < callCount; failingIndex++ {
-			var w *workload
-			w, callCount, _ = runWorkload(t, func(_ *workload, callIndex int, _ require.Test) error {
-				if callIndex == failingIndex {
-					return injected
+	forEachScript(t, func(t *testing.T, script string) {
+		for _, injected := range []error{syscall.EIO, syscall.ENOSPC} {
+			for failingIndex, callCount := 0, 1; failingIndex < callCount; failingIndex++ {
+				var w *workload
+				w, callCount, _ = runWorkload(t, script, func(_ *workload, callIndex int, _ require.Test) error {
+					if callIndex == failingIndex {
+						return injected
+					}
+					return nil
+				})
+				if callCount > failingIndex {
+					callCount = failingIndex + 2
 				}
-				return nil
-			})
-			if callCount > failingIndex {
-				callCount = failingIndex + 2
+				t := labeledTest{t, fmt.Sprintf("%v at call %d", injected, failingIndex)}
+				w.checkAfterError(t, uint64(failingIndex))
+				if w.Log != nil && w.failure == nil && len(w.segments) > 0 {
+					require.NoError(t, w.commit(w.addRecords(100)))
+					w.checkAfterError(t, uint64(failingIndex))
+				}
 			}
-			t := labeledTest{t, fmt.Sprintf("%v at call %d", injected, failingIndex)}
-			w.memory.Kill()
-			_, recovered := w.recoverAndCheck(t, w.memory)
-			w.memory.Crash()
-			requireContent(t, openLog(t, w.memory), recovered)
 		}
-	}
+	})
+}
+
+func (w *workload) checkAfterError(t require.Test, seed uint64) {
+	image := w.memory.Clone(seed)
+	_, recovered := w.recoverAndCheck(t, image)
+	image.Crash()
+	requireContent(t, openLog(t, image), recovered)
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {

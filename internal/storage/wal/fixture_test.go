@@ -41,7 +41,7 @@ func listRecords(t *testing.T, batches []byte) (records []string) {
 
 func writeFixture(t *testing.T, directory string) {
 	require.NoError(t, os.Mkdir(directory, 0o700)) // An existing fixture never changes.
-	log, err := Open(Options{Directory: directory})
+	log, err := Open(Options{Directory: directory, ReserveBytes: 1, JournalBytes: 4 * pageBytes})
 	require.NoError(t, err)
 	source := &history{}
 	for range 3 {
@@ -58,9 +58,19 @@ func writeFixture(t *testing.T, directory string) {
 	require.NoError(t, detached.Write(source.getBytes(0, 2)))
 	_, err = detached.Finish()
 	require.NoError(t, errors.Join(err, log.Adopt([]*Import{detached}, true)))
-	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 11)), listRecords(t, source.getBytes(11, 12))}
+	quarantined := listRecords(t, source.getBytes(11, 12))
+
+	// From version 4 on, the last batch is in the journal alone, and a fence voids the page after it.
+	source.batches = source.batches[:11]
+	createJournal(t, log)
+	for range 2 {
+		appendAndJournal(t, log, source.addRecords(8))
+	}
+	require.NoError(t, log.Truncate(source.getPoint(12)))
+	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 12)), quarantined}
 	require.NoError(t, vfs.WriteDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, content))
-	require.NoError(t, log.Close())
+	require.NoError(t, os.Remove(log.space.spares[0].path))
+	require.NoError(t, log.lock.Close()) // Close would store the journal's log in the segments.
 }
 
 // zeroPatchedRange leaves the doublewrite file with the only copy of its bytes.

@@ -15,6 +15,8 @@ import (
 const (
 	testDirectory = "/data"
 	blockSize     = vfs.MinBlockSize
+	// testJournalBytes is so small that the ring often wraps around and fills.
+	testJournalBytes = 8 * pageBytes
 )
 
 // history is a log as a plain list of batches, which tests compare a Log with.
@@ -120,10 +122,14 @@ func (h *history) getState() (state State) {
 	return state
 }
 
-// openLog opens a log with a cache so small that most reads go to disk.
+// newTestOptions selects a cache so small that most reads go to disk.
+func newTestOptions(fileSystem vfs.FS) Options {
+	return Options{FS: fileSystem, Directory: testDirectory, CacheBytes: 1000, ReserveBytes: 1, JournalBytes: testJournalBytes}
+}
+
 func openLog(t require.Test, fileSystem vfs.FS) *Log {
 	t.Helper()
-	log, err := Open(Options{FS: fileSystem, Directory: testDirectory, CacheBytes: 1000, ReserveBytes: 1})
+	log, err := Open(newTestOptions(fileSystem))
 	require.NoError(t, err)
 	return log
 }
@@ -132,6 +138,14 @@ func appendAndFlush(t require.Test, log *Log, batches []byte) {
 	t.Helper()
 	require.NoError(t, log.Append(batches))
 	require.NoError(t, log.Flush())
+}
+
+// commitLog makes the log durable as a node does: with the journal, unless that refuses.
+func commitLog(log *Log) error {
+	if write := log.StartJournalWrite(); write != nil {
+		return write.Execute()
+	}
+	return log.Flush()
 }
 
 func maintainUntilIdle(t require.Test, log *Log) {

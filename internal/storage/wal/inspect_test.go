@@ -10,7 +10,7 @@ import (
 )
 
 // inspectReadOnly returns the report and the batches, and fails on any write.
-func inspectReadOnly(t *testing.T, memory *vfs.Memory, directory string) (report *Report, batches []byte) {
+func inspectReadOnly(t require.Test, memory *vfs.Memory, directory string) (report *Report, batches []byte) {
 	t.Helper()
 	calls := countCalls(memory, func() {
 		var err error

@@ -41,8 +41,11 @@ func (m *model) appendBatches(t *rapid.T) {
 		}
 	}
 	require.NoError(t, m.Append(data))
-	if rapid.Bool().Draw(t, "flush") {
+	switch rapid.IntRange(0, 3).Draw(t, "write") {
+	case 1:
 		m.flush(t)
+	case 2, 3:
+		m.commit(t)
 	}
 }
 
@@ -50,12 +53,25 @@ func (m *model) appendRemovedBatch(t *rapid.T) {
 	if len(m.removed) == 0 || m.removed[0].Start != m.getEnd() {
 		t.Skip("no removed batch continues the log")
 	}
-	appendAndFlush(t, m.Log, m.removed[0].Bytes)
+	require.NoError(t, m.Append(m.removed[0].Bytes))
+	rapid.SampledFrom([]func(*rapid.T){m.flush, m.commit}).Draw(t, "write")(t)
 	m.batches, m.removed = append(m.batches, m.removed[0]), m.removed[1:]
 }
 
 func (m *model) flush(t *rapid.T) {
 	require.NoError(t, m.Flush())
+	require.Equal(t, "Durable", m.GetState().Durable, m.GetState().End)
+}
+
+// commit uses the journal if that takes the log, sometimes with a Flush in the middle of its write.
+func (m *model) commit(t *rapid.T) {
+	write := m.StartJournalWrite()
+	if write == nil || rapid.IntRange(0, 5).Draw(t, "overtaken") == 5 {
+		m.flush(t)
+	}
+	if write != nil {
+		require.NoError(t, write.Execute())
+	}
 	require.Equal(t, "Durable", m.GetState().Durable, m.GetState().End)
 }
 
@@ -77,10 +93,10 @@ func (m *model) cutHistory(index int) {
 }
 
 func (m *model) release(t *rapid.T) {
-	index, durable := m.drawIndex(t), m.GetState().Durable
+	index, stored := m.drawIndex(t), m.GetState().Stored
 	m.Release(m.getPoint(index).Position)
 	for ; index > m.firstIndex; index-- {
-		if index < len(m.batches) && m.batches[index].Kind == record.KindCheckpoint && m.getPoint(index).Position < durable.Position {
+		if index < len(m.batches) && m.batches[index].Kind == record.KindCheckpoint && m.getPoint(index).Position < stored.Position {
 			m.firstIndex = index
 		}
 	}
@@ -108,12 +124,17 @@ func TestLogMatchesModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		memory := vfs.NewMemory(rapid.Uint64().Draw(t, "seed"))
+		memory.SetBlockSize(rapid.SampledFrom([]int{blockSize, blockSize, 2 * blockSize}).Draw(t, "block size"))
 		m := &model{testLog: testLog{openLog(t, memory), &history{}, memory}}
+		if rapid.IntRange(0, 3).Draw(t, "journal") < 3 {
+			createJournal(t, m.Log)
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"append":         m.appendBatches,
 			"append more":    m.appendBatches,
 			"append removed": m.appendRemovedBatch,
 			"flush":          m.flush,
+			"commit":         m.commit,
 			"truncate":       m.truncate,
 			"release":        m.release,
 			"restart":        m.restart,

@@ -54,21 +54,19 @@ func TestUnreadableBlockAfterTheEndIsOverwritten(t *testing.T) {
 
 func TestLogOpensOnAFullCopyOnWriteVolume(t *testing.T) {
 	t.Parallel()
-	_, _, err := runWorkload(t, func(w *workload, callIndex int, t require.Test) error {
+	checkEveryCall(t, func(w *workload, callIndex int, t require.Test) {
 		image := w.memory.Clone(uint64(callIndex))
 		image.Crash()
 		stored, _, err := readManifest(image, filepath.Join(testDirectory, logDirectoryName))
 		if isManifestLost(err) || stored.isTruncating {
-			return nil // Creating a log and completing a truncation need space.
+			return // Creating a log and completing a truncation need space.
 		}
 		image.SetCopyOnWrite()
 		image.SetCapacity(0)
 		log, recovered := w.recoverAndCheck(t, image)
 		image.SetCapacity(vfs.DefaultMemoryCapacity)
 		w.checkContinuation(t, image, log, recovered)
-		return nil
 	})
-	require.NoError(t, err)
 }
 
 func TestFullCopyOnWriteVolumeIsFreedByRelease(t *testing.T) {
