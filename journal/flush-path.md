@@ -85,8 +85,11 @@ built and appended batches, which a node does not. Now a flush that commits wait
 
 ## Zero-filling
 
+Replaced by the journal, which takes the small flushes. The next segment's file is now only allocated. It could not go
+altogether: on a full copy-on-write volume, deleting it is what makes space for the manifest that releases log.
+
 Until a segment has been released there is nothing to recycle, which can last for the whole history window. `Maintain` therefore
-writes zeros, 1 MiB a step: into one spare as long as the longest recent segment, and ahead of the writer in a segment that
+wrote zeros, 1 MiB a step: into one spare as long as the longest recent segment, and ahead of the writer in a segment that
 outgrows its predecessor. The amount follows the length of the log, so an idle log takes 16 KiB. Load 27:
 
 | Case | With zero-filling | Without |

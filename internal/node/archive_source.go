@@ -23,8 +23,8 @@ const (
 // archiveSource gives the uploader the bandwidth of the log's disk that commits leave.
 //
 // A backlog must not grow, or it ends in refused writes. So the uploader of old log needs no grant
-// for as many bytes as are appended meanwhile. It has one small request in flight, and replaces
-// the zeros that maintenance would write at that rate. See journal/archive.md.
+// for as many bytes as are appended meanwhile. It has one small request in flight.
+// See journal/archive.md.
 type archiveSource struct {
 	*wal.Log
 	host *Host

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maintenanceStepBytes is what a step that deletes or prepares segments asks of the disk.
+	// maintenanceStepBytes is what a step that deletes or prepares files asks of the disk.
 	maintenanceStepBytes = 256 << 10
 	// idleMaintenancePause follows a step that left no work.
 	idleMaintenancePause = 100 * time.Millisecond
@@ -27,7 +27,6 @@ func (r *replica) noteLogChanges() {
 }
 
 func (r *replica) runLogMaintenance() {
-	var archiveUsage traffic.Usage
 	for pause := time.Duration(0); wait.Sleep(r.host.lifetime, pause) == nil; {
 		if pause == idleMaintenancePause {
 			select {
@@ -40,14 +39,8 @@ func (r *replica) runLogMaintenance() {
 		if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassMaintenance, maintenanceStepBytes) != nil {
 			return
 		}
-		// A backlog of the archive ends in refused writes, and leaves no segment to recycle. Zeros
-		// would then take all that commits leave of a full disk. See journal/archive.md.
-		maintain, previous := r.disk.Log.Maintain, archiveUsage
-		if archiveUsage = r.host.bandwidth.Disk.GetUsage(traffic.ClassArchive); archiveUsage.WaitTime > previous.WaitTime {
-			maintain = r.disk.Log.MaintainWithoutFill
-		}
 		startedAt := time.Now()
-		more, err := maintain()
+		more, err := r.disk.Log.Maintain()
 		switch {
 		case errors.Is(err, wal.ErrFailed):
 			r.host.stop(err)

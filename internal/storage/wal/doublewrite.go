@@ -231,7 +231,7 @@ func (l *Log) expandToBlocks(partial patch) (patch, error) {
 func (l *Log) writeBlocks(whole patch) (err error) {
 	var file *writableFile
 	if l.writer != nil && l.writer.segment == whole.segment {
-		file = l.writer.file // Only this one knows how far Maintain is extending it.
+		file = l.writer.file // It must know how far the file was written.
 	} else {
 		if file, err = l.openWritable(l.getPath(whole.segment), 0); err != nil {
 			return err

@@ -159,15 +159,17 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	return nil
 }
 
-// allocateForBulk gives a new segment its predicted length, unless Maintain is writing zeros
-// for that. Large writes are almost twice as fast if they need not extend the file. That is
-// all that is lost if the file system cannot do it. See journal/bulk-throughput.md.
+// bulkFlushBytes is the mean size from which flushes count as large.
+const bulkFlushBytes = 128 << 10
+
+// allocateForBulk gives a new segment its predicted length if the flushes are
+// large. Such writes are almost twice as fast if they need not extend the file.
+// See journal/bulk-throughput.md.
 func (l *Log) allocateForBulk(file *writableFile) {
 	view, space := l.getSnapshot(), l.getSpace()
 	size := roundUp(view.predictFileBytes(), l.blockSize)
-	if space.meanFlushBytes >= bulkFlushBytes && file.size.Load() < size-size/64 && space.volumeFreeBytes-size >= l.reserveBytes {
-		file.allocatedBytes.Store(size) // A failed call may have allocated a part.
-		_ = file.Allocate(size)
+	if space.meanFlushBytes >= bulkFlushBytes && file.getUsedBytes() < size-size/64 && space.volumeFreeBytes-size >= l.reserveBytes {
+		file.allocate(size)
 	}
 }
 

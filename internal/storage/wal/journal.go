@@ -41,6 +41,8 @@ const (
 	maxJournalWriteBytes = 512 << 10
 	// A journal is created only if it takes at most 1/journalSpaceDivisor of the free space.
 	journalSpaceDivisor = 8
+	// maxFillBytes is how many of its zeros one step of Maintain writes.
+	maxFillBytes = 1 << 20
 
 	pageBytes       = vfs.MinBlockSize
 	pageHeaderBytes = envelope.HeaderSize + 3*8

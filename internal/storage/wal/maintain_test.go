@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -12,12 +11,8 @@ import (
 func TestMaintainReportsThatItsFailedSyncIsFinal(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 8, 8000)
-	log.memory.SetFault(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationSync && filepath.Base(path) != manifestName { // The manifest can be stored again.
-			return syscall.EIO
-		}
-		return nil
-	})
+	log.StartJournalWrite() // It makes Maintain create the journal.
+	log.memory.SetFault(failOperation(vfs.OperationSyncDirectory, syscall.EIO))
 	var err error
 	for more := true; more && err == nil; {
 		more, err = log.Maintain()

@@ -108,7 +108,7 @@ func (l *Log) recycleFile(path string) error {
 	if err := l.fs.Rename(path, sparePath); err != nil {
 		return err
 	}
-	err := l.addSpare(sparePath)
+	err := l.addSpare(sparePath, 0)
 	if err != nil {
 		l.addGarbage(sparePath, 0)
 	}

@@ -78,7 +78,7 @@ func (l *Log) refreshSpace() error {
 	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
 	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.unusedBytes - l.reserveBytes
 	for _, spare := range l.space.spares {
-		l.space.appendableBytes += spare.size.Load()
+		l.space.appendableBytes += spare.getUsedBytes()
 	}
 	return nil
 }
@@ -94,12 +94,13 @@ func (l *Log) reserveSparePath() string {
 	return l.getSparePath(l.space.nextSpareNumber - 1)
 }
 
-// addSpare opens or creates the file at path as a spare.
-func (l *Log) addSpare(path string) error {
+// addSpare opens or creates the file at path as a spare, with at least minBytes allocated.
+func (l *Log) addSpare(path string, minBytes int64) error {
 	file, err := l.openWritable(path, vfs.Create)
 	if err != nil {
 		return err
 	}
+	file.allocate(minBytes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.space.spares = append(l.space.spares, file)
@@ -125,7 +126,7 @@ func (l *Log) discardSpares() (err error) {
 	l.space.spares = nil
 	l.mutex.Unlock()
 	for _, spare := range spares {
-		l.addGarbage(spare.path, spare.size.Load())
+		l.addGarbage(spare.path, spare.getUsedBytes())
 		err = errors.Join(err, spare.Close())
 	}
 	return err

@@ -8,32 +8,26 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-func TestFlushOverwritesPreparedFiles(t *testing.T) {
+func TestFlushOverwritesRecycledFiles(t *testing.T) {
 	t.Parallel()
-	for _, isReleasing := range []bool{false, true} {
-		log := newTestLog(t, 1, 8, 8000)
-		for range 2 { // The doublewrite file grows to the size of a flush.
-			appendAndFlush(t, log.Log, log.addRecords(3*blockSize))
-		}
-		flushPrepared := func(batches []byte) {
-			maintainUntilIdle(t, log.Log)
-			usedBytes := log.memory.GetUsedBytes()
-			calls := countCalls(log.memory, func() { appendAndFlush(t, log.Log, batches) })
-			require.Equal(t, "files opened by Flush", calls[vfs.OperationOpen], 0)
-			require.Equal(t, "bytes allocated by Flush", log.memory.GetUsedBytes()-usedBytes, 0)
-		}
-		for segmentIndex := range 8 {
-			for range 30 {
-				flushPrepared(log.addRecords(8000))
+	log := newTestLog(t, 2, 30, 8000)
+	for range 2 { // The doublewrite file grows to the size of a flush.
+		appendAndFlush(t, log.Log, log.addRecords(3*blockSize))
+	}
+	for range 8 {
+		log.Release(noLimit)
+		calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
+		require.Equal(t, "writes of Maintain, which are the manifest's", calls[vfs.OperationWrite], 2)
+		usedBytes := log.memory.GetUsedBytes()
+		calls = countCalls(log.memory, func() {
+			appendAndFlush(t, log.Log, log.addCheckpoint())
+			for range 29 {
+				appendAndFlush(t, log.Log, log.addRecords(8000))
 			}
-			flushPrepared(log.addCheckpoint())
-			if isReleasing {
-				log.Release(noLimit)
-				calls := countCalls(log.memory, func() { maintainUntilIdle(t, log.Log) })
-				if segmentIndex > 1 && calls[vfs.OperationWrite] > 2 {
-					t.Fatalf("Maintain made %d writes although it could recycle, expected only the manifest's 2", calls[vfs.OperationWrite])
-				}
-			}
+		})
+		require.Equal(t, "files opened by Flush", calls[vfs.OperationOpen], 0)
+		if allocatedBytes := log.memory.GetUsedBytes() - usedBytes; allocatedBytes > blockSize {
+			t.Fatalf("Flush allocated %d bytes, expected at most a block for the previous segment's index", allocatedBytes)
 		}
 	}
 }
@@ -150,39 +144,4 @@ func TestLargeFileIsDeletedInSteps(t *testing.T) {
 		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
 	}
 	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 4*blockSize) // The manifest and the doublewrite file.
-}
-
-// syncRecorder notes the open files that are synced.
-type syncRecorder struct {
-	vfs.FS
-	synced map[vfs.File]bool
-}
-
-type recordedFile struct {
-	vfs.File
-	recorder *syncRecorder
-}
-
-func (r *syncRecorder) Open(path string, mode vfs.Mode) (vfs.File, error) {
-	file, err := r.FS.Open(path, mode)
-	return &recordedFile{file, r}, err
-}
-
-func (f *recordedFile) Sync() error {
-	f.recorder.synced[f] = true
-	return f.File.Sync()
-}
-
-func TestMaintenanceCannotTakeTheErrorReportOfAFlush(t *testing.T) {
-	t.Parallel()
-	source := newTestLog(t, 0, 0, 0)
-	require.NoError(t, source.Close())
-	recorder := &syncRecorder{FS: source.memory, synced: map[vfs.File]bool{}}
-	log := openLog(t, recorder)
-	appendAndFlush(t, log, source.addSegments(1, 8, 16<<10))
-	size := log.writer.file.size.Load()
-	clear(recorder.synced)
-	maintainUntilIdle(t, log)
-	require.Equal(t, "the segment was extended", log.writer.file.size.Load() > size, true)
-	require.Equal(t, "the flush's open file was synced", recorder.synced[log.writer.file.File], false)
 }

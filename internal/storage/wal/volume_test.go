@@ -44,9 +44,8 @@ func TestLogOpensWithAnyBlockUnreadable(t *testing.T) {
 func TestUnreadableBlockAfterTheEndIsOverwritten(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 8, 3000)
-	maintainUntilIdle(t, log.Log)
-	path := log.getPath(log.segments[0])
-	require.NoError(t, log.memory.MarkUnreadable(path, log.writer.file.size.Load()-1))
+	path, size := log.getPath(log.segments[0]), 2*log.writer.file.size.Load()
+	require.NoError(t, errors.Join(log.writer.file.Allocate(size), log.writer.file.Sync(), log.memory.MarkUnreadable(path, size-1)))
 	log.crashAndOpen(t)
 	_, err := vfs.ReadFile(log.memory, path)
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -39,21 +38,13 @@ func allocateStaging(size int64) []byte {
 	return buffer
 }
 
-// writableFile is a spare or the last segment. Maintain extends it with zeros
-// while Flush writes to it.
+// writableFile is a spare or the last segment.
 type writableFile struct {
 	vfs.File
-	// filler is the same file, opened again for extend. Linux reports a failed
-	// writeback once to each open file, so a sync through File could take the
-	// report that a concurrent flush needs.
-	filler vfs.File
 	// path is where the file was opened, before any rename.
 	path string
-	// growthMutex is shared by the writes of log that go past size. extend and Close exclude them.
-	growthMutex sync.RWMutex
 	// size is the end of what has been written. The file may be allocated up to allocatedBytes.
 	size, allocatedBytes atomic.Int64
-	closed               bool
 }
 
 // openWritable adds mode, which is zero or vfs.Create, to the flags for writing.
@@ -66,22 +57,12 @@ func (l *Log) openWritable(path string, mode vfs.Mode) (*writableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	filler, err := l.fs.Open(path, vfs.ReadWrite|vfs.Direct)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	opened := &writableFile{File: file, filler: filler, path: path}
+	opened := &writableFile{File: file, path: path}
 	opened.size.Store(size)
 	return opened, nil
 }
 
 func (f *writableFile) write(data []byte, offset int64) error {
-	if offset+int64(len(data)) <= f.size.Load() {
-		_, err := f.WriteAt(data, offset)
-		return markNoSpace(err)
-	}
-	f.growthMutex.RLock()
-	defer f.growthMutex.RUnlock()
 	if _, err := f.WriteAt(data, offset); err != nil {
 		return markNoSpace(err)
 	}
@@ -91,33 +72,16 @@ func (f *writableFile) write(data []byte, offset int64) error {
 	return nil
 }
 
+// allocate is only advice: a write allocates what the file system could not.
+func (f *writableFile) allocate(size int64) {
+	if size > f.getUsedBytes() {
+		f.allocatedBytes.Store(size) // A failed call may have allocated a part.
+		_ = f.Allocate(size)
+	}
+}
+
 // getUsedBytes returns the file's share of the volume.
 func (f *writableFile) getUsedBytes() int64 { return max(f.size.Load(), f.allocatedBytes.Load()) }
-
-// extend appends byteCount zeros, a multiple of blockSize, and syncs them.
-func (f *writableFile) extend(byteCount, blockSize int64) error {
-	f.growthMutex.Lock()
-	defer f.growthMutex.Unlock()
-	if f.closed {
-		return nil
-	}
-	from := roundUp(f.size.Load(), blockSize)
-	if err := writeZeros(f.filler, from, from+byteCount); err != nil {
-		return err
-	}
-	if err := f.filler.Sync(); err != nil {
-		return err
-	}
-	f.size.Store(from + byteCount)
-	return nil
-}
-
-func (f *writableFile) Close() error {
-	f.growthMutex.Lock()
-	defer f.growthMutex.Unlock()
-	f.closed = true
-	return errors.Join(f.File.Close(), f.filler.Close())
-}
 
 // segmentWriter appends to the last segment on disk. flushMutex guards it.
 type segmentWriter struct {
