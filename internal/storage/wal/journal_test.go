@@ -162,7 +162,7 @@ func TestJournalOverwritesOnlyStoredLog(t *testing.T) {
 			t, log := labeledTest{t, fmt.Sprintf("%d stored pages, writes of %d", storedPages, writePages)}, newJournaledLog(t, storedPages)
 			require.NoError(t, log.Flush())
 			livePages, expected := 0, log.clone()
-			for ; journalBatches(log.Log, log.addRecords(writePages*4000-100)) == nil; livePages += writePages {
+			for ; livePages <= ringPages && journalBatches(log.Log, log.addRecords(writePages*4000-100)) == nil; livePages += writePages {
 				expected = log.clone()
 			}
 			if livePages > ringPages || livePages <= ringPages-2*writePages+1 {
