@@ -156,7 +156,7 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 		return now.Sub(d.journalStartedAt)
 	case d.write != nil && (d.write.Kind != DiskStore || d.isFlushBlocked):
 		return max(0, now.Sub(d.writeStartedAt)-d.write.Spread)
-	case !d.identityStartedAt.IsZero():
+	case !d.identityStartedAt.IsZero() && n.isStoringRole():
 		return now.Sub(d.identityStartedAt)
 	default:
 		return 0
@@ -167,6 +167,9 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
 	if d := &n.disk; d.write != nil {
 		duration = now.Sub(d.writeStartedAt)
+	}
+	if startedAt := n.disk.identityStartedAt; !startedAt.IsZero() {
+		duration = max(duration, now.Sub(startedAt))
 	}
 	return max(duration, n.getWriteDuration(now))
 }
