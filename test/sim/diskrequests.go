@@ -20,6 +20,8 @@ type flusher struct {
 	isWriting        bool
 	isJournaling     bool
 	isRecordingSaved bool
+	// requestDelays holds, by kind, how much later a scenario lets a request reach the disk.
+	requestDelays map[replication.DiskRequestKind]time.Duration
 
 	resumeCoroutine func() (struct{}, bool)
 	stopCoroutine   func()
@@ -44,7 +46,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 	switch request.Kind {
 	case replication.DiskFlush, replication.DiskStore:
 		n.flush, n.isInsideFlush = request, true
-		n.scheduleSoon(func() { n.awaitDisk(n.continueFlush) })
+		n.scheduleSoon(func() { n.awaitRequest(request, n.continueFlush) })
 	case replication.DiskArchive:
 		n.startArchiveRequest(request, n.getEpoch())
 	default:
@@ -52,7 +54,7 @@ func (n *nodeShell) startDiskRequest(request *replication.DiskRequest) {
 		if request.Kind == replication.DiskRecordSaved && n.sim.drawChance(0.2) {
 			delay += n.sim.drawDuration(0, time.Second) // No write waits for it, so other requests may overtake it.
 		}
-		n.schedule(delay, func() { n.awaitDisk(func() { n.executeDiskRequest(request) }) })
+		n.schedule(delay, func() { n.awaitRequest(request, func() { n.executeDiskRequest(request) }) })
 	}
 }
 
@@ -63,10 +65,12 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 	}
 	n.isJournaling = true
 	n.checkStoredEpoch()
-	n.sim.count("log was journaled")
+	if n.sim.count("log was journaled"); n.isInsideFlush {
+		n.sim.count("log was journaled during a flush")
+	}
 	write := request.Journal
 	n.scheduleSoon(func() {
-		n.awaitDisk(func() {
+		n.awaitRequest(request, func() {
 			_, err := write.File.WriteAt(write.Data, write.Offset)
 			n.schedule(n.drawSyncDuration(), func() {
 				n.awaitDisk(func() {
@@ -83,6 +87,15 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 
 func (n *nodeShell) drawSyncDuration() time.Duration {
 	return n.host.disk.extraSyncLatency + time.Duration(n.host.disk.syncFactor)*n.sim.drawDuration(n.sim.syncLatency/2, 2*n.sim.syncLatency)
+}
+
+// awaitRequest is awaitDisk for the start of request.
+func (n *nodeShell) awaitRequest(request *replication.DiskRequest, run func()) {
+	if delay := n.requestDelays[request.Kind]; delay > 0 {
+		n.schedule(delay, func() { n.awaitDisk(run) })
+	} else {
+		n.awaitDisk(run)
+	}
 }
 
 // awaitDisk calls run once the disk does not hang.
@@ -174,6 +187,9 @@ func (n *nodeShell) runFlushes(yield func(struct{}) bool) {
 }
 
 func (n *nodeShell) stopFlusher() {
+	if state := n.log.GetState(); state.Stored != state.Durable {
+		n.sim.count("process ended with log in its journal alone")
+	}
 	if n.stopCoroutine != nil {
 		n.stopCoroutine()
 	}

@@ -43,6 +43,7 @@ var requiredStates = []string{
 	"linearizable answer: bounds", "linearizable answer: conflict", "read delivered records", "read refused: removed",
 	"log was truncated", "log was emptied", "log was released", "disk was rolled back", "disk was wiped", "bit was flipped",
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
+	"log was journaled during a flush", "process ended with log in its journal alone",
 	"log was relayed", "log was compressed", "producer was released", "link ran out of credit", "client asked a witness",
 	"clock was stepped", "hold was inherited", "last copy was given up on request",
 	"log was detached", "history was backfilled", "gap in a log was closed", "transfer of history failed", "primary backfilled",
