@@ -36,10 +36,13 @@ func (h *Host) openPollers() (err error) {
 		PollerCount: len(h.clientLoops), IsFirstReserved: true, MaySpin: h.maySpin,
 		FinishRound: func(index int) { h.clientLoops[index].finishRound() },
 	})
-	if err == nil {
-		h.writeQueue, err = vfs.NewWriteQueue(h.pollers.GetWakeDescriptor(committerIndex))
+	if err != nil {
+		return err
 	}
-	return err
+	if h.writeQueue, err = vfs.NewWriteQueue(h.pollers.GetWakeDescriptor(committerIndex)); err != nil {
+		h.logger.Warn("commits are slower without Linux AIO; check fs.aio-max-nr and the seccomp profile", "error", err)
+	}
+	return nil
 }
 
 // finishRound runs after the poller has read its ready sockets. Submitting comes first,

@@ -143,12 +143,16 @@ func (r *replica) dispatch(now time.Time) (hasSent bool) {
 // startDiskRequest leaves all but the journal's writes to other goroutines.
 func (r *replica) startDiskRequest(request *replication.DiskRequest) {
 	if write := request.Journal; write != nil {
-		if descriptor, isUsable := vfs.GetDescriptor(write.File); isUsable {
+		if descriptor, isUsable := vfs.GetDescriptor(write.File); isUsable && r.host.writeQueue != nil {
 			r.host.writeQueue.Prepare(descriptor, write.Data, write.Offset)
 			r.journalRequest, r.journalStartedAt, r.isSubmissionDue = request, time.Now(), true
 			return
 		}
 	}
+	r.executeOnWorker(request)
+}
+
+func (r *replica) executeOnWorker(request *replication.DiskRequest) {
 	r.host.workers.start(func() {
 		if startedAt := time.Now(); r.host.lifetime.Err() == nil {
 			request.Execute(&r.disk)
@@ -158,25 +162,26 @@ func (r *replica) startDiskRequest(request *replication.DiskRequest) {
 	})
 }
 
+// submitJournalWrite leaves a write that the kernel cannot queue to a worker, which reports any fault of the disk.
 func (r *replica) submitJournalWrite() {
-	if err := r.host.writeQueue.Submit(); err != nil {
-		r.post(func(now time.Time) { r.endJournalWrite(now, err) })
+	if r.host.writeQueue.Submit() != nil {
+		r.post(func(time.Time) {
+			r.executeOnWorker(r.journalRequest)
+			r.journalRequest = nil
+		})
 	}
 }
 
 func (r *replica) finishJournalWrite(now time.Time) {
-	if r.journalRequest != nil {
-		if hasEnded, err := r.host.writeQueue.TakeResult(); hasEnded {
-			r.endJournalWrite(now, err)
-		}
-	}
-}
-
-func (r *replica) endJournalWrite(now time.Time, err error) {
 	request := r.journalRequest
-	r.journalRequest, r.isViewStale, request.Err = nil, true, request.Journal.Finish(err)
-	r.observeDiskRequest(request, time.Since(r.journalStartedAt))
-	r.core.HandleDiskCompletion(now, request)
+	if request == nil {
+		return
+	}
+	if hasEnded, err := r.host.writeQueue.TakeResult(); hasEnded {
+		r.journalRequest, r.isViewStale, request.Err = nil, true, request.Journal.Finish(err)
+		r.observeDiskRequest(request, time.Since(r.journalStartedAt))
+		r.core.HandleDiskCompletion(now, request)
+	}
 }
 
 func (r *replica) observeDiskRequest(request *replication.DiskRequest, duration time.Duration) {

@@ -40,7 +40,7 @@ type Host struct {
 	receivers receiverRegistry
 
 	clientLoops []*clientLoop
-	// The first of the pollers is the committer, which owns writeQueue.
+	// The first of the pollers is the committer, which owns writeQueue. That is nil if the kernel has refused one.
 	pollers    *poller.Group
 	writeQueue *vfs.WriteQueue
 	// committerDone is closed once no event will run.
@@ -146,8 +146,10 @@ func (h *Host) runPollers() {
 	h.pollers.Run()
 }
 
-func (h *Host) closeStorage() error {
-	err := h.writeQueue.Close()
+func (h *Host) closeStorage() (err error) {
+	if h.writeQueue != nil {
+		err = h.writeQueue.Close()
+	}
 	for _, r := range h.replicas {
 		err = errors.Join(err, r.close())
 	}
