@@ -54,14 +54,15 @@ func moveThread(threadID int, set unix.CPUSet) error {
 }
 
 // moveThreads makes two passes, for the threads that start during the first.
-func moveThreads(set unix.CPUSet, isExempt map[int]bool) error {
+func moveThreads(set unix.CPUSet, reserved map[int]int) error {
 	for range 2 {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
 		}
 		for _, thread := range threads {
-			if id, _ := strconv.Atoi(thread.Name()); !isExempt[id] {
+			id, _ := strconv.Atoi(thread.Name())
+			if _, isReserved := reserved[id]; !isReserved {
 				if err := moveThread(id, set); err != nil && !errors.Is(err, unix.ESRCH) {
 					return err
 				}

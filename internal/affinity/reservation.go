@@ -13,8 +13,8 @@ const minSharedCores = 2
 
 var reservations struct {
 	sync.Mutex
-	// threads is nil until AllowReservations.
-	threads map[int]bool
+	// threads maps a thread ID to its core. It is nil until AllowReservations.
+	threads map[int]int
 	// shared holds the cores of all other threads.
 	shared unix.CPUSet
 }
@@ -25,7 +25,7 @@ func AllowReservations() {
 	reservations.Lock()
 	defer reservations.Unlock()
 	if reservations.threads == nil {
-		reservations.threads = map[int]bool{}
+		reservations.threads = map[int]int{}
 	}
 }
 
@@ -37,12 +37,21 @@ type Reservation struct {
 	core     uint32
 }
 
-// IsHeld reports whether Acquire has succeeded since the last Release.
+// IsHeld reports whether the goroutine has a core.
 func (r *Reservation) IsHeld() bool { return r.threadID != 0 }
 
-// Acquire takes the core on which the caller runs, if the process can spare it. The kernel has
-// already chosen that one for being free, which no process could do for the others on its machine.
-func (r *Reservation) Acquire() {
+// Renew holds a core for as long as other processes leave this one's cores alone. On shared
+// cores, threads that cannot move would end up on the same one. Call it several times a second.
+func (r *Reservation) Renew() {
+	if areCoresExclusive() {
+		r.acquire()
+	} else {
+		r.Release()
+	}
+}
+
+// acquire takes the core on which the caller runs, if the process can spare it.
+func (r *Reservation) acquire() {
 	if r.IsHeld() {
 		return
 	}
@@ -60,11 +69,11 @@ func (r *Reservation) Acquire() {
 	}
 	r.threadID = unix.Gettid()
 	shared.Clear(int(r.core))
-	reservations.threads[r.threadID] = true
+	reservations.threads[r.threadID] = int(r.core)
 	shareCores(shared)
 }
 
-// Release must be called by the goroutine that called Acquire, before it ends.
+// Release must be called by the goroutine that called Renew, before it ends.
 func (r *Reservation) Release() {
 	if !r.IsHeld() {
 		return

@@ -123,18 +123,20 @@ func (r *run) runOpenLoop() {
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() {
-			if r.options.Polls {
-				var core affinity.Reservation
-				core.Acquire()
-				defer core.Release()
-			} else {
+			var core affinity.Reservation
+			defer core.Release()
+			if !r.options.Polls {
 				defer usePreciseSleep()()
 			}
-			for index := first; ; index += schedulerCount {
+			for index, renewedAt := first, time.Duration(0); ; index += schedulerCount {
 				due := r.options.Bursts.getDueTime(time.Duration(float64(index) * float64(time.Second) / appendRate))
 				now, isDue := r.waitUntil(due)
 				if !isDue {
 					return
+				}
+				if r.options.Polls && now-renewedAt > maxSleep {
+					renewedAt = now
+					core.Renew()
 				}
 				o, _ := pool.Get().(*operation)
 				o.delay = now - due

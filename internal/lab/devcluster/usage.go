@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // Usage is what one running process consumes.
@@ -34,13 +36,15 @@ func (c *Cluster) MeasureUsage(name string) (usage Usage, err error) {
 	return usage, err
 }
 
-// MeasureDiskBytes returns the space that the named process's data occupies.
+// MeasureDiskBytes returns the space that the named process's data occupies, besides the fixed size of a journal.
 func (c *Cluster) MeasureDiskBytes(name string) (total int64) {
 	// A file that is deleted during the walk occupies nothing.
 	_ = filepath.WalkDir(c.GetDataDirectory(name), func(path string, _ fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		if syscall.Lstat(path, &stat) == nil {
-			total += stat.Blocks * 512
+			if total += stat.Blocks * 512; strings.HasPrefix(filepath.Base(path), "journal") {
+				total -= min(stat.Blocks*512, wal.DefaultJournalBytes)
+			}
 		}
 		return nil
 	})

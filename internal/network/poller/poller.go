@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochlog/epochlog/internal/affinity"
 	"github.com/epochlog/epochlog/internal/network/rawio"
 )
 
@@ -101,7 +102,7 @@ var increment = [8]byte{1}
 func (p *poller) run() {
 	var events [maxRoundEvents]unix.EpollEvent
 	var round []*Socket
-	var spinner spinner
+	spinner := spinner{core: new(affinity.Reservation)}
 	defer spinner.core.Release()
 	for options := &p.group.options; !p.isStopped; {
 		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.MaySpin == nil || !options.MaySpin(p.index) || !spinner.spin())

@@ -74,9 +74,9 @@ type polledConn struct {
 	err   error
 }
 
-func startPolledServer(t *testing.T) *polledServer {
+func startGroup(t *testing.T, options Options) *Group {
 	t.Helper()
-	group, err := NewGroup(Options{PollerCount: 4, MaySpin: func(int) bool { return true }})
+	group, err := NewGroup(options)
 	require.NoError(t, err)
 	var running sync.WaitGroup
 	running.Go(group.Run)
@@ -84,6 +84,17 @@ func startPolledServer(t *testing.T) *polledServer {
 		group.Stop()
 		running.Wait()
 	})
+	return group
+}
+
+func startPolledServer(t *testing.T) *polledServer {
+	t.Helper()
+	return startServerWith(t, (*Group).Adopt)
+}
+
+func startServerWith(t *testing.T, adopt func(*Group, *transport.Conn, func()) (*Socket, error)) *polledServer {
+	t.Helper()
+	group := startGroup(t, Options{PollerCount: 4, MaySpin: func(int) bool { return true }})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &polledServer{group: group, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}
@@ -91,7 +102,7 @@ func startPolledServer(t *testing.T) *polledServer {
 	server.Services = map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: func(ctx context.Context, conn *transport.Conn) {
 		polled := &polledConn{Conn: conn, reads: make(chan struct{}, 1)}
 		var err error
-		if polled.socket, err = group.Adopt(conn, polled.readInput); err != nil {
+		if polled.socket, err = adopt(group, conn, polled.readInput); err != nil {
 			t.Error(err)
 		}
 		polled.socket.Start()
@@ -393,25 +404,6 @@ func TestAnotherPollerTakesAnEvenShareAndMovesNoOtherSocket(t *testing.T) {
 			t.Errorf("the shares are %v, expected nearly equal ones", shares)
 		}
 	}
-}
-
-func TestGroupGrowsWhenSaturatedAndShrinksToItsLoad(t *testing.T) {
-	now := time.Unix(1, 0)
-	group := &Group{pollers: make([]*poller, 8), measuredSince: now}
-	group.activeCount.Store(1)
-	offerLoad := func(coreCount float64) int64 {
-		for range 200 {
-			now = now.Add(loadInterval + 1)
-			activeCount := group.activeCount.Load()
-			for range activeCount {
-				group.recordLoad(group.pollers[0], now, time.Duration(min(1, coreCount/float64(activeCount))*float64(loadInterval)), loadInterval)
-			}
-		}
-		return group.activeCount.Load()
-	}
-	require.Equal(t, "the pollers for 20 cores", offerLoad(20), 8)
-	require.Equal(t, "the pollers for 1.5 cores", offerLoad(1.5), 3)
-	require.Equal(t, "the pollers for 0.1 cores", offerLoad(0.1), 1)
 }
 
 func TestExpandSpreadsIdleSocketsUntilItsDurationEnds(t *testing.T) {

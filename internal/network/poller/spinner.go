@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/epochlog/epochlog/internal/affinity"
 )
 
 const (
@@ -23,6 +21,13 @@ const (
 	maxSpinPause = 16 * time.Second
 )
 
+// reservation is an affinity.Reservation.
+type reservation interface {
+	Renew()
+	Release()
+	IsHeld() bool
+}
+
 // spinner decides whether a wait for work busy-polls. On a core of its own, that saves the
 // 50 to 190 µs in which an idle one wakes up. On a core that others need it is slower than
 // sleeping, because a thread that yields waits for their whole time slice, and one that is woken does not.
@@ -36,7 +41,7 @@ type spinner struct {
 	reviewedAt         time.Time
 	pause              time.Duration
 	pausedUntil        time.Time
-	core               affinity.Reservation
+	core               reservation
 }
 
 // spin reports whether the caller should poll once more instead of blocking.
@@ -84,7 +89,7 @@ func (s *spinner) review(now time.Time) {
 		return
 	}
 	if s.pollTime.Seconds() >= minPollShare*elapsed.Seconds() {
-		s.core.Acquire()
+		s.core.Renew()
 	} else {
 		s.core.Release()
 	}

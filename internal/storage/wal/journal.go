@@ -39,6 +39,8 @@ const (
 	DefaultJournalBytes = 32 << 20
 	// maxJournalWriteBytes is where writing the bytes twice costs more than the journal saves.
 	maxJournalWriteBytes = 512 << 10
+	// maxJournaledSegments bounds the files that the next Flush must create, and so its duration.
+	maxJournaledSegments = 2
 	// A journal is created only if it takes at most 1/journalSpaceDivisor of the free space.
 	journalSpaceDivisor = 8
 	// maxFillBytes is how many of its zeros one step of Maintain writes.
@@ -124,7 +126,7 @@ func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 	const payloadBytes = pageBytes - pageHeaderBytes
 	byteCount := int64(state.End.Position - state.Durable.Position)
 	writeBytes = roundUp((byteCount+payloadBytes-1)/payloadBytes*pageBytes, l.blockSize)
-	if writeBytes > maxJournalWriteBytes {
+	if writeBytes > maxJournalWriteBytes || len(l.indexes) > maxJournaledSegments {
 		return 0, 0
 	}
 	// Pages are replayed only onto a segment, and the segments must have room for them.
