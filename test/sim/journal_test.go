@@ -7,7 +7,6 @@ import (
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // useLargeJournal keeps a full ring or a new segment from causing a flush to the segments.
@@ -110,19 +109,6 @@ func TestPrimaryIsDeposedWhicheverRequestHangs(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestFailedStoreEndsTheProcess(t *testing.T) {
-	runScenario(t, func(p *parameters) { useLargeJournal(p); p.maxFaultDuration = time.Second }, func(c *scenario) {
-		c.stopLoad()
-		c.saveOneCall()
-		n := c.n1.getNode()
-		c.waitFor("the store starts", func() bool { return n.isInsideFlush })
-		n.failingOperation = vfs.OperationSync
-		c.runFor(20 * time.Millisecond) // Sooner than Maintain would notice, under most seeds.
-		c.require(n.hasEnded, "n1 still runs")
-		c.isLoadEnabled = true
-	})
 }
 
 func (c *scenario) commitOrdinaryEpoch() {

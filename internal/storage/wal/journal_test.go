@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -75,7 +76,7 @@ func (w *workload) journalDuringFlush() error {
 	w.beforeSync = func() { journalError = w.journal(w.addRecords(5000)) }
 	err := w.Flush()
 	w.beforeSync = nil
-	return errors.Join(err, journalError)
+	return cmp.Or(err, journalError, w.checkAllDurable())
 }
 
 // flushDuringJournalWrite stores later log, in a new segment, before the write reaches the disk.
@@ -90,11 +91,12 @@ func (w *workload) flushDuringJournalWrite() error {
 	if err := w.write(w.addSegments(1, 1, 900)); err != nil {
 		return err
 	}
-	if err := write.Execute(); err != nil {
-		return err
-	}
+	return cmp.Or(write.Execute(), w.checkAllDurable())
+}
+
+func (w *workload) checkAllDurable() error {
 	if state := w.GetState(); state.Durable != state.End {
-		return fmt.Errorf("the journal's write lowered Durable: %+v", state)
+		return fmt.Errorf("the write that ended last lowered Durable: %+v", state)
 	}
 	return nil
 }
@@ -225,14 +227,48 @@ func TestPageAfterATornOneDoesNotReturn(t *testing.T) {
 // The old generation's pages are intact, come first in the ring, and chain to the segments.
 func TestOlderGenerationIsNotReplayed(t *testing.T) {
 	t.Parallel()
-	log := newJournaledLog(t, 2)
-	for range 2 { // The second fence replaces the first.
-		require.NoError(t, log.Truncate(log.getPoint(2)))
-		log.batches = log.batches[:2]
-		appendAndJournal(t, log.Log, log.addRecords(3000))
+	for _, isManifestLost := range []bool{false, true} {
+		log := newJournaledLog(t, 2)
+		for range 2 { // The second fence replaces the first.
+			require.NoError(t, log.Truncate(log.getPoint(2)))
+			log.batches = log.batches[:2]
+			appendAndJournal(t, log.Log, log.addRecords(3000))
+		}
+		if isManifestLost {
+			require.NoError(t, errors.Join(log.memory.Remove(filepath.Join(log.directory, manifestName)), log.memory.SyncDirectory(log.directory)))
+		}
+		log.crashAndOpen(t)
+		requireContent(t, log.Log, log.history)
 	}
+}
+
+func TestNewJournalStartsAfterTheFence(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 1)
+	log.batches = log.batches[:2]
+	require.NoError(t, errors.Join(log.Truncate(log.getEnd()), log.Close(), log.memory.Remove(log.journal.path)))
+	log.Log = openLog(t, log.memory)
+	createJournal(t, log.Log)
+	appendAndJournal(t, log.Log, log.addRecords(100))
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
+}
+
+// On a full volume, the journal remains the only copy of what recovery calls durable.
+func TestPageThatAKilledProcessDidNotSyncIsSyncedAtTheStart(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 0)
+	require.NoError(t, log.Append(log.addRecords(20_000)))
+	write := log.StartJournalWrite()
+	_, err := write.File.WriteAt(write.Data, write.Offset)
+	require.NoError(t, err)
+	log.memory.SetCapacity(0)
+	for seed := range uint64(10) {
+		image := log.memory.Clone(seed)
+		require.Equal(t, "Durable", openLog(t, image).GetState().Durable, log.getEnd())
+		image.Crash()
+		requireContent(t, openLog(t, image), log.history)
+	}
 }
 
 // A journal may come from a copy of another log's directory.
