@@ -34,6 +34,7 @@ has the current figures.
 | [flush-path](flush-path.md) | Which system calls, write sizes and file preparation give the fastest flush? |
 | [log-recovery](log-recovery.md) | How does recovery tell a torn tail from damage? |
 | [torn-writes](torn-writes.md) | How does a saved record survive the destruction of the sector being written? |
+| [journal-safety](journal-safety.md) | What could the redo journal have lost, and which tests would notice? |
 | [lost-storage](lost-storage.md) | How does a node notice storage that is gone, foreign or unreadable? |
 | [remembered-damage](remembered-damage.md) | How does known damage outlast a restart, and how is a segment replaced? |
 | [archive](archive.md) | How is the log archived in parallel, without a hole or an overwrite, and how does the archive repair itself? |

@@ -116,6 +116,9 @@ func writeInspection(output io.Writer, report *wal.Report) {
 	writeField("log", "%s, from position %d to %d",
 		units.FormatBytes(int64(report.End.Position-report.First.Position)), report.First.Position, report.End.Position)
 	writeField("segments", "%d", len(report.Segments))
+	if report.JournalBytes > 0 {
+		writeField("journal", "the last %s, which the node moves to the segments when it starts", units.FormatBytes(report.JournalBytes))
+	}
 	writeField("checksum", "%08x", report.LastChecksum)
 	if report.HasManifest {
 		writeField("saved", "at least the records before offset %d", report.Saved.Offset)

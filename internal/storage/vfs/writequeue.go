@@ -40,12 +40,12 @@ type WriteQueue struct {
 
 // controlBlock is struct iocb, and completionEvent struct io_event, on a little-endian machine.
 type controlBlock struct {
-	userData                uint64
-	key, writeFlags         uint32
-	operation, priority     uint16
+	_                       uint64
+	_, writeFlags           uint32
+	operation, _            uint16
 	descriptor              uint32
 	buffer, length, offset  uint64
-	reserved                uint64
+	_                       uint64
 	flags, resultDescriptor uint32
 }
 

@@ -24,6 +24,8 @@ type Report struct {
 	Terms        record.TermHistory `json:"terms"`
 	Segments     []SegmentReport    `json:"segments"`
 	Damage       []Range            `json:"damage"`
+	// JournalBytes is the log before End that is in the journal alone.
+	JournalBytes int64 `json:"journal_bytes,omitempty"`
 	// Detached lists the ranges before First, which are not verified.
 	Detached []ids.Range `json:"detached,omitempty"`
 	// HasTornTail is set if parts of an unfinished flush follow End.
@@ -148,19 +150,15 @@ func (i *inspector) inspectSegments() error {
 	return nil
 }
 
-// inspectJournal reports the log that the next start would add to the segments, as one more of them.
+// inspectJournal reports the log that the next start would add to the segments.
 func (i *inspector) inspectJournal() error {
 	content, err := readJournal(i.fs, i.directory, i.manifest.fence)
-	summary := SegmentReport{Name: journalName, Start: i.state.End}
 	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
 		i.state.replay(batch)
-		summary.Bytes, summary.BatchCount, summary.RecordCount = summary.Bytes+int64(batch.Length), summary.BatchCount+1, summary.RecordCount+batch.RecordCount
+		i.report.JournalBytes += int64(batch.Length)
 		if err := i.visit(batch); err != nil {
 			return err
 		}
-	}
-	if summary.BatchCount > 0 {
-		i.report.Segments = append(i.report.Segments, summary)
 	}
 	return err
 }

@@ -309,7 +309,7 @@ func TestIntactPageWithWrongContentIsNotReplayed(t *testing.T) {
 func TestRecordThatHoldsJournalPagesIsOnlyARecord(t *testing.T) {
 	t.Parallel()
 	page := encodePage(ids.DefaultLog, 99, 0, nil) // As a page, it would void all others.
-	for shift := range len(page) {
+	for shift := range page {
 		log := newJournaledLog(t, 0)
 		appendAndJournal(t, log.Log, log.addBatch(record.KindRecords, 0, append(make([]byte, shift), bytes.Repeat(page, 300)...)))
 		log.crashAndOpen(t)
@@ -442,6 +442,15 @@ func TestJournalIsCreatedOnlyWhenUsedAndWithSpaceToSpare(t *testing.T) {
 	require.Equal(t, "the journal exists on a small volume", log.journal.file != nil, false)
 	log.memory.SetCapacity(requiredBytes) // Its own zeros must not stop it.
 	createJournal(t, log.Log)
+}
+
+func TestInspectCountsTheJournalApartFromTheSegments(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 2)
+	log.memory.Kill()
+	report, _ := inspectReadOnly(t, log.memory, testDirectory)
+	require.Equal(t, "segment count", len(report.Segments), 1)
+	require.Equal(t, "bytes in the journal alone", report.JournalBytes, int64(len(log.getBytes(2, 4))))
 }
 
 func TestCloseLeavesNothingInTheJournalAlone(t *testing.T) {
