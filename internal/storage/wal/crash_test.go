@@ -200,6 +200,9 @@ func runWorkload(t *testing.T, script string, fault func(w *workload, callIndex 
 func forEachScript(t *testing.T, run func(t *testing.T, script string)) {
 	for script := range scripts {
 		t.Run(script, func(t *testing.T) {
+			if testing.Short() {
+				t.Skip("short mode is for the race detector, and a script runs on one goroutine")
+			}
 			t.Parallel()
 			run(t, script)
 		})
