@@ -49,3 +49,9 @@ an `Inspect`, and an error. The test of errors used to stop at the error. It now
 
 No test cuts the power under a real `RWF_DSYNC` write; `vfs` shows only that the kernel reads the flags. If a start cannot read any page of the newest generation,
 it reuses that number, and pages that become readable again could end a later replay early. That is damage above the saved point, and counts as a torn tail.
+
+## Simulator
+
+Seeds 700000 to 702499 ran with rings of 8, 64 and 256 KiB: a million journal writes, 135,000 of them during a flush, and 5,500 processes that ended with log in the journal alone.
+No check of saved log, durability or recovery failed. Four seeds failed in the accounting of history, and three others did with the journal disabled.
+One of the four was the scrub's: after a restart with a damaged checkpoint, it never cleared a suspected segment.

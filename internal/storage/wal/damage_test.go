@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -316,4 +317,17 @@ func TestScrubClearsDamageThatHasGone(t *testing.T) {
 			t.Fatalf("batch %d verifies again, and positions %d to %d are still reported as damaged", index, from, to)
 		}
 	}
+}
+
+func TestScrubClearsASuspectedSegmentWhoseCheckpointWasRepaired(t *testing.T) {
+	t.Parallel()
+	log := newSavedLog(t, 1)
+	log.flipBit(t, 0, 36)
+	scrubWholeLog(t, log.Log)
+	log.crashAndOpen(t)
+	require.NoError(t, log.Repair(log.batches[0].Bytes))
+	end := log.getEnd()
+	appendAndFlush(t, log.Log, log.addCheckpoint())
+	scrubWholeLog(t, log.Log)
+	require.Equal(t, "intact ranges", log.ListIntactRanges(noLimit), []ids.Range{{End: end}})
 }

@@ -81,8 +81,12 @@ func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) {
 func (l *Log) clearDamage(view *snapshot, from ids.Position, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.generation == view.generation && !l.termsInferred {
-		l.forgetDamage(Range{from, from + ids.Position(byteCount)})
+	if l.generation != view.generation {
+		return
+	}
+	span := Range{from, from + ids.Position(byteCount)}
+	if l.suspected = subtractRange(l.suspected, span); !l.termsInferred { // Otherwise only Repair restores the terms in span.
+		l.forgetDamage(span)
 	}
 }
 
