@@ -25,8 +25,9 @@ import (
 // Reading stops at the first invalid record. Damage therefore looks like an
 // older disk, which the restart rule already assumes that every disk may be.
 const (
-	// FormatVersion is the version of the witness's file.
-	FormatVersion = 2
+	// FormatVersion is the version of the witness's file. Version 3 has the framing of
+	// version 2, and fields in the configuration that a reader of version 2 would drop.
+	FormatVersion = 3
 
 	fileMagic    = "epochlog witness"
 	logFileName  = "raft.log"
@@ -186,7 +187,7 @@ func splitRecords(data []byte) (payloads [][]byte, ignoredBytes int, err error) 
 	parse, headerSize := func(data []byte) ([]byte, error) { return envelope.Parse(data, FormatVersion) }, envelope.HeaderSize
 	if version := binary.LittleEndian.Uint32(versionBytes); version == 1 {
 		parse, headerSize = envelope.ParseUnversioned, envelope.UnversionedHeaderSize
-	} else if version != FormatVersion {
+	} else if version == 0 || version > FormatVersion {
 		return nil, 0, fmt.Errorf("format version is %d, but this build reads up to version %d", version, FormatVersion)
 	}
 	data = data[envelope.UnversionedHeaderSize+len(header):]

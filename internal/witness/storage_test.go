@@ -117,7 +117,7 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	require.NoError(t, core.Close())
 	for expected, actual := range map[string]error{
 		"belongs to cluster cluster, not other": otherCluster,
-		"format version is 3":                   otherVersion,
+		"format version is 4":                   otherVersion,
 		"locked by another process":             locked,
 		"already exists":                        Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
 	} {
