@@ -466,7 +466,7 @@ func TestSavedPointAndReleaseStayWithinTheSegments(t *testing.T) {
 	t.Parallel()
 	log := newJournaledLog(t, 0)
 	stored := log.getEnd()
-	appendAndJournal(t, log.Log, log.addSegments(2, 1, 100))
+	appendAndJournal(t, log.Log, log.addSegments(1, 1, 100))
 	require.NoError(t, log.RecordSaved(log.getEnd()))
 	require.Equal(t, "saved point", log.GetSaved(), stored)
 	require.Equal(t, "intact ranges", log.ListIntactRanges(noLimit), []ids.Range{{End: stored}})
@@ -478,6 +478,15 @@ func TestSavedPointAndReleaseStayWithinTheSegments(t *testing.T) {
 	requireContent(t, log.Log, log.history)
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
+}
+
+// A Flush that had to create many files would take as long as one on a hung disk.
+func TestJournalRunsAtMostOneSegmentAhead(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 0)
+	appendAndJournal(t, log.Log, log.addSegments(1, 1, 100))
+	require.NoError(t, log.Append(log.addSegments(1, 1, 100)))
+	require.Equal(t, "whether the journal takes a second new segment", log.StartJournalWrite() != nil, false)
 }
 
 func TestJournalMovesToAVolumeWithAnotherBlockSize(t *testing.T) {
