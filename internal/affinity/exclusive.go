@@ -60,9 +60,9 @@ func readForeignTime(cores unix.CPUSet) time.Duration {
 func parseBusyTime(stat string, cores unix.CPUSet) (total time.Duration) {
 	for line := range strings.Lines(stat) {
 		var core int
-		var user, nice, system time.Duration
+		var user, nice, system int64
 		if _, err := fmt.Sscanf(line, "cpu%d %d %d %d", &core, &user, &nice, &system); err == nil && !strings.HasPrefix(line, "cpu ") && cores.IsSet(core) {
-			total += (user + nice + system) * statTick
+			total += time.Duration(user+nice+system) * statTick
 		}
 	}
 	return total
