@@ -4,19 +4,20 @@
 //
 // Three rules shape it:
 //
-//   - One goroutine at a time owns a replica, and never waits for a disk or a socket, so
-//     neither does a probe or a status. Others queue events, or read what it has published.
+//   - The committer alone runs a replica, and never waits for a disk or a socket, so neither
+//     does a probe or a status. Others queue events, or read what it has published.
 //   - Every connection has one writer: a session's loop, or whoever holds a link's one frame.
-//   - Decoding, checksums, encryption and replies run outside the owner.
+//   - Under load, decoding, checksums and replies run outside the committer.
 //
 // # The path of an append
 //
-//	advanceStage    a client loop reads the frame, validates it and takes budget  requests.go
-//	handleEvents    the round's appends go to the replica, which seals a batch    replica.go
-//	send            the batch goes to the synchronous standbys                    link.go
-//	runDiskRequest  meanwhile it is flushed here                                  replica.go
-//	receiveFrames   a standby flushes and acknowledges, and the primary reads it  link.go
-//	answerResults   the session's loop writes the reply                           clientloop.go
+//	advanceStage        a client loop reads the frame, validates it and takes budget  requests.go
+//	runEvents           the round's appends go to the replica, which seals a batch    committer.go
+//	send                the batch goes to the synchronous standbys                    link.go
+//	startDiskRequest    and to the journal                                            committer.go
+//	receiveFrames       a standby does the same, and the primary reads its reply      link.go
+//	finishJournalWrite  the local write has ended                                     committer.go
+//	answerResults       the session's loop writes the reply                           clientloop.go
 //
 // An HTTP append enters at Host.Append. Package replication lists the steps inside the
 // state machine, and package reads serves readers.

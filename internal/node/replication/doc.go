@@ -25,7 +25,7 @@
 // # The path of an append
 //
 //	Submit        deduplicate, check the condition, assign offsets  append.go, sequencer.go
-//	TakeReady     seal the open batch, and ask for its flush        ready.go, disk.go
+//	TakeReady     seal the open batch, and ask for its flush        ready.go, flush.go
 //	takeFrames    and for its shipping, in parallel                 frame.go, shipping.go
 //	handleShip    standby: append, flush, acknowledge               follower.go
 //	advanceSaved  take the minimum, resolve the waiting appends     commit.go
