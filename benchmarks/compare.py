@@ -28,7 +28,7 @@ class Scenario:
     flush_delay: str = ""
     # If set, each node of the main site runs on that many cores of its own.
     core_count: int = 0
-    # It needs a version that has `dev up --separate-cores`, or --driver.
+    # The main site's nodes, the other processes and the load generator then have the cores of SEPARATE_CORES.
     separates_cores: bool = False
 
 
@@ -56,6 +56,8 @@ SCENARIOS = {
     "mixed": Scenario("three", "--rate 1000 --connections 10 --size 100 --large-writers 64"),
 }
 MAIN_NODES = ["main-1", "main-2", "main-3"]
+# What `dev up` chooses on 32 cores, for the versions that do not.
+SEPARATE_CORES = {"main-1": range(0, 10), "main-2": range(10, 14), "main-3": range(14, 18), "others": range(18, 25), "client": range(25, 32)}
 COLUMNS = ["records/s", "p50", "p99", "p99.9", "max", "primary", "standby", "client"]
 
 
@@ -89,9 +91,10 @@ def pin_process(pid: int, cores: list[int]) -> None:
 def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory: Path, driver: str | None) -> list[float]:
     """Return the figures of COLUMNS: times in ms, and CPU time in cores."""
 
-    def start_command(arguments: str, binary: str = driver or candidate.binary, **variables: str) -> subprocess.Popen[bytes]:
+    def start_command(arguments: str, binary: str = candidate.binary, cores: range | None = None, **variables: str) -> subprocess.Popen[bytes]:
+        prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         return subprocess.Popen(
-            [binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            [*prefix, binary, *arguments.split()], cwd=directory, env=candidate.environment | variables, stdout=subprocess.PIPE, stderr=subprocess.PIPE
         )
 
     def finish_command(process: subprocess.Popen[bytes]) -> bytes:
@@ -102,17 +105,22 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
 
     write_three_node_topology(directory / "three")
     variables = {"GOMAXPROCS": str(scenario.core_count)} if scenario.core_count else {}
-    flags = f"--topology {scenario.topology}" + (f" --executable {candidate.binary}" if driver else "")
-    if scenario.separates_cores or b"--separate-cores" in finish_command(start_command("dev up --help")):
-        flags += f" --separate-cores={scenario.separates_cores}"
+    flags = f"--topology {scenario.topology}"
+    placement = SEPARATE_CORES if scenario.separates_cores else {}
+    if b"--separate-cores" in finish_command(start_command("dev up --help")):
+        flags, placement = f"{flags} --separate-cores={scenario.separates_cores}", {}
     started = finish_command(start_command(f"dev up --detach --direct-local --json --history-bytes 128MiB {flags}", **variables))
     try:
         pids = {process["name"]: process["pid"] for process in json.loads(started)["processes"]}
+        if placement:
+            supervisor_pid = int(Path(f"/proc/{pids['main-1']}/stat").read_text().rsplit(")", 1)[1].split()[1])
+            for name, pid in (pids | {"supervisor": supervisor_pid}).items():
+                pin_process(pid, list(placement.get(name, placement["others"])))
         if scenario.flush_delay:
             finish_command(start_command(f"dev limit {' '.join(MAIN_NODES)} --flush-delay {scenario.flush_delay}"))
         for index, name in enumerate(MAIN_NODES if scenario.core_count else []):
             pin_process(pids[name], sorted(os.sched_getaffinity(0))[index * scenario.core_count :][: scenario.core_count])
-        bench = start_command(f"bench --json --warmup 5s --duration {seconds}s {scenario.bench_flags}")
+        bench = start_command(f"bench --json --warmup 5s --duration {seconds}s {scenario.bench_flags}", driver or candidate.binary, placement.get("client"))
         assert bench.stderr is not None
         bench.stderr.readline()
         time.sleep(6)
@@ -121,8 +129,8 @@ def run_trial(candidate: Candidate, scenario: Scenario, seconds: int, directory:
         time.sleep(1)
         cores = [(read_cpu_seconds(pid) - start) / (time.monotonic() - started_at) for pid, start in zip(measured, before)]
         if scenario.replaces_standby:
-            finish_command(start_command("standby remove west-3 --yes", candidate.binary))
-            joining = start_command("dev add west-4 --site west", candidate.binary)
+            finish_command(start_command("standby remove west-3 --yes"))
+            joining = start_command("dev add west-4 --site west")
         report = json.loads(finish_command(bench))
         if scenario.replaces_standby:
             finish_command(joining)
@@ -142,7 +150,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--directory", help="on the disk to measure")
-    parser.add_argument("--driver", type=os.path.abspath, help="one binary for the load generator and the placement of all candidates")
+    parser.add_argument("--driver", type=os.path.abspath, help="one load generator for all candidates; the polled scenarios need one that has `bench --poll`")
     arguments = parser.parse_args()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

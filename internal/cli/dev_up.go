@@ -32,7 +32,6 @@ const (
 )
 
 type devUpFlags struct {
-	executable                     string
 	separateCores                  bool
 	topology                       string
 	historyBytes                   units.LargeBytes
@@ -55,7 +54,6 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.directLocal, "direct-local", false, "bypass the link emulator inside each site, for benchmarks")
 	command.Flags().BoolVar(&flags.separateCores, "separate-cores", false,
 		fmt.Sprintf("give the first three nodes, and bench, cores of their own (default: with %d cores or more)", devcluster.MinSeparateCores))
-	command.Flags().StringVar(&flags.executable, "executable", "", "run the nodes and witnesses with the binary at this `path`, to compare builds")
 	command.Flags().BoolVar(&flags.supervise, supervisedFlag, false, "")
 	_ = command.Flags().MarkHidden(supervisedFlag)
 	addJSONFlag(command)
@@ -63,7 +61,7 @@ func newDevUpCommand() *cobra.Command {
 }
 
 func runDevUp(command *cobra.Command, flags devUpFlags) (err error) {
-	options := devcluster.Options{Directory: getDevDirectory(command), DirectLocal: flags.directLocal, Executable: flags.executable, SeparateCores: flags.separateCores}
+	options := devcluster.Options{Directory: getDevDirectory(command), DirectLocal: flags.directLocal, SeparateCores: flags.separateCores}
 	if !command.Flags().Changed("separate-cores") {
 		options.SeparateCores = len(affinity.ListCores()) >= devcluster.MinSeparateCores
 	}

@@ -86,7 +86,7 @@ func LoadProcess(path string) (*Process, error) {
 		Cluster: file.Cluster, Name: file.Name, Site: file.Site, Address: file.Address,
 		ListenAddress: cmp.Or(file.ListenAddress, file.Address), HealthAddress: file.HealthAddress,
 		DataDirectory: file.DataDirectory, TLS: file.TLS, Witnesses: file.Witnesses, Proxy: file.Proxy, ArchiveSettingsPath: archiveSettingsPath,
-		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections, NeverPolls: file.BusyPoll != nil && !*file.BusyPoll,
+		CacheBytes: file.CacheBytes.value, ReserveBytes: file.ReserveBytes.value, MaxConnections: file.MaxConnections, NeverPolls: file.isPollingOff(),
 	}, err
 }
 
@@ -156,3 +156,5 @@ func validateProxy(text string) error {
 	}
 	return nil
 }
+
+func (k *processKeys) isPollingOff() bool { return k.BusyPoll != nil && !*k.BusyPoll }

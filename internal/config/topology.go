@@ -20,13 +20,14 @@ type Topology struct {
 }
 
 // Node describes a data node or a witness to provision. The fields from ListenAddress to
-// MaxConnections are copied to its Process.
+// NeverPolls are copied to its Process.
 type Node struct {
 	Name, Site, Address string
 
 	ListenAddress, HealthAddress, Proxy string
 	CacheBytes, ReserveBytes            int64
 	MaxConnections                      int
+	NeverPolls                          bool
 
 	// Hosts lists further names for its certificate, such as that of a load balancer.
 	Hosts []string
@@ -156,6 +157,7 @@ func (e *witnessEntry) buildNode() (Node, error) {
 	return Node{
 		Name: e.Name, Site: e.Site, Address: e.Address, ListenAddress: e.ListenAddress, HealthAddress: e.HealthAddress,
 		CacheBytes: e.CacheBytes.value, ReserveBytes: e.ReserveBytes.value, MaxConnections: e.MaxConnections, Hosts: e.Hosts,
+		NeverPolls: e.isPollingOff(),
 	}, e.validate()
 }
 

@@ -168,6 +168,7 @@ func (i *Issuer) buildProcess(path string, node config.Node) (*config.Process, e
 	process.CacheBytes = cmp.Or(node.CacheBytes, process.CacheBytes)
 	process.ReserveBytes = cmp.Or(node.ReserveBytes, process.ReserveBytes)
 	process.MaxConnections = cmp.Or(node.MaxConnections, process.MaxConnections)
+	process.NeverPolls = node.NeverPolls || process.NeverPolls
 	return process, nil
 }
 
