@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/s3test"
@@ -75,6 +77,21 @@ func (f *fixture) awaitArchived() {
 	})
 }
 
+// awaitSegmentsRemoved waits until no node has a segment that ends before offset. A trim hides
+// records at once, but until then an uploader would fill a gap in the archive with them.
+func (f *fixture) awaitSegmentsRemoved(offset client.Offset) {
+	f.t.Helper()
+	for _, member := range f.cluster.GetStatus().Configuration.Members {
+		clustertest.WaitUntil(f.t, func() error {
+			paths, err := filepath.Glob(filepath.Join(f.cluster.GetDataDirectory(member.Name), "log", "*.v1.log"))
+			if len(paths) > 1 && strings.Split(filepath.Base(paths[1]), "-")[1] < fmt.Sprintf("%016x", uint64(offset)) {
+				return fmt.Errorf("%s ends before offset %d, and is not removed", paths[0], offset)
+			}
+			return err
+		})
+	}
+}
+
 func TestPostgresRecoveryNeedsNoWALBeyondItsTarget(t *testing.T) {
 	t.Parallel()
 	const padding = "SELECT pg_logical_emit_message(false, '', repeat('x', 3 << 20))"
@@ -107,6 +124,7 @@ func TestPostgresRecoveryNeedsNoWALBeyondItsTarget(t *testing.T) {
 				bounds, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
 				require.NoError(t, err)
 				f.awaitFirstOffset(bounds.FirstOffset)
+				f.awaitSegmentsRemoved(bounds.FirstOffset)
 				f.cluster.MustRun("", "policy", "set", "archive_url", url, "--yes")
 			}
 			f.awaitArchived()
