@@ -24,7 +24,7 @@ func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
 			if syscall.Stat(h.process.DataDirectory, &own) == nil && own.Dev != device { // It is a network mount, as a rule.
 				return h.bandwidth.Network.NewWriter(ctx, traffic.ClassArchive, output)
 			}
-			return archiveWriter{source, output}
+			return h.bandwidth.Disk.NewWriter(ctx, traffic.ClassArchive, output)
 		},
 		LimitNetwork: func(ctx context.Context, input io.Reader) io.Reader {
 			return h.bandwidth.Network.NewReader(ctx, traffic.ClassArchive, input)
