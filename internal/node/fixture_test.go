@@ -61,10 +61,10 @@ func startNode(t *testing.T) *testNode {
 // startNodes returns once the first node is the writable primary.
 func startNodes(t *testing.T, names ...string) []*testNode {
 	t.Helper()
-	return startCluster(t, 0, names...)
+	return startCluster(t, 0, func(*config.Node) {}, names...)
 }
 
-func startCluster(t *testing.T, syncStandbyCount int, names ...string) (nodes []*testNode) {
+func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Node), names ...string) (nodes []*testNode) {
 	t.Helper()
 	t.Parallel()
 	ports := portset.New()
@@ -72,6 +72,7 @@ func startCluster(t *testing.T, syncStandbyCount int, names ...string) (nodes []
 	describe := func(names ...string) (described []config.Node) {
 		for _, name := range names {
 			described = append(described, config.Node{Name: name, Site: "main", Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20})
+			configure(&described[len(described)-1])
 		}
 		return described
 	}

@@ -112,14 +112,19 @@ func (c *linkConnection) send(frame *replication.Frame) bool {
 	case isComplete:
 		r.core.HandleSent(frame)
 	default:
-		r.host.workers.start(func() { c.finishFrame(frame, c.conn.FinishSend()) })
+		r.host.workers.start(func() {
+			_, err := c.Write(nil) // It sends what TrySend left.
+			c.finishFrame(frame, err)
+		})
 	}
 	return isComplete
 }
 
 // Write implements io.Writer for the goroutine that has the link's frame. It blocks.
 func (c *linkConnection) Write(data []byte) (int, error) {
-	if err := c.conn.Send(data); err != nil {
+	startedAt := time.Now()
+	err := c.conn.Send(data)
+	if c.load.busyTime += time.Since(startedAt); err != nil {
 		return 0, err
 	}
 	return len(data), nil

@@ -12,12 +12,40 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// A link uses stripes while it sends at least minStripedRate, in bytes a second, over
-// rateInterval. Below that, one connection has CPU time to spare, and several would
-// only take a larger share of a slow network. Only tests change the rate.
-var minStripedRate float64 = 128 << 20
+// A connection that keeps up is encrypting or waiting for the network for less than maxBusyShare of a loadInterval.
+const (
+	maxBusyShare = 0.5
+	loadInterval = 100 * time.Millisecond
+)
 
-const rateInterval = 100 * time.Millisecond
+// minStripedBytes is below a grant, so that log outside the wait set is striped too.
+const minStripedBytes = 4 << 10
+
+// linkLoad decides whether a link needs more than its own connection.
+type linkLoad struct {
+	// The link has sent byteCount since startedAt, and was inside its own connection's writes for busyTime.
+	startedAt time.Time
+	byteCount int
+	busyTime  time.Duration
+	// singleRate is the most that one connection has carried, in bytes a second.
+	singleRate   float64
+	needsStripes bool
+}
+
+// update returns to one connection once it would be idle for half of the time, because stripes
+// that are rarely used have small congestion windows.
+func (l *linkLoad) update(now time.Time) {
+	elapsed := now.Sub(l.startedAt)
+	if elapsed < loadInterval {
+		return
+	}
+	rate := float64(l.byteCount) / elapsed.Seconds()
+	if !l.needsStripes {
+		l.singleRate = max(l.singleRate, rate)
+	}
+	l.needsStripes = l.busyTime.Seconds() >= maxBusyShare*elapsed.Seconds() || l.needsStripes && rate >= maxBusyShare*l.singleRate
+	l.startedAt, l.byteCount, l.busyTime = now, 0, 0
+}
 
 // stripeState is the part of a linkConnection that spreads large frames over several
 // connections. The link's own still orders all frames.
@@ -33,19 +61,13 @@ type stripeState struct {
 	isStripedNext, isStripedTaken bool
 
 	// The link's writer owns the remaining fields.
-	dialing       sync.Once
-	intervalStart time.Time
-	intervalBytes int
-	isFast        bool
+	dialing sync.Once
+	load    linkLoad
 }
 
 // findStripes returns nil unless the next large frame should be striped.
 func (c *linkConnection) findStripes() *transport.StripeWriter {
-	if elapsed := time.Since(c.intervalStart); elapsed >= rateInterval {
-		c.isFast = float64(c.intervalBytes) >= minStripedRate*elapsed.Seconds()
-		c.intervalStart, c.intervalBytes = time.Now(), 0
-	}
-	if !c.isFast || c.stripedFrames != nil {
+	if c.load.update(time.Now()); !c.load.needsStripes || c.stripedFrames != nil {
 		return nil
 	}
 	c.dialing.Do(func() { c.replica.host.workers.start(c.dialStripes) })
@@ -56,7 +78,7 @@ func (c *linkConnection) findStripes() *transport.StripeWriter {
 func (c *linkConnection) selectOutput(encoded []byte) (io.Writer, error) {
 	_, bodyLength := wire.ParseFrameHeader([wire.FrameHeaderSize]byte(encoded))
 	stripes := c.findStripes()
-	if c.intervalBytes += bodyLength; stripes == nil || bodyLength <= maxInlineSendBytes {
+	if c.load.byteCount += bodyLength; stripes == nil || bodyLength < minStripedBytes {
 		return c, nil
 	}
 	return stripes, wire.WriteMessage(c, wire.Signal(wire.TypeStriped))
@@ -74,7 +96,7 @@ func (c *linkConnection) sendPinned(frame *replication.Frame) (isSent bool, err 
 		return false, nil
 	}
 	h, byteCount := c.replica.host, len(prefix)+log.ByteCount
-	c.intervalBytes += byteCount
+	c.load.byteCount += byteCount
 	h.metrics.linkBytes.Add(float64(byteCount))
 	h.bandwidth.Network.Charge(byteCount)
 	if err := c.lifetime.Err(); err != nil { // As in encodeFrame.

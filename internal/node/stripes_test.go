@@ -1,22 +1,66 @@
 package node
 
 import (
+	"context"
+	"io"
 	"math/rand/v2"
+	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Every link of this package's tests is striped, however slow the machine is.
-func init() { minStripedRate = 0 }
+// startSlowProxy puts a proxy in front of node, which passes at most 4 MiB/s on each connection. It
+// counts the connections that have carried 256 KiB.
+func startSlowProxy(t *testing.T, node *config.Node, busyCount *atomic.Int64) {
+	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
+	context.AfterFunc(t.Context(), func() { listener.Close() })
+	target := node.Address
+	node.Address, node.ListenAddress = listener.Addr().String(), target
+	forward := func(accepted net.Conn) {
+		defer accepted.Close()
+		dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
+		if err != nil {
+			return
+		}
+		defer dialed.Close()
+		go func() {
+			_, _ = io.Copy(accepted, dialed)
+			accepted.Close()
+		}()
+		for pieceCount := 1; err == nil; pieceCount++ {
+			if _, err = io.CopyN(dialed, accepted, 32<<10); err == nil && pieceCount == 8 {
+				busyCount.Add(1)
+			}
+			time.Sleep(8 * time.Millisecond)
+		}
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			_ = accepted.(*net.TCPConn).SetReadBuffer(128 << 10)
+			go forward(accepted)
+		}
+	}()
+}
 
-func TestStripedAndOrdinaryFramesArriveInOrder(t *testing.T) {
-	nodes := startCluster(t, 1, "main-1", "main-2", "main-3")
+func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) {
+	var busyCount atomic.Int64
+	nodes := startCluster(t, 1, func(node *config.Node) {
+		if node.Name == "main-2" || node.Name == "main-3" {
+			startSlowProxy(t, node, &busyCount)
+		}
+	}, "main-1", "main-2", "main-3")
 	primary := nodes[0]
 	client, data := primary.connect(wire.ServiceClient), make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for range 4 {
+	for round := 0; round < 4 || busyCount.Load() < 2*(1+wire.StripeCount); round++ {
+		if round == 20 {
+			t.Fatalf("%d connections carry log, expected %d for each link", busyCount.Load(), 1+wire.StripeCount)
+		}
 		for _, recordBytes := range []int{100, 200 << 10, len(data), 1000, 600 << 10} {
 			client.requireSaved(data[:recordBytes])
 		}
@@ -28,4 +72,18 @@ func TestStripedAndOrdinaryFramesArriveInOrder(t *testing.T) {
 		require.Equal(t, "checksum of the log", log.GetState().LastChecksum, expected.LastChecksum)
 		require.Equal(t, "links of the standby", standby.attachCount.Load(), 1)
 	}
+}
+
+func TestLinkReturnsToOneConnectionWhenItsRateFalls(t *testing.T) {
+	load := linkLoad{startedAt: time.Unix(1, 0)}
+	needsStripes := func(byteCount int, busyTime time.Duration) bool {
+		load.byteCount, load.busyTime = byteCount, busyTime
+		load.update(load.startedAt.Add(loadInterval))
+		return load.needsStripes
+	}
+	require.Equal(t, "stripes while one connection keeps up", needsStripes(1000, loadInterval/3), false)
+	require.Equal(t, "stripes once it is full", needsStripes(3000, loadInterval), true)
+	require.Equal(t, "stripes while they carry more", needsStripes(9000, 0), true)
+	require.Equal(t, "stripes near the rate of one connection", needsStripes(2000, 0), true)
+	require.Equal(t, "stripes well below it", needsStripes(1000, 0), false)
 }
