@@ -191,7 +191,9 @@ func (r *replica) observeDiskRequest(request *replication.DiskRequest, duration 
 			r.host.bandwidth.ObserveFlush(int(request.ByteCount), duration)
 		}
 	case replication.DiskStore:
-		r.host.bandwidth.Disk.Charge(int(request.ByteCount))
+		if request.Throttle == nil { // A writePacer has charged each piece.
+			r.host.bandwidth.Disk.Charge(int(request.ByteCount))
+		}
 	default:
 	}
 }

@@ -18,7 +18,7 @@ func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
 	for _, request := range requests {
 		if request.Kind <= replication.DiskStore && !request.IsUrgent {
 			r.stopYielding()
-			pacer := &writePacer{request: request, startedAt: time.Now()}
+			pacer := &writePacer{request: request, disk: r.host.bandwidth.Disk, startedAt: time.Now()}
 			if pacer.ctx, r.stopYielding = context.WithCancel(r.host.lifetime); request.Kind == replication.DiskFlush {
 				pacer.share = r.host.bandwidth.NewWriteThrottle(pacer.ctx, traffic.ClassStandby, &request.YieldTime)
 			}
@@ -37,7 +37,8 @@ type writePacer struct {
 	request      *replication.DiskRequest
 	startedAt    time.Time
 	writtenBytes int64
-	// share is nil for a flush with the priority of commits.
+	disk         *traffic.Limiter
+	// share is nil for a flush with the priority of commits, which is only charged to disk.
 	share wal.Throttle
 }
 
@@ -58,5 +59,7 @@ func (p *writePacer) AcquireWrite(maxBytes int) int {
 func (p *writePacer) ObserveWrite(byteCount int, duration time.Duration) {
 	if p.writtenBytes += int64(byteCount); p.share != nil {
 		p.share.ObserveWrite(byteCount, duration)
+	} else {
+		p.disk.Charge(byteCount)
 	}
 }
