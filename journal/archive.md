@@ -81,6 +81,7 @@ With 10 MB/s of writes on emulated disks of 30 MB/s, the backlog of a 12 s outag
 
 The first guess was the archive's weight in the scheduler. Counting bytes by caller showed otherwise: flushes took 16 MB/s, and zeros for new segments 9, because a backlog leaves none to recycle. So 14 MB/s is the roofline.
 Without the zeros, the scheduler still gave half of it: a read of 256 KiB takes 9 ms there, which it takes for a queue. The credit costs commits about what the zeros did, and applies only to log that is over 10 s old and no longer cached.
+[queue-prediction](queue-prediction.md#the-archives-backlog) later removed it.
 
 An outage also left the primary uploading: every node had failed, and the one that failed first won. A failure now counts against a node only if the store worked until then. The uploader reports each segment, and stops when it is replaced, so a handover takes one segment and not eight.
 

@@ -50,3 +50,23 @@ Grants of 8 KiB, a probe of a quarter instead of a third, and no probe after a c
 | A disk that flushes fill to 0.6: the lower class's share | 0.22 | over 0.3 |
 
 With no grants at all, *burst* has a median of 12 ms and reaches 24. The lower classes add 3 ms to the median, and fill the link to 0.999. So that test stays a known failure.
+
+## The archive's backlog
+
+Real processes, 10 MB/s of writes, a synchronous standby as the uploader, and an outage of 12 s. One run each, on a busy machine. The journal and the segments take 21 MB/s of the emulated disk.
+
+| Disk | With the exemption from grants | Without, and with this scheduler |
+|---|---|---|
+| 45 MB/s | caught up within 18 s | within 8 s |
+| 36 MB/s | within 18 s, at a commit p99 of 53 ms | within 28 s, at 45 ms |
+| 30 MB/s | the backlog stays, at a p99 of 290 to 306 ms against 39 | it grows by 3.6 MB/s, at 61 to 186 ms |
+
+At 30 MB/s, commits leave less than the write rate. The exemption took the difference from them, against promise 13, so it is gone.
+A paced segment write was charged at its end, which looked like a disk of 85 MB/s. Its pieces are now charged as they go.
+
+## Stripes
+
+Stripes opened above 128 MiB/s, which finds only a connection that is limited by its core. One that its window limits to 31 MB/s stayed alone.
+Both limits keep the sender inside `write`, so the time spent there decides. Stripes then take that time away, so it cannot also decide when to stop: the link returns
+to one connection at half of the most that one has carried. Keeping them for good would be simpler, but a rare large frame would meet four small congestion windows.
+Frames of 4 KiB are now striped, and not only those above 64 KiB, because a grant is smaller than that.
