@@ -27,9 +27,9 @@ type linkLoad struct {
 	startedAt time.Time
 	byteCount int
 	busyTime  time.Duration
-	// singleRate is the most that one connection has carried, in bytes a second.
-	singleRate   float64
-	needsStripes bool
+	// rate is that of the last interval, and singleRate the most that one connection has carried, in bytes a second.
+	rate, singleRate float64
+	needsStripes     bool
 }
 
 // update returns to one connection once it would be idle for half of the time, because stripes
@@ -39,11 +39,11 @@ func (l *linkLoad) update(now time.Time) {
 	if elapsed < loadInterval {
 		return
 	}
-	rate := float64(l.byteCount) / elapsed.Seconds()
+	l.rate = float64(l.byteCount) / elapsed.Seconds()
 	if !l.needsStripes {
-		l.singleRate = max(l.singleRate, rate)
+		l.singleRate = max(l.singleRate, l.rate)
 	}
-	l.needsStripes = l.busyTime.Seconds() >= maxBusyShare*elapsed.Seconds() || l.needsStripes && rate >= maxBusyShare*l.singleRate
+	l.needsStripes = l.busyTime.Seconds() >= maxBusyShare*elapsed.Seconds() || l.needsStripes && l.rate >= maxBusyShare*l.singleRate
 	l.startedAt, l.byteCount, l.busyTime = now, 0, 0
 }
 
@@ -54,6 +54,7 @@ type stripeState struct {
 	stripeWriter atomic.Pointer[transport.StripeWriter]
 	// stripedFrames is nil at the dialing end.
 	stripedFrames *wire.Reader
+	stripeReader  *transport.StripeReader
 	// Another goroutine reads them, one frame ahead. It takes its memory from freeBuffers, which is nil until it runs.
 	freeBuffers chan []byte
 	// The committer owns these fields. It has yet to recycle the first of received if isStripedTaken.
@@ -65,13 +66,18 @@ type stripeState struct {
 	load    linkLoad
 }
 
-// findStripes returns nil unless the next large frame should be striped.
+// findStripes returns nil unless the next large frame should be striped. A piece takes about
+// a tick, so that the peer sees progress on a slow network.
 func (c *linkConnection) findStripes() *transport.StripeWriter {
 	if c.load.update(time.Now()); !c.load.needsStripes || c.stripedFrames != nil {
 		return nil
 	}
 	c.dialing.Do(func() { c.replica.host.workers.start(c.dialStripes) })
-	return c.stripeWriter.Load()
+	stripes := c.stripeWriter.Load()
+	if stripes != nil {
+		stripes.PieceBytes = min(max(int(c.load.rate*replication.TickInterval.Seconds()), minStripedBytes), wire.MaxStripePieceBytes)
+	}
+	return stripes
 }
 
 // selectOutput returns where to write the frame that starts with encoded.
@@ -120,7 +126,7 @@ func (c *linkConnection) dialStripes() {
 // acceptStripes must precede the first read at the accepting end.
 func (c *linkConnection) acceptStripes(conn *transport.Conn) error {
 	stripes, err := c.replica.host.stripes.Register(c.lifetime, conn)
-	c.stripedFrames = wire.NewReader(stripes)
+	c.stripeReader, c.stripedFrames = stripes, wire.NewReader(stripes)
 	return err
 }
 
@@ -137,7 +143,8 @@ func (c *linkConnection) takeStriped() (wire.Message, error) {
 		c.freeBuffers <- nil
 		c.replica.host.workers.start(c.receiveStriped)
 	}
-	if c.isStripedNext = len(c.received) == 0; c.isStripedNext {
+	c.isStripedNext = len(c.received) == 0
+	if c.stripeReader.IsReadingAhead.Store(!c.isStripedNext); c.isStripedNext {
 		return nil, transport.ErrWouldBlock
 	}
 	c.isStripedTaken = true

@@ -57,14 +57,21 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 	primary := nodes[0]
 	client, data := primary.connect(wire.ServiceClient), make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for round := 0; round < 4 || busyCount.Load() < 2*(1+wire.StripeCount); round++ {
-		if round == 20 {
-			t.Fatalf("%d connections carry log, expected %d for each link", busyCount.Load(), 1+wire.StripeCount)
-		}
+	writeRound := func() {
+		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 		for _, recordBytes := range []int{100, 200 << 10, len(data), 1000, 600 << 10} {
 			client.requireSaved(data[:recordBytes])
 		}
 	}
+	for round := 0; round < 2 || busyCount.Load() < 2*(1+wire.StripeCount); round++ {
+		if round == 20 {
+			t.Fatalf("%d connections carry log, expected %d for each link", busyCount.Load(), 1+wire.StripeCount)
+		}
+		writeRound()
+	}
+	time.Sleep(4 * time.Second) // Stripes that are idle for longer than their timeout have not failed.
+	writeRound()
+	writeRound()
 	expected := primary.replica.disk.Log.GetState()
 	for _, standby := range nodes[1:] { // One is synchronous, and the other gets grants.
 		log := standby.replica.disk.Log

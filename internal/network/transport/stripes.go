@@ -29,6 +29,8 @@ type StripeWriter struct {
 	lifetime context.Context //nolint:containedctx // Write implements io.Writer.
 	stripes  [wire.StripeCount]chan outgoingPiece
 	index    int
+	// PieceBytes bounds a piece, which is of no use until all of it has arrived. It is at most wire.MaxStripePieceBytes.
+	PieceBytes int
 }
 
 // outgoingPiece is a frame in parts, and what to call once they are no longer needed.
@@ -45,7 +47,7 @@ func (d *Dialer) DialStripes(ctx context.Context, endpoint wire.Endpoint, main *
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	w := &StripeWriter{lifetime: ctx}
+	w := &StripeWriter{lifetime: ctx, PieceBytes: wire.MaxStripePieceBytes}
 	for index := range w.stripes {
 		conn, err := d.joinStripe(ctx, endpoint, &wire.StripeJoin{Connection: id, Index: index})
 		if err != nil {
@@ -104,7 +106,7 @@ func (w *StripeWriter) WriteParts(parts [][]byte, release func()) error {
 	}
 	referenceCount.Add(1)
 	defer dropReference()
-	for piece := range splitIntoPieces(parts) {
+	for piece := range splitIntoPieces(parts, w.PieceBytes) {
 		referenceCount.Add(1)
 		select {
 		case w.stripes[w.index] <- outgoingPiece{piece, dropReference}:
@@ -117,7 +119,7 @@ func (w *StripeWriter) WriteParts(parts [][]byte, release func()) error {
 }
 
 // splitIntoPieces iterates over the parts of frames that carry the bytes of parts.
-func splitIntoPieces(parts [][]byte) iter.Seq[[][]byte] {
+func splitIntoPieces(parts [][]byte, pieceBytes int) iter.Seq[[][]byte] {
 	return func(yield func([][]byte) bool) {
 		piece, byteCount := [][]byte{nil}, 0
 		yieldPiece := func() bool {
@@ -125,8 +127,8 @@ func splitIntoPieces(parts [][]byte) iter.Seq[[][]byte] {
 			return yield(piece)
 		}
 		for _, part := range parts {
-			for data := range slices.Chunk(part, wire.MaxStripePieceBytes) {
-				if byteCount+len(data) > wire.MaxStripePieceBytes {
+			for data := range slices.Chunk(part, pieceBytes) {
+				if byteCount+len(data) > pieceBytes {
 					if !yieldPiece() {
 						return
 					}
@@ -165,6 +167,8 @@ type StripeReader struct {
 	index    int
 	// unread is the rest of the piece of the stripe at index.
 	unread []byte
+	// IsReadingAhead suspends stripeTimeout, while the sender has announced no further bytes. Any goroutine may set it.
+	IsReadingAhead atomic.Bool
 }
 
 // stripeBuffer lends a stripe's one piece to the StripeReader.
@@ -245,16 +249,19 @@ func (b stripeBuffer) receivePieces(ctx context.Context, conn *Conn) error {
 	}
 }
 
-// Read must only be called for bytes that the sender has announced.
+// Read fails if bytes that the sender has announced do not arrive.
 func (r *StripeReader) Read(buffer []byte) (int, error) {
 	stripe := r.stripes[r.index]
-	if len(r.unread) == 0 {
+	for len(r.unread) == 0 {
+		wasReadingAhead := r.IsReadingAhead.Load()
 		select {
 		case r.unread = <-stripe.full:
 		case <-r.lifetime.Done():
 			return 0, context.Cause(r.lifetime)
 		case <-time.After(stripeTimeout):
-			return 0, fmt.Errorf("stripe %d has delivered no piece for %s", r.index, stripeTimeout)
+			if !wasReadingAhead && !r.IsReadingAhead.Load() {
+				return 0, fmt.Errorf("stripe %d has delivered no piece for %s", r.index, stripeTimeout)
+			}
 		}
 	}
 	byteCount := copy(buffer, r.unread)
