@@ -37,6 +37,7 @@ The prediction holds the queue short. The tolerance applies only to the delay th
 8. **A wait for a core shrinks during a pause**, just as a queue does, so each one cut the capacity, and standbys trailed by 2 s. A delay that returns after a cut now counts as jitter: 0.4 s.
    Counting its height let a creeping queue raise the jitter step by step (36 ms), so its fall counts.
 9. **On a disk, the tolerance compounded.** Each size of flush had its own baseline, and tolerated as much again. A delayed flush makes the next one larger, which then tolerated more. One latency and one time for each byte replace those 48 baselines.
+10. **A capacity that was never used again was trusted for good.** When a site returned to a link that had since fallen to a third, the first round trip queued 54 ms. It now counts up to 1.5 times the recent rate.
 
 Grants of 8 KiB, a probe of a quarter instead of a third, and no probe after a commit that queued changed *burst* by less than its noise. The last starved the lower classes under jitter (0.14 of a spare 0.5).
 
@@ -70,3 +71,6 @@ Stripes opened above 128 MiB/s, which finds only a connection that is limited by
 Both limits keep the sender inside `write`, so the time spent there decides. Stripes then take that time away, so it cannot also decide when to stop: the link returns
 to one connection at half of the most that one has carried. Keeping them for good would be simpler, but a rare large frame would meet four small congestion windows.
 Frames of 4 KiB are now striped, and not only those above 64 KiB, because a grant is smaller than that.
+
+The test for this found two more faults. The stripes' reader reads ahead, and so took 3 s without a striped frame for a failure, which closed the link at the next one. And a piece of 576 KiB counts only when
+it is whole, so four stripes that share 4 Mbit/s would each exceed that timeout. A piece is now 10 ms of the link's rate.

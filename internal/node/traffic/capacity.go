@@ -12,6 +12,8 @@ const (
 	intervalCount = 8
 	// usableShare makes predictions err on the long side, which the next sample corrects.
 	usableShare = 0.9
+	// A capacity that is not in use may be gone, so it counts only up to maxGrowth times the recent rate.
+	maxGrowth = 1.5
 
 	initialBytesPerSecond = 16 << 20
 	minBytesPerSecond     = 1 << 20
@@ -31,13 +33,15 @@ func (d delivery) measureTimeSince(start delivery) time.Duration {
 }
 
 // capacity is the highest rate at which the device has passed bytes on. Only late deliveries
-// lower it, so it outlasts low demand.
+// make it forget one, so it returns quickly after low demand.
 type capacity struct {
 	bytesPerSecond float64
 	// starts holds the first delivery of each recent interval, newest first.
 	starts [intervalCount]delivery
 	// rates holds the highest rate of each interval that counted, newest first.
 	rates [intervalCount]float64
+	// recentRate is the highest rate too, but falls to usableShare in each interval without a pause.
+	recentRate float64
 	// isLimiting is true if a request has waited in this interval.
 	isLimiting bool
 	// onTime is the latest delivery that was not late, and lateDelay the longest delay since.
@@ -47,7 +51,7 @@ type capacity struct {
 }
 
 func newCapacity(bytesPerSecond float64) capacity {
-	return capacity{bytesPerSecond: bytesPerSecond, rates: [intervalCount]float64{bytesPerSecond}}
+	return capacity{bytesPerSecond: bytesPerSecond, recentRate: bytesPerSecond, rates: [intervalCount]float64{bytesPerSecond}}
 }
 
 // predictEnd returns when next has passed a queue that would otherwise be empty at emptyAt.
@@ -76,14 +80,18 @@ func (c *capacity) observe(latest delivery, jitter time.Duration) {
 			elapsed = latest.measureTimeSince(start)
 		}
 		if start.totalBytes > 0 && latest.enteredAt.Sub(start.enteredAt) >= interval {
-			c.rates[0] = max(c.rates[0], float64(latest.totalBytes-start.totalBytes)/elapsed.Seconds())
+			rate := float64(latest.totalBytes-start.totalBytes) / elapsed.Seconds()
+			c.rates[0], c.recentRate = max(c.rates[0], rate), max(c.recentRate, rate)
 		}
 	}
-	c.bytesPerSecond = max(slices.Max(c.rates[:]), minBytesPerSecond)
+	c.bytesPerSecond = min(max(slices.Max(c.rates[:]), minBytesPerSecond), max(maxGrowth*c.recentRate, initialBytesPerSecond))
 	if latest.enteredAt.Sub(c.starts[0].enteredAt) < interval {
 		return
 	}
 	copy(c.starts[1:], c.starts[:])
+	if !latest.isLate {
+		c.recentRate *= usableShare
+	}
 	// A low rate says nothing while demand is low or paused, or while all predictions hold.
 	if c.isLimiting && !latest.isLate && latest.enteredAt.Sub(c.lateAt) < (intervalCount+1)*interval {
 		copy(c.rates[1:], c.rates[:])
