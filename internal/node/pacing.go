@@ -10,8 +10,8 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// maxPieceBytes bounds a write that no commit waits for, because one that a commit does wait for may queue behind it.
-const maxPieceBytes = 128 << 10
+// pieceBytes is the size of a paced write. It is small, because one that a commit waits for may queue behind it.
+const pieceBytes = 128 << 10
 
 // scheduleFlush paces the flushes that nothing waits for, until something does. Only the committer calls it.
 func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
@@ -42,14 +42,19 @@ type writePacer struct {
 	share wal.Throttle
 }
 
-// AcquireWrite implements wal.Throttle.
+// AcquireWrite implements wal.Throttle. A disk that is behind the schedule gets all that is due
+// in one piece, so pacing limits no throughput.
 func (p *writePacer) AcquireWrite(maxBytes int) int {
-	progress := min(1, float64(p.writtenBytes)/float64(p.request.ByteCount))
-	if now, due := time.Now(), p.startedAt.Add(time.Duration(progress*float64(p.request.Spread))); due.After(now) {
+	totalBytes, spread := float64(p.request.ByteCount), float64(p.request.Spread)
+	now := time.Now()
+	if due := p.startedAt.Add(time.Duration(spread * min(1, float64(p.writtenBytes)/totalBytes))); due.After(now) {
 		_ = wait.Sleep(p.ctx, due.Sub(now)) // It ends early once something waits for the flush.
 		p.request.PacedTime += time.Since(now)
 	}
-	if maxBytes = min(maxBytes, maxPieceBytes); p.share != nil {
+	if elapsed := float64(now.Sub(p.startedAt)); elapsed < spread && p.ctx.Err() == nil {
+		maxBytes = min(maxBytes, max(pieceBytes, int(totalBytes*elapsed/spread)-int(p.writtenBytes)))
+	}
+	if p.share != nil {
 		return p.share.AcquireWrite(maxBytes)
 	}
 	return maxBytes
