@@ -167,7 +167,7 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 		// not give up saved log, so it halts, and its successor does this.
 		f.discardLog(ids.Point{}, "damaged")
 		return
-	case errors.Is(err, wal.ErrNoSpace), errors.Is(err, wal.ErrTooManyRanges):
+	case errors.Is(err, wal.ErrNoSpace):
 		node.logger.Error("cannot follow the primary until there is room to keep the old log", "error", err)
 		if pending.link != nil {
 			pending.link.close()

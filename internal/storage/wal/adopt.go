@@ -201,8 +201,6 @@ func (l *Log) planAdoption(view *snapshot, imports []*Import, mayDetach bool) (d
 	case isAdjoining:
 		after[0].segments = slices.Concat(added.segments, after[0].segments)
 		return slices.Concat(before, after), nil, nil
-	case len(before)+len(after) >= MaxDetachedRanges/2 && len(before)+len(after) == len(view.detached):
-		return nil, nil, ErrTooManyRanges // The other half is left for Detach.
 	default:
 		return slices.Concat(before, []segmentRun{added}, after), nil, nil
 	}
@@ -238,6 +236,9 @@ func (i *Import) getCheckpoint() record.Header {
 
 // storeAdoption names the files while the manifest still calls them released, so a crash deletes them.
 func (l *Log) storeAdoption(view *snapshot, imports []*Import, detached []segmentRun, prepended []segment) error {
+	if err := l.growManifest(len(detached)); err != nil {
+		return err
+	}
 	if err := l.storeRetained(view); err != nil {
 		return err
 	}

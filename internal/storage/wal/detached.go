@@ -17,12 +17,6 @@ import (
 // Their segment files are in the log's directory, and the manifest lists the ranges. So
 // Detach and Adopt each take effect with one write of the manifest.
 
-// MaxDetachedRanges is what the manifest has room for.
-const MaxDetachedRanges = 48
-
-// ErrTooManyRanges reports that a further detached range would exceed MaxDetachedRanges.
-var ErrTooManyRanges = fmt.Errorf("the log already has %d detached ranges", MaxDetachedRanges)
-
 // rangeBounds is what the manifest stores of a detached range.
 type rangeBounds struct {
 	first ids.Position
@@ -141,19 +135,18 @@ func (l *Log) ListIntactRanges(limit ids.Position) (ranges []ids.Range) {
 }
 
 // Detach durably turns the whole log into a detached range, and leaves the log empty.
-// The next Append must start at or after the end of that range. After ErrNoSpace or
-// ErrTooManyRanges the log is unchanged.
+// The next Append must start at or after the end of that range. After ErrNoSpace the log is unchanged.
 func (l *Log) Detach() error {
 	defer l.excludeWriters()()
 	if err := l.flushLocked(); err != nil {
 		return err
 	}
 	view := l.getSnapshot()
-	switch {
-	case len(view.segments) == 0:
+	if len(view.segments) == 0 {
 		return nil
-	case len(view.detached) >= MaxDetachedRanges:
-		return ErrTooManyRanges
+	}
+	if err := l.recordFailure(l.growManifest(len(view.detached) + 1)); err != nil {
+		return fmt.Errorf("detach the log: %w", err)
 	}
 	// The segment's file must hold all of it, and no patch may apply to a file that later replaces it.
 	if err := l.recordFailure(l.stageBytes(patch{})); err != nil {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -213,26 +215,67 @@ func TestDamagedDetachedRangeYieldsNoWrongByte(t *testing.T) {
 	require.Equal(t, "a read met damage", damageCount > 0, true)
 }
 
-func TestDetachBeyondTheLimitKeepsEveryRange(t *testing.T) {
-	t.Parallel()
+// newLogWithRanges returns a log of which every other segment is detached, and the last one attached.
+func newLogWithRanges(t testing.TB, rangeCount int) (log *testLog, bounds []int) {
+	t.Helper()
 	memory := vfs.NewMemory(1)
-	log := &testLog{openLog(t, memory), &history{}, memory}
-	log.addSegments(2*MaxDetachedRanges+1, batchesPerSegment-1, 100)
-	var bounds []int
-	for ; len(bounds) < 2*MaxDetachedRanges; log.firstIndex += 2 * batchesPerSegment {
+	log = &testLog{openLog(t, memory), &history{}, memory}
+	log.addSegments(2*rangeCount+1, batchesPerSegment-1, 100)
+	for ; len(bounds) < 2*rangeCount; log.firstIndex += 2 * batchesPerSegment {
 		bounds = append(bounds, log.firstIndex, log.firstIndex+batchesPerSegment)
 		appendAndFlush(t, log.Log, log.getBytes(log.firstIndex, log.firstIndex+batchesPerSegment))
 		require.NoError(t, log.Detach())
 	}
 	appendAndFlush(t, log.Log, log.getBytes(log.firstIndex, len(log.batches)))
-	require.Equal(t, "a further range is refused", errors.Is(log.Detach(), ErrTooManyRanges), true)
+	return log, bounds
+}
+
+func TestLogKeepsAnyNumberOfDetachedRanges(t *testing.T) {
+	t.Parallel()
+	const rangeCount = 250
+	log, bounds := newLogWithRanges(t, rangeCount)
 	maintainUntilIdle(t, log.Log)
+	require.NoError(t, log.memory.FlipBit(filepath.Join(log.directory, manifestName), 8*(vfs.MinBlockSize+1)))
 	log.crashAndOpen(t)
 	log.requireRanges(t, bounds...)
 	requireContent(t, log.Log, log.history)
 
-	log.Release(log.getPoint(batchesPerSegment).Position)
-	require.NoError(t, log.Detach())
+	// A backfill starts as many.
+	log = newTestLog(t, 2*rangeCount+1, batchesPerSegment-1, 100)
+	log.firstIndex = 2 * rangeCount * batchesPerSegment
+	log.Release(log.getPoint(log.firstIndex).Position)
+	for index := range rangeCount {
+		require.NoError(t, log.adoptSegments(true, 2*index))
+	}
 	log.crashAndOpen(t)
-	log.requireRanges(t, append(bounds[2:], log.firstIndex, len(log.batches))...)
+	log.requireRanges(t, bounds...)
+	requireContent(t, log.Log, log.history)
+}
+
+func TestManifestGrowsWhereverItCrashesOrTheVolumeFills(t *testing.T) {
+	t.Parallel()
+	const rangesInOneBlock = 72
+	for _, fault := range []error{fs.ErrClosed, syscall.ENOSPC} {
+		for callCount, hasFailed := 0, true; hasFailed; callCount++ {
+			log, bounds := newLogWithRanges(t, rangesInOneBlock)
+			require.Equal(t, "bytes of a copy before", log.manifestBytes, vfs.MinBlockSize)
+			remaining := callCount
+			log.memory.SetFault(func(vfs.Operation, string) error {
+				if remaining--; remaining < 0 {
+					return fault
+				}
+				return nil
+			})
+			err := log.Detach()
+			log.memory.SetFault(nil)
+			if hasFailed = err != nil; errors.Is(err, ErrNoSpace) && log.getSnapshot().failure == nil {
+				require.NoError(t, log.Detach())
+			}
+			log.crashAndOpen(t)
+			require.NoError(t, log.Detach())
+			log.crashAndOpen(t)
+			log.requireRanges(t, append(bounds, log.firstIndex, len(log.batches))...)
+			require.Equal(t, "bytes of a copy after", log.manifestBytes, 2*vfs.MinBlockSize)
+		}
+	}
 }

@@ -100,7 +100,6 @@ type Log struct {
 	journalBytes  int64
 	blockSize     int64
 	lock          io.Closer
-	manifestFile  vfs.File
 	runTasks      func(tasks []func())
 	// throttle is that of the flush in progress, or nil. flushMutex guards it.
 	throttle Throttle
@@ -119,10 +118,16 @@ type Log struct {
 	// Flush acquires it only in fenceStalePages.
 	maintenanceMutex sync.Mutex
 	manifest         manifest
+	// manifestBytes is the size of each of its two copies.
+	manifestBytes int64
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
 	// newJournalBytes is how many zeros prepareJournal has written.
 	newJournalBytes int64
+
+	// A replacement of manifestFile holds manifestFileMutex and maintenanceMutex.
+	manifestFileMutex sync.RWMutex
+	manifestFile      vfs.File
 
 	// scrubStateMutex serializes the writers of the scrub state.
 	scrubStateMutex sync.Mutex

@@ -17,8 +17,12 @@ import (
 const (
 	// manifestName is as in version 1, so that a build of that version finds the
 	// file and refuses the directory, instead of ignoring the doublewrite file.
-	manifestName     = "hint"
-	maxManifestTerms = 128
+	manifestName = "hint"
+	// Each detached range displaces two of maxManifestTerms, down to minManifestTerms.
+	maxManifestTerms, minManifestTerms = 128, 32
+	// manifestFixedBytes bounds all of a manifest but its terms and detached ranges.
+	manifestFixedBytes                    = 1024
+	manifestTermBytes, manifestRangeBytes = 24, 32
 )
 
 const (
@@ -60,8 +64,18 @@ func readSegmentFields(input *record.Decoder) segment {
 	return segment{input.ReadPoint(), ids.Position(input.ReadUint64()), int64(input.ReadUint64())}
 }
 
-// encode returns one copy of the manifest, which fills a block.
-func (m *manifest) encode(blockSize int64) []byte {
+func countManifestTerms(rangeCount int) int {
+	return max(minManifestTerms, maxManifestTerms-2*rangeCount)
+}
+
+// computeManifestBytes returns the whole blocks in which any manifest with up to rangeCount detached ranges fits.
+func (l *Log) computeManifestBytes(rangeCount int) int64 {
+	byteCount := int64(manifestFixedBytes + manifestTermBytes*countManifestTerms(rangeCount) + manifestRangeBytes*rangeCount)
+	return (byteCount + l.blockSize - 1) / l.blockSize * l.blockSize
+}
+
+// encode returns one copy of the manifest, padded to copyBytes.
+func (m *manifest) encode(copyBytes int64) []byte {
 	var flags uint64
 	if m.hasFirst {
 		flags |= manifestHasFirst
@@ -77,7 +91,7 @@ func (m *manifest) encode(blockSize int64) []byte {
 	}
 	body := appendSegment(appendFields(nil, flags), m.first)
 	body = appendSegment(appendFields(appendPoint(body, m.saved), uint64(m.savedChecksum)), m.savedSegment)
-	terms := m.recentTerms[max(0, len(m.recentTerms)+2*len(m.detached)-maxManifestTerms):] // They share the block.
+	terms := m.recentTerms[max(0, len(m.recentTerms)-countManifestTerms(len(m.detached))):]
 	body = appendFields(body, uint64(len(terms)))
 	for _, term := range terms {
 		body = appendPoint(appendFields(body, uint64(term.Term)), term.Start)
@@ -92,7 +106,7 @@ func (m *manifest) encode(blockSize int64) []byte {
 		body = appendFields(body, uint64(m.fence.generation), uint64(m.fence.limit))
 	}
 	body = appendFields(body, uint64(m.truncation.first), uint64(m.truncation.end))
-	encoded := vfs.AllocateAligned(blockSize)
+	encoded := vfs.AllocateAligned(copyBytes)
 	copy(encoded, envelope.Append(nil, FormatVersion, append(body, m.truncation.quarantineName...)))
 	return encoded
 }
@@ -116,7 +130,7 @@ func parseManifest(data []byte) (manifest, error) {
 		parsed.recentTerms = append(parsed.recentTerms, record.TermStart{Term: ids.Term(input.ReadUint64()), Start: input.ReadPoint()})
 	}
 	if flags&manifestHasDetached != 0 {
-		for count := min(input.ReadUint64(), MaxDetachedRanges); count > 0; count-- {
+		for count := input.ReadUint64(); count > 0 && !input.HasFailed(); count-- {
 			parsed.detached = append(parsed.detached, rangeBounds{ids.Position(input.ReadUint64()), input.ReadPoint(), ids.Term(input.ReadUint64())})
 		}
 	}
@@ -154,7 +168,8 @@ func (l *Log) recoverManifest() error {
 		return err
 	}
 	l.manifest, l.saved = stored, stored.saved
-	expected := bytes.Repeat(stored.encode(l.blockSize), 2)
+	l.manifestBytes = max(l.computeManifestBytes(len(stored.detached)), int64(len(data))/2/l.blockSize*l.blockSize)
+	expected := bytes.Repeat(stored.encode(l.manifestBytes), 2)
 	if len(data) != len(expected) {
 		if err := vfs.WriteFileAtomic(l.fs, path, expected); err != nil {
 			return err
@@ -170,12 +185,39 @@ func (l *Log) recoverManifest() error {
 	return ignoreError(l.storeManifest(stored), ErrNoSpace)
 }
 
+// growManifest replaces the file with a larger one, if rangeCount detached ranges would not fit. The file
+// never shrinks, so only a further range needs free space. After ErrNoSpace the file is unchanged.
+func (l *Log) growManifest(rangeCount int) error {
+	copyBytes, path := l.computeManifestBytes(rangeCount), filepath.Join(l.directory, manifestName)
+	if copyBytes <= l.manifestBytes {
+		return nil
+	}
+	l.manifestFileMutex.Lock()
+	defer l.manifestFileMutex.Unlock()
+	previous := l.manifestFile
+	err := previous.CheckPath(path) // The rename would hide that the directory was emptied or replaced.
+	if err == nil {
+		err = vfs.WriteFileAtomic(l.fs, path, bytes.Repeat(l.manifest.encode(copyBytes), 2))
+	}
+	var grown vfs.File
+	if err == nil {
+		grown, err = l.fs.Open(path, vfs.ReadWrite|vfs.Direct)
+	} else if previous.CheckPath(path) == nil {
+		err = markNoSpace(err)
+	}
+	if err != nil {
+		return fmt.Errorf("grow the manifest for %d detached ranges: %w", rangeCount, err)
+	}
+	l.manifestFile, l.manifestBytes = grown, copyBytes
+	return previous.Close()
+}
+
 // storeManifest syncs one copy before it writes the other, so that a crash tears
 // at most one, and a damaged copy never exposes an older manifest.
 func (l *Log) storeManifest(next manifest) error {
-	encoded := next.encode(l.blockSize)
+	encoded := next.encode(l.manifestBytes)
 	for _, l.unsafeCopy = range [...]int64{l.unsafeCopy, 1 - l.unsafeCopy} {
-		_, err := l.manifestFile.WriteAt(encoded, l.unsafeCopy*l.blockSize)
+		_, err := l.manifestFile.WriteAt(encoded, l.unsafeCopy*l.manifestBytes)
 		if err = markNoSpace(err); err == nil {
 			err = l.manifestFile.Sync()
 		}

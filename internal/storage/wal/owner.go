@@ -50,6 +50,8 @@ func StoreOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) 
 
 // checkDirectory fails the log if its directory was deleted, replaced or unmounted.
 func (l *Log) checkDirectory() error {
+	l.manifestFileMutex.RLock()
+	defer l.manifestFileMutex.RUnlock()
 	return l.recordDetachment(l.manifestFile.CheckPath(filepath.Join(l.directory, manifestName)))
 }
 
