@@ -102,10 +102,47 @@ func (c *Core) tickAuthority() {
 		}
 		return
 	}
+	c.applyUnanimousEntry(c.authority.reported)
 	if c.authority.leaderlessTicks++; c.authority.leaderlessTicks%membershipPollTicks == 1 {
 		for _, endpoint := range c.listKnownWitnesses() {
 			c.pollMembership(endpoint)
 		}
+		if c.isNeededForEveryCommit() && len(c.replica.listUnappliedEntries()) > 0 {
+			for _, member := range c.getConfiguration().ListMembersInOrder() {
+				c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: c.getConfiguration().Epoch, Nonce: c.newNonce()}})
+			}
+		}
+	}
+}
+
+// isNeededForEveryCommit reports whether this witness has no leader, and no majority exists without it.
+func (c *Core) isNeededForEveryCommit() bool {
+	if c.group == nil || c.findLeader() != nil {
+		return false
+	}
+	applied := c.getConfiguration()
+	self := applied.FindWitness(c.group.id)
+	return self != nil && !self.Learner && applied.GetMajority() == applied.CountVoters()
+}
+
+// applyUnanimousEntry applies the next epoch from this witness's own log, if committed, which may be nil, shows
+// that this epoch exists. Its commit needed this witness, so the entry in the log is the committed one. Otherwise, of
+// two voters, one that applies its own removal and is then lost would leave the other without a majority for ever.
+func (c *Core) applyUnanimousEntry(committed *topology.Configuration) {
+	if committed == nil || !c.isNeededForEveryCommit() || committed.Cluster != c.options.Cluster || committed.Epoch <= c.getConfiguration().Epoch {
+		return
+	}
+	for _, entry := range c.replica.listUnappliedEntries() {
+		decoded, err := decodeCommand(entry)
+		if err != nil || decoded.Transition == nil || decoded.Transition.Entry.Change.IfEpoch != c.getConfiguration().Epoch {
+			continue
+		}
+		if decoded.Transition.Configuration.FindWitness(c.group.id) != nil {
+			source := c.replica.exportImage()
+			source.Commit = new(entry.GetIndex())
+			c.recordFailure(c.joinGroup(source))
+		}
+		return
 	}
 }
 

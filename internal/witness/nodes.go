@@ -20,6 +20,7 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 		c.handleProbeReply(from.Endpoint, control.ProbeReply)
 	case control.Announce != nil && control.Announce.Configuration != nil:
 		c.recordNodeConfiguration(control.Announce.Configuration)
+		c.applyUnanimousEntry(control.Announce.Configuration)
 	}
 }
 

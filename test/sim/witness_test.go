@@ -201,3 +201,26 @@ func TestVotersChangeOnlyOnceTheNodesHaveStoredThem(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindRemoveWitness, Name: "w1"})
 	})
 }
+
+// Of two voters, one applies its own removal and then loses its disk. The other has that entry, but not its commit.
+func TestLastVoterContinuesWithoutTheWitnessThatAppliedItsOwnRemoval(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.witnessSites, p.policy.FailureTimeout = []int{0, 1}, time.Minute }, func(c *scenario) {
+		remaining := c.waitForWitnessLeader(c.witnesses...)
+		removed, epoch := c.listOtherWitnesses(remaining)[0], c.getNewest().Epoch
+		removal := c.submitChange(remaining, topology.Change{Kind: topology.KindRemoveWitness, Name: removed.Name})
+		c.waitFor("the removal is committed", func() bool {
+			if !removal.isCommitted {
+				remaining.images = nil
+				remaining.saveImage()
+			}
+			return removal.isCommitted
+		})
+		c.runFor(5 * time.Millisecond) // Some nodes learn of it.
+		remaining.restoreImage(0)
+		removed.wipeDisk()
+		applyToEach(c.witnesses, (*host).startProcess)
+		c.require(remaining.getWitness().core.GetConfiguration().Epoch == epoch, "the disk of %s has the commit", remaining)
+		c.waitForWitnessLeader(remaining)
+		c.removeStandby(c.n6)
+	})
+}
