@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -216,5 +218,48 @@ func TestLostObjectsAreUploadedByTheOnlyNodeThatHasThem(t *testing.T) {
 		c.waitFor("the loss is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
 		c.waitFor("the archive is whole", func() bool { return len(c.getArchiveStatus().Extent.Ranges) == 1 })
 		c.waitFor("an asynchronous standby uploads again", func() bool { return c.getArchiveStatus().Uploader != "" && c.getUploader() != c.n1 })
+	})
+}
+
+// During an outage of the store, every node loses the file of one segment.
+func TestLostSegmentKeepsNoOtherOutOfTheArchive(t *testing.T) {
+	runScenario(t, func(p *parameters) { useArchiveWithRoom(p); p.policy.Archive.Age = 0 }, func(c *scenario) {
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.writeHistory(256 << 10)
+		paths := c.n1.disk.listSegmentFiles()
+		path := paths[len(paths)/2]
+		lost := c.findSegmentRange(path)[0]
+		for _, h := range c.listHosts(kindNode) {
+			h.flipBit(path, 0)
+			h.getNode().runStep(h.getNode().scrubLog)
+		}
+		c.store.faultyUntil = 0
+		c.waitFor("the archive lacks only that segment, and the nodes have released the log after it", func() bool {
+			extent := c.getArchiveStatus().Extent
+			return extent != nil && slices.Equal(extent.Missing, ids.RangeSet{lost}) && !slices.ContainsFunc(c.listHosts(kindNode), func(h *host) bool {
+				return h.getNode().first <= lost.End.Position
+			})
+		})
+	})
+}
+
+// The uploader learns of a longer window from the witnesses, while the primary's last order would let it expire that log.
+func TestOrderOfAnEarlierEpochExpiresNothing(t *testing.T) {
+	configure := func(p *parameters) { useArchiveWithRoom(p); p.policy.Archive.Age = 2 * time.Second }
+	runScenario(t, configure, func(c *scenario) {
+		c.waitFor("segments expire", func() bool { return c.counts["archived segment expired"] > 0 })
+		uploader := c.getUploader()
+		c.store.deniesDeletes = true
+		c.runFor(4 * time.Second)
+		heal := c.partitionHosts([]*host{c.n1}, []*host{uploader})
+		c.setPolicy("history_age", "1h")
+		c.waitFor("the uploader knows of the window", func() bool { return uploader.getNode().getEpoch() == c.getNewest().Epoch })
+		c.runFor(100 * time.Millisecond)
+		c.store.deniesDeletes = false
+		expiredCount := c.counts["archived segment expired"]
+		c.runFor(2 * time.Second)
+		c.requireCount("archived segment expired", expiredCount)
+		heal()
+		c.setPolicy("history_age", "1s")
 	})
 }

@@ -177,6 +177,9 @@ func (n *Node) startUpload(now time.Time) {
 		MaxAge: configuration.Policy.Archive.Age, KeepFrom: a.order.KeepFrom, Now: now.Round(0),
 		AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), archiveRetryDelay), accessCheckInterval),
 	}
+	if directory := n.backfill.directory; directory != nil {
+		task.Absent = directory.Absent
+	}
 	if a.order.Epoch != configuration.Epoch {
 		task.MaxAge = 0 // A newer epoch may have a further claim.
 	}

@@ -86,7 +86,29 @@ func (l *Log) listSegments(ctx context.Context, minEnd ids.Offset, after ids.Pos
 			merged = mergeSegments(l.listOwnedSegments(ctx, owner, minEnd, after), merged)
 		}
 	}
-	return merged
+	return skipSuperseded(merged)
+}
+
+// skipSuperseded omits each open segment that the next one contains.
+func skipSuperseded(segments iter.Seq2[Segment, error]) iter.Seq2[Segment, error] {
+	return func(yield func(Segment, error) bool) {
+		var previous Segment
+		for segment, err := range segments {
+			if err != nil {
+				yield(segment, err)
+				return
+			}
+			if previous.IsOpen && previous.Start != segment.Start && !yield(previous, nil) {
+				return
+			}
+			if previous = segment; !segment.IsOpen && !yield(segment, nil) {
+				return
+			}
+		}
+		if previous.IsOpen {
+			yield(previous, nil)
+		}
+	}
 }
 
 func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, minEnd ids.Offset, after ids.Position) iter.Seq2[Segment, error] {
@@ -137,7 +159,7 @@ func (l *Log) isInherited(segment *Segment) bool {
 // FindNext returns the first segment that ends after offset, or nil.
 func (l *Log) FindNext(ctx context.Context, offset ids.Offset) (*Segment, error) {
 	if cached := l.archive.findCachedIndex(func(s *Segment) bool {
-		return s.Start.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
+		return !s.IsOpen && s.Start.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
 			return s.End.Offset <= owner.End.Offset && s.Key == s.formatKey(getLogDirectory(owner.Cluster, l.id))
 		})
 	}); cached != nil {

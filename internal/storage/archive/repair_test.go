@@ -413,3 +413,61 @@ func TestEveryRangeIsSentAndRead(t *testing.T) {
 		require.Equal(t, fmt.Sprint("start of the last segment that is sent from ", from), first, f.log.FindSegmentStart(from).Position)
 	}
 }
+
+// The log after a detached range is lost from the start of a segment, or from inside one. Later it returns.
+func TestLogBeforeALossIsArchived(t *testing.T) {
+	for _, lostOffset := range []ids.Offset{3, 4} {
+		t.Run(fmt.Sprint("lost from offset ", lostOffset), func(t *testing.T) {
+			store, uploader := new(MemoryStore), new(Uploader)
+			f := newFixture(t, store)
+			f.appendSegments(6, 2, 10)
+			require.NoError(t, f.log.Flush())
+			whole := f.log
+			batches, err := whole.Read(nil, 0, whole.GetState().End.Position, 1<<20)
+			require.NoError(t, err)
+			lost := ids.Range{End: whole.FindSegmentStart(whole.FindReleaseLimit(8))}
+			for batch := range record.CheckedBatches(batches) {
+				if batch.RecordCount > 0 && batch.End().Offset == lostOffset {
+					lost.First = batch.End()
+				}
+			}
+			partial := openLog(t)
+			require.NoError(t, errors.Join(partial.Append(batches[:lost.First.Position]), partial.Detach(), partial.Append(batches[lost.End.Position:])))
+			f.log = partial
+			f.audit(uploader)
+			requireOffsets(t, "the archive while a holder may have the rest", uploader.GetExtent().Ranges, 0, 2, 8, 12)
+
+			f.task.Absent = ids.RangeSet{lost}
+			f.audit(uploader)
+			requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 0, lostOffset, 8, 12)
+			requireOffsets(t, "missing log", uploader.GetExtent().Missing, lostOffset, 8)
+			f.requireRead(f.getArchivedLog(), 0, lostOffset)
+			require.Equal(t, "result of a read across the loss", readAll(t, f.getArchivedLog(), 0, 12), error(&AbsentError{lostOffset, 8}))
+
+			f.log, f.task.Absent = whole, nil
+			for range 2 { // The second time, the object of that segment has been damaged and replaced.
+				f.audit(uploader)
+				requireOffsets(t, "the archive after the return", uploader.GetExtent().Ranges, 0, 12)
+				f.requireRead(f.getArchivedLog(), 0, 12)
+				check, err := f.getArchivedLog().Verify(t.Context(), whole, 0, func() bool { return false })
+				require.NoError(t, err)
+				require.Equal(t, "problems and segments", []int{len(check.Problems), check.SegmentCount}, []int{0, 6})
+				objectFaults["damaged"].apply(store, f.listSegments()[1].Key)
+				require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
+			}
+		})
+	}
+}
+
+func TestLogBeforeAnUnreadableObjectIsStoredAgain(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	segments := f.listSegments()
+	batches, err := f.log.Read(nil, 0, f.log.GetState().End.Position, 1<<20)
+	require.NoError(t, err)
+	f.log = openLog(t)
+	require.NoError(t, errors.Join(f.log.Append(batches[:segments[1].End.Position]), f.log.Detach(), f.log.Append(batches[segments[4].Start.Position:])))
+	objectFaults["deleted"].apply(store, segments[1].Key)
+	objectFaults["cold"].apply(store, segments[2].Key)
+	f.audit(uploader)
+	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 4))
+}

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	segmentNamePattern = regexp.MustCompile(`^(?:[0-9a-f]{16}-){5}[0-9a-f]{8}-[0-9a-f]{16}(?:-([0-9a-f]{2}))?\.v(\d+)\.log$`)
+	segmentNamePattern = regexp.MustCompile(`^(?:[0-9a-f]{16}-){5}[0-9a-f]{8}-[0-9a-f]{16}(?:-([0-9a-f]{2}))?(\.open)?\.v(\d+)\.log$`)
 	errForeignKey      = errors.New("not the key of a segment")
 )
 
@@ -42,8 +42,10 @@ type Segment struct {
 	// Term and Checksum are those of its last batch.
 	Term     ids.Term
 	Checksum record.Checksum
-	// UnixNano is the time of the checkpoint that follows it.
+	// UnixNano is the time of the checkpoint that follows it, or that of its last batch if IsOpen.
 	UnixNano int64
+	// IsOpen is true if that checkpoint was lost, so End may be inside the segment. A longer object supersedes it.
+	IsOpen bool
 	// CopyNumber is above that of each unreadable object that this one replaces.
 	CopyNumber int
 	StoredAt   time.Time
@@ -70,6 +72,9 @@ func (s *Segment) formatKey(logDirectory string) string {
 	if s.CopyNumber > 0 {
 		name += fmt.Sprintf("-%02x", maxCopyNumber-s.CopyNumber)
 	}
+	if s.IsOpen {
+		name += ".open"
+	}
 	return path.Join(path.Dir(formatSegmentPrefix(logDirectory, s.End.Offset)), name+".v1.log")
 }
 
@@ -78,10 +83,10 @@ func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
 	match := segmentNamePattern.FindStringSubmatch(path.Base(entry.Key))
 	if match == nil {
 		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
-	} else if match[2] != "1" {
-		return Segment{}, fmt.Errorf("%s has archive format version %s, and this build reads version %d", entry.Key, match[2], FormatVersion)
+	} else if match[3] != "1" {
+		return Segment{}, fmt.Errorf("%s has archive format version %s, and this build reads version %d", entry.Key, match[3], FormatVersion)
 	}
-	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt, IsCold: entry.IsCold}
+	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt, IsCold: entry.IsCold, IsOpen: match[2] != ""}
 	if complement, err := strconv.ParseUint(match[1], 16, 8); err == nil {
 		s.CopyNumber = maxCopyNumber - int(complement)
 	}

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,15 +32,14 @@ func (u *Uploader) listUploads(source SegmentFinder, task *Task) []ids.Range {
 	lacking := task.listLocalRanges(source).Subtract(own).Subtract(u.blocked).Subtract(u.audit.unchecked)
 	split := func(ranges ids.RangeSet, maxCount int) (segments []ids.Range) {
 		for _, rest := range ranges {
-			for len(segments) < maxCount && rest.First != rest.End {
-				end, isFound := source.FindSegmentAfter(rest.First.Position)
-				if !isFound || end.Position > rest.End.Position {
+			for next := rest.First.Position; len(segments) < maxCount && next < rest.End.Position; {
+				bounds, isFound := source.FindSegment(next) // It starts before next if an open object ends there.
+				if !isFound {
 					break
 				}
-				if end.Position > min(u.start.expired.Position, task.KeepFrom) {
-					segments = append(segments, ids.Range{First: rest.First, End: end})
+				if next = bounds.End.Position; next > min(u.start.expired.Position, task.KeepFrom) {
+					segments = append(segments, bounds)
 				}
-				rest.First = end
 			}
 		}
 		return segments
@@ -58,7 +56,7 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 	committed <- nil
 	previous, listed, damaged := u.last, u.listed, u.getUnreadable(ErrDamaged)
 	for _, bounds := range u.listUploads(source, task) {
-		segment, err := l.describeSegment(ctx, source, bounds)
+		segment, err := l.describeSegment(ctx, source, bounds, task.Absent)
 		if _, isListed := listed.Find(bounds.First.Position); err == nil && isListed {
 			err = l.chooseCopyNumber(ctx, segment, damaged)
 		}
@@ -90,18 +88,24 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 
 // describeSegment takes the checksum and the time from the checkpoint after bounds. It requires
 // that this is on the branch, since the local log may be replaced meanwhile.
-func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Range) (*Segment, error) {
+func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Range, absent ids.RangeSet) (*Segment, error) {
 	end := bounds.End
 	buffer, err := source.Read(nil, end.Position, end.Position+record.MaxBatchBytes, 0)
 	if err != nil || len(buffer) == 0 {
 		// A detached range may end inside a segment, unless an object starts there.
 		next, err := l.findAfter(ctx, end)
-		if err != nil || next == nil || next.Start != end {
-			return nil, cmp.Or(err, errBlocked)
+		if err != nil {
+			return nil, err
+		}
+		if next == nil || next.Start != end {
+			if _, isAbsent := absent.Find(end.Position); !isAbsent {
+				return nil, errBlocked
+			}
+			return l.describeOpenSegment(source, bounds)
 		}
 		buffer = make([]byte, record.HeaderSize)
 		if _, err := l.archive.store.Read(ctx, next.Key, 0, buffer); isUnreadable(err) {
-			return nil, errBlocked
+			return l.describeOpenSegment(source, bounds)
 		} else if err != nil {
 			return nil, err
 		}
@@ -113,12 +117,35 @@ func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Ran
 	return &Segment{Start: bounds.First, End: end, Term: l.terms.FindTermBefore(end.Position), Checksum: next.PreviousChecksum, UnixNano: next.UnixNano}, nil
 }
 
+// describeOpenSegment reads all of bounds, to take the checksum and the time from its last batch.
+func (l *Log) describeOpenSegment(source Source, bounds ids.Range) (*Segment, error) {
+	segment := &Segment{Start: bounds.First, End: bounds.First, IsOpen: true}
+	var buffer []byte
+	for segment.End.Position < bounds.End.Position {
+		var err error
+		if buffer, err = source.Read(buffer[:0], segment.End.Position, bounds.End.Position, ReadBytes); err != nil || len(buffer) == 0 {
+			return nil, errBlocked
+		}
+		for batch := range record.CheckedBatches(buffer) {
+			segment.End, segment.Term, segment.Checksum, segment.UnixNano = batch.End(), batch.Term, batch.Checksum, batch.UnixNano
+		}
+	}
+	if segment.End != bounds.End || !l.isOnBranch(segment) {
+		return nil, errBlocked
+	}
+	return segment, nil
+}
+
 // chooseCopyNumber makes segment the newest copy, since no object is overwritten.
 func (l *Log) chooseCopyNumber(ctx context.Context, segment *Segment, damaged ids.RangeSet) error {
 	stored, err := l.findAfter(ctx, segment.Start)
+	if err == nil && stored != nil && stored.Start == segment.Start && stored.End.Position > segment.End.Position {
+		return errBlocked // That object would supersede this one.
+	}
 	if err != nil || stored == nil || stored.End != segment.End || l.isInherited(stored) {
 		return err
 	}
+	segment.UnixNano, segment.IsOpen = stored.UnixNano, stored.IsOpen // Copies sort by number only if their names agree.
 	_, isDamaged := damaged.Find(segment.Start.Position)
 	if segment.CopyNumber = stored.CopyNumber + 1; segment.CopyNumber > maxCopyNumber || isDamaged && segment.CopyNumber > maxDamagedCopies {
 		return errBlocked

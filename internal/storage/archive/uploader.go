@@ -13,7 +13,7 @@ import (
 // SegmentFinder is the part of a Source that does no I/O. Its methods are those of wal.Log.
 type SegmentFinder interface {
 	ListIntactRanges(limit ids.Position) []ids.Range
-	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
+	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
 }
 
 // Source is the local log.
@@ -29,6 +29,8 @@ type Task struct {
 	Branch Branch
 	// Saved is the end of the local log that is saved, and so is on Branch.
 	Saved ids.Position
+	// Absent is saved log that no holder can supply, so the log before it is as complete as it gets.
+	Absent ids.RangeSet
 	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
 	StartOffset ids.Offset
 	// ForcedTerm is the last term that an override began, or 0.

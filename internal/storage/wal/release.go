@@ -50,6 +50,18 @@ func (l *Log) FindSegmentStart(position ids.Position) ids.Point {
 	return view.findExtent(position).start
 }
 
+// FindSegment returns the finished or detached segment that has position. It does no I/O.
+func (l *Log) FindSegment(position ids.Position) (bounds ids.Range, isFound bool) {
+	view := l.getSnapshot()
+	owner := view.selectPosition(position)
+	index := countSegmentsBefore(owner.segments, position+1) - 1
+	if index < 0 || index == len(owner.segments)-1 && !owner.isDetached {
+		return ids.Range{}, false
+	}
+	found := owner.getExtent(index)
+	return ids.Range{First: found.start, End: found.end}, true
+}
+
 // FindReleaseLimit returns the highest segment start before which every record
 // is below offset, or 0. It does no I/O.
 func (l *Log) FindReleaseLimit(offset ids.Offset) ids.Position {
