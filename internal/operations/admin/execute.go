@@ -64,8 +64,8 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {
 	c.LearnConfiguration(planned.Previous)
 	isSufficient := func(status *Status) bool { return isDecided(status, change, planned.Previous, planned.Current) }
-	deadline := time.Now().Add(epochPropagationTimeout)
 	status, err := c.collectStatus(ctx, isSufficient)
+	deadline := time.Now().Add(epochPropagationTimeout) // A slow first round must leave time for a second.
 	for err == nil && len(findHistoryLoss(status, planned.Previous, change)) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
 		status, err = c.collectStatus(ctx, isSufficient)
 	}
