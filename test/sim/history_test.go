@@ -321,3 +321,29 @@ func TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog(t *testing.T
 		applyToEach(incomplete, removeBandwidthLimit)
 	})
 }
+
+// The only other member has just entered the commit set, lacks the history, and restarts when the primary's disk is destroyed.
+func TestLossIsRecordedByAMemberThatHadJustEnteredTheCommitSet(t *testing.T) {
+	runScenario(t, keepHistory, func(c *scenario) {
+		c.setPolicy("sync_standbys", "1")
+		applyToEach([]*host{c.n4, c.n5, c.n6}, c.removeStandby)
+		c.waitFor("the commit set has two members", func() bool { return len(c.getNewest().CommitSet) == 2 })
+		replaced := c.getMemberHost(c.getNewest().CommitSet[1].Member)
+		c.removeStandby(c.getMemberHost(c.findMember(c.sync1).ID + c.findMember(c.sync2).ID - c.findMember(replaced).ID))
+		c.writeHistory(2 << 20)
+		added := c.addHost(kindNode, "n7", 0)
+		added.bytesPerSecond = 200 << 10
+		added.startProcess()
+		c.addStandby(added)
+		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
+		c.runFor(500 * time.Millisecond)
+		added.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskStoreIdentity: 50 * time.Millisecond}
+		replaced.wipeDisk()
+		c.waitFor("n7 is in the commit set", func() bool { return c.isInCommitSet(added) })
+		added.cutPower()
+		c.n1.wipeDisk()
+		c.requireCount("covered log lost its last copy", 1)
+		applyToEach([]*host{added, replaced, c.n1}, (*host).startProcess)
+		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
+	})
+}

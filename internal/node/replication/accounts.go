@@ -45,6 +45,8 @@ type accountState struct {
 	// sentDirectory and sentLedger are what its current link was last sent.
 	sentDirectory *wire.Directory
 	sentLedger    *wire.Ledger
+	// ledgerRequest is what it must acknowledge before it is proposed for the commit set.
+	ledgerRequest wire.Stamp
 }
 
 // inheritOwed leaves out what a window may have passed since the ledger was stored, and the windows
@@ -174,6 +176,19 @@ func (p *primary) updatePlan(now time.Time) {
 		}
 		s.sendLedger()
 	}
+}
+
+// requestLedgerStorage runs once for a candidate. Without a stored ledger, one that restarts and then
+// succeeds a destroyed primary would not know what the windows were owed, and could not record their loss.
+func (s *standby) requestLedgerStorage(now time.Time) {
+	ledger := *s.node.ledger
+	ledger.StoreRequest = max(1, s.node.getStamp(now))
+	s.sentLedger, s.ledgerRequest = s.node.ledger, ledger.StoreRequest
+	s.link.send(&ledger)
+}
+
+func (s *standby) hasStoredLedger() bool {
+	return s.ledgerRequest != 0 && s.ack.StoredLedger == s.ledgerRequest
 }
 
 // sendLedger serves only the wait set, because the next primary comes from it.

@@ -17,7 +17,7 @@ const proposalRetryInterval = 50 * time.Millisecond
 //  1. selectStandbys (ranking.go) picks the best set, and reviewTrial
 //     (trial.go) a faster one if that has a slow member.
 //  2. Its new processes, the candidates, join the wait set.
-//  3. Once they hold everything that may be saved, the set is proposed.
+//  3. Once they hold everything that may be saved, and the ledger, the set is proposed.
 //  4. The wait set stays as it is until a later epoch is seen, because until
 //     then either set may be the committed one. A timeout resolves nothing.
 type swapState struct {
@@ -51,8 +51,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 // isSwapAwaiting reports whether an acknowledgement of s may let a swap go on that writes
 // wait for, and that should therefore not wait for the next tick.
 func (p *primary) isSwapAwaiting(now time.Time, s *standby) bool {
-	isCandidate := s.isAwaited && !s.isInCommitSet()
-	return p.proposal == nil && (isCandidate || s.isWarm && p.isBlockedByStandby(now))
+	return p.proposal == nil && (s.isCandidate() || s.isWarm && p.isBlockedByStandby(now))
 }
 
 // setWaitSet makes writes wait for the commit set and for selected.
@@ -74,7 +73,7 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		if slices.Contains(current, process) {
 			continue
 		}
-		if p.findStandby(process.Member).ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
+		if s := p.findStandby(process.Member); s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) || !s.hasStoredLedger() {
 			return
 		}
 		isChanged = true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -28,6 +29,7 @@ type Log interface {
 	AppendSplit(head, tail []byte) error
 	StartJournalWrite() *wal.JournalWrite
 	Release(before ids.Position)
+	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
 	FindSegmentStart(position ids.Position) ids.Point
 	FindReleaseLimit(offset ids.Offset) ids.Position
@@ -136,6 +138,8 @@ type diskState struct {
 	yieldingUntil time.Time
 
 	storedIdentity Identity
+	// ledgerRequest is the latest wire.Ledger.StoreRequest, and storedLedger the one in storedIdentity.
+	ledgerRequest, storedLedger wire.Stamp
 	// roleEpoch is the last epoch for which isRoleChange was true.
 	roleEpoch ids.Epoch
 	// identityStartedAt is zero unless the identity is being stored, and identityRetryAt unless that failed.
@@ -152,17 +156,20 @@ func (n *Node) startDiskRequest(request *DiskRequest) {
 // newIdentityRequest only retries after a failure. A node with a full disk must
 // still follow the epoch that frees its log.
 func (n *Node) newIdentityRequest() *DiskRequest {
-	identity := n.identity
+	identity, ledgerRequest := n.identity, n.disk.ledgerRequest
 	return &DiskRequest{
-		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole(),
+		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole() || ledgerRequest != n.disk.storedLedger,
 		run: func(disk *Disk) error { return StoreIdentity(disk.FS, disk.Directory, identity) },
 		complete: func(now time.Time, err error) {
+			if n.disk.ledgerRequest != n.disk.storedLedger {
+				n.follower.acknowledge()
+			}
 			if n.disk.identityStartedAt = (time.Time{}); err != nil {
 				n.logger.Error("cannot store the configuration", "error", err)
 				n.disk.identityRetryAt = now.Add(identityRetryDelay)
 				return
 			}
-			n.disk.storedIdentity, n.disk.identityRetryAt = identity, time.Time{}
+			n.disk.storedIdentity, n.disk.storedLedger, n.disk.identityRetryAt = identity, ledgerRequest, time.Time{}
 		},
 	}
 }

@@ -82,7 +82,7 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 		f.node.backfill.directory = directory
 		f.node.maintainHistory(now)
 	case isLedger && link == f.link:
-		f.node.ledger = ledger
+		f.handleLedger(now, ledger)
 	case isArchiveOrder && link == f.link:
 		f.node.handleArchiveOrder(now, archiveOrder)
 	case isOrder && link == f.link:
@@ -174,6 +174,7 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
+		StoredLedger:    node.getStoredLedger(),
 	}
 }
 

@@ -58,3 +58,21 @@ func (n *Node) forgetLedger(now time.Time) {
 	n.limits, n.ledger, n.primaryAges, n.backfill.directory = wire.Limits{}, nil, nil, nil
 	n.storeRetention(now)
 }
+
+func (f *follower) handleLedger(now time.Time, ledger *wire.Ledger) {
+	stored := *ledger
+	stored.StoreRequest = 0
+	if f.node.ledger = &stored; ledger.StoreRequest != 0 {
+		f.node.disk.ledgerRequest = ledger.StoreRequest
+		f.node.storeRetention(now)
+		f.acknowledge() // Its disk may be refusing already.
+	}
+}
+
+// getStoredLedger lets a node whose disk refuses the identity enter the commit set, since writes may need it.
+func (n *Node) getStoredLedger() wire.Stamp {
+	if !n.disk.identityRetryAt.IsZero() {
+		return n.disk.ledgerRequest
+	}
+	return n.disk.storedLedger
+}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -194,11 +195,21 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 	wasAwaited := s.isAwaited
-	if s.isAwaited = isAwaited; isAwaited && !wasAwaited && s.attached {
+	if s.isAwaited = isAwaited; !s.isCandidate() {
+		s.ledgerRequest = 0
+	} else if s.attached && s.ledgerRequest == 0 {
+		s.requestLedgerStorage(now)
+	}
+	if isAwaited && !wasAwaited && s.attached {
 		s.progressedAt, s.behindSince = now, time.Time{}
 		s.sendLedger()
 		s.link.markDue()
 	}
+}
+
+// isCandidate reports whether writes wait for a process that is not in the commit set yet.
+func (s *standby) isCandidate() bool {
+	return s.isAwaited && !slices.Contains(s.node.GetConfiguration().CommitSet, s.process)
 }
 
 // measureStall returns how long the standby has made no progress while this

@@ -31,6 +31,8 @@ type Ledger struct {
 	Windows []topology.HistoryWindow `json:"windows,omitempty"`
 	// Saved is the saved position at that time.
 	Saved ids.Position `json:"saved_position"`
+	// StoreRequest, unless 0, asks the standby to store the ledger at once, and then to return this in Ack.StoredLedger.
+	StoreRequest Stamp `json:"store_request,omitempty"`
 }
 
 // AppendFrame implements Message.

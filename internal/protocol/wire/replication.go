@@ -80,7 +80,7 @@ const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
 	shipFixedBytes       = 1 + 12*8
-	ackFixedBytes        = 1 + 17*8
+	ackFixedBytes        = 1 + 18*8
 	repairDataFixedBytes = 1 + 8
 )
 
@@ -153,6 +153,8 @@ type Ack struct {
 	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
+	// StoredLedger is the last Ledger.StoreRequest that its disk has completed or refused.
+	StoredLedger Stamp `json:"stored_ledger,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -163,7 +165,7 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk))
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk), uint64(a.StoredLedger))
 }
 
 func parseAck(body []byte) (*Ack, error) {
@@ -184,6 +186,7 @@ func parseAck(body []byte) (*Ack, error) {
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
 		IsYieldingDisk:  fields.ReadUint64() != 0,
+		StoredLedger:    Stamp(fields.ReadUint64()),
 	}, err
 }
 

@@ -67,7 +67,7 @@ func listSampleMessages() []Message {
 	configuration := &topology.Configuration{Cluster: "CLUSTER", Epoch: 3, Term: 2, CommitSet: []topology.Process{process}}
 	ack := Ack{
 		Stamp: 1, Echo: 2, First: ids.Point{Position: 3, Offset: 4}, Received: ids.Point{Position: 5, Offset: 6},
-		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
+		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11, StoredLedger: 12,
 	}
 	return []Message{
 		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
