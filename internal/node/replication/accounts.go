@@ -69,7 +69,9 @@ func (p *primary) inheritOwed(now time.Time) {
 			return locate(window, trimOffset)
 		})...)
 	}
-	p.owed = windows.Select(node.ledger.Owed)
+	// Those windows have covered the log that was written after the ledger, too.
+	written := ids.Range{First: ids.Point{Position: node.ledger.Saved, Offset: node.ledger.SavedOffset}, End: node.log.GetState().End}
+	p.owed = windows.Select(node.ledger.Owed.Union(ids.NewRangeSet(written)))
 }
 
 // inheritAccount does not count the log that was saved between the ledger and this term as missing.
@@ -89,7 +91,7 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 	if s.holding != nil {
 		end := findEarliestPoint(s.ack.Durable, node.saved)
 		holder.Has, holder.End = s.holding.Ranges.Union(ids.NewRangeSet(ids.Range{First: s.getTail(), End: end})), max(end.Position, s.start.Position)
-		holder.Epoch, holder.Contact = s.holding.Epoch, retention.Silent
+		holder.Epoch, holder.Pending, holder.Contact = s.holding.Epoch, s.holding.Pending, retention.Silent
 	} else if account := node.ledger.FindAccount(s.member.Name); account != nil {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
@@ -102,7 +104,11 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 	}
 	isCurrent := func(process topology.Process) bool { return process.Member == s.member.ID && process.Boot != "" }
 	if s.holding == nil && !p.isSavedKnown() && slices.ContainsFunc(node.GetConfiguration().CommitSet, isCurrent) {
-		holder.End = max(holder.End, node.saved.Position) // By the invariant.
+		// By the invariant, it has received all saved log since its account.
+		if holder.Contact != retention.Unknown {
+			holder.Has = holder.Has.Union(ids.NewRangeSet(ids.Range{First: ids.Point{Position: holder.End, Offset: holder.Has.GetEnd().Offset}, End: node.saved}))
+		}
+		holder.End = max(holder.End, node.saved.Position)
 	}
 	holder.Member, holder.Name, holder.Archive = s.member.ID, s.member.Name, s.archiveID
 	holder.HasNoHold = s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed
@@ -124,11 +130,14 @@ func (p *primary) describeArchiveHolder() retention.Holder {
 		if holder.Has, holder.End, holder.Contact = a.extent.Ranges, a.extent.End.Position, retention.Silent; a.failure.Fault == "" && !a.extent.IsPartial {
 			holder.Contact = retention.Reachable
 		}
-		if holder.Epoch, holder.Cold = a.extentEpoch, a.extent.Cold; holder.Contact == retention.Reachable && holder.Epoch == p.node.getEpoch() {
+		if holder.Epoch, holder.Pending = a.extentEpoch, a.extent.Cold; holder.Contact == retention.Reachable && holder.Epoch == p.node.getEpoch() {
 			holder.Contact = retention.Confirmed
 		}
 	} else if account := p.node.ledger.FindAccount(""); account != nil && account.Archive == agreed.ID {
 		holder.Account, holder.Contact = *account, retention.Silent
+	}
+	if a.extent != nil && a.generation == agreed.Generation {
+		holder.Holes = a.extent.Missing
 	}
 	return holder
 }
@@ -138,7 +147,7 @@ func (p *primary) updatePlan(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	own, saved := node.describeHolding(), node.saved
 	input := retention.Input{Configuration: configuration, Locate: node.newLocator(now, saved.Position), Owed: p.owed}
-	input.Holders = append(input.Holders, retention.Holder{Contact: retention.Confirmed, Account: wire.Account{
+	input.Holders = append(input.Holders, retention.Holder{Contact: retention.Confirmed, Pending: own.Pending, Account: wire.Account{
 		Member: node.member.ID, Name: node.member.Name, Epoch: own.Epoch, Has: own.Ranges.Union(ids.NewSuffix(own.Tail)), End: saved.Position, Archive: node.archive.report.ID,
 	}})
 	for _, s := range p.standbys {
@@ -151,7 +160,7 @@ func (p *primary) updatePlan(now time.Time) {
 	// After a restart, the holders may have more saved log than anyone knows to be saved.
 	p.owed, p.plan.Lost = p.plan.Owed, p.plan.Lost.Subtract(ids.NewSuffix(saved))
 
-	node.ledger = &wire.Ledger{Owed: p.owed, Windows: configuration.ListHistoryWindows(), Saved: saved.Position}
+	node.ledger = &wire.Ledger{Owed: p.owed, Windows: configuration.ListHistoryWindows(), Saved: saved.Position, SavedOffset: saved.Offset}
 	for _, holder := range input.Holders {
 		if holder.Contact != retention.Unknown {
 			holder.Has = holder.Has.Subtract(ids.NewSuffix(saved))
@@ -248,7 +257,7 @@ func (p *primary) makeDirectory(recipient *topology.Member, sources []wire.Sourc
 		member := configuration.FindMember(source.Member)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			if len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
+			if source.Pending = nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}
 			directory.Sources = append(directory.Sources, source)

@@ -35,6 +35,7 @@ type Log interface {
 	FindReleaseLimit(offset ids.Offset) ids.Position
 	FindAgeLimit(cutoff time.Time) ids.Position
 	ListDetached() []ids.Range
+	ListSuspected() []ids.Range
 	ListIntactRanges(limit ids.Position) []ids.Range
 	CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool)
 }

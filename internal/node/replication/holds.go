@@ -34,7 +34,7 @@ func (p *primary) findRetentionChange(now time.Time) (topology.Change, bool) {
 	}
 	// What a member with a window of its own loses keeps growing until it joins again.
 	isGrowing := slices.ContainsFunc(p.standbys, func(s *standby) bool { return s.member.State == topology.StateNeedsResync && s.member.History != nil })
-	if lost := p.plan.Lost; len(lost) > 0 && p.isSavedKnown() && !isGrowing && now.Sub(p.lossRecordedAt) >= holderTimeout {
+	if lost := p.plan.Lost.Subtract(p.plan.Unavailable).SelectRecords(); len(lost) > 0 && p.isSavedKnown() && !isGrowing && now.Sub(p.lossRecordedAt) >= holderTimeout {
 		p.lossRecordedAt = now
 		return topology.Change{Kind: topology.KindRecordLoss, Lost: lost[:min(len(lost), topology.MaxLosses)], Reason: "a hold was dropped, or a disk or the archive lost it"}, true
 	}
@@ -191,6 +191,9 @@ func (p *primary) hasOtherCopies(now time.Time, s *standby, hasSavedEnd func(*st
 		isExpected := other == nil || other.attached || now.Sub(findLatest(other.ackedAt, p.startedAt)) < holderTimeout
 		if member := p.node.GetConfiguration().FindMember(holder.Member); member != nil && !member.Retiring && isExpected {
 			holderCount++
+		}
+		if described.Saved.Position > holder.Has.GetEnd().Position {
+			described.Saved.Offset = ids.UnboundedOffset // With a lower one, the log before an empty one would seem to hold no record.
 		}
 		if described.IsCurrent = other != nil && hasSavedEnd(other); other == s {
 			described.IsSilent = !isExpected

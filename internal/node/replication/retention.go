@@ -112,6 +112,9 @@ func (n *Node) describeHolding() *wire.Holding {
 	if len(b.missing) > 0 && !b.isStuck {
 		holding.Backfill = b.missing[len(b.missing)-1]
 	}
+	if holding.Pending = ids.NewRangeSet(append(n.log.ListSuspected(), b.adopting)...); b.mayAdopt {
+		holding.Pending = holding.Pending.Union(b.missing)
+	}
 	return holding
 }
 

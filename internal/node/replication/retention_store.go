@@ -53,9 +53,17 @@ func (n *Node) updateStoredRetention(now time.Time) {
 	}
 }
 
-// forgetLedger is for an override, after which positions are used again.
+// forgetLedger is for an override, after which positions are used again. Only the
+// appointee's log is sure to stay, so only it remembers what the windows were owed of that.
 func (n *Node) forgetLedger(now time.Time) {
-	n.limits, n.ledger, n.primaryAges, n.backfill.directory = wire.Limits{}, nil, nil, nil
+	var kept *wire.Ledger
+	if old, end := n.ledger, n.log.GetState().End; old != nil && n.GetConfiguration().Primary() == n.getProcess() {
+		kept = &wire.Ledger{
+			Owed: old.Owed.Subtract(ids.NewSuffix(end)), Windows: old.Windows,
+			Saved: min(old.Saved, end.Position), SavedOffset: min(old.SavedOffset, end.Offset),
+		}
+	}
+	n.limits, n.ledger, n.primaryAges, n.backfill.directory = wire.Limits{}, kept, nil, nil
 	n.storeRetention(now)
 }
 

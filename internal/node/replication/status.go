@@ -58,7 +58,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		status.ArchiveCopy = new(p.plan.DescribeCopy(archive, p.node.getEpoch()))
 	}
 	if status.SavedKnown {
-		status.Unavailable, status.Lost = p.plan.Unavailable, p.plan.Lost
+		status.Unavailable, status.Lost = p.plan.Unavailable.Subtract(p.plan.Lost), p.plan.Lost
 	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message

@@ -32,8 +32,10 @@ type Holder struct {
 	// IsOverLimit is true for a reachable member whose hold costs the nodes too much. Any other
 	// is still being shipped its hold, so that is not left to the archive.
 	IsOverLimit bool
-	// Cold is log that it has in cold storage. That counts as no copy, but is not lost.
-	Cold ids.RangeSet
+	// Pending is log that it has in cold storage, is copying, or has yet to verify. That counts as no copy, but is not lost.
+	Pending ids.RangeSet
+	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
+	Holes ids.RangeSet
 }
 
 // Input is all that Decide depends on.
@@ -72,7 +74,8 @@ type Plan struct {
 	SharedFrom ids.Position
 	// Owed is the log that has existed while a window covered it, less the recorded losses.
 	Owed ids.RangeSet
-	// Unavailable is the log of a window that only a silent holder can have, and Lost what none has.
+	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
+	// Both have the log after the account of a silent member that needs a resync, since it may have more.
 	Unavailable, Lost ids.RangeSet
 }
 
@@ -161,7 +164,7 @@ func (d *decision) findOwed() {
 	isExhaustive := true
 	for _, holder := range d.Holders {
 		member := d.Configuration.FindMember(holder.Member)
-		switch silent = silent.Union(holder.Cold); holder.Contact {
+		switch silent = silent.Union(holder.Pending); holder.Contact {
 		case Confirmed:
 			confirmed = confirmed.Union(holder.Has)
 		case Reachable:
@@ -175,7 +178,7 @@ func (d *decision) findOwed() {
 				possible = everything
 			}
 		}
-		// A member that needs a resync is sent no log, so its last account is all that it has.
+		// A member that needs a resync is sent no log, so nobody waits for a newer account.
 		isExhaustive = isExhaustive && (holder.Contact >= Reachable || holder.Contact == Silent && isAbandoned(member))
 	}
 	windows := d.Windows
@@ -187,7 +190,7 @@ func (d *decision) findOwed() {
 	if isExhaustive {
 		d.Lost = windows.Select(absent.Subtract(silent)).SelectRecords()
 	}
-	d.Unavailable = d.Windows.Select(absent.Union(later.Subtract(d.Configuration.GetLostRanges())).Subtract(d.Lost).Union(silent).Union(possible).Subtract(d.Available)).SelectRecords()
+	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(later.Subtract(d.Configuration.GetLostRanges())).Union(silent).Union(possible).Subtract(d.Available)).SelectRecords()
 	d.existing = d.Available.Union(silent).Union(absent)
 }
 
@@ -204,14 +207,16 @@ func (d *decision) findMissing() {
 		if !a.HasNoHold {
 			hold = lacked.Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
 		}
+		var holes ids.RangeSet
 		if a == d.archive {
-			hold = hold.SelectFrom(d.locate(topology.HistoryWindow{UntilTrim: true}, d.Configuration.Archive.StartOffset))
+			start := d.locate(topology.HistoryWindow{UntilTrim: true}, d.Configuration.Archive.StartOffset)
+			hold, holes = hold.SelectFrom(start), lacked.Intersect(a.Holes).SelectFrom(start)
 		}
 		if member != nil && a.Epoch < member.WindowsEpoch {
 			lacked = d.existing // It may have released more since, by shorter windows.
 		}
 		if a.Missing = a.Windows.Select(lacked); a == d.archive {
-			a.Missing = a.Missing.SelectRecords() // It fills no hole without a record, which would then pin log for ever.
+			a.Missing = a.Missing.Union(holes).SelectRecords() // It fills no hole without a record, which would then pin log for ever.
 		}
 		if a.Missing = a.Missing.Union(hold); isAbandoned(member) {
 			continue
@@ -255,7 +260,7 @@ func (d *decision) findKept() {
 			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
 		} else {
 			// It may copy or repair log before it gets the next limit, so that does not depend on what it has alone.
-			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(a.Has.Union(a.Missing)).GetFirst().Position)
+			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(a.Has.Union(a.Missing).Union(a.Pending)).GetFirst().Position)
 		}
 	}
 }

@@ -50,8 +50,14 @@ func drawInput() *Input {
 			holder.Has = drawRanges()
 			holder.End = holder.Has.GetEnd().Position
 		}
+		if rand.N(4) == 0 {
+			holder.Pending = drawRanges()
+		}
 		if id == topology.ArchiveHolder || rand.N(2) == 0 {
 			holder.Archive = "archive"
+		}
+		if id == topology.ArchiveHolder {
+			holder.Holes = drawRanges()
 		}
 		member := topology.Member{ID: id, State: states[rand.N(len(states))], WindowsEpoch: rand.N[ids.Epoch](3)}
 		holder.Epoch = rand.N[ids.Epoch](4)
@@ -97,11 +103,13 @@ func (o oracle) isInWindow(h Holder) bool {
 }
 
 func (o oracle) isInHold(h Holder) bool {
-	return !h.HasNoHold && o.position >= h.End && (h.Member != topology.ArchiveHolder || o.isInWindow(h))
+	return !h.HasNoHold && (o.position >= h.End || o.isIn(h.Holes)) && (h.Member != topology.ArchiveHolder || o.isInWindow(h))
 }
 
 func (o oracle) isStored(minContact, maxContact Contact) bool {
-	return o.hasHolder(func(h Holder) bool { return h.Contact >= minContact && h.Contact <= maxContact && o.isIn(h.Has) })
+	return o.hasHolder(func(h Holder) bool {
+		return h.Contact >= minContact && h.Contact <= maxContact && o.isIn(h.Has) || minContact == Silent && o.isIn(h.Pending)
+	})
 }
 
 func (o oracle) isAbsent() bool {
@@ -118,7 +126,7 @@ func (o oracle) isUnavailable() bool {
 	mayHave := func(h Holder) bool {
 		member := o.Configuration.FindMember(h.Member)
 		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining) ||
-			h.Contact == Silent && member != nil && o.position >= h.End && !o.isLost() && !o.isIn(o.Configuration.GetLostRanges())
+			h.Contact == Silent && member != nil && o.position >= h.End && !o.isIn(o.Configuration.GetLostRanges())
 	}
 	return o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isInWindow(h) }) && !o.isStored(Reachable, Confirmed) &&
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
@@ -153,7 +161,7 @@ func (o oracle) findMismatch(plan *Plan) string {
 		if h.Member == topology.ArchiveHolder {
 			isNeeded = o.hasHolder(o.isInWindow)
 		}
-		if isNeeded && o.isIn(h.Has) {
+		if isNeeded && (o.isIn(h.Has) || o.isIn(h.Pending)) {
 			results[fmt.Sprint("kept by ", h.Member)] = [2]bool{o.position >= a.KeepFrom, true}
 		}
 		// Nothing is pinned without a reason.

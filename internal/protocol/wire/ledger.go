@@ -29,8 +29,9 @@ type Ledger struct {
 	Owed     ids.RangeSet `json:"owed,omitempty"`
 	// Windows holds the members' windows for which Owed was computed, each once.
 	Windows []topology.HistoryWindow `json:"windows,omitempty"`
-	// Saved is the saved position at that time.
-	Saved ids.Position `json:"saved_position"`
+	// Saved and SavedOffset end the saved log at that time.
+	Saved       ids.Position `json:"saved_position"`
+	SavedOffset ids.Offset   `json:"saved_offset,omitempty"`
 	// StoreRequest, unless 0, asks the standby to store the ledger at once, and then to return this in Ack.StoredLedger.
 	StoreRequest Stamp `json:"store_request,omitempty"`
 }

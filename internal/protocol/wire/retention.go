@@ -14,6 +14,8 @@ type Holding struct {
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
 	// Tail starts the log after them, which ends where its acknowledgements say.
 	Tail ids.Point `json:"tail,omitzero"`
+	// Pending is log that it may have by its next report: it is copying that, or reading it again after a restart.
+	Pending ids.RangeSet `json:"pending,omitempty"`
 	// Backfill is the range that it is copying, or is ready to.
 	Backfill ids.Range `json:"backfill,omitzero"`
 	// IsImporting is true while it copies from another site.

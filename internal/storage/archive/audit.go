@@ -62,7 +62,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 			return err
 		}
 	}
-	u.audit.auditedAt, u.blocked = task.Now, nil
+	u.audit.auditedAt, u.blocked, u.unfinished = task.Now, nil, nil
 	return nil
 }
 

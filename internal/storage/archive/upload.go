@@ -28,8 +28,13 @@ var (
 // listUploads returns the next local segments that the archive lacks. New ones come first, and
 // leave room for one that fills a hole.
 func (u *Uploader) listUploads(source SegmentFinder, task *Task) []ids.Range {
-	own := u.getReadable().Subtract(u.inherited)
-	lacking := task.listLocalRanges(source).Subtract(own).Subtract(u.blocked).Subtract(u.audit.unchecked)
+	own, local := u.getReadable().Subtract(u.inherited), task.listLocalRanges(source)
+	lacking := local.Subtract(own).Subtract(u.blocked).Subtract(u.audit.unchecked)
+	for _, bounds := range u.unfinished {
+		if _, hasSuccessor := local.Find(bounds.End.Position); !hasSuccessor {
+			lacking = lacking.Subtract(ids.RangeSet{bounds})
+		}
+	}
 	split := func(ranges ids.RangeSet, maxCount int) (segments []ids.Range) {
 		for _, rest := range ranges {
 			for next := rest.First.Position; len(segments) < maxCount && next < rest.End.Position; {
@@ -65,7 +70,11 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 			upload, err = u.writeSegment(ctx, l, source, previous, segment)
 		}
 		if errors.Is(err, errBlocked) {
-			u.blocked = u.blocked.Union(ids.RangeSet{bounds})
+			if _, hasSuccessor := task.listLocalRanges(source).Find(bounds.End.Position); hasSuccessor {
+				u.blocked = u.blocked.Union(ids.RangeSet{bounds})
+			} else {
+				u.unfinished = u.unfinished.Union(ids.RangeSet{bounds})
+			}
 			continue
 		} else if err != nil {
 			return errors.Join(<-committed, err)

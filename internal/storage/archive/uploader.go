@@ -60,12 +60,12 @@ type Uploader struct {
 	isSurveyed bool
 	// branch is the last that was stored.
 	branch branchName
-	// blocked is log that cannot be uploaded, until the next audit.
-	blocked        ids.RangeSet
-	fork           *wire.ArchiveRange
-	duplicateCount int
-	expiredAt      time.Time
-	expiryError    error
+	// blocked is log that cannot be uploaded until the next audit, and unfinished until then or until the log after it is local.
+	blocked, unfinished ids.RangeSet
+	fork                *wire.ArchiveRange
+	duplicateCount      int
+	expiredAt           time.Time
+	expiryError         error
 
 	extent    atomic.Pointer[wire.ArchiveExtent]
 	progress  atomic.Uint64

@@ -91,6 +91,23 @@ func (l *Log) recoverScrubState() error {
 	return nil
 }
 
+// ListSuspected returns, without I/O, the segments that had damage before the restart and have not been read since.
+func (l *Log) ListSuspected() (ranges []ids.Range) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.suspected) == 0 {
+		return nil
+	}
+	view := l.getSnapshotLocked()
+	for _, span := range l.suspected {
+		firstRun, first := view.findStored(span.From)
+		if lastRun, last := view.findStored(span.To - 1); firstRun != nil && lastRun != nil {
+			ranges = append(ranges, ids.Range{First: first.start, End: last.end})
+		}
+	}
+	return ranges
+}
+
 // RecheckDamage reads the segments that had damage before the restart, after which GetDamage shows it again.
 func (l *Log) RecheckDamage() error {
 	return l.retryIfStale(func(view *snapshot) error {
