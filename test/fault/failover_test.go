@@ -2,9 +2,11 @@ package fault
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -113,7 +115,15 @@ func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
 			if scenario.isKilled {
 				c.Must(c.inject.Kill("main-4"))
 			} else {
-				_, err := c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRemoveStandby, Name: "main-4"})
+				// The guard rightly refuses while the commit set is too slow to answer it, and the other standbys lag.
+				var err error
+				clustertest.WaitUntil(t, func() error {
+					_, err = c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRemoveStandby, Name: "main-4"})
+					if errors.Is(err, admin.ErrRefused) && strings.Contains(err.Error(), "may remove the last copy") {
+						return err
+					}
+					return nil
+				})
 				c.Must(err)
 			}
 			c.inject.Heal()
