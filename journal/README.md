@@ -76,6 +76,7 @@ has the current figures.
 | [simulator](simulator.md) | How does the simulator work, and which bugs did it find? |
 | [simulator-mutations](simulator-mutations.md) | Does it detect each broken safety rule? |
 | [history-ledger](history-ledger.md) | How does it check every holder's window, and what did that find? |
+| [history-sweep](history-sweep.md) | What did 100,000 seeds find in the account of history? |
 | [seeded-operator](seeded-operator.md) | What do careless commands between faults lose, on real processes? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
 | [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |

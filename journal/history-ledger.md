@@ -67,11 +67,7 @@ A window's start is a point whose position and offset are separate lower bounds.
 - Several failures were the ledger's. It took the saved end before the step in which a lone primary saves and releases. It carried a loss into a window that was set later.
   It expected the cluster to know of log that an old disk image brought back.
 
-## Still open
-
-- A standby enters the commit set before it has stored the ledger. If it restarts in those milliseconds and the primary's disk is destroyed, a loss of history is not
-  recorded. One of the last 3,000 seeds shows it (`TestSeeds`, seed 2002759 at f34a6a6). A candidate would have to store its first ledger before it is proposed.
-- Of two voting witnesses, one applies its own removal and then loses its disk, before the other has learned of that commit. The other waits for it for ever, and names no override.
+[history-sweep](history-sweep.md) has what 100,000 seeds found afterwards.
 
 ## Broken on purpose
 
@@ -84,7 +80,7 @@ A window's start is a point whose position and offset are separate lower bounds.
 | A hold is left to an archive that its member cannot read | Every node can read it once the faults end. | `TestNodesKeepTheHoldOfAStandbyThatCannotReadTheArchive` |
 | A retiring member that dies leaves with the last reachable copy | The ledger counts the disks of stopped nodes. | `TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog` |
 | A report of an earlier epoch counts as a copy | It needs a window that is shortened and lengthened between two reports. | `topology.TestReportOfAnEarlierEpochIsNoCopy` |
-| The uploader expires by the order of an earlier epoch | The order follows the epoch within 100 ms. | no test yet |
+| The uploader expires by the order of an earlier epoch | The order follows the epoch within 100 ms. | `TestOrderOfAnEarlierEpochExpiresNothing` |
 
 Four mutants first seemed to be caught, by a seed that failed without them too. Run the unchanged code first.
 

@@ -61,6 +61,5 @@ before a skip by the disk after it. That last one is the likely, but unproved, c
 
 ## Left open
 
-- The segment just before a lost one cannot be uploaded, since its name needs the next checkpoint. A node that has it keeps all later log until `archive release`, which `check` asks for.
 - At a load average of 400 on 32 cores, one read of 30 MB did not end in 90 s. The cause was not established.
 - Flipped bits are only in a scenario: the inventory cannot see them, and damage that nobody knows of may rightly be lost.

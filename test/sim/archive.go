@@ -234,7 +234,10 @@ func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
 
 // checkArchiveHold runs when the node has released the log up to last.
 func (n *nodeShell) checkArchiveHold(last *batch) {
-	if s := n.sim; s.policy.Archive.URL != "" && !s.store.archived[last] && last.getEnd().Offset > s.findHighestStartOffset() {
+	s := n.sim
+	_, isDestroyed := s.selectGone(n.host.destroyed, s.getNewest()).Find(last.getEnd().Position - 1)
+	isUnreadable := isDestroyed && n.host.hasFlippedBit()
+	if s.policy.Archive.URL != "" && !s.store.archived[last] && !isUnreadable && last.getEnd().Offset > s.findHighestStartOffset() {
 		s.fail(checkArchive, "%s released log up to %+v, which is not archived", n.boot, last.End())
 	}
 }
@@ -279,7 +282,8 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	if err != nil {
 		return err.Error()
 	}
-	if snapshot.Last.End.Offset != t.getSavedOffset() || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
+	isGivenUp := s.findHighestStartOffset() >= t.getSavedOffset() && snapshot.Last.End.Offset < t.getSavedOffset()
+	if snapshot.Last.End.Offset != t.getSavedOffset() && !isGivenUp || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
 		return "the archive ends at " + path.Base(snapshot.Last.Key)
 	}
 	claim, err := snapshot.ReadClaim(ctx)
@@ -287,7 +291,7 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	if err := errors.Join(err, listError); err != nil {
 		return err.Error()
 	}
-	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst() != snapshot.Last.End {
+	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst().Position < snapshot.Last.End.Position || missing.GetFirst() != snapshot.Last.End && !isGivenUp {
 		return fmt.Sprintf("the archive lacks %+v", missing[0])
 	}
 	for _, gap := range claim.Gaps {

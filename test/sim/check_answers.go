@@ -11,10 +11,19 @@ func (n *nodeShell) selectKept(set ids.RangeSet) (kept ids.RangeSet) {
 	s := n.sim
 	for _, h := range s.listMemberHosts(s.getNewest()) {
 		if findMemberAt(n.configuration, h) != nil {
-			kept = kept.Union(set.Intersect(s.getCopy(h)).Subtract(h.unreported))
+			kept = kept.Union(set.Intersect(s.getCopy(h)).Subtract(h.getUnknownTo(n.host)))
 		}
 	}
 	return s.selectFollowed(kept).Subtract(s.ledger.gone)
+}
+
+// getUnknownTo returns the log of h of which observer need not have heard yet.
+func (h *host) getUnknownTo(observer *host) ids.RangeSet {
+	since, primary := h.sim.now-minReachableAge, h.sim.getPrimaryHost().getNode()
+	if h.isReachableSince(since) && observer.isReachableSince(since) && h.admittedAt < since && primary != nil && primary.isPrimary {
+		return nil
+	}
+	return h.unreported
 }
 
 // findRecordRange returns the saved batch that holds offset.
@@ -46,13 +55,17 @@ func (n *nodeShell) checkReleased(offset ids.Offset) {
 }
 
 // checkFirstOffset runs when a read without a start begins at first. It may skip nothing that the node's windows
-// cover, unless it was accepted only for allow_unconfirmed, and so asks for what the node stores.
+// cover. If it was accepted only for allow_unconfirmed, that applies to the node's own contiguous log.
 func (n *nodeShell) checkFirstOffset(first ids.Offset) {
 	s := n.sim
-	if !n.isCheckable() || !n.isReadable || first == 0 || first <= n.configuration.TrimOffset {
+	if !n.isCheckable() || first == 0 || first <= n.configuration.TrimOffset {
 		return
 	}
-	if s.findRecords(s.selectCoveredSince(n.selectKept(s.findRecordRange(first-1)), n.host, n.configuration.Epoch)) != nil {
+	skipped := s.findRecordRange(first - 1)
+	if !n.isReadable {
+		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1]))
+	}
+	if s.findRecords(s.selectCoveredSince(n.selectKept(skipped), n.host, n.configuration.Epoch)) != nil {
 		s.fail(checkAnswers, "%s starts a read at offset %d, but a member has the record before it, and its window covers that", n.boot, first)
 	}
 }

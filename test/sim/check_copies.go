@@ -59,7 +59,10 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
 	}
-	if isReplaced { // An old image may bring back log of which nobody knows.
+	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.host.lastStored...)); mayBeDamage {
+		n.host.unreported = n.host.unreported.Union(revived)
+	}
+	if n.host.lastStored = d.stored; isReplaced { // An old image may bring back log of which nobody knows.
 		s.ledger.gone = s.ledger.gone.Union(s.getStoredCopy(d))
 	}
 	if len(before) == 0 {
@@ -110,12 +113,14 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 		h := s.hostsByAddress[member.Address]
 		if h.mayLoseHistory = change.AllowHistoryLoss; !member.Retiring {
 			h.removalRequestedAt = s.operations[change.Request].disks.moment
-			s.inheritClaim(previous, member, change.AllowHistoryLoss)
+			s.inheritClaim(previous, member, change)
 		}
 	}
 	for _, h := range s.listMemberHosts(previous) {
 		if findMemberAt(next, h) == nil {
-			gone := s.checkLastCopies(h.Name, s.getCopy(h), next, h.mayLoseHistory)
+			// Log that was lost before, and that a start has just brought back, is in no report yet.
+			revived := h.getUnknownTo(s.getPrimaryHost()).Intersect(s.ledger.gone)
+			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, h.mayLoseHistory)
 			s.recordLoss(s.selectNoticed(h, gone), next)
 			s.checkCopyCount(h, next)
 		}
@@ -125,9 +130,10 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 	}
 }
 
-func (s *simulation) inheritClaim(configuration *topology.Configuration, member *topology.Member, isLossAllowed bool) {
-	if h := s.hostsByAddress[member.Address]; member.History != nil && !isLossAllowed {
-		had := s.getCopy(h).Subtract(ids.NewSuffix(ids.Point{Position: h.removalRequestedAt.saved}))
+// inheritClaim covers what the member had when the guard examined it. Its backfill may have gone on since.
+func (s *simulation) inheritClaim(configuration *topology.Configuration, member *topology.Member, change topology.Change) {
+	if h := s.hostsByAddress[member.Address]; member.History != nil && !change.AllowHistoryLoss {
+		had := s.getCopy(h).Intersect(ids.NewRangeSet(s.operations[change.Request].disks.stored[h].log...)).Subtract(ids.NewSuffix(ids.Point{Position: h.removalRequestedAt.saved}))
 		s.ledger.inherited = append(s.ledger.inherited, inheritedClaim{listClaims(configuration, member)[1], member.Name, had})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // holdSampleTicks is enough ticks for a primary to publish its holds once.
@@ -56,6 +57,7 @@ func (n *nodeShell) checkHolds() {
 				s.fail(checkHolds, "%s holds log for %s from position %d, which had up to %d in epoch %d",
 					n.boot, standby.Name, position, known.positions[standby.Member], known.epoch)
 			}
+			n.checkHeldBytes(&standby, known.positions[standby.Member])
 			if s.getConfiguration(known.epoch).Term != n.configuration.Term && !standby.Connected {
 				s.count("hold was inherited")
 			}
@@ -72,6 +74,16 @@ func (n *nodeShell) checkHolds() {
 		observed.afterPublish = nil
 	}
 	observed.taken = current
+}
+
+// checkHeldBytes requires that nothing before known is kept for a standby that has no log to backfill.
+func (n *nodeShell) checkHeldBytes(standby *wire.StandbyStatus, known ids.Position) {
+	member, copied, saved := n.configuration.FindMember(standby.Member), &standby.Copy, n.saved.getEnd().Position
+	isComplete := member.History == nil && len(copied.Ranges) == 1 && copied.Ranges[0].First.Position <= copied.PolicyStart.Position &&
+		member.WindowsEpoch <= n.sim.getMemberHost(member.ID).disk.reportedEpoch
+	if isComplete && standby.HeldBytes > int64(saved-min(saved, known)) {
+		n.sim.fail(checkHolds, "%s keeps %d bytes before position %d for %s, which had up to %d", n.boot, standby.HeldBytes, saved, standby.Name, known)
+	}
 }
 
 // limitKnownHolds runs in a new primary, whose holds replace those of every other

@@ -165,7 +165,9 @@ func (n *nodeShell) observeLog(state wal.State) {
 		} else {
 			n.recordSealedBatches(state.End.Position)
 		}
-		n.checkLogChange(previous)
+		if n.checkLogChange(previous); n.tip == nil && previous != nil && storedLog(n.log.ListDetached()).contains(previous) {
+			n.host.disk.lastDurable = previous // Detach has flushed it within this step.
+		}
 	}
 	if state.Durable == state.First {
 		n.durable = nil

@@ -347,3 +347,14 @@ func TestLossIsRecordedByAMemberThatHadJustEnteredTheCommitSet(t *testing.T) {
 		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
 	})
 }
+
+// Only one random run in a hundred gives up a last copy on request.
+func TestLastCopyIsGivenUpOnRequest(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		c.runFor(2 * time.Second)
+		c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default", AllowHistoryLoss: true}))
+		c.requireCount("last copy was given up on request", 1)
+		c.require(len(c.getNewest().Losses) > 0, "the loss is not recorded")
+	})
+}

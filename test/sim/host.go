@@ -59,8 +59,11 @@ type host struct {
 	lostDataIn ids.Epoch
 	// destroyed is the saved log that faults have taken from its disks.
 	destroyed ids.RangeSet
-	// unreported is the log that it brought along when it was last admitted, of which the cluster knew nothing.
+	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or
+	// found it again at a start, on an old image or after a release that was not durable. lastStored is what it had before.
 	unreported ids.RangeSet
+	lastStored storedLog
+	admittedAt time.Duration
 	// disturbedAt is the last time at which a fault may have kept it from answering.
 	disturbedAt time.Duration
 	// removalRequestedAt and mayLoseHistory describe the latest request to remove it.

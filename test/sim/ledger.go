@@ -255,7 +255,7 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 	l.recorded = l.recorded.Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
-			h.unreported = s.getCopy(h)
+			h.unreported, h.admittedAt = s.getCopy(h), s.now
 			if before := findMemberAt(previous, h); before != nil { // A resync changes nothing about what its windows were owed.
 				h.unreported = h.unreported.Subtract(s.selectCovered(h.unreported, listClaims(previous, before)...))
 			}

@@ -45,8 +45,8 @@ func (s *simulation) waitUntil(failed check, timeout, interval time.Duration, fi
 		if problem == "" {
 			return
 		}
-		// A store stays slow after the faults end, so its backlog may take any time.
-		if isArchiving := failed == checkProgress && s.now < s.store.extendedAt+10*time.Second && s.isProbeSaved; s.now >= deadline && !isArchiving {
+		// A store stays slow after the faults end, so its backlog may take any time. Nothing else may.
+		if isArchiving := failed == checkProgress && s.now < s.store.extendedAt+10*time.Second && s.isReplicationSettled; s.now >= deadline && !isArchiving {
 			s.traceStatus()
 			s.fail(failed, "after %v, %s", timeout, problem)
 		}
@@ -60,11 +60,15 @@ func (s *simulation) checkProgress() {
 	s.isLoadEnabled = false
 	s.waitUntil(checkProgress, progressTimeout, 100*time.Millisecond, func() string {
 		s.superviseCluster()
-		if s.isProbeSaved = s.lastSavedCall != nil && s.lastSavedCall.submittedAt >= healedAt; !s.isProbeSaved {
+		if s.lastSavedCall == nil || s.lastSavedCall.submittedAt < healedAt {
 			s.submitProbeCall()
 			return "no append has been saved"
 		}
-		return s.findUnfinishedWork()
+		problem := s.findUnfinishedWork()
+		if s.isReplicationSettled = problem == ""; s.isReplicationSettled {
+			return s.findUnfinishedHistoryWork()
+		}
+		return problem
 	})
 }
 
@@ -169,6 +173,17 @@ func (s *simulation) findUnfinishedWork() string {
 			return member.Name + " " + problem
 		}
 	}
+	return ""
+}
+
+func (s *simulation) findUnfinishedHistoryWork() string {
+	newest := s.getNewest()
+	for _, member := range newest.Members {
+		n := s.getMemberHost(member.ID).getNode()
+		if problem := cmp.Or(n.findUnreleasedLog(&member), n.findMissingHistory(&member)); problem != "" {
+			return member.Name + " " + problem
+		}
+	}
 	if problem := cmp.Or(s.findUnfinishedArchiveWork(), s.findWrongArchiveWindow(), s.findUnrecordedLoss()); problem != "" {
 		return problem
 	}
@@ -198,7 +213,7 @@ func (s *simulation) findUnfinishedMemberWork(member *topology.Member) string {
 	case n.core.GetReadView(n.readClock()).Lag.Staleness > time.Second:
 		return "reports a staleness of more than a second"
 	default:
-		return cmp.Or(n.findUnreleasedLog(member), n.findMissingHistory(member))
+		return ""
 	}
 }
 

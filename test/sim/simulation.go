@@ -40,8 +40,8 @@ type simulation struct {
 	store         *objectStore
 	isLoadEnabled bool
 	isHealed      bool
-	// isProbeSaved is true once an append from after the faults is saved.
-	isProbeSaved bool
+	// isReplicationSettled is true while only work on history is left after the faults.
+	isReplicationSettled bool
 
 	// What has happened, for the checks.
 	batches               map[batchKey]*batch

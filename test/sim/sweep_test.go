@@ -45,7 +45,7 @@ var requiredStates = []string{
 	"crash during a truncation", "flush found the disk full", "process exited on a disk error", "name of a removed node was reused",
 	"log was journaled during a flush", "process ended with log in its journal alone",
 	"log was relayed", "log was compressed", "producer was released", "link ran out of credit", "client asked a witness",
-	"clock was stepped", "hold was inherited", "last copy was given up on request",
+	"clock was stepped", "hold was inherited",
 	"log was detached", "history was backfilled", "gap in a log was closed", "transfer of history failed", "primary backfilled",
 	"covered log lost its last copy", "epoch: record_loss", "reachable member left the window its copies", "node called itself complete",
 	"removed process forged a configuration",

@@ -40,6 +40,11 @@ func (n *nodeShell) startTransfer(transfer *replication.Transfer) {
 		n.startArchiveTransfer(&f.sink)
 		return
 	}
+	select {
+	case <-transfer.Canceled: // A later event of the same Ready has ended it.
+		return
+	default:
+	}
 	if member := n.configuration.FindMemberByName(transfer.Source.Name); member == nil || member.Address != transfer.Source.Address {
 		n.sim.fail(checkNonMembers, "%s fetches history from %s, which is not a member in its epoch", n.boot, transfer.Source.Name)
 	}
