@@ -1,6 +1,8 @@
 package poller
 
 import (
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,4 +71,24 @@ func TestPollerContinuesWithoutACallThatBlocks(t *testing.T) {
 	close(unblock)
 	runRounds(10)
 	require.Equal(t, "whether the replaced goroutine has continued its round", hasResumed.Load(), false)
+}
+
+// A caller that found the poller blocked may be delayed until its descriptors are being closed.
+func TestDelayedWakesMayOverlapTheClose(t *testing.T) {
+	for range 2000 {
+		p, err := newPoller(&Group{}, 0)
+		require.NoError(t, err)
+		var wakers sync.WaitGroup
+		for range 3 {
+			wakers.Go(func() {
+				for range 50 {
+					p.state.Store(stateBlocked)
+					p.wake()
+				}
+			})
+		}
+		runtime.Gosched()
+		p.close()
+		wakers.Wait()
+	}
 }

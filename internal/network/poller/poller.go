@@ -38,12 +38,13 @@ type poller struct {
 	// blockedSince is not 0 during CallBlocking.
 	blockedSince atomic.Int64
 
-	// mutex guards tasks and isClosed. wakers keeps wakeDescriptor open during a write.
+	// mutex guards tasks.
 	mutex     sync.Mutex
 	tasks     []func()
-	isClosed  bool
-	wakers    sync.WaitGroup
 	isStopped bool
+	// closeMutex guards isClosed, and so keeps wakeDescriptor open during a write.
+	closeMutex sync.RWMutex
+	isClosed   bool
 
 	sockets map[int32]*Socket
 	// scheduled holds the sockets whose handlers the next round calls.
@@ -87,12 +88,9 @@ func (p *poller) wake() {
 	if p.state.Load() == stateWoken || p.state.Swap(stateWoken) != stateBlocked {
 		return
 	}
-	p.mutex.Lock()
-	isClosed := p.isClosed
-	p.wakers.Add(1)
-	p.mutex.Unlock()
-	defer p.wakers.Done()
-	if !isClosed {
+	p.closeMutex.RLock()
+	defer p.closeMutex.RUnlock()
+	if !p.isClosed {
 		_, _ = rawio.Write(uintptr(p.wakeDescriptor), increment[:]) // Fails only if the counter overflows.
 	}
 }
@@ -198,9 +196,8 @@ func (p *poller) close() {
 	for _, socket := range p.sockets {
 		socket.closeDescriptor()
 	}
-	p.mutex.Lock()
+	p.closeMutex.Lock()
+	defer p.closeMutex.Unlock()
 	p.isClosed = true
-	p.mutex.Unlock()
-	p.wakers.Wait()
 	_ = errors.Join(unix.Close(p.epoll), unix.Close(p.wakeDescriptor)) // They are released whatever the result.
 }
