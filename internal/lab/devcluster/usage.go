@@ -38,15 +38,16 @@ func (c *Cluster) MeasureUsage(name string) (usage Usage, err error) {
 
 // MeasureDiskBytes returns the space that the named process's data occupies, besides the fixed size of a journal.
 func (c *Cluster) MeasureDiskBytes(name string) (total int64) {
+	var journalBytes int64
 	// A file that is deleted during the walk occupies nothing.
 	_ = filepath.WalkDir(c.GetDataDirectory(name), func(path string, _ fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		if syscall.Lstat(path, &stat) == nil {
 			if total += stat.Blocks * 512; strings.HasPrefix(filepath.Base(path), "journal") {
-				total -= min(stat.Blocks*512, wal.DefaultJournalBytes)
+				journalBytes += stat.Blocks * 512
 			}
 		}
 		return nil
 	})
-	return total
+	return total - min(journalBytes, wal.DefaultJournalBytes)
 }
