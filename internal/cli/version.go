@@ -30,14 +30,17 @@ type buildReport struct {
 	Go      string `json:"go"`
 	// Platform is GOOS/GOARCH.
 	Platform string `json:"platform"`
-	Protocol int    `json:"protocol"`
+	// Protocol is spoken between nodes and witnesses.
+	Protocol       int `json:"protocol"`
+	ClientProtocol int `json:"client_protocol"`
 	// Formats has the version that this build writes of each stored format.
 	Formats map[string]int `json:"formats"`
 }
 
 func describeBuild() buildReport {
 	report := buildReport{
-		Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Protocol: wire.ProtocolVersion,
+		Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+		Protocol: wire.ProtocolVersion, ClientProtocol: wire.ClientProtocolVersion,
 		Formats: map[string]int{
 			"batch": record.FormatVersion, "segment": wal.SegmentFormatVersion, "log_directory": wal.FormatVersion,
 			"archive":       archive.FormatVersion,
@@ -60,13 +63,13 @@ func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "version",
 		Short: "Show the build, protocol and format versions",
-		Long:  "Show the versions of this binary. Processes and clients work together if their protocol versions are equal.",
+		Long:  "Show the versions of this binary. Nodes and witnesses need the same protocol, and their clients the same client protocol.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			report := describeBuild()
 			return printReport(command, report, func(output io.Writer) {
 				fmt.Fprintf(output, "epochlog %s (%s, %s)\n", report.Version, report.Go, report.Platform)
-				rows := [][]string{{"commit", cmp.Or(report.Commit, "unknown")}, {"protocol", strconv.Itoa(report.Protocol)}}
+				rows := [][]string{{"commit", cmp.Or(report.Commit, "unknown")}, {"protocol", strconv.Itoa(report.Protocol)}, {"client protocol", strconv.Itoa(report.ClientProtocol)}}
 				for _, name := range slices.Sorted(maps.Keys(report.Formats)) {
 					rows = append(rows, []string{name + " format", strconv.Itoa(report.Formats[name])})
 				}

@@ -126,7 +126,7 @@ func (s *sender) exchangeFrames(t *testing.T, to wire.Endpoint, service wire.Ser
 	require.NoError(t, err)
 	defer connection.Close()
 	require.NoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	hello := &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: s.cluster, Service: service, Address: s.address}
+	hello := &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: s.cluster, Service: service, Address: s.address}
 	require.NoError(t, wire.WriteMessage(connection, frameList{hello, message}))
 	_ = connection.CloseWrite() // The recipient may have closed it already.
 	for reader := wire.NewReader(connection); ; {

@@ -48,7 +48,7 @@ func (f *forger) listFrames() map[string]wire.Message {
 	control := (&wire.Control{Announce: announce}).AppendFrame(nil)[wire.FrameHeaderSize:]
 	payload := record.Payload(nil).AppendRecord([]byte("forged"))
 	return map[string]wire.Message{
-		"Hello":       &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: f.current.Cluster, Service: wire.ServiceClient},
+		"Hello":       &wire.Hello{Protocol: wire.ClientProtocolVersion, Cluster: f.current.Cluster, Service: wire.ServiceClient},
 		"Error":       wire.NewError(wire.CodeDeposed, "forged"),
 		"Keepalive":   wire.Signal(wire.TypeKeepalive),
 		"Control":     &wire.Control{Announce: announce},

@@ -158,7 +158,7 @@ func isServiceAdmitted(t *testing.T, dialer *transport.Dialer, address string, s
 	require.NoError(t, err)
 	defer connection.Close()
 	require.NoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	require.NoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: dialer.Cluster, Service: service}))
+	require.NoError(t, wire.WriteMessage(connection, &wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: dialer.Cluster, Service: service}))
 	require.NoError(t, connection.CloseWrite())
 	_, _, err = wire.NewReader(connection).ReadFrame(wire.MaxFrameBytes)
 	refusal, found := errors.AsType[*wire.Error](err)

@@ -123,7 +123,7 @@ func (s *polledServer) connectPair(t *testing.T) (client *testClient, polled *po
 	socket, config := &clientSocket{TCPConn: connection.(*net.TCPConn)}, s.authority.IssueCredentials(pki.RoleWriter, "writer").NewClientTLS("main-1")
 	config.NextProtos = []string{"epochlog"}
 	client = &testClient{Conn: tls.Client(socket, config), socket: socket}
-	require.NoError(t, wire.WriteMessage(client, &wire.Hello{Protocol: wire.ProtocolVersion, Cluster: s.authority.Cluster, Service: wire.ServiceClient}))
+	require.NoError(t, wire.WriteMessage(client, &wire.Hello{Protocol: wire.ClientProtocolVersion, Cluster: s.authority.Cluster, Service: wire.ServiceClient}))
 	t.Cleanup(func() { _ = client.socket.Close() })
 	require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	polled = <-s.accepted

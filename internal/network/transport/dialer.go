@@ -47,7 +47,7 @@ func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.
 	}
 	conn := &Conn{
 		tlsConn: connection, Peer: peer, Frames: wire.NewReader(connection),
-		Hello: wire.Hello{Protocol: wire.ProtocolVersion, Cluster: d.Cluster, Service: service, Address: d.Address, LogKind: d.LogKind},
+		Hello: wire.Hello{Protocol: service.GetProtocolVersion(), Cluster: d.Cluster, Service: service, Address: d.Address, LogKind: d.LogKind},
 	}
 	if service != wire.ServiceControl && peer.Role != pki.RoleNode {
 		err = wire.NewError(wire.CodeForbidden, "%s at %s is a %s, but the %s service needs a data node", peer.Name, endpoint.Address, peer.Role, service)

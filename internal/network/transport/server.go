@@ -233,9 +233,9 @@ func (a *acceptor) readHello(conn *Conn) error {
 	}
 	conn.Hello = *hello
 	switch own := a.Credentials.GetIdentity(); {
-	case hello.Protocol != wire.ProtocolVersion:
+	case hello.Protocol != hello.Service.GetProtocolVersion():
 		return wire.NewError(wire.CodeIncompatible, "%s speaks protocol version %d, but %s speaks version %d; upgrade the older one",
-			conn.Peer.Name, hello.Protocol, own.Name, wire.ProtocolVersion)
+			conn.Peer.Name, hello.Protocol, own.Name, hello.Service.GetProtocolVersion())
 	case hello.Cluster != a.Cluster:
 		return wire.NewError(wire.CodeWrongCluster, "%s expects cluster %.64q, but %s belongs to cluster %q", conn.Peer.Name, hello.Cluster, own.Name, a.Cluster)
 	case a.Services[hello.Service] == nil:

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// ProtocolVersion changes when older peers can no longer be understood.
-	ProtocolVersion = 2
+	// ProtocolVersion changes when older nodes or witnesses can no longer be understood.
+	ProtocolVersion = 3
+	// ClientProtocolVersion does so for clients, which an upgrade of the cluster need not replace.
+	ClientProtocolVersion = 2
 	// FrameHeaderSize is the encoded size of a frame's length and type.
 	FrameHeaderSize = 5
 	// MaxFrameBytes bounds the body of any frame.

@@ -26,6 +26,14 @@ const (
 	ServiceRead Service = "read"
 )
 
+// GetProtocolVersion returns the version that both ends of a connection to the service must speak.
+func (s Service) GetProtocolVersion() int {
+	if s == ServiceClient || s == ServiceRead || s == ServiceReceiver {
+		return ClientProtocolVersion
+	}
+	return ProtocolVersion
+}
+
 // Hello is the first frame of every connection. The listener answers it only
 // to refuse, with an Error, so the dialer need not wait for a round trip.
 type Hello struct {
