@@ -480,6 +480,15 @@ func TestSavedPointAndReleaseStayWithinTheSegments(t *testing.T) {
 	requireContent(t, log.Log, log.history)
 }
 
+func TestSegmentWhoseEndIsOnlyInTheJournalIsNotOffered(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 1)
+	appendAndJournal(t, log.Log, log.addSegments(1, 1, 100))
+	require.Equal(t, "the number of intact ranges", len(log.ListIntactRanges(noLimit)), 0)
+	_, isFound := log.FindSegmentEndingBy(noLimit)
+	require.Equal(t, "whether a segment is exported", isFound, false)
+}
+
 // A Flush that had to create many files would take as long as one on a hung disk.
 func TestJournalRunsAtMostOneSegmentAhead(t *testing.T) {
 	t.Parallel()
