@@ -8,11 +8,12 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 )
 
 // writePaced returns the number of pieces, and their total time, of 32 pieces' worth of log that is spread over 64 ms.
 func writePaced(ctx context.Context, writeTime time.Duration) (pieceCount int, duration time.Duration) {
-	pacer := &writePacer{ctx: ctx, request: &replication.DiskRequest{ByteCount: 32 * pieceBytes, Spread: 64 * time.Millisecond}, startedAt: time.Now()}
+	pacer := &writePacer{ctx: ctx, disk: traffic.NewLimiters().Disk, request: &replication.DiskRequest{ByteCount: 32 * pieceBytes, Spread: 64 * time.Millisecond}, startedAt: time.Now()}
 	for ; pacer.writtenBytes < pacer.request.ByteCount; pieceCount++ {
 		byteCount := pacer.AcquireWrite(int(pacer.request.ByteCount - pacer.writtenBytes))
 		time.Sleep(writeTime)
