@@ -13,7 +13,7 @@ const (
 	// the log, which has no pointers and so costs the collector nothing to keep.
 	gcPercent = 40
 	// maxSpinningPollers bounds the cores that busy-polling takes. spareCoreCount are left for all other work.
-	maxSpinningPollers = 4
+	maxSpinningPollers = 3
 	spareCoreCount     = 2
 )
 
