@@ -106,7 +106,7 @@ func (r *DiskRequest) Execute(disk *Disk) {
 func (n *Node) HandleDiskCompletion(now time.Time, request *DiskRequest) {
 	if request.Kind == DiskJournal {
 		n.disk.journal.Journal = nil
-		n.finishFlush(now, now.Sub(n.disk.journalStartedAt), request.Err)
+		n.finishFlush(now, now.Sub(n.disk.flushStartedAt), request.Err)
 		return
 	}
 	if request == n.disk.write {
@@ -120,9 +120,9 @@ type diskState struct {
 	// write is the one in progress since writeStartedAt, or nil.
 	write          *DiskRequest
 	writeStartedAt time.Time
-	// journal is in progress, since journalStartedAt, while it has a write.
-	journal          DiskRequest
-	journalStartedAt time.Time
+	// journal is in progress while it has a write. It, or the last DiskFlush, started at flushStartedAt.
+	journal        DiskRequest
+	flushStartedAt time.Time
 	// isFlushBlocked is true if the journal has refused the log, which therefore waits for write to end.
 	isFlushBlocked bool
 	// storedAt is when the segments last had all durable log, or began to get it.

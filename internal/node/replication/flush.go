@@ -18,6 +18,10 @@ const (
 	// maxStoreFlushes bounds, in flush times beyond lazyFlushInterval, how long the journal runs ahead of a DiskStore.
 	maxStoreFlushes = 4
 	spreadDivisor   = 2
+	// A flush is bulk if it has over bulkBytes that arrived at over bulkBytesPerSecond. Writing it twice would cost
+	// more than the journal saves. One that is large because the disk is slow needs the journal's single sync most.
+	bulkBytes          = 512 << 10
+	bulkBytesPerSecond = 128 << 20
 )
 
 func (n *Node) requestFlush() { n.disk.isFlushRequested = true }
@@ -82,10 +86,12 @@ func (n *Node) startFlush(now time.Time) {
 	if d.isFlushRequested = false; unflushedBytes == 0 {
 		return
 	}
+	arrivalTime := now.Sub(d.flushStartedAt)
+	isBulk := float64(unflushedBytes) > max(bulkBytes, bulkBytesPerSecond*arrivalTime.Seconds())
 	// A disk that cannot take every byte twice must not build up a backlog.
-	if n.IsAwaited() && (d.write == nil || now.Sub(d.writeStartedAt) < lazyFlushInterval+maxStoreFlushes*d.flushTimes[0]) {
+	if n.IsAwaited() && !isBulk && (d.write == nil || now.Sub(d.writeStartedAt) < lazyFlushInterval+maxStoreFlushes*d.flushTimes[0]) {
 		if write := n.log.StartJournalWrite(); write != nil {
-			d.journal, d.journalStartedAt = DiskRequest{Kind: DiskJournal, IsUrgent: true, ByteCount: unflushedBytes, Journal: write}, now
+			d.journal, d.flushStartedAt = DiskRequest{Kind: DiskJournal, IsUrgent: true, ByteCount: unflushedBytes, Journal: write}, now
 			n.startDiskRequest(&d.journal)
 			return
 		}
@@ -94,6 +100,7 @@ func (n *Node) startFlush(now time.Time) {
 		d.isFlushRequested, d.isFlushBlocked = true, true
 		return
 	}
+	d.flushStartedAt, d.storedAt = now, now
 	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes}
 	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
 	request.complete = func(now time.Time, err error) {
@@ -153,7 +160,7 @@ func (n *Node) getUnflushedBytes() int64 {
 func (n *Node) getWriteDuration(now time.Time) time.Duration {
 	switch d := &n.disk; {
 	case d.journal.Journal != nil:
-		return now.Sub(d.journalStartedAt)
+		return now.Sub(d.flushStartedAt)
 	case d.write != nil && (d.write.Kind != DiskStore || d.isFlushBlocked):
 		return max(0, now.Sub(d.writeStartedAt)-d.write.Spread)
 	case !d.identityStartedAt.IsZero() && n.isStoringRole():

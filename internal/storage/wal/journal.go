@@ -37,8 +37,8 @@ const (
 	newJournalName = journalName + ".tmp"
 	// DefaultJournalBytes lasts for over half a second at 40 MB/s.
 	DefaultJournalBytes = 32 << 20
-	// maxJournalWriteBytes is where writing the bytes twice costs more than the journal saves.
-	maxJournalWriteBytes = 512 << 10
+	// maxJournalWriteBytes bounds what StartJournalWrite copies on its caller's thread.
+	maxJournalWriteBytes = 2 << 20
 	// maxJournaledSegments bounds the files that the next Flush must create, and so its duration.
 	maxJournaledSegments = 2
 	// A journal is created only if it takes at most 1/journalSpaceDivisor of the free space.
