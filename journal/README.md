@@ -25,6 +25,7 @@ has the current figures.
 | [queue-prediction](queue-prediction.md) | How is our own queue told from jitter, and when does a link need more connections? |
 | [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |
 | [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
+| [commit-set-estimate](commit-set-estimate.md) | How does one estimate decide every optional swap, and name the bottleneck? |
 | [tail-readers](tail-readers.md) | How do 1,000 readers follow one node without its mutex? |
 | [stalled-readers](stalled-readers.md) | How does a reader that takes no data give up its memory? |
 | [memory-bounds](memory-bounds.md) | Which memory did the budgets miss? |

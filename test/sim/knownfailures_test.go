@@ -22,16 +22,11 @@ type knownFailure struct {
 	message *regexp.Regexp
 }
 
-const (
-	causeBursts   = "the lower classes add about 3 ms to bursts of commits, which alone queue for up to 24"
-	causeEstimate = "members are swapped without an estimate of what the swap gains"
-)
+const causeBursts = "the lower classes add about 3 ms to bursts of commits, which alone queue for up to 24"
 
-// knownFailures concern latency and needless swaps only. No safety check can be listed.
+// knownFailures concern latency only. No safety check can be listed.
 var knownFailures = []knownFailure{
 	{"TestWarmCandidateDoesNotFloodAFullInterface", causeBursts, regexp.MustCompile(`^the queueing delay is [23]\d\.\d+ms`)},
-	{"TestMembersThatAreSlowAlikeAreNotSwapped/every_standby's_disk_20ms", causeEstimate, regexp.MustCompile(`^[12] epochs were committed`)},
-	{"TestBusyMachinesCauseNoChurn", causeEstimate, regexp.MustCompile(`^the commit set changed [2-4] times`)},
 }
 
 // findKnownFailure returns nil if the test has no entry.

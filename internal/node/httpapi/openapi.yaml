@@ -663,7 +663,8 @@ components:
             name: {type: string}
             resource: {type: string, enum: [disk, link]}
             seconds: {type: number, description: Median time until a batch is durable there.}
-            next_seconds: {type: number, description: The same for the next slowest member.}
+            next_seconds: {type: number, description: The same for the next slowest member that is not in others.}
+            others: {type: array, items: {type: object}, description: "Further members that are far slower than the rest, with the same four fields."}
         witness_majority: {type: boolean}
         database: {$ref: "#/components/schemas/DatabaseStatus"}
         members: {type: array, items: {$ref: "#/components/schemas/MemberStatus"}}

@@ -74,9 +74,9 @@ var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
 })
 
 var bottleneckGauges = newGaugeGroup([]string{"member", "resource"}, []gauge[*wire.Bottleneck]{
-	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest. resource is disk or link. The labels are empty on an idle log.",
+	{"primary_bottleneck_seconds", "Median time until a batch is durable on the member that commits wait for longest, and on each further outlier. resource is disk or link. The labels are empty on an idle log.",
 		func(b *wire.Bottleneck) float64 { return b.Delay.Seconds() }},
-	{"primary_bottleneck_outlier", "1 if that member alone at least doubles the commit latency, and adds 10 ms.",
+	{"primary_bottleneck_outlier", "1 if that member needs twice as long as the healthy ones, and 10 ms more.",
 		func(b *wire.Bottleneck) float64 { return convertBool(b.IsOutlier()) }},
 })
 
@@ -132,8 +132,9 @@ func NewNodeRegistry(node Node) *prometheus.Registry {
 func collectPrimary(output chan<- prometheus.Metric, primary *wire.PrimaryStatus, configuration *topology.Configuration) {
 	primaryGauges.collect(output, primary)
 	lossGauges.collect(output, configuration.Losses)
-	bottleneck := cmp.Or(primary.Bottleneck, &wire.Bottleneck{})
-	bottleneckGauges.collect(output, bottleneck, bottleneck.Name, string(bottleneck.Resource))
+	for _, slow := range cmp.Or(primary.Bottleneck, &wire.Bottleneck{}).ListMembers() {
+		bottleneckGauges.collect(output, &slow, slow.Name, string(slow.Resource))
+	}
 	for _, member := range configuration.Members {
 		memberGauges.collect(output, &member, member.Name, member.Site, string(configuration.GetRole(&member)))
 	}

@@ -128,6 +128,6 @@ func (p *primary) sealBatch(now time.Time) {
 		return
 	}
 	p.sealedAt = now
-	p.sampleBatch(now)
+	p.selector.RecordBatch(now, p.sequencer.end.Position)
 	p.wakeWaitSet()
 }

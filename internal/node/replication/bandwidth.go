@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/traffic"
@@ -148,14 +147,6 @@ func (p *primary) getQueueDelay(now time.Time, site string) (delay time.Duration
 		}
 	}
 	return delay
-}
-
-// hasOwnQueue reports whether several links of the wait set are all delayed. A warm
-// candidate's log would then only add to that queue.
-func (p *primary) hasOwnQueue(now time.Time) bool {
-	return len(p.waitSet) > 1 && !slices.ContainsFunc(p.waitSet, func(entry waitEntry) bool {
-		return entry.standby.excessDelay == 0 || now.Sub(entry.standby.queueSampledAt) > maxSignalAge
-	})
 }
 
 // throttleState says why a standby is held back.

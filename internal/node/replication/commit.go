@@ -52,8 +52,8 @@ func (p *primary) isSavedKnown() bool { return p.node.saved.Position >= p.marker
 // advanceSaved takes the minimum of the wait set's progress.
 func (p *primary) advanceSaved(now time.Time) {
 	node := p.node
-	p.observeProgress(now)
 	durable, echo := node.log.GetState().Durable, node.getStamp(now)
+	p.selector.RecordFlush(now, &p.selector.Primary, durable.Position)
 	for _, entry := range p.waitSet {
 		if entry.standby.process != entry.process {
 			return

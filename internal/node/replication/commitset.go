@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/commitset"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -14,27 +15,26 @@ const proposalRetryInterval = 50 * time.Millisecond
 // swapState is the progress of a change of the commit set. One mechanism serves
 // a dead, slow, restarted, remote or retiring synchronous standby:
 //
-//  1. selectStandbys (ranking.go) picks the best set, and reviewTrial
-//     (trial.go) a faster one if that has a slow member.
+//  1. Package commitset selects the best set.
 //  2. Its new processes, the candidates, join the wait set.
 //  3. Once they hold everything that may be saved, and the ledger, the set is proposed.
 //  4. The wait set stays as it is until a later epoch is seen, because until
 //     then either set may be the committed one. A timeout resolves nothing.
 type swapState struct {
-	// selected is the result of step 1.
+	selector commitset.Selector
+	// selected is the result of step 1, and reason says why it differs from the commit set.
+	reason   string
 	selected []topology.Process
 	// proposal is the commit set change of step 4, or nil.
 	proposal         *topology.Change
 	proposalRetry    timer
 	preferLocalUntil time.Time
-	// needlessStall decided the latest swap that proved needless.
-	needlessStall decidingStall
 }
 
 // reviewCommitSet advances the swap, and with it the state of the write path.
 func (p *primary) reviewCommitSet(now time.Time) {
 	if p.proposal == nil {
-		p.selected = p.reviewTrial(now, p.selectStandbys(now))
+		p.selectStandbys(now)
 		p.setWaitSet(p.selected)
 		p.proposeIfReady(now, p.selected)
 		p.proposalRetry.firedAt = now
@@ -51,7 +51,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 // isSwapAwaiting reports whether an acknowledgement of s may let a swap go on that writes
 // wait for, and that should therefore not wait for the next tick.
 func (p *primary) isSwapAwaiting(now time.Time, s *standby) bool {
-	return p.proposal == nil && (s.isCandidate() || s.isWarm && p.isBlockedByStandby(now))
+	return p.proposal == nil && (s.isCandidate() || s.isWarm && p.selector.IsTrialRunning(now))
 }
 
 // setWaitSet makes writes wait for the commit set and for selected.
@@ -79,6 +79,26 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		isChanged = true
 	}
 	if isChanged {
-		p.proposal = p.proposeChange(topology.Change{Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected), Retained: p.listRetained(now)})
+		reason := p.reason[:min(len(p.reason), topology.MaxTextBytes)]
+		p.node.logger.Info("proposing a commit set", "reason", reason)
+		p.proposal = p.proposeChange(topology.Change{
+			Kind: topology.KindSetCommitSet, CommitSet: p.orderSuccession(selected), Retained: p.listRetained(now), Reason: reason,
+		})
 	}
+}
+
+// orderSuccession returns the commit set with selected, the primary's site first. Members otherwise
+// keep their order, because every client holds a spare connection to the first.
+func (p *primary) orderSuccession(selected []topology.Process) []topology.Process {
+	var local, remote []topology.Process
+	for _, member := range p.node.GetConfiguration().ListMembersInOrder() {
+		switch index := slices.IndexFunc(selected, func(process topology.Process) bool { return process.Member == member.ID }); {
+		case index < 0:
+		case member.Site == p.node.member.Site:
+			local = append(local, selected[index])
+		default:
+			remote = append(remote, selected[index])
+		}
+	}
+	return slices.Concat([]topology.Process{p.node.getProcess()}, local, remote)
 }

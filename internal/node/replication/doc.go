@@ -36,10 +36,7 @@
 //	logcheck.go                compare a standby's log with the primary's
 //	primary.go, standby.go     a term, and its view of each standby
 //	refusal.go                 when and why appends are not sequenced
-//	commitset.go, ranking.go   replace a synchronous standby
-//	delays.go, trial.go        time the members, and replace a slow one
-//	needless.go, probation.go  keep that from becoming churn
-//	bottleneck.go              say what sets the commit latency
+//	commitset.go, fitness.go   run package commitset, and replace a synchronous standby
 //	succession.go              prepare the node that would lead next
 //	barrier.go                 confirm the term for a linearizable answer
 //	producers.go, replay.go    the deduplication table

@@ -41,6 +41,11 @@ func (m *rateMeter) observe(now time.Time, position ids.Position) {
 	m.position, m.sampledAt = position, now
 }
 
+// getFlushTime returns the longest of the last two flushes and the write in progress.
+func (n *Node) getFlushTime(now time.Time) time.Duration {
+	return max(n.disk.flushTimes[0], n.disk.flushTimes[1], n.getWriteDuration(now))
+}
+
 func findLatest(left, right time.Time) time.Time {
 	if left.After(right) {
 		return left

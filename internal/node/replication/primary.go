@@ -23,9 +23,7 @@ type primary struct {
 	swapState
 	refusalState
 	planState
-	archive    archiveLead
-	samples    batchSamples
-	localMeter delayMeter
+	archive archiveLead
 	// slowWriteStarts holds when the last two slow local writes began, newest first.
 	slowWriteStarts [2]time.Time
 	// failedMember led the previous term, so a replacement for it does not wait until it attaches.

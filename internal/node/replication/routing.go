@@ -15,6 +15,9 @@ import (
 // silent or fall behind. It must exceed keepaliveInterval plus IdleTickInterval.
 const relayTimeout = 300 * time.Millisecond
 
+// stabilizationPeriod is the time that a new route gets to work, and the delay after one that failed.
+const stabilizationPeriod = 2 * time.Second
+
 // routeState is the primary's record of where a standby gets its log. Under the
 // site_relay policy, or while the network is short (autorelay.go), one standby of
 // a site, the relay, feeds the others.

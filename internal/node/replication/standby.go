@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/commitset"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -44,17 +45,15 @@ type standby struct {
 	// stateChangedAt is when the member's state last changed.
 	stateChangedAt time.Time
 
-	isAwaited      bool
-	rank           rank
-	progressedAt   time.Time
-	penalizedUntil time.Time
+	// isWarm is true while it is timed as if writes waited for it.
+	isAwaited, isWarm bool
+	progressedAt      time.Time
 	// sharedStallAt is when the primary last shared its lack of progress.
 	sharedStallAt time.Time
 	// linkDelay is the latest round trip, without the standby's flush. roundTrip is its recent minimum.
 	linkDelay, roundTrip time.Duration
 	receiveRate          rateMeter
-	trialState
-	probationState
+	estimate             commitset.Member
 	logCheckState
 	accountState
 	// feeder is the peer from which it catches up, or nil.
@@ -71,7 +70,6 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
 	s.accountState = node.primary.inheritAccount(member)
 	s.deferLinkTest(now, minRejoinDelay)
-	s.observeCommitSet(now)
 	s.maintainLink(now)
 	return s
 }
@@ -79,7 +77,6 @@ func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 	previous := s.member
 	s.member, s.isFinishProposed = member, false
-	s.observeCommitSet(now)
 	if member.State != previous.State {
 		s.resetRejoin(now, previous.State)
 		s.stateChangedAt = now
@@ -138,9 +135,9 @@ func (s *standby) disconnect(now time.Time, cause error) {
 func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
-	s.ackedAt, s.progressedAt, s.healthySince = now, now, now
+	s.ackedAt, s.progressedAt = now, now
 	s.roundTrip = now.Sub(s.dialedAt) / time.Duration(s.setupRoundTrips)
-	s.linkDelay, s.trialState = s.roundTrip, trialState{}
+	s.linkDelay, s.isWarm = s.roundTrip, false
 	isJoining, start := s.member.State == topology.StateJoining, s.node.primary.findStart()
 	if s.relayLink != nil {
 		s.cancelRelayOrder() // It may name another start.
@@ -187,7 +184,7 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 	wasFull := s.isFull()
 	s.ack, s.ackedAt = *ack, now
 	s.link.extendCredit(ack.Durable.Position)
-	s.node.primary.observeDurable(now, &s.meter, ack.Durable.Position, s.roundTrip)
+	s.node.primary.selector.RecordFlush(now, &s.estimate, ack.Durable.Position)
 	if wasFull {
 		s.restartLogIfDue(now)
 	}
@@ -201,7 +198,7 @@ func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 		s.requestLedgerStorage(now)
 	}
 	if isAwaited && !wasAwaited && s.attached {
-		s.progressedAt, s.behindSince = now, time.Time{}
+		s.progressedAt = now
 		s.sendLedger()
 		s.link.markDue()
 	}
@@ -212,10 +209,33 @@ func (s *standby) isCandidate() bool {
 	return s.isAwaited && !slices.Contains(s.node.GetConfiguration().CommitSet, s.process)
 }
 
+// isFedAtOnce reports whether s is sent each batch as it is sealed.
+func (s *standby) isFedAtOnce() bool { return s.isAwaited || s.isWarm }
+
+// isInCommitSet is about the member, whichever of its processes the commit set names.
+func (s *standby) isInCommitSet() bool { return s.node.GetConfiguration().IsInCommitSet(s.member.ID) }
+
 // measureStall returns how long the standby has made no progress while this
 // process was itself running, and not stalled with it.
 func (s *standby) measureStall(now time.Time) time.Duration {
 	return now.Sub(findLatest(findLatest(s.progressedAt, s.sharedStallAt), s.node.resumedAt))
+}
+
+// discountSharedStall runs at each tick. While a local write is slow, the standbys may wait for the same
+// storage. That does not explain one that has also made no progress during all of the previous slow write.
+func (p *primary) discountSharedStall(now time.Time) {
+	duration, starts := p.node.getWriteDuration(now), &p.slowWriteStarts
+	if duration <= localPauseThreshold {
+		return
+	}
+	if startedAt := now.Add(-duration); !startedAt.Equal(starts[0]) {
+		*starts = [2]time.Time{startedAt, starts[0]}
+	}
+	for _, s := range p.standbys {
+		if s.progressedAt.After(starts[1]) {
+			s.sharedStallAt = now
+		}
+	}
 }
 
 // isServing reports whether process is connected and keeping up.

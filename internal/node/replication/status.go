@@ -52,7 +52,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		SavedKnown:          p.isSavedKnown(),
 		WriteBytesPerSecond: p.writeRate.bytesPerSecond,
 		Archive:             p.getArchiveStatus(now),
-		Bottleneck:          p.findBottleneck(now),
+		Bottleneck:          p.selector.FindBottleneck(now),
 	}
 	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
 		status.ArchiveCopy = new(p.plan.DescribeCopy(archive, p.node.getEpoch()))
@@ -88,7 +88,7 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 			RoundTrip:             s.roundTrip,
 			IsWarm:                s.isWarm,
 			FlushTime:             s.ack.FlushTime,
-			RemainingProbation:    s.getRemainingProbation(now),
+			RemainingProbation:    s.estimate.GetRemainingProbation(now),
 			Copy:                  p.plan.DescribeCopy(assignment, p.node.getEpoch()),
 			IsHeldInArchive:       assignment.IsInArchive && assignment.End < p.getPolicyStart(),
 			RejoinObstacle:        s.rejoinObstacle,

@@ -2,9 +2,9 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -14,21 +14,31 @@ type Bottleneck struct {
 	Name     string        `json:"name"`
 	Resource wire.Resource `json:"resource"`
 	// Seconds is the median time that a batch takes to become durable there.
-	// NextSeconds is that of the next slowest member.
+	// NextSeconds is that of the next slowest member that is not in Others.
 	Seconds     float64 `json:"seconds"`
 	NextSeconds float64 `json:"next_seconds"`
+	// Others are the further members that are far slower than the rest.
+	Others []*Bottleneck `json:"others,omitempty"`
 }
 
 func newBottleneck(reported *wire.Bottleneck) *Bottleneck {
 	if reported == nil {
 		return nil
 	}
-	return &Bottleneck{reported.Name, reported.Resource, reported.Delay.Seconds(), reported.NextDelay.Seconds()}
+	found := &Bottleneck{Name: reported.Name, Resource: reported.Resource, Seconds: reported.Delay.Seconds(), NextSeconds: reported.NextDelay.Seconds()}
+	for _, other := range reported.Others {
+		found.Others = append(found.Others, newBottleneck(&other))
+	}
+	return found
 }
 
 // String describes the bottleneck as "1.2ms, set by the disk of main-2".
 func (b *Bottleneck) String() string {
-	return fmt.Sprintf("%s, set by the %s of %s", formatLatency(b.Seconds), b.Resource, b.Name)
+	text := fmt.Sprintf("%s, set by the %s of %s", formatLatency(b.Seconds), b.Resource, b.Name)
+	for _, other := range b.Others {
+		text += fmt.Sprintf(" and the %s of %s", other.Resource, other.Name)
+	}
+	return text
 }
 
 func formatLatency(seconds float64) string {
@@ -38,7 +48,7 @@ func formatLatency(seconds float64) string {
 	return FormatSeconds(seconds)
 }
 
-// diagnoseLatency reports a member that alone makes commits slow, and those that were replaced for that.
+// diagnoseLatency reports each member that makes commits slow, and those that were replaced for that.
 func (l *findingList) diagnoseLatency(status *Status) {
 	for _, member := range status.Members {
 		if view := status.findStandbyView(member.ID); view != nil && view.Connected && view.RemainingProbation > 0 {
@@ -46,28 +56,43 @@ func (l *findingList) diagnoseLatency(status *Status) {
 				member.Name, view.RemainingProbation.Truncate(time.Second)+time.Second)
 		}
 	}
-	found := status.Bottleneck
-	if found == nil || !status.Writable || !status.primary.Primary.Bottleneck.IsOutlier() {
+	if status.Bottleneck == nil || !status.Writable || !status.primary.Primary.Bottleneck.IsOutlier() {
 		return
 	}
+	outliers := append([]*Bottleneck{status.Bottleneck}, status.Bottleneck.Others...)
+	for _, found := range outliers {
+		l.diagnoseOutlier(status, found, outliers)
+	}
+}
+
+func (l *findingList) diagnoseOutlier(status *Status, found *Bottleneck, outliers []*Bottleneck) {
 	slow, primary := status.FindMember(found.Name), status.FindMember(status.Primary)
-	effect := fmt.Sprintf("makes commits take %s, where the other members need %s", formatLatency(found.Seconds), formatLatency(found.NextSeconds))
+	effect := fmt.Sprintf("makes commits take %s, where healthy members need %s", formatLatency(found.Seconds), formatLatency(found.NextSeconds))
 	switch {
 	case slow == nil || primary == nil:
 	case slow == primary:
-		l.add(SeverityWarning, "slow_primary", suggestSwitchover(status),
+		l.add(SeverityWarning, "slow_primary", suggestSwitchover(status, outliers),
 			"the %s of the primary %s %s; a slow primary is never replaced automatically", found.Resource, found.Name, effect)
-	case slow.Site == primary.Site || found.Resource == wire.ResourceDisk: // Another finding covers a remote standby's distance.
+	case slow.Site != primary.Site && found.Resource == wire.ResourceLink: // Another finding covers a remote standby's distance.
+	case isOutlier(outliers, primary.Name):
+		l.add(SeverityWarning, "slow_standby", suggestSwitchover(status, outliers),
+			"the %s of the synchronous standby %s %s; replacing it gains nothing while the primary is slow too", found.Resource, found.Name, effect)
+	default:
 		l.add(SeverityWarning, "slow_standby", "epochlog standby add NAME --site "+primary.Site+" --address HOST:PORT",
 			"the %s of the synchronous standby %s %s, and no faster standby has replaced it; repair it, or add one", found.Resource, found.Name, effect)
 	}
 }
 
-// suggestSwitchover prefers a synchronous standby in the primary's site.
-func suggestSwitchover(status *Status) string {
-	site := status.FindMember(status.Primary).Site
+func isOutlier(outliers []*Bottleneck, name string) bool {
+	return slices.ContainsFunc(outliers, func(b *Bottleneck) bool { return b.Name == name })
+}
+
+// suggestSwitchover names a standby in the primary's site that is no outlier. Synchronous ones are listed first.
+func suggestSwitchover(status *Status, outliers []*Bottleneck) string {
+	primary := status.FindMember(status.Primary)
 	for _, member := range status.Members {
-		if member.Role == topology.RoleSync && member.Site == site && member.Connected && !member.Retiring {
+		isEligible := member.ID != primary.ID && status.Configuration.FindMember(member.ID).CanEnterCommitSet()
+		if isEligible && !isOutlier(outliers, member.Name) && member.Site == primary.Site && member.Connected {
 			return "epochlog switchover --to " + member.Name
 		}
 	}

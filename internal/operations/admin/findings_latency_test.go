@@ -25,3 +25,16 @@ func TestSlowMemberIsNamedWithTheCommandThatHelps(t *testing.T) {
 		expectEqual(t, "command", test.command, requireFinding(t, report.Findings, test.code).Command)
 	}
 }
+
+func TestEverySlowMemberIsNamedAndNoneIsSuggestedAsThePrimary(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.processes["main-1"].Node.Primary.Bottleneck = &wire.Bottleneck{
+		Name: "main-2", Resource: wire.ResourceDisk, Delay: 400 * time.Millisecond, NextDelay: time.Millisecond,
+		Others: []wire.Bottleneck{{Name: "main-1", Resource: wire.ResourceDisk, Delay: 200 * time.Millisecond, NextDelay: time.Millisecond}},
+	}
+	report := CheckStatus(cluster.getStatus(), CheckOptions{})
+	for _, code := range []string{"slow_primary", "slow_standby"} {
+		expectEqual(t, "command of "+code, "epochlog switchover --to main-3", requireFinding(t, report.Findings, code).Command)
+	}
+	expectContains(t, cluster.getStatus().Bottleneck.String(), "400ms, set by the disk of main-2 and the disk of main-1")
+}

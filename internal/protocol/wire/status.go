@@ -78,9 +78,11 @@ type Bottleneck struct {
 	Name     string   `json:"name"`
 	Resource Resource `json:"resource"`
 	// Delay is the median time from a batch's sealing until it is known to be durable
-	// there. NextDelay is that of the next slowest member.
+	// there. NextDelay is that of the next slowest member that is not in Others.
 	Delay     time.Duration `json:"delay_ns"`
 	NextDelay time.Duration `json:"next_delay_ns"`
+	// Others are the further members that are far slower than the rest, with the same NextDelay.
+	Others []Bottleneck `json:"others,omitempty"`
 }
 
 // StandbyStatus is the primary's view of one standby.

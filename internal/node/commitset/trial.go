@@ -1,0 +1,138 @@
+package commitset
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// minGain is the smallest difference in commit latency that is worth a swap. A long sync_timeout
+	// raises it to 1/syncTimeoutPerGain of itself, and so keeps the commit set stable.
+	minGain            = 10 * time.Millisecond
+	syncTimeoutPerGain = 50
+	// The stall that decides a trial is between minStall and maxStall, depending on the other members'
+	// jitter. maxStall is also the shortest retransmission timeout of TCP, so it shows a lossy link.
+	minStall = 25 * time.Millisecond
+	maxStall = 200 * time.Millisecond
+	// A member's excess decides a trial once it is maxStall beyond excessRatio times that of the others.
+	excessRatio = 3
+	// A candidate stays warm for warmDuration after the last reason for it, and a replaced member for reviewDuration.
+	warmDuration   = 100 * time.Millisecond
+	reviewDuration = time.Second
+)
+
+// estimateBestDelay finds the latency of the fastest set. A commit waits for the slowest member of a set.
+func (s *Selector) estimateBestDelay() {
+	fit := s.listStandbys(func(m *Member) bool { return m.Fitness <= Reserve })
+	slices.SortFunc(fit, func(left, right *Member) int { return cmp.Compare(left.estimateDelay(), right.estimateDelay()) })
+	s.bestDelay, s.minGain = s.Primary.estimateDelay(), max(minGain, s.cluster.Policy.SyncTimeout/syncTimeoutPerGain)
+	if count := min(len(fit), s.cluster.Policy.SyncStandbys); count > 0 {
+		s.bestDelay = max(s.bestDelay, fit[count-1].estimateDelay())
+	}
+}
+
+// measureExcess returns the part of delay that the fastest set would clearly have saved. Every set
+// includes the primary, so that is compared with its own median: its excess shows a busy machine.
+func (s *Selector) measureExcess(m *Member, delay time.Duration) time.Duration {
+	expected := s.bestDelay
+	if m == &s.Primary && delay > s.minGain {
+		expected = m.getMedian()
+	}
+	return min(max(0, delay-expected-max(s.minGain, expected/2)), 2*maxStall) // One outage must not outweigh all later delays.
+}
+
+// runTrial warms a candidate for each late incumbent, and prefers the fewest that make commits clearly faster.
+func (s *Selector) runTrial(now time.Time, incumbents []*Member) {
+	isCautious := s.reviewSwap(now, incumbents)
+	late := slices.DeleteFunc(slices.Clone(incumbents), func(m *Member) bool {
+		return m.Fitness != Ready || s.measureExcess(m, max(m.getWait(now), m.getMedian())) == 0 && !s.isStalled(now, m)
+	})
+	slices.SortStableFunc(late, func(left, right *Member) int { return cmp.Compare(right.getPeak(now), left.getPeak(now)) })
+	// A backlog adds to the queue of a full interface, which matters only while writes are being saved.
+	mayLag := s.cluster.IsBlocked || slices.ContainsFunc(late, func(m *Member) bool { return s.isStalled(now, m) })
+	candidates := s.listStandbys(func(m *Member) bool {
+		return !m.IsIncumbent && (m.Fitness <= Reserve || m.Fitness == Lagging && mayLag)
+	})
+	for count := 1; count <= min(len(late), len(candidates)); count++ {
+		if m := candidates[count-1]; !m.isOutpaced {
+			m.warmUntil = now.Add(warmDuration)
+		}
+		losers, winners := late[:count], candidates[:count]
+		next := slices.DeleteFunc(slices.Concat(incumbents, winners), func(m *Member) bool { return slices.Contains(losers, m) })
+		if !s.cluster.HasWitnessContact && !s.cluster.IsBlocked || slices.ContainsFunc(losers, func(m *Member) bool { return s.findDefeat(now, m, next, isCautious) == "" }) {
+			continue
+		}
+		for index, m := range losers {
+			m.Fault, m.isOutpaced, m.warmUntil = s.findDefeat(now, m, next, isCautious), true, now.Add(reviewDuration)
+			m.Fitness, winners[index].Fitness = Leaving, min(winners[index].Fitness, Preferred)
+		}
+		return
+	}
+}
+
+// IsTrialRunning reports whether an acknowledgement of a warm standby could change the result of Select.
+func (s *Selector) IsTrialRunning(now time.Time) bool {
+	return slices.ContainsFunc(s.cluster.Standbys, func(m *Member) bool { return m.IsIncumbent && s.measureExcess(m, m.getWait(now)) > 0 })
+}
+
+// isStalled does not depend on the candidates' estimates, which may be out of date until they are warm.
+func (s *Selector) isStalled(now time.Time, m *Member) bool {
+	return min(m.getWait(now), m.Stall)-m.RoundTrip >= max(minStall, s.minGain) && s.Primary.durable >= m.timedEnd
+}
+
+// findDefeat says why commits would be faster with next than with m, or returns "". It trusts no
+// estimate alone: the primary and all of next must have flushed the batch that waits for m.
+func (s *Selector) findDefeat(now time.Time, m *Member, next []*Member, isCautious bool) string {
+	tolerance := max(minStall, s.minGain)
+	if isCautious {
+		tolerance = max(tolerance, maxStall)
+	}
+	for _, other := range append(slices.Clip(next), &s.Primary) {
+		if !m.isPending() || other.durable < m.timedEnd {
+			return ""
+		}
+		if tolerance = max(tolerance, 2*other.getPeak(now)); other.IsIncumbent || other == &s.Primary {
+			tolerance = max(tolerance, other.jitter.getValue(now))
+		}
+	}
+	switch wait := m.getWait(now); {
+	case min(wait, m.Stall) >= tolerance:
+		return fmt.Sprintf("stalled for %v", wait.Round(time.Millisecond))
+	case s.measureExcess(m, wait) > 0 && s.hasExcess(now, m, next):
+		return fmt.Sprintf("has a slow %s, which delays commits by %v", m.findResource(wait), wait.Round(time.Millisecond))
+	default:
+		return ""
+	}
+}
+
+// hasExcess reports whether m has lately delayed commits far more than the primary and others.
+func (s *Selector) hasExcess(now time.Time, m *Member, others []*Member) bool {
+	getExcess := func(m *Member) time.Duration { return m.excess + s.measureExcess(m, m.getWait(now)) }
+	noise := getExcess(&s.Primary)
+	for _, other := range others {
+		noise = max(noise, getExcess(other))
+	}
+	return getExcess(m) >= maxStall+excessRatio*noise
+}
+
+// reviewSwap goes on timing the members that lost a trial, and reports whether there is one. If
+// one gains no excess, the swap was needless, and stalls up to maxStall are taken for jitter.
+func (s *Selector) reviewSwap(now time.Time, incumbents []*Member) (isPending bool) {
+	for _, m := range s.cluster.Standbys {
+		switch {
+		case !m.isOutpaced:
+		case m.IsIncumbent:
+			m.isOutpaced = false // The swap was not committed.
+		case m.Fitness == Unfit || s.hasExcess(now, m, incumbents):
+			m.isOutpaced, m.warmUntil, m.excess = false, now, 0
+		case m.IsWarm(now):
+			isPending = true
+		default:
+			m.isOutpaced = false
+			s.Primary.jitter.raise(now, maxStall, maxStall)
+		}
+	}
+	return isPending
+}

@@ -1,0 +1,49 @@
+# One estimate for the commit set
+
+## Problem
+
+The rules of [slow-members](slow-members.md) had grown to 15 ranks and 27 constants in six files, with their state spread over the primary and its standbys. They had these faults:
+
+| Seen | Cause |
+|---|---|
+| On separate machines, a standby with 5% loss stayed for 8 s, through five waits of 220 to 260 ms. | Each stall was judged alone, against twice the others' peaks, and the rule for a sustained gap needed three in four commits. The simulator shows the same once the primary has had two stalls of 150 ms. That this was the cause on those machines is a guess. |
+| Equally slow standbys were swapped under some seeds, and a busy machine had up to four swaps in 30 s. | Not traced. Both were known failures of the simulator. |
+| With the primary's and a standby's disk slow, `check` was OK. | An outlier had to be twice as slow as the *next* member. The median of 64 batches also stayed at 1 ms for over 5 s of flushes of 200 ms. |
+| A healthy remote standby's disk was blamed. | A flush of a third of the delay counted as the cause, even if the link took longer. |
+
+## Options
+
+1. **Compare the mean latency of each set over a window of shared samples.** Not built. A client in a closed loop adds no sample during a stall, so the mean would hardly move.
+2. **One sum of excess, with one threshold.** Not built. A freeze must decide after 25 ms, and a sum that low is reached by any two short delays.
+3. **A threshold for one stall, and a sum for everything else.** Chosen. The sum replaces the rule for a sustained gap, and also finds a lossy link.
+
+Each member times one batch at a time, as TCP times one segment. The estimate of the fastest set comes from what all standbys report anyway: a round trip and two flushes. It decides only who is late
+and what counts as excess. A swap also needs a measurement: the candidate has flushed the batch that still waits for the member.
+The sum decays with load and not with time, or a slow member of a log with one write a second would never reach the threshold.
+
+One backoff, times four for each event and halved in ten minutes, is both the probation and the tolerance for stalls. A trial only changes the fitness of its winner and loser, so one sort builds every set and its reason.
+
+## What went wrong on the way
+
+| Seen in | Fault | Fix |
+|---|---|---|
+| A record that takes 1.5 s on every link | A candidate had it a moment earlier. Its first batch counted for nothing, and the member's counted in full. | Both count, up to 400 ms each. |
+| A remote standby with flushes of 2 to 8 ms | "The link is less than half of the delay" still blamed the disk. | The flush must be longer than the round trip. |
+| Pauses of up to 80 ms, every 2 s | With a half-life of two minutes there were 2 / 3 swaps in ten minutes, against 1 / 1 before. | Ten minutes. The price: after a needless swap, a freeze costs up to 200 ms for that much longer. |
+| A killed primary | A remote client reached the successor 40 ms late, because its spare connection went to the other standby. Every new set was sorted by round trip, and the simulator did not announce a new successor. | Members keep their order. The simulator announces it as the node does. |
+
+The node announced a new successor to all sessions at once, just when the swap's backlog was being answered. It now paces that like the news of a new member. The gain was not measured.
+
+## Result
+
+`go test ./test/sim -run MeasureRecovery -v -measure-recovery -scenario-seeds 20`, with 10 ms between sites. Median / worst, in ms unless stated:
+
+| Event | Before | After |
+|---|---|---|
+@@TABLE@@
+
+The rows of a primary gain from the client's spare alone, and partly from the simulator's corrected announcement. The simulator charges nothing for CPU time or for the kernel's teardown of a process.
+Its witnesses find a killed primary by their probes, 28 to 36 ms later in the traces, where real ones dial again when the connection closes. After the first refusal is counted, two round trips of the witnesses remain, one for each epoch.
+
+The code shrank less than was hoped: from 805 lines to about 720, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
+and most of the old ranks were about fitness, not speed.
