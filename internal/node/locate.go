@@ -64,12 +64,13 @@ func (r *replica) runLocationUpdates() {
 	}
 }
 
-// runMemberAnnouncements tells every client of each new node and witness, which it needs once the others are gone.
+// runMemberAnnouncements tells every client of each new node and witness, which it needs once the others are
+// gone, and of a new successor. That follows a swap, whose backlog of appends must not wait for the announcements.
 func (r *replica) runMemberAnnouncements() {
 	h := r.host
 	for previous := r.GetLocation(); ; {
 		changed, location := r.locationChanged.Subscribe(), r.GetLocation()
-		if location.HasNewEndpoint(&previous) {
+		if location.HasNewEndpoint(&previous) || location.Term == previous.Term && location.HasNewSuccessor(&previous) {
 			sessionCount := 0
 			for key := range h.sessions.Range {
 				c := key.(*session)
@@ -100,8 +101,7 @@ func (h *Host) preparePollers(previous, location *wire.Location) {
 // standbys answer only those who wait: every writer hears from a primary, and
 // further copies would compete with the new one's first appends.
 func (h *Host) announceLocation(previous, location *wire.Location) {
-	if location.Term == previous.Term && location.SwitchoverTarget == previous.SwitchoverTarget &&
-		findSuccessor(location) == findSuccessor(previous) {
+	if location.Term == previous.Term && location.SwitchoverTarget == previous.SwitchoverTarget {
 		return
 	}
 	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), previous.IsPrimary || location.IsPrimary
@@ -113,13 +113,6 @@ func (h *Host) announceLocation(previous, location *wire.Location) {
 			}
 		})
 	}
-}
-
-func findSuccessor(location *wire.Location) wire.Endpoint {
-	if len(location.Members) < 2 {
-		return wire.Endpoint{}
-	}
-	return location.Members[1].Endpoint
 }
 
 // encodedFrame is a message that is encoded once and sent many times.

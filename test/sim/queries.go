@@ -13,7 +13,8 @@ const locatePollInterval = 10 * time.Millisecond
 // hasNews reports whether location has a change that a node announces.
 func (c *nodeSession) hasNews(location *wire.Location) bool {
 	known := &c.announced
-	return location.Term != known.Term || location.IsPrimary != known.IsPrimary || location.SwitchoverTarget != known.SwitchoverTarget || location.HasNewEndpoint(known)
+	return location.Term != known.Term || location.IsPrimary != known.IsPrimary || location.SwitchoverTarget != known.SwitchoverTarget ||
+		location.HasNewEndpoint(known) || location.HasNewSuccessor(known)
 }
 
 // serveLocate answers once the term has reached minTerm, something else has

@@ -106,3 +106,8 @@ type Bounds struct {
 
 // AppendFrame implements Message.
 func (b *Bounds) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeBounds, b) }
+
+// HasNewSuccessor reports whether l comes from the primary, and its first standby is not that of previous.
+func (l *Location) HasNewSuccessor(previous *Location) bool {
+	return l.IsPrimary && len(l.Members) > 1 && (len(previous.Members) < 2 || l.Members[1].Endpoint != previous.Members[1].Endpoint)
+}
