@@ -36,7 +36,7 @@ func (p *primary) selectStandbys(now time.Time) {
 		s.estimate.Update(now, status)
 		p.selector.RecordFlush(now, &s.estimate, s.ack.Durable.Position) // It may have attached since its last acknowledgement.
 		cluster.Standbys = append(cluster.Standbys, &s.estimate)
-		cluster.IsBlocked = cluster.IsBlocked || status.IsInCommitSet && !(status.IsIncumbent && s.isServing(now, s.process))
+		cluster.IsBlocked = cluster.IsBlocked || status.IsInCommitSet && (!status.IsIncumbent || !s.isServing(now, s.process))
 	}
 	p.selector.Primary.Status = commitset.Status{Name: node.self.Name, FlushTime: node.getFlushTime(now)}
 	p.selector.RecordBatch(now, p.sequencer.end.Position) // A start marker is not sealed like a batch.

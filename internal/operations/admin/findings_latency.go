@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -34,11 +35,15 @@ func newBottleneck(reported *wire.Bottleneck) *Bottleneck {
 
 // String describes the bottleneck as "1.2ms, set by the disk of main-2".
 func (b *Bottleneck) String() string {
-	text := fmt.Sprintf("%s, set by the %s of %s", formatLatency(b.Seconds), b.Resource, b.Name)
-	for _, other := range b.Others {
-		text += fmt.Sprintf(" and the %s of %s", other.Resource, other.Name)
+	var causes []string
+	for _, slow := range b.listMembers() {
+		causes = append(causes, fmt.Sprintf("the %s of %s", slow.Resource, slow.Name))
 	}
-	return text
+	return formatLatency(b.Seconds) + ", set by " + strings.Join(causes, " and ")
+}
+
+func (b *Bottleneck) listMembers() []*Bottleneck {
+	return append([]*Bottleneck{b}, b.Others...)
 }
 
 func formatLatency(seconds float64) string {
@@ -59,7 +64,7 @@ func (l *findingList) diagnoseLatency(status *Status) {
 	if status.Bottleneck == nil || !status.Writable || !status.primary.Primary.Bottleneck.IsOutlier() {
 		return
 	}
-	outliers := append([]*Bottleneck{status.Bottleneck}, status.Bottleneck.Others...)
+	outliers := status.Bottleneck.listMembers()
 	for _, found := range outliers {
 		l.diagnoseOutlier(status, found, outliers)
 	}
