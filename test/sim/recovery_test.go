@@ -59,7 +59,7 @@ func countFlapStalls(c *scenario) (stallCount float64) {
 // countSwaps pauses a random node about every two seconds, for up to 80 ms.
 func countSwaps(c *scenario) float64 {
 	epoch := c.getNewest().Epoch
-	for end := c.now + 10*time.Minute; c.now < end; c.runFor(c.drawDuration(100*time.Millisecond, 4*time.Second)) {
+	for end := c.now + 30*time.Minute; c.now < end; c.runFor(c.drawDuration(100*time.Millisecond, 4*time.Second)) {
 		c.pauseFor(drawElement(c.random, c.listHosts(kindNode)...), c.drawScale(time.Millisecond, 80*time.Millisecond))
 	}
 	return float64(c.getNewest().Epoch - epoch)
@@ -73,7 +73,7 @@ func listRecoveryTrials() []recoveryTrial {
 	}
 	trials := []recoveryTrial{
 		{"stalls in 10 minutes of flapping", func(p *parameters) { p.appendInterval, p.readInterval = 300*time.Millisecond, time.Second }, countFlapStalls},
-		{"swaps in 10 minutes on busy machines", lightLoad, countSwaps},
+		{"swaps in 30 minutes on busy machines", lightLoad, countSwaps},
 		{"ms to replace, 5% loss", withSpare, measureReplacement(func(c *scenario) { c.linkFaults[c.sync1] = linkFault{lossRate: 0.05} })},
 	}
 	for _, delay := range []time.Duration{20 * time.Millisecond, 400 * time.Millisecond} {

@@ -59,7 +59,7 @@ const (
 	catchUpTimePerByte = 8 * time.Nanosecond
 
 	backoffFactor   = 4
-	backoffHalfLife = 2 * time.Minute
+	backoffHalfLife = 10 * time.Minute
 )
 
 // Member is the primary or a standby. Its zero value is ready for Update.

@@ -188,7 +188,7 @@ func TestProbationGrowsWithEachFailure(t *testing.T) {
 	m := newModel()
 	flapping := m.findNode("a")
 	m.findNode("c").Fitness = Unfit
-	for _, expected := range []time.Duration{2 * time.Second, 8 * time.Second, 30 * time.Second, maxProbation} {
+	for _, expected := range []time.Duration{2 * time.Second, 8 * time.Second, 32 * time.Second, maxProbation} {
 		flapping.Fitness = Unfit
 		m.runFor(10 * ms)
 		flapping.Fitness = Ready

@@ -31,7 +31,10 @@ func (p *primary) selectStandbys(now time.Time) {
 		if status.IsIncumbent {
 			status.Fitness, status.Fault = p.assessIncumbent(now, s)
 		} else {
-			status.Fitness, status.Fault = p.assessCandidate(now, s), s.describeFault(topology.Process{})
+			status.Fitness, status.Fault = p.assessCandidate(now, s), "has a new process"
+		}
+		if !s.attached {
+			status.Fault = "is not connected"
 		}
 		s.estimate.Update(now, status)
 		p.selector.RecordFlush(now, &s.estimate, s.ack.Durable.Position) // It may have attached since its last acknowledgement.
