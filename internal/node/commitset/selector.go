@@ -40,8 +40,8 @@ type Selector struct {
 // too few are fit. Speed counts only through a trial, which changes the fitness of its winner and its loser.
 func (s *Selector) Select(now time.Time, cluster Cluster) (selected []*Member, reason string) {
 	s.cluster, s.Primary.isTimed = cluster, true
-	s.estimateBestDelay()
 	incumbents := s.listStandbys(func(m *Member) bool { return m.IsIncumbent })
+	s.estimateBestDelay(incumbents)
 	s.runTrial(now, incumbents)
 	s.returnToSite(now, incumbents)
 	fit := s.listStandbys(func(m *Member) bool { return m.Fitness < Lagging || m.Fitness < Unfit && cluster.IsBlocked })

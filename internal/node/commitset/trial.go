@@ -24,12 +24,16 @@ const (
 )
 
 // estimateBestDelay finds the latency of the fastest set. A commit waits for the slowest member of a set.
-func (s *Selector) estimateBestDelay() {
+func (s *Selector) estimateBestDelay(incumbents []*Member) {
 	fit := s.listStandbys(func(m *Member) bool { return m.Fitness <= Reserve })
 	slices.SortFunc(fit, func(left, right *Member) int { return cmp.Compare(left.estimateDelay(), right.estimateDelay()) })
 	s.bestDelay, s.minGain = s.Primary.estimateDelay(), max(minGain, s.cluster.Policy.SyncTimeout/syncTimeoutPerGain)
 	if count := min(len(fit), s.cluster.Policy.SyncStandbys); count > 0 {
 		s.bestDelay = max(s.bestDelay, fit[count-1].estimateDelay())
+	}
+	if len(incumbents) > 1 { // A queue on all their links is the primary's own. It would delay any set, and a warm candidate would add to it.
+		getQueueDelay := func(m *Member) time.Duration { return m.LinkDelay - m.RoundTrip }
+		s.bestDelay += getQueueDelay(slices.MinFunc(incumbents, func(left, right *Member) int { return cmp.Compare(getQueueDelay(left), getQueueDelay(right)) }))
 	}
 }
 
@@ -40,7 +44,7 @@ func (s *Selector) measureExcess(m *Member, delay time.Duration) time.Duration {
 	if m == &s.Primary && delay > s.minGain {
 		expected = m.getMedian()
 	}
-	return min(max(0, delay-expected-max(s.minGain, expected/2)), 2*maxStall) // One outage must not outweigh all later delays.
+	return min(max(0, delay-expected-max(s.minGain, expected/2)), maxStall) // One incident alone decides nothing.
 }
 
 // runTrial warms a candidate for each late incumbent, and prefers the fewest that make commits clearly faster.
@@ -107,12 +111,16 @@ func (s *Selector) findDefeat(now time.Time, m *Member, next []*Member, isCautio
 	}
 }
 
-// hasExcess reports whether m has lately delayed commits far more than the primary and others.
-func (s *Selector) hasExcess(now time.Time, m *Member, others []*Member) bool {
+// hasExcess reports whether m has lately delayed commits far more than the primary, next and the other standbys.
+func (s *Selector) hasExcess(now time.Time, m *Member, next []*Member) bool {
 	getExcess := func(m *Member) time.Duration { return m.excess + s.measureExcess(m, m.getWait(now)) }
-	noise := getExcess(&s.Primary)
-	for _, other := range others {
-		noise = max(noise, getExcess(other))
+	noise := max(s.bestDelay, getExcess(&s.Primary))
+	for _, other := range s.cluster.Standbys {
+		// A member that is always late has a fault of its own. Any other shows what the machines and the load do.
+		isFaulty := other.isOutpaced || other.IsIncumbent && s.measureExcess(other, other.getMedian()) > 0
+		if other != m && (!isFaulty || slices.Contains(next, other)) {
+			noise = max(noise, getExcess(other))
+		}
 	}
 	return getExcess(m) >= maxStall+excessRatio*noise
 }
@@ -125,7 +133,7 @@ func (s *Selector) reviewSwap(now time.Time, incumbents []*Member) (isPending bo
 		case !m.isOutpaced:
 		case m.IsIncumbent:
 			m.isOutpaced = false // The swap was not committed.
-		case m.Fitness == Unfit || s.hasExcess(now, m, incumbents):
+		case m.Fitness == Unfit || m.getWait(now) > maxStall || s.hasExcess(now, m, incumbents):
 			m.isOutpaced, m.warmUntil, m.excess = false, now, 0
 		case m.IsWarm(now):
 			isPending = true
