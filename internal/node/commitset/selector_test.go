@@ -132,7 +132,7 @@ func TestSelect(t *testing.T) {
 		{"requested", func(m *model) { setFitness(m, "r", Requested) }, time.Second, "a r", "b is no longer needed; r enters"},
 		{"short stall", func(m *model) { m.freeze("a", 20*ms) }, time.Second, "a b", ""},
 		{"frozen", func(m *model) { m.freeze("a", time.Hour) }, 30 * ms, "b c", "a stalled for 2"},
-		{"both frozen", func(m *model) { m.freeze("a b", time.Hour) }, 30 * ms, "c r", "b stalled for 2"},
+		{"both frozen", func(m *model) { m.freeze("a b", time.Hour) }, 55 * ms, "c r", "b stalled for 5"},
 		{"all frozen", func(m *model) { m.freeze("p a b c r", 300*ms) }, time.Second, "a b", ""},
 		{"frozen without witnesses", func(m *model) { m.freeze("a", time.Hour); m.cluster.HasWitnessContact = false }, 400 * ms, "a b", ""},
 		{"slow link", func(m *model) { m.setLink("a", 20*ms) }, time.Second, "b c", "a has a slow link"},

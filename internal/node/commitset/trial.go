@@ -65,11 +65,16 @@ func (s *Selector) runTrial(now time.Time, incumbents []*Member) {
 		}
 		losers, winners := late[:count], candidates[:count]
 		next := slices.DeleteFunc(slices.Concat(incumbents, winners), func(m *Member) bool { return slices.Contains(losers, m) })
-		if !s.cluster.HasWitnessContact && !s.cluster.IsBlocked || slices.ContainsFunc(losers, func(m *Member) bool { return s.findDefeat(now, m, next, isCautious) == "" }) {
+		// Stalls that coincide are likely to have one cause that passes, so they must last longer.
+		tolerance := max(time.Duration(count)*minStall, s.minGain)
+		if isCautious {
+			tolerance = max(tolerance, maxStall)
+		}
+		if !s.cluster.HasWitnessContact && !s.cluster.IsBlocked || slices.ContainsFunc(losers, func(m *Member) bool { return s.findDefeat(now, m, next, tolerance) == "" }) {
 			continue
 		}
 		for index, m := range losers {
-			m.Fault, m.isOutpaced, m.warmUntil = s.findDefeat(now, m, next, isCautious), true, now.Add(reviewDuration)
+			m.Fault, m.isOutpaced, m.warmUntil = s.findDefeat(now, m, next, tolerance), true, now.Add(reviewDuration)
 			m.Fitness, winners[index].Fitness = Leaving, min(winners[index].Fitness, Preferred)
 		}
 		return
@@ -88,11 +93,7 @@ func (s *Selector) isStalled(now time.Time, m *Member) bool {
 
 // findDefeat says why commits would be faster with next than with m, or returns "". It trusts no
 // estimate alone: the primary and all of next must have flushed the batch that waits for m.
-func (s *Selector) findDefeat(now time.Time, m *Member, next []*Member, isCautious bool) string {
-	tolerance := max(minStall, s.minGain)
-	if isCautious {
-		tolerance = max(tolerance, maxStall)
-	}
+func (s *Selector) findDefeat(now time.Time, m *Member, next []*Member, tolerance time.Duration) string {
 	for _, other := range append(slices.Clip(next), &s.Primary) {
 		if !m.isPending() || other.durable < m.timedEnd {
 			return ""
