@@ -43,10 +43,27 @@ The node announced a new successor to all sessions at once, just when the swap's
 
 | Event | Before | After |
 |---|---|---|
-@@TABLE@@
+| Standby frozen, local spare | 44 / 53 | 42 / 49 |
+| The same without one | 54 / 66 | 44 / 60 |
+| Standby cut off, local spare | 44 / 56 | 42 / 44 |
+| The same without one | 53 / 64 | 46 / 58 |
+| Until replaced: flushes 20 ms slower | 443 / 467 | 372 / 396 |
+| Flushes 400 ms slower | 44 / 48 | 42 / 45 |
+| Link 20 ms slower | 498 / 514 | 510 / 548 |
+| Link 400 ms slower | 44 / 49 | 38 / 44 |
+| 5% loss | 54 / 87 | 47 / 66 |
+| Stalls in 10 minutes of flapping | 2 / 2 | 2 / 2 |
+| Swaps in 30 minutes with a pause of up to 80 ms every 2 s (12 seeds) | 3 / 3 | 1 / 2 |
+| Primary killed, local spare | 81 / 116 | 72 / 81 |
+| The same without one | 93 / 122 | 89 / 108 |
+| Primary frozen, local spare | 2,047 / 2,079 | 2,045 / 2,051 |
+| The same without one | 2,067 / 2,091 | 2,067 / 2,079 |
 
-The rows of a primary gain from the client's spare alone, and partly from the simulator's corrected announcement. The simulator charges nothing for CPU time or for the kernel's teardown of a process.
-Its witnesses find a killed primary by their probes, 28 to 36 ms later in the traces, where real ones dial again when the connection closes. After the first refusal is counted, two round trips of the witnesses remain, one for each epoch.
+The rows of a primary gain from the client's spare, which may be the simulator's corrected announcement alone. The simulator charges nothing for CPU time or for the kernel's teardown of a process.
+Its witnesses find a killed primary by their probes, 28 to 36 ms later in the traces, where real ones dial again when the connection closes. After the third vote, two round trips of the witnesses remain, one for each epoch.
 
-The code shrank less than was hoped: from 805 lines to about 720, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
+On a dev cluster at 500 records/s, `dev limit --flush-delay 40ms` on a standby replaced it, with the reason "main-2 stalled for 27ms; main-4 enters". With 200 ms on the primary
+and a standby, `status` and `check` named both disks and suggested a switchover to the healthy standby. With 100 ms the metrics had a series for each.
+
+The code shrank less than was hoped: from 805 lines to 713, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
 and most of the old ranks were about fitness, not speed.
