@@ -75,6 +75,8 @@ type Member struct {
 	warmUntil    time.Time
 	// isOutpaced is true from the trial that it lost until reviewSwap has judged that trial.
 	isOutpaced bool
+	// The fitness that a trial gave it lasts until verdictUntil, since the winner needs time to be proposed.
+	verdictUntil time.Time
 }
 
 // Update takes a new status before Select, and lowers the fitness of a standby that has failed lately.
@@ -85,6 +87,11 @@ func (m *Member) Update(now time.Time, status Status) {
 		m.probation, m.isOutpaced, m.excess = 0, false, 0
 	case m.isOutpaced || m.Fitness == Unfit:
 		m.healthySince, m.probation = now, m.failures.raise(now, minProbation, maxProbation)
+	}
+	if status.IsInCommitSet != m.IsInCommitSet || status.Fitness > Reserve {
+		m.verdictUntil = time.Time{}
+	} else if now.Before(m.verdictUntil) {
+		status.Fitness, status.Fault = m.Fitness, m.Fault
 	}
 	m.Status = status
 	if m.Fitness == Unfit || m.Fitness == Full || m.Stall > maxStall+m.RoundTrip {

@@ -25,12 +25,13 @@ type node struct {
 // model seals a batch every millisecond, and commits each selection at once. It has
 // the primary p, the synchronous standbys a and b, a local spare c and a remote one r.
 type model struct {
-	selector  Selector
-	cluster   Cluster
-	now       time.Time
-	nodes     []*node
-	sealTimes []time.Time
-	reasons   []string
+	selector        Selector
+	cluster         Cluster
+	now             time.Time
+	nodes           []*node
+	sealTimes       []time.Time
+	reasons         []string
+	isCommitDelayed bool
 }
 
 func newModel() *model {
@@ -101,7 +102,9 @@ func (m *model) runFor(duration time.Duration) {
 		}
 		if selected, reason := m.selector.Select(m.now, m.cluster); reason != "" {
 			m.reasons = append(m.reasons, reason)
-			m.commit(selected)
+			if !m.isCommitDelayed {
+				m.commit(selected)
+			}
 		}
 		m.sealTimes = append(m.sealTimes, m.now)
 		m.selector.RecordBatch(m.now, ids.Position(len(m.sealTimes)))
@@ -229,4 +232,17 @@ func TestFindBottleneck(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A winner is proposed only once it has stored the primary's ledger, and the loser may be on time meanwhile.
+func TestResultOfATrialLastsUntilTheWinnerCanBeProposed(t *testing.T) {
+	m := newModel()
+	m.isCommitDelayed = true
+	m.freeze("a", 30*ms)
+	m.runFor(100 * ms)
+	require.Equal(t, "selections of the winner", len(m.reasons) >= 70, true)
+	m.runFor(maxStall)
+	m.reasons = nil
+	m.runFor(time.Second)
+	require.Equal(t, "selections after the result has expired", len(m.reasons), 0)
 }

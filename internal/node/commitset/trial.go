@@ -76,6 +76,7 @@ func (s *Selector) runTrial(now time.Time, incumbents []*Member) {
 		for index, m := range losers {
 			m.Fault, m.isOutpaced, m.warmUntil = s.findDefeat(now, m, next, tolerance), true, now.Add(reviewDuration)
 			m.Fitness, winners[index].Fitness = Leaving, min(winners[index].Fitness, Preferred)
+			m.verdictUntil, winners[index].verdictUntil = now.Add(maxStall), now.Add(maxStall)
 		}
 		return
 	}
@@ -133,7 +134,7 @@ func (s *Selector) reviewSwap(now time.Time, incumbents []*Member) (isPending bo
 		switch {
 		case !m.isOutpaced:
 		case m.IsIncumbent:
-			m.isOutpaced = false // The swap was not committed.
+			m.isOutpaced = now.Before(m.verdictUntil) // The swap is not committed yet.
 		case m.Fitness == Unfit || m.getWait(now) > maxStall || s.hasExcess(now, m, incumbents):
 			m.isOutpaced, m.warmUntil, m.excess = false, now, 0
 		case m.IsWarm(now):
