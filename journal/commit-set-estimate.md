@@ -59,11 +59,11 @@ The node announced a new successor to all sessions at once, just when the swap's
 | Primary frozen, local spare | 2,047 / 2,079 | 2,045 / 2,051 |
 | The same without one | 2,067 / 2,091 | 2,067 / 2,079 |
 
-The rows of a primary gain from the client's spare, which may be the simulator's corrected announcement alone. The simulator charges nothing for CPU time or for the kernel's teardown of a process.
+These precede the rule that a candidate stores the ledger before it is proposed, which adds one write and a round trip to each swap. The rows of a primary gain from the client's spare, which may be the simulator's corrected announcement alone. The simulator charges nothing for CPU time or for the kernel's teardown of a process.
 Its witnesses find a killed primary by their probes, 28 to 36 ms later in the traces, where real ones dial again when the connection closes. After the third vote, two round trips of the witnesses remain, one for each epoch.
 
 On a dev cluster at 500 records/s, `dev limit --flush-delay 40ms` on a standby replaced it, with the reason "main-2 stalled for 27ms; main-4 enters". With 200 ms on the primary
 and a standby, `status` and `check` named both disks and suggested a switchover to the healthy standby. With 100 ms the metrics had a series for each.
 
-The code shrank less than was hoped: from 805 lines to 713, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
+The code shrank less than was hoped: from 805 lines to about 720, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
 and most of the old ranks were about fitness, not speed.
