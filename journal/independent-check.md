@@ -400,3 +400,118 @@ flushes stalled for seconds in both runs. Four client tests, two fault tests and
 - It reported a release against promise 14. The node had applied a shorter window that was committed, while its status still showed the stored, earlier epoch. The checker now uses the adopted one.
 - A standby that needed a resync failed its link test for 108 s. The test leaves a quarter of its 2 s for the last acknowledgement, which a starved machine can exceed.
 - `TestSlowUploadsAndDownloadsOutlastEveryTimeout` failed once more in the next minutes, with steal time, and its message was not kept. Over 30 later runs passed. The cause is unknown.
+
+# The fifth check
+
+It covered the journal, the committer and the new retention, and was made by someone who wrote none of them. **On real processes, no run lost, repeated or invented a record.
+The simulator still fails about 4 seeds in 10,000, nearly all on history.** PostgreSQL was not exercised, and an archive only in the simulator.
+
+## Separate machines
+
+Five nodes (three in the main site), three witnesses and `faults observe` each had a virtual machine. The load was 3,000 records/s of 1 KiB from 200 connections and 20 goroutines on shared clients,
+so that commits go through the journal. Segments had 16 MiB and the window 512 MiB, or 64 in run 3, so log was released throughout.
+
+| Run | Commit | Faults | Saved | Records read | Failovers |
+|---|---|---|---|---|---|
+| 1, 200 s | `8a6dd8d` | 28 power losses: 19 of one node, primaries and synchronous standbys among them, 6 of the main site, 3 of all eight machines within about a second. 3 partitions. | 534,120 | 9,174,381 | 16 |
+| 2, 230 s | `8a6dd8d` | 3 frozen file systems, a capped disk, and a standby twice removed, restarted, emptied and added during 2 power losses. 3 partitions, one of them one-way. | 687,270 | 11,144,314 | 6 |
+| 3, 175 s | `a41f886` | 29 power losses of the whole commit set at once | 448,633 | 5,897,343 | 29 |
+
+No promise was violated, and after each run `verify` found five identical replicas.
+
+**The journal had the only copy.** After each power loss of run 3, `inspect` ran on a copy of each directory, with and without its journal. In all 87 copies, 262 to 1,185 records were only in the journal.
+As a control, the three journals were then zeroed after a power loss. The witnesses appointed nobody, because the best log ended 689 records before the saved offset, and `observe` failed.
+
+These power losses drop unsynced buffered writes, but keep completed direct writes and tear no block. So they test replay, and **not that a journal write is flushed.** That rests on reading
+`RWF_DSYNC` in the write queue, and torn pages on the crash tests and the simulator.
+
+| Disk fault | What happened |
+|---|---|
+| `fsfreeze` on the primary, twice | Another primary took writes within 2.4 s. `status` answered in 42 to 70 ms throughout, with the frozen node's own row. |
+| `fsfreeze` on a synchronous standby | It had been replaced by the first `status`, and the rate stayed at 4 MiB/s. |
+| 10 IOPS and 1 MiB/s on the primary | `status` named its disk, and a failover followed after about 2 s. |
+
+`faults run` at `8a6dd8d` lasted five minutes on each of eight machines of 8 cores, with seeds 11039 to 11046: 5,747,562 records saved, 1,578 faults and 87 failovers.
+
+| Promise | Checks by `observe` | By `run` |
+|---|---|---|
+| 1 | 15,483 | 46,412 |
+| 2 | 39,315,167 | 101,258,032 |
+| 3 | 52 | 219 |
+| 4 | 0 | 112, **violated in five runs** |
+| 5 | 85 | 1,190 |
+| 6 | 150 | 1,399 |
+| 7 | 31,992,388 | 110,720,635 |
+| 8 | 136 | 2,252 |
+| 9 | 15 | 11,014 |
+| 10 | 28,018,739 | 79,996,801 |
+| 11 | 2,264,461 | 7,860,602 |
+| 12 | 52,390,569 | 191,423,081 |
+| 13 | 0 | 54 |
+| 14 | 502 | 3,350 |
+
+**Promise 4.** All five were spans of 1.7 to 3.8 s of slow appends in the first seconds of load on a new machine, and began before the removal was requested. The suspect was the host's
+first mapping of the guest's memory, so the `async-change` episode ran alone:
+
+| Machine | Runs that violated it, `9caaa5da337e` | `8a6dd8d` |
+|---|---|---|
+| New | 2 of 4 | 2 of 4 |
+| New, after `dd` had touched 16 GiB of memory | 0 of 4 | 0 of 4 |
+| The eight used ones, alternately | 0 of 16 | 0 of 16 |
+
+That points to the machines, and away from the new commit path. The waits themselves were not traced.
+
+## The upgrade
+
+A cluster of `9caaa5da337e` on three machines was restarted with `8a6dd8d` as the changelog says, in the middle of an `append` of 100 million records by the old client. The client carried on.
+Every acknowledged offset was right, and those records and the 360,000 before them read back with the expected SHA-256.
+
+Then the upgraded cluster and one of `9caaa5da337e` were timed alternately on the same 8-core machines, each with its own `bench`, for 8 s. A 4 KiB flush took 0.32 to 0.45 ms on average.
+
+| p50/p99 in ms | `9caaa5da337e` | `8a6dd8d` |
+|---|---|---|
+| One client | 5.3/8.4, 6.5/10.0, 5.7/8.4 | 6.4/10.6, 6.2/9.2, 5.6/8.6 |
+| 5,000 records/s from 300 connections | 6.1/12.5, 7.8/15.1, 5.7/13.3 | 6.3/13.3, 5.4/11.6, 5.1/11.4 |
+
+The ranges overlap. Two round trips of 2 to 3 ms through the machines' tunnels hide whatever the commit path gains.
+
+## Faults found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| A rolling upgrade | Ship and Ack had new layouts, but both builds said protocol 2, for which the runbook allows a rolling upgrade. Writes stopped until the last node was upgraded, and neither `status` nor the warnings named the cause. Nothing was lost, but an old standby would read other fields as the saved position. | `5842531`: servers speak version 3, and log the mismatch. Clients stay at 2. Repeated on the three machines. |
+| Reading the poller | A delayed wake added to a `WaitGroup` during the close's `Wait`, which panics, in a client's process too. | `22f7a1e`, with a test that panicked in three of three runs |
+
+Reading the committer, the write queue, the journal, the pacer, the flush decisions and `affinity` found nothing else. The committer makes two or three `statx` calls for each commit, on paths of open files. They did not block on a frozen
+file system, but could on a network one.
+
+## The tests that changed
+
+| Test | Verdict |
+|---|---|
+| `MeasureDiskBytes` | It excused 32 MiB for each file named `journal*`, which would hide a leaked `journal.tmp`. It now excuses one journal. |
+| `checkStoredEpoch` | It demands less on purpose: only the epochs that change a role. It now reads the disk instead of trusting the node. With each of the four conditions removed from the node in turn, it failed. |
+| The poller's growth | The same three assertions, now with the real assignment of sockets. |
+| `TestSavedPointAndReleaseStayWithinTheSegments` | With one new segment instead of two, it caught three of five mutants that use the durable end for the stored one. `TestSegmentWhoseEndIsOnlyInTheJournalIsNotOffered` catches the other two. |
+
+## The seeds
+
+| Commit | Seeds | Failed | By check |
+|---|---|---|---|
+| `8a6dd8d` | 6,000,001 to 6,100,100 | 55 | progress 21, copies 19, answers 14, non-members 1 |
+| `8a6dd8d`, with an archive | 7,000,001 to 7,006,500 | 14 | archive 7, progress 7 |
+| `41be242` | 8,000,001 to 8,100,800 | 44 | progress 25, answers 10, copies 9 |
+| `41be242`, with an archive | 9,000,001 to 9,006,000 | 10 | archive 7, progress 2, answers 1 |
+
+No seed failed a check of durability or recovery. This check fixed none of them, and did not separate faults of the product from faults of the checks. At `41be242`:
+
+| Failure | Seeds | Example |
+|---|---|---|
+| A window has lost log, and no loss is recorded | 22 | 8007499 |
+| A read omits covered log or calls it released, or a node calls itself complete without it | 11 | 8007976 |
+| The last copy of covered log is given up, or too few copies are left (promise 14) | 7 | 8023892 |
+| An archived object does not continue the log before it. No seed showed this at `8a6dd8d`. | 6 | 9000695 |
+| A loss is recorded without a cause | 2 | 8029412 |
+| Writes do not resume | 2 | 8022944 |
+| Log is released before it is archived | 1 | 9003231 |
+| A segment is not released, not archived, or has no file | 3 | 9001556 |
