@@ -221,6 +221,29 @@ func TestLostObjectsAreUploadedByTheOnlyNodeThatHasThem(t *testing.T) {
 	})
 }
 
+// The stored ledger has the archive's ranges, but not which of the others have expired.
+func TestHoleInTheArchiveIsHeldAfterARestartDuringAnOutage(t *testing.T) {
+	runScenario(t, useArchiveWithRoom, func(c *scenario) {
+		c.store.deniesDeletes = true
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "history", Value: "until_trim"})
+		from := c.getNewestTimeline().getTip().getEnd().Position
+		c.saveBytes(256 << 10)
+		c.runFor(2 * time.Second)
+		released := c.getUploader().getNode().log.GetState().First.Position
+		c.deleteSegments(func(s archive.Segment) bool { return s.Start.Position >= from && s.End.Position <= released })
+		c.waitFor("the hole is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
+		hole := c.getArchiveStatus().Extent.Missing[0]
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "history", Value: "default", AllowHistoryLoss: true})
+		c.runFor(2 * time.Second)
+		applyToEach(c.listHosts(kindNode), (*host).killProcess)
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		c.waitForWrites()
+		c.runFor(3 * time.Second)
+		c.require(c.n1.getNode().first <= hole.First.Position, "n1 has released the log before %d, and the archive lacks %+v", c.n1.getNode().first, hole)
+	})
+}
+
 // During an outage of the store, every node loses the file of one segment.
 func TestLostSegmentKeepsNoOtherOutOfTheArchive(t *testing.T) {
 	runScenario(t, func(p *parameters) { useArchiveWithRoom(p); p.policy.Archive.Age = 0 }, func(c *scenario) {

@@ -136,7 +136,13 @@ func (p *primary) describeArchiveHolder() retention.Holder {
 	} else if account := p.node.ledger.FindAccount(""); account != nil && account.Archive == agreed.ID {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
-	if a.extent != nil && a.generation == agreed.Generation {
+	// Only a whole listing of this term shows the holes. Until then, all that it lacks and is not known to have expired may be one.
+	switch {
+	case a.extent == nil || a.generation != agreed.Generation:
+		holder.Holes = ids.NewSuffix(ids.Point{})
+	case !a.isExtentCurrent || a.extent.IsPartial:
+		holder.Holes = ids.NewSuffix(a.extent.Expired).Subtract(a.extent.Cold)
+	default:
 		holder.Holes = a.extent.Missing
 	}
 	return holder
