@@ -92,6 +92,7 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 		end := findEarliestPoint(s.ack.Durable, node.saved)
 		holder.Has, holder.End = s.holding.Ranges.Union(ids.NewRangeSet(ids.Range{First: s.getTail(), End: end})), max(end.Position, s.start.Position)
 		holder.Epoch, holder.Pending, holder.Contact = s.holding.Epoch, s.holding.Pending, retention.Silent
+		holder.Damaged = findDamagedLog(s.ack.First, s.holding)
 	} else if account := node.ledger.FindAccount(s.member.Name); account != nil {
 		holder.Account, holder.Contact = *account, retention.Silent
 	}
@@ -113,6 +114,11 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 	holder.Member, holder.Name, holder.Archive = s.member.ID, s.member.Name, s.archiveID
 	holder.HasNoHold = s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed
 	return holder
+}
+
+// findDamagedLog returns what holding omits of the finished segments of a log that starts at first.
+func findDamagedLog(first ids.Point, holding *wire.Holding) ids.RangeSet {
+	return ids.NewRangeSet(ids.Range{First: first, End: holding.Tail}).Subtract(holding.Ranges)
 }
 
 // getTail allows for a report from before an empty log was started.
@@ -153,7 +159,7 @@ func (p *primary) updatePlan(now time.Time) {
 	node, configuration := p.node, p.node.GetConfiguration()
 	own, saved := node.describeHolding(), node.saved
 	input := retention.Input{Configuration: configuration, Locate: node.newLocator(now, saved.Position), Owed: p.owed}
-	input.Holders = append(input.Holders, retention.Holder{Contact: retention.Confirmed, Pending: own.Pending, Account: wire.Account{
+	input.Holders = append(input.Holders, retention.Holder{Contact: retention.Confirmed, Pending: own.Pending, Damaged: findDamagedLog(node.log.GetState().First, own), Account: wire.Account{
 		Member: node.member.ID, Name: node.member.Name, Epoch: own.Epoch, Has: own.Ranges.Union(ids.NewSuffix(own.Tail)), End: saved.Position, Archive: node.archive.report.ID,
 	}})
 	for _, s := range p.standbys {

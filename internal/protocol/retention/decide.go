@@ -34,6 +34,8 @@ type Holder struct {
 	IsOverLimit bool
 	// Pending is log that it has in cold storage, is copying, or has yet to verify. That counts as no copy, but is not lost.
 	Pending ids.RangeSet
+	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
+	Damaged ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
 	Holes ids.RangeSet
 }
@@ -260,7 +262,8 @@ func (d *decision) findKept() {
 			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
 		} else {
 			// It may copy or repair log before it gets the next limit, so that does not depend on what it has alone.
-			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(a.Has.Union(a.Missing).Union(a.Pending)).GetFirst().Position)
+			expected := a.Has.Union(a.Missing).Union(a.Pending).Union(a.Damaged.Intersect(d.Available))
+			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(expected).GetFirst().Position)
 		}
 	}
 }

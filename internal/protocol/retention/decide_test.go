@@ -51,7 +51,7 @@ func drawInput() *Input {
 			holder.End = holder.Has.GetEnd().Position
 		}
 		if rand.N(4) == 0 {
-			holder.Pending = drawRanges()
+			holder.Pending, holder.Damaged = drawRanges(), drawRanges()
 		}
 		if id == topology.ArchiveHolder || rand.N(2) == 0 {
 			holder.Archive = "archive"
@@ -161,7 +161,7 @@ func (o oracle) findMismatch(plan *Plan) string {
 		if h.Member == topology.ArchiveHolder {
 			isNeeded = o.hasHolder(o.isInWindow)
 		}
-		if isNeeded && (o.isIn(h.Has) || o.isIn(h.Pending)) {
+		if isNeeded && (o.isIn(h.Has) || o.isIn(h.Pending) || o.isIn(h.Damaged) && o.isStored(Reachable, Confirmed)) {
 			results[fmt.Sprint("kept by ", h.Member)] = [2]bool{o.position >= a.KeepFrom, true}
 		}
 		// Nothing is pinned without a reason.
