@@ -21,6 +21,7 @@ afterwards proves little. The diagnosis is from the trace, and the confirmation 
 | A replacement with an empty log had offset 0 at its start, so the log that it lacked seemed to hold no record. A retiring member left two copies. | The offset is unbounded. |
 | An uploader that lacked older log moved the archive's end past it, and the hold with it. | The archive's holes are held until they expire. |
 | A damaged checkpoint blocked the segment before it until the next audit, and later ones overtook that. | It waits only until the log after it is local. |
+| The store lost its identity object, and a node with an old configuration created another. No node accepted the store again. | Where the cluster has objects, only the primary creates one. |
 
 ## Faults of the checks
 
@@ -57,6 +58,5 @@ With three or more that is unsafe, since its entry may be of an earlier Raft ter
 
 ## Still open
 
-- If the store loses its identity object between its creation and the epoch that confirms it, a second node creates another, and no node accepts the store (seed 7002770 at 8a6dd8d).
 - A damaged object supersedes an open one. A node that has only the start of that segment keeps all later log until `archive release`.
 - A loss is not recorded if the next primary restarted from a disk that refused the ledger, or the window was set while the only holder was cut off.

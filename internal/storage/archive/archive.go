@@ -102,6 +102,19 @@ func Create(ctx context.Context, store Store, cluster ids.ClusterID, ancestors [
 	return a, ignoreExisting(err)
 }
 
+// CheckUnused fails if the store has objects of the cluster, but has lost their identity. A node
+// that has yet to learn of the agreed identity must not create another one there.
+func CheckUnused(ctx context.Context, store Store, cluster ids.ClusterID) error {
+	if entries, err := store.List(ctx, string(cluster), "", 1); err != nil || len(entries) == 0 {
+		return nil //nolint:nilerr // A directory may not exist yet, and Create reports any other failure.
+	}
+	_, err := Open(ctx, store, cluster)
+	if errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%w: it has objects of cluster %s, but %s is missing", ErrWrongStore, cluster, getIdentityKey(cluster))
+	}
+	return err
+}
+
 // Reopen opens the archive that a cluster has agreed on, or returns ErrWrongStore. known, which may
 // be nil, is an earlier result.
 func Reopen(ctx context.Context, store Store, identity Identity, known *Archive) (*Archive, error) {

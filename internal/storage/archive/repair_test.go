@@ -471,3 +471,12 @@ func TestLogBeforeAnUnreadableObjectIsStoredAgain(t *testing.T) {
 	f.audit(uploader)
 	require.NoError(t, readAll(t, f.getArchivedLog(), 0, 4))
 }
+
+func TestStoreThatLostItsIdentityIsNotUnused(t *testing.T) {
+	require.NoError(t, CheckUnused(t.Context(), new(MemoryStore), "cluster"))
+	f, store, uploader := newArchivedFixture(t)
+	delete(store.objects, getIdentityKey("cluster"))
+	require.ErrorIs(t, CheckUnused(t.Context(), store, "cluster"), ErrWrongStore)
+	f.audit(uploader)
+	require.NoError(t, CheckUnused(t.Context(), store, "cluster"))
+}
