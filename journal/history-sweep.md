@@ -51,6 +51,9 @@ An object's name has the checksum and time of the next checkpoint. Without it, a
 | Upload the rest as an object of its own | It starts without a checkpoint, so no backfill or restore can use it. |
 | **An open object, which a longer one supersedes** | Chosen. Only an open object makes a listing look ahead. It is written once the primary calls the next log absent. |
 
+The uploader therefore stores whole segments only. That broke 2 of the next 1,200 seeds: an override had forked exactly at an object's end, and the new branch extended
+that segment. The earlier uploader had stored the rest alone, without a checkpoint. Such an object is now superseded too.
+
 ## The last of two witnesses
 
 With two voters, every commit needs both. So if a node knows a later epoch, the entry for it in the remaining witness's log is the committed one, and it applies that.

@@ -86,27 +86,34 @@ func (l *Log) listSegments(ctx context.Context, minEnd ids.Offset, after ids.Pos
 			merged = mergeSegments(l.listOwnedSegments(ctx, owner, minEnd, after), merged)
 		}
 	}
-	return skipSuperseded(merged)
+	return l.skipSuperseded(merged)
 }
 
-// skipSuperseded omits each open segment that the next one contains.
-func skipSuperseded(segments iter.Seq2[Segment, error]) iter.Seq2[Segment, error] {
+// mayBeExtended reports whether the branch may lack the checkpoint after s: that was lost, or an override has forked there.
+func (l *Log) mayBeExtended(s *Segment) bool {
+	return s.IsOpen || l.terms.FindTermBefore(s.End.Position+1) != s.Term
+}
+
+// skipSuperseded omits each object that the next one extends. Only one that may be extended makes it look ahead.
+func (l *Log) skipSuperseded(segments iter.Seq2[Segment, error]) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		var previous Segment
+		var deferred *Segment
 		for segment, err := range segments {
 			if err != nil {
 				yield(segment, err)
 				return
 			}
-			if previous.IsOpen && previous.Start != segment.Start && !yield(previous, nil) {
+			if deferred != nil && deferred.Start != segment.Start && !yield(*deferred, nil) {
 				return
 			}
-			if previous = segment; !segment.IsOpen && !yield(segment, nil) {
+			if deferred = nil; l.mayBeExtended(&segment) {
+				deferred = &segment
+			} else if !yield(segment, nil) {
 				return
 			}
 		}
-		if previous.IsOpen {
-			yield(previous, nil)
+		if deferred != nil {
+			yield(*deferred, nil)
 		}
 	}
 }
@@ -159,7 +166,7 @@ func (l *Log) isInherited(segment *Segment) bool {
 // FindNext returns the first segment that ends after offset, or nil.
 func (l *Log) FindNext(ctx context.Context, offset ids.Offset) (*Segment, error) {
 	if cached := l.archive.findCachedIndex(func(s *Segment) bool {
-		return !s.IsOpen && s.Start.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
+		return !l.mayBeExtended(s) && s.Start.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
 			return s.End.Offset <= owner.End.Offset && s.Key == s.formatKey(getLogDirectory(owner.Cluster, l.id))
 		})
 	}); cached != nil {

@@ -480,3 +480,17 @@ func TestStoreThatLostItsIdentityIsNotUnused(t *testing.T) {
 	f.audit(uploader)
 	require.NoError(t, CheckUnused(t.Context(), store, "cluster"))
 }
+
+// The appointee has all of an archived segment, but not the checkpoint after it, and so extends that segment.
+func TestOverrideThatForksAtTheEndOfAnObject(t *testing.T) {
+	f, _, uploader := newArchivedFixture(t)
+	f.requireRead(f.getArchivedLog(), 10, 12)
+	require.NoError(t, f.log.Truncate(f.listSegments()[5].End))
+	f.term, f.task.ForcedTerm = 2, 2
+	f.appendBatch(record.KindTermStart, 0, make([]byte, record.HeaderSize))
+	f.appendSegments(2, 2, 10)
+	f.upload(NewUploader(uploader.GetExtent()))
+	f.requireRead(f.getArchivedLog(), 10, 16)
+	f.requireRead(f.getArchivedLog(), 0, 16)
+	require.Equal(t, "the extended segment", []ids.Offset{f.listSegments()[5].Start.Offset, f.listSegments()[5].End.Offset}, []ids.Offset{10, 14})
+}

@@ -38,7 +38,7 @@ func (u *Uploader) listUploads(source SegmentFinder, task *Task) []ids.Range {
 	split := func(ranges ids.RangeSet, maxCount int) (segments []ids.Range) {
 		for _, rest := range ranges {
 			for next := rest.First.Position; len(segments) < maxCount && next < rest.End.Position; {
-				bounds, isFound := source.FindSegment(next) // It starts before next if an open object ends there.
+				bounds, isFound := source.FindSegment(next) // It starts before next if a shorter object ends there.
 				if !isFound {
 					break
 				}
