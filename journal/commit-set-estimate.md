@@ -31,6 +31,7 @@ One backoff, times four for each event and halved in ten minutes, is both the pr
 | Every standby's flushes 400 ms slower, one seed in 30 | The first flush of a segment syncs several times, and alone filled the sum. | The threshold grows with the estimate. |
 | Every process paused at random, one seed in 30 | Both members were replaced together, and so only the primary's sum was compared with theirs. | A member counts unless its median is late too. |
 | The same, another seed | Both members paused for 37 ms at once. A remote standby entered, and left again 2 s later. | 25 ms for each stalled member. Two that freeze together cost 25 ms more. |
+| The same, a third seed | 15 s after a needless swap, one member reached the threshold of the sum by chance. | A needless swap raises that threshold too, by 200 ms. Chance can still reach it, only more rarely. |
 | A remote standby with flushes of 2 to 8 ms | "The link is less than half of the delay" still blamed the disk. | The flush must be longer than the round trip. |
 | Pauses of up to 80 ms, every 2 s | With a half-life of two minutes there were 2 / 3 swaps in ten minutes, against 1 / 1 before. | Ten minutes. The price: after a needless swap, a freeze costs up to 200 ms for that much longer. |
 | A killed primary | A remote client reached the successor 40 ms late, because its spare connection went to the other standby. Every new set was sorted by round trip, and the simulator did not announce a new successor. | Members keep their order. The simulator announces it as the node does. |

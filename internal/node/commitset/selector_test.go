@@ -157,7 +157,7 @@ func TestSelect(t *testing.T) {
 		}, 30 * ms, "a c", "b stalled"},
 		{"repeated stalls after a needless swap", func(m *model) {
 			m.freeze("a", 40*ms)
-			for range 4 {
+			for range 8 {
 				m.runFor(time.Second)
 				m.freeze("b", 100*ms)
 			}

@@ -16,7 +16,7 @@ const (
 	// jitter. maxStall is also the shortest retransmission timeout of TCP, so it shows a lossy link.
 	minStall = 25 * time.Millisecond
 	maxStall = 200 * time.Millisecond
-	// A member's excess decides a trial once it is maxStall beyond excessRatio times that of the others.
+	// A member's excess decides a trial once it is maxStall and the primary's jitter beyond excessRatio times that of the others.
 	excessRatio = 3
 	// A candidate stays warm for warmDuration after the last reason for it, and a replaced member for reviewDuration.
 	warmDuration   = 100 * time.Millisecond
@@ -124,7 +124,7 @@ func (s *Selector) hasExcess(now time.Time, m *Member, next []*Member) bool {
 			noise = max(noise, getExcess(other))
 		}
 	}
-	return getExcess(m) >= maxStall+excessRatio*noise
+	return getExcess(m) >= maxStall+s.Primary.jitter.getValue(now)+excessRatio*noise
 }
 
 // reviewSwap goes on timing the members that lost a trial, and reports whether there is one. If
