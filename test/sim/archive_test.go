@@ -221,6 +221,36 @@ func TestLostObjectsAreUploadedByTheOnlyNodeThatHasThem(t *testing.T) {
 	})
 }
 
+// The primary is cut off before the cluster agrees on an identity, and reaches the store only after that is deleted.
+func TestDeposedPrimaryGivesTheArchiveNoSecondIdentity(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		setStoreReachable := func(isReachable bool, hosts ...*host) {
+			applyToEach(hosts, func(h *host) { c.store.unreachable[h] = !isReachable })
+		}
+		others := c.listOthers(c.n1)
+		setStoreReachable(false, c.listHosts(kindNode)...)
+		c.setPolicy("archive_url", archiveURL)
+		c.waitFor("n1 knows of the archive", func() bool { return c.n1.getNode().getEpoch() == c.getNewest().Epoch })
+		heal := c.partitionHosts([]*host{c.n1}, others)
+		c.waitForNewTerm()
+		setStoreReachable(true, others...)
+		c.waitFor("a segment is archived", func() bool { return len(c.store.segments) > 0 })
+		setStoreReachable(false, others...)
+		c.deleteMetadata()
+		setStoreReachable(true, c.n1)
+		c.runFor(2 * time.Second)
+		c.require(c.n1.getNode().isPrimary, "n1 knows that it was deposed")
+		heal()
+		setStoreReachable(true, others...)
+		saved := c.getNewestTimeline().getSavedOffset()
+		c.waitFor("uploads resume", func() bool {
+			status := c.getArchiveStatus()
+			return status != nil && status.Extent != nil && status.Extent.End.Offset > saved
+		})
+		c.setPolicy("archive_url", "none")
+	})
+}
+
 // The stored ledger has the archive's ranges, but not which of the others have expired.
 func TestHoleInTheArchiveIsHeldAfterARestartDuringAnOutage(t *testing.T) {
 	runScenario(t, useArchiveWithRoom, func(c *scenario) {

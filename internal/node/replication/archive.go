@@ -103,11 +103,11 @@ func (n *Node) checkArchiveAccess(now time.Time) {
 		return
 	}
 	a.isChecking = true
-	handle, isPrimary := a.handle, n.primary != nil
+	handle, isCurrentPrimary := a.handle, n.primary != nil && measureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
 	n.startDiskRequest(&DiskRequest{
 		Kind: DiskArchive,
 		run: func(disk *Disk) (err error) {
-			handle, err = openArchive(&disk.Archive, configuration, handle, isPrimary)
+			handle, err = openArchive(&disk.Archive, configuration, handle, isCurrentPrimary)
 			return err
 		},
 		complete: func(now time.Time, err error) {
@@ -128,13 +128,13 @@ func (n *Node) checkArchiveAccess(now time.Time) {
 	})
 }
 
-func openArchive(access *archive.Access, configuration *topology.Configuration, known *archive.Archive, isPrimary bool) (*archive.Archive, error) {
+func openArchive(access *archive.Access, configuration *topology.Configuration, known *archive.Archive, isCurrentPrimary bool) (*archive.Archive, error) {
 	store, err := access.OpenStore(configuration.Policy.Archive.URL)
 	if err != nil {
 		return nil, err
 	}
 	agreed := &configuration.Archive
-	if agreed.ID == "" && !isPrimary { // Its configuration may be old.
+	if agreed.ID == "" && !isCurrentPrimary { // Its configuration may be old.
 		if err := archive.CheckUnused(access.Lifetime, store, configuration.Cluster); err != nil {
 			return nil, err
 		}
