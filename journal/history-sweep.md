@@ -22,6 +22,10 @@ afterwards proves little. The diagnosis is from the trace, and the confirmation 
 | An uploader that lacked older log moved the archive's end past it, and the hold with it. | The archive's holes are held until they expire. |
 | A damaged checkpoint blocked the segment before it until the next audit, and later ones overtook that. | It waits only until the log after it is local. |
 | The store lost its identity object, and a node with an old configuration created another. No node accepted the store again. | Where the cluster has objects, only the primary creates one. |
+| A deposed primary did the same. | It must have been confirmed within 500 ms. |
+| The ledger has no holes, and a partial listing reports none. After a restart during an outage of the store, the nodes released them. | Until a whole listing, all that the archive lacks and has not expired is held. |
+| A node released a damaged segment that a hole needed, instead of repairing it. | `Holder.Damaged` counts for its limit, while another holder has that log. |
+| The fix for the silent member gave an empty log's range offset 0. Every `until_trim` window then started at that position, and older log was released. | The offset is that of the primary's checkpoint there. |
 
 ## Faults of the checks
 

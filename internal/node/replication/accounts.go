@@ -107,13 +107,23 @@ func (p *primary) describeHolder(s *standby) retention.Holder {
 	if s.holding == nil && !p.isSavedKnown() && slices.ContainsFunc(node.GetConfiguration().CommitSet, isCurrent) {
 		// By the invariant, it has received all saved log since its account.
 		if holder.Contact != retention.Unknown {
-			holder.Has = holder.Has.Union(ids.NewRangeSet(ids.Range{First: ids.Point{Position: holder.End, Offset: holder.Has.GetEnd().Offset}, End: node.saved}))
+			holder.Has = extendRanges(&holder.Account, node.log.FindSegmentStart(holder.End), node.saved)
 		}
 		holder.End = max(holder.End, node.saved.Position)
 	}
 	holder.Member, holder.Name, holder.Archive = s.member.ID, s.member.Name, s.archiveID
 	holder.HasNoHold = s.member.State == topology.StateJoining && !s.attached && !s.isFinishProposed
 	return holder
+}
+
+// extendRanges returns account.Has with the log from account.End to saved. An empty log has no range that ends there, so the
+// offset is that of checkpoint, the primary's at account.End or else its first. A lower one would pass that position for the start of a window.
+func extendRanges(account *wire.Account, checkpoint, saved ids.Point) ids.RangeSet {
+	first := account.Has.GetEnd()
+	if first.Position < account.End {
+		first = ids.Point{Position: account.End, Offset: checkpoint.Offset}
+	}
+	return account.Has.Union(ids.NewRangeSet(ids.Range{First: first, End: saved}))
 }
 
 // findDamagedLog returns what holding omits of the finished segments of a log that starts at first.
