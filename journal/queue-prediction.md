@@ -74,3 +74,22 @@ Frames of 4 KiB are now striped, and not only those above 64 KiB, because a gran
 
 The test for this found two more faults. The stripes' reader reads ahead, and so took 3 s without a striped frame for a failure, which closed the link at the next one. And a piece of 576 KiB counts only when
 it is whole, so four stripes that share 4 Mbit/s would each exceed that timeout. A piece is now 10 ms of the link's rate.
+
+## Separate machines
+
+Ten virtual machines at `03e7c6a` against `9caaa5da337e`, so the commit path differs too. Records of 1 KiB, 10,000 a second unless stated, for 6 s. Each figure is one run. The flush latency was not recorded.
+
+| Event | `03e7c6a` | `9caaa5da337e` |
+|---|---|---|
+| 360 Mbit/s, no async standbys: p99 | 19.0, 23.7 ms | 18.1 ms |
+| 4 of 8 copies: p99, and the share used | 17.8 ms, 91% | 23.1 ms, 92% |
+| The same without relays | 25.2 ms, 95% | 25.9 ms, 94% |
+| 6 of 8 copies | relays, no lag, p99 23.9 ms | the same, 20.1 ms |
+| A site returns on 900 Mbit/s: longest wait, against a run without it | 31 and 21 ms against 30 | 25 and 29 against 22 |
+| Its lag 3 s later | 3 and 2 MB | 0 |
+| 100 ms of jitter, 2,000 records/s: lag after 8 s, and p99 | under 1 MB, 150 ms | 14 to 15 MB, 125 ms |
+| Receive buffers of 512 KiB and a round trip of 10 ms, 45,000 records/s offered | all saved, p50 27 ms | 7,700 a second, p50 1.4 s |
+
+The first rows show no difference beyond the noise. A first run under jitter proved nothing, because the commit set seems to have moved to a site without it.
+
+On one machine with emulated disks of 120 MB/s, cold readers got 36 to 42 MB/s of each disk instead of 17 to 22, in two runs. The commit p99 stayed at 14 ms, but the median rose from 4.4 and 4.9 ms to 8.9 and 8.2; it is about 2 without readers.
