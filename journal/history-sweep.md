@@ -26,6 +26,7 @@ afterwards proves little. The diagnosis is from the trace, and the confirmation 
 | The ledger has no holes, and a partial listing reports none. After a restart during an outage of the store, the nodes released them. | Until a whole listing, all that the archive lacks and has not expired is held. |
 | A node released a damaged segment that a hole needed, instead of repairing it. | `Holder.Damaged` counts for its limit, while another holder has that log. |
 | The fix for the silent member gave an empty log's range offset 0. Every `until_trim` window then started at that position, and older log was released. | The offset is that of the primary's checkpoint there. |
+| A primary that halted while it ended an idle segment panicked in the same tick. | The tick ends. |
 
 ## Faults of the checks
 
@@ -65,5 +66,7 @@ With three or more that is unsafe, since its entry may be of an earlier Raft ter
 
 ## Still open
 
+- About one seed in a thousand with an archive fails because a member has just backfilled log that is in no report yet: it releases that although the archive lacks it, or
+  retires with it. In both traces other members kept that log.
 - A damaged object supersedes an open one. A node that has only the start of that segment keeps all later log until `archive release`.
 - A loss is not recorded if the next primary restarted from a disk that refused the ledger, or the window was set while the only holder was cut off.

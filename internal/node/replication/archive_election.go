@@ -88,7 +88,9 @@ func (p *primary) leadArchive(now time.Time) {
 	if configuration.Policy.Archive.URL == "" {
 		return
 	}
-	p.finishIdleSegment(now)
+	if p.finishIdleSegment(now); node.halted {
+		return
+	}
 	if p.isSavedKnown() && configuration.Archive.ID != "" {
 		p.observeUploader(now)
 		p.electUploader(now)

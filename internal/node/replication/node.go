@@ -141,6 +141,9 @@ func (n *Node) Tick(now time.Time) {
 		if n.primary != nil {
 			n.primary.leadArchive(now)
 		}
+		if n.halted {
+			return
+		}
 		n.tendArchive(now)
 		n.maintainHistory(now)
 		n.requestRepair(now)
