@@ -27,6 +27,7 @@ afterwards proves little. The diagnosis is from the trace, and the confirmation 
 | A node released a damaged segment that a hole needed, instead of repairing it. | `Holder.Damaged` counts for its limit, while another holder has that log. |
 | The fix for the silent member gave an empty log's range offset 0. Every `until_trim` window then started at that position, and older log was released. | The offset is that of the primary's checkpoint there. |
 | A primary that halted while it ended an idle segment panicked in the same tick. | The tick ends. |
+| A new primary took the ledger's account of the archive for complete, so log that was archived later was absent. | A silent archive may have more than its account, like a silent member. |
 
 ## Faults of the checks
 

@@ -171,9 +171,8 @@ func (d *decision) findOwed() {
 			confirmed = confirmed.Union(holder.Has)
 		case Reachable:
 		case Silent:
-			if silent = silent.Union(holder.Has); member != nil {
-				later = later.Union(ids.NewSuffix(ids.Point{Position: holder.End})) // Its account may be older than its log.
-			}
+			silent = silent.Union(holder.Has)
+			later = later.Union(ids.NewSuffix(ids.Point{Position: holder.End})) // Its account may be older than its log.
 		case Unknown:
 			// A new member or a new archive starts empty.
 			if archive := &d.Configuration.Archive; member == nil && (archive.ID != "" || len(archive.Ancestors) > 0) || member != nil && member.State != topology.StateJoining {

@@ -126,7 +126,7 @@ func (o oracle) isUnavailable() bool {
 	mayHave := func(h Holder) bool {
 		member := o.Configuration.FindMember(h.Member)
 		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining) ||
-			h.Contact == Silent && member != nil && o.position >= h.End && !o.isIn(o.Configuration.GetLostRanges())
+			h.Contact == Silent && o.position >= h.End && !o.isIn(o.Configuration.GetLostRanges())
 	}
 	return o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isInWindow(h) }) && !o.isStored(Reachable, Confirmed) &&
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
