@@ -46,7 +46,7 @@ func TestSavedLogSurvivesInTheJournalsAlone(t *testing.T) {
 }
 
 func TestJournalsLogReachesTheSegments(t *testing.T) {
-	// After a checkpoint or much log, that is before the time limit of 200 ms.
+	// After a checkpoint or much log, that is well before the time limit of 200 ms.
 	for name, test := range map[string]struct {
 		segmentBytes, recordBytes int
 		minBacklog                ids.Position
@@ -54,7 +54,7 @@ func TestJournalsLogReachesTheSegments(t *testing.T) {
 	}{
 		"after a time":       {64 << 20, 200, 1, 300 * time.Millisecond},
 		"after a checkpoint": {4 << 10, 8 << 10, 8 << 10, 50 * time.Millisecond},
-		"after 4 MiB":        {64 << 20, 48 << 10, 4 << 20, 180 * time.Millisecond},
+		"after a megabyte":   {64 << 20, 64 << 10, 1 << 20, 50 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(p *parameters) { useLargeJournal(p); p.policy.SegmentBytes = int64(test.segmentBytes) }, func(c *scenario) {

@@ -82,8 +82,6 @@ type DiskRequest struct {
 	// Throttle may be set by the host for a flush that is not urgent, which then waits for YieldTime in all.
 	Throttle  wal.Throttle
 	YieldTime time.Duration
-	// The host may spread the writes of such a flush over Spread, for which it then sleeps for PacedTime in all.
-	Spread, PacedTime time.Duration
 
 	// Err is the result of Execute.
 	Err error

@@ -17,7 +17,6 @@ const (
 	flushRetryDelay = 100 * time.Millisecond
 	// maxStoreFlushes bounds, in flush times beyond lazyFlushInterval, how long the journal runs ahead of a DiskStore.
 	maxStoreFlushes = 4
-	spreadDivisor   = 2
 	// A flush is bulk if it has over bulkBytes that arrived at over bulkBytesPerSecond. Writing it twice would cost
 	// more than the journal saves. One that is large because the disk is slow needs the journal's single sync most.
 	bulkBytes          = 512 << 10
@@ -66,12 +65,7 @@ func (n *Node) isRoleChange(previous, next *topology.Configuration) bool {
 		n.primary != nil && n.primary.proposal != nil
 }
 
-// startWrite lets a flush that nothing waits for take half of the time in which its log arrived.
-// That halves again with each flush of a backlog, so it limits no throughput.
 func (n *Node) startWrite(now time.Time, request *DiskRequest) {
-	if !request.IsUrgent {
-		request.Spread = min(now.Sub(n.disk.writeStartedAt), lazyFlushInterval) / spreadDivisor
-	}
 	n.disk.write, n.disk.writeStartedAt = request, now
 	n.startDiskRequest(request)
 }
@@ -104,7 +98,7 @@ func (n *Node) startFlush(now time.Time) {
 	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes}
 	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
 	request.complete = func(now time.Time, err error) {
-		duration := max(0, now.Sub(d.writeStartedAt)-request.PacedTime)
+		duration := now.Sub(d.writeStartedAt)
 		if request.YieldTime > duration/2 {
 			d.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
 		}
@@ -162,7 +156,7 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 	case d.journal.Journal != nil:
 		return now.Sub(d.flushStartedAt)
 	case d.write != nil && (d.write.Kind != DiskStore || d.isFlushBlocked):
-		return max(0, now.Sub(d.writeStartedAt)-d.write.Spread)
+		return now.Sub(d.writeStartedAt)
 	case !d.identityStartedAt.IsZero() && n.isStoringRole():
 		return now.Sub(d.identityStartedAt)
 	default:

@@ -13,7 +13,7 @@ import (
 const (
 	// A standby that no write waits for flushes once it has lazyFlushBytes, or
 	// after lazyFlushInterval.
-	lazyFlushBytes    = 4 << 20
+	lazyFlushBytes    = 1 << 20
 	lazyFlushInterval = 200 * time.Millisecond
 	// keepaliveInterval is the longest silence of a standby, to within a tick,
 	// even while a large frame is still arriving.
