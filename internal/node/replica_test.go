@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,11 +27,14 @@ type faultyDisk struct {
 	suspension  sync.RWMutex
 	isFull      atomic.Bool
 	failedCount atomic.Int64
+	// segmentWriteCount counts the writes in progress, other than the journal's.
+	segmentWriteCount atomic.Int64
 }
 
 type faultyFile struct {
 	vfs.File
-	disk *faultyDisk
+	disk      *faultyDisk
+	isJournal bool
 }
 
 func (d *faultyDisk) Open(path string, mode vfs.Mode) (vfs.File, error) {
@@ -38,10 +42,14 @@ func (d *faultyDisk) Open(path string, mode vfs.Mode) (vfs.File, error) {
 	if err != nil || mode&vfs.Direct == 0 {
 		return file, err
 	}
-	return faultyFile{file, d}, nil
+	return faultyFile{file, d, strings.HasPrefix(filepath.Base(path), "journal")}, nil
 }
 
 func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.isJournal {
+		f.disk.segmentWriteCount.Add(1)
+		defer f.disk.segmentWriteCount.Add(-1)
+	}
 	f.disk.suspension.RLock()
 	defer f.disk.suspension.RUnlock()
 	if f.disk.isFull.Load() {
@@ -209,7 +217,9 @@ func TestRepairBesideAHungFlushStopsNoProbeOrStatus(t *testing.T) {
 	writer.requireSaved([]byte("last"))
 	standby.waitForLogOf(primary)
 
-	resume := primary.hangFlush(writer)
+	resume := holdMutex(t, &primary.disk.suspension)
+	writer.send(writer.encodeAppend(make([]byte, 3<<20))) // The journal would take a small one, and leave the segments free.
+	require.WaitUntil(t, testTimeout, "a write of the segments hangs", func() bool { return primary.disk.segmentWriteCount.Load() > 0 })
 	damagedPath := primary.damageRecord(data)
 	require.WaitUntil(t, testTimeout, "the primary finds the damage", func() bool {
 		must(primary.GetLog().Scrub(2 * len(data)))(t)
