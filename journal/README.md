@@ -10,6 +10,7 @@ has the current figures.
 | **Replication** | |
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
+| [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
 | [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
 | [pollers](pollers.md) | How do the node and the Go client serve many connections with few wake-ups? |

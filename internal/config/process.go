@@ -43,8 +43,8 @@ type Process struct {
 	CacheBytes     int64
 	ReserveBytes   int64
 	MaxConnections int
-	// NeverPolls is the negation of the key busy_poll. It saves up to two cores under load, for
-	// about a third more latency. Set it where CPU time is billed. See journal/commit-path.md.
+	// NeverPolls is the negation of the key busy_poll. Under load it saves a core on the primary and half of one on a
+	// synchronous standby, for a third more latency. Set it where CPU time is billed. See journal/commit-path.md.
 	NeverPolls bool
 }
 
