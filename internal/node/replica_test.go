@@ -217,6 +217,9 @@ func TestRepairBesideAHungFlushStopsNoProbeOrStatus(t *testing.T) {
 	writer.requireSaved([]byte("last"))
 	standby.waitForLogOf(primary)
 
+	// The end of a pass writes what only the doublewrite file has. The node's own scrub would hang in that, and block this test's.
+	require.NoError(t, primary.GetLog().Flush())
+	require.WaitUntil(t, testTimeout, "a pass of the scrub ends", func() bool { return must(primary.GetLog().Scrub(2 * len(data)))(t) })
 	resume := holdMutex(t, &primary.disk.suspension)
 	writer.send(writer.encodeAppend(make([]byte, 3<<20))) // The journal would take a small one, and leave the segments free.
 	require.WaitUntil(t, testTimeout, "a write of the segments hangs", func() bool { return primary.disk.segmentWriteCount.Load() > 0 })
