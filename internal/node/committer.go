@@ -185,15 +185,10 @@ func (r *replica) finishJournalWrite(now time.Time) {
 }
 
 func (r *replica) observeDiskRequest(request *replication.DiskRequest, duration time.Duration) {
-	switch request.Kind {
-	case replication.DiskJournal, replication.DiskFlush:
-		if r.host.metrics.flushSeconds.Observe(duration.Seconds()); request.IsUrgent {
-			r.host.bandwidth.ObserveFlush(int(request.ByteCount), duration)
-		}
-	case replication.DiskStore:
-		if request.Throttle == nil { // A writePacer has charged each piece.
-			r.host.bandwidth.Disk.Charge(int(request.ByteCount))
-		}
-	default:
+	if request.Kind != replication.DiskJournal && request.Kind != replication.DiskFlush {
+		return
+	}
+	if r.host.metrics.flushSeconds.Observe(duration.Seconds()); request.IsUrgent {
+		r.host.bandwidth.ObserveFlush(int(request.ByteCount), duration)
 	}
 }

@@ -70,6 +70,13 @@ func (n *Node) startWrite(now time.Time, request *DiskRequest) {
 	n.startDiskRequest(request)
 }
 
+// startSegmentWrite stores all appended log in the segments.
+func (n *Node) startSegmentWrite(now time.Time, request *DiskRequest) {
+	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
+	n.disk.storedAt = now
+	n.startWrite(now, request)
+}
+
 // startFlush seals the open batch first, so whatever arrived during one flush goes into the next.
 func (n *Node) startFlush(now time.Time) {
 	d := &n.disk
@@ -94,9 +101,8 @@ func (n *Node) startFlush(now time.Time) {
 		d.isFlushRequested, d.isFlushBlocked = true, true
 		return
 	}
-	d.flushStartedAt, d.storedAt = now, now
+	d.flushStartedAt = now
 	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes}
-	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
 	request.complete = func(now time.Time, err error) {
 		duration := now.Sub(d.writeStartedAt)
 		if request.YieldTime > duration/2 {
@@ -104,7 +110,7 @@ func (n *Node) startFlush(now time.Time) {
 		}
 		n.finishFlush(now, duration, err)
 	}
-	n.startWrite(now, request)
+	n.startSegmentWrite(now, request)
 }
 
 // startStore moves the journal's log to the segments, as lazily as a standby that no write waits for flushes.
@@ -117,10 +123,7 @@ func (n *Node) startStore(now time.Time) {
 	if byteCount := measureDistance(state.Stored.Position, state.Durable.Position); byteCount == 0 {
 		d.storedAt = now
 	} else if byteCount >= lazyFlushBytes || now.Sub(d.storedAt) >= lazyFlushInterval || state.Stored.Position <= state.LastCheckpoint.Position {
-		request := &DiskRequest{Kind: DiskStore, ByteCount: byteCount, complete: n.finishWrite}
-		request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
-		d.storedAt = now
-		n.startWrite(now, request)
+		n.startSegmentWrite(now, &DiskRequest{Kind: DiskStore, ByteCount: byteCount, complete: n.finishWrite})
 	}
 }
 
