@@ -68,3 +68,15 @@ Probably a standby woken on the primary's core stayed there. A core is now held 
 | pgbench | One run on a busy machine: 79% of two native standbys at 1 client, 98% at 16, 96% at 64. |
 
 Not tried: a store without the doublewrite file, and removing the remaining allocations, which are mostly compressed frames and pools that each collection empties.
+
+## After pacing was deleted
+
+`compare.py --rounds 3` on another idle 32-core guest, on which one run of the floor had a p50 of 0.88 ms and a p99 of 1.80. Medians, and the range of p99.
+
+| Scenario | p50, now and `9caaa5da337e` | p99 now | p99 of `9caaa5da337e` | Primary, cores |
+|---|---|---|---|---|
+| `polled` | 0.99, 1.94 | 4.5 (3.8–5.4) | 8.0 (6.6–122) | 4.0, 3.9 |
+| `birchmoor` | 1.25, 1.64 | 4.8 (4.7–5.3) | 4.6 (4.1–5.5) | 4.8, 4.2 |
+| `separate-single` | 0.46, 0.75 | 0.76 | 1.77 | 1.4, 3.3 |
+
+On shared cores, p99 has not improved beyond the noise.
