@@ -23,7 +23,7 @@ func TestEverySystem(t *testing.T) {
 	directory, measuredDirectory, renderedDirectory := t.TempDir(), t.TempDir(), t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o711))
 	require.NoError(t, runCommand(t.Context(), []string{
-		"--scenarios=single,batched-1k,sweep,birchmoor", "--duration=50ms", "--rate=500", "--connections=2", "--sweep-rates=500",
+		"--scenarios=single,shared,batched-1k,sweep,birchmoor", "--duration=50ms", "--rate=500", "--connections=2", "--sweep-rates=500",
 		"--allow-memory-backed", "--postgres", filepath.Dir(postgres), "--directory", directory, "--output", measuredDirectory,
 	}, io.Discard, t.Output()))
 
@@ -59,6 +59,8 @@ func TestVerdictsFollowTheMedians(t *testing.T) {
 	addRates(postgresName, scenarioConcurrent, shape{Connections: 1}, 5, 5, 90)
 	addRates(etcdName, scenarioConcurrent, shape{Connections: 1}, 10)
 	addRates(etcdName, scenarioConcurrent, shape{Connections: 2}, 21)
+	addRates(natsName, scenarioConcurrent, shape{}, 20)
+	addRates(epochlogName, scenarioShared, shape{Mode: modeShared}, 300)
 	addRates(natsNoFsyncName, scenarioConcurrent, shape{}, 199)
 	addRates(epochlogName, scenarioBatched, shape{}, 100)
 	addRates(natsName, scenarioBatched, shape{}, 50)
@@ -70,6 +72,7 @@ func TestVerdictsFollowTheMedians(t *testing.T) {
 	actual := formatReport(r)
 	for _, expected := range []string{
 		"| 200 (100 to 900) | ≥ 210 | 10 × the best durable peer (etcd) | **missed** |",
+		"| 300 | ≥ 200 | 10 × NATS with fsync | met |",
 		"| ≥ 199 | NATS without fsync | met |",
 		"| ≥ 100 | 2 × the best batched peer (nats) | met |",
 		"| ≥ 102 | 2 × the best peer with a batch packed in one message (nats) | **missed** |",

@@ -12,6 +12,12 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 )
 
+// In modeShared, a shape's connections are writers that share sharedClientCount clients, as the peers' writers do.
+const (
+	modeShared        = "shared"
+	sharedClientCount = 16
+)
+
 // buildEpochlog builds the server in the parent module, with that module's dependencies.
 func (s *suite) buildEpochlog(ctx context.Context) (*system, error) {
 	executable := filepath.Join(s.workDirectory, epochlogName)
@@ -24,6 +30,7 @@ func (s *suite) buildEpochlog(ctx context.Context) (*system, error) {
 		description: version + ", default settings; 3 of 3 replicas flush",
 		shapes: map[string][]shape{
 			scenarioConcurrent:   {{Connections: s.connectionCount}},
+			scenarioShared:       {{Connections: s.connectionCount, Mode: modeShared}},
 			scenarioBatched:      {{Connections: 16, Depth: 512}, {Connections: 16, Depth: 8, BatchSize: 128}},
 			scenarioBatchedSmall: {{Connections: 16, Depth: 4096}, {Connections: 16, Depth: 8, BatchSize: 1000}},
 		},
@@ -31,15 +38,15 @@ func (s *suite) buildEpochlog(ctx context.Context) (*system, error) {
 			layout := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: replicaCount, WitnessCount: 3}})
 			options := devcluster.Options{Directory: directory, Executable: executable, Topology: layout, DirectLocal: true}
 			return devcluster.RunTemporary(ctx, options, func(cluster *devcluster.Cluster) error {
-				return use(func(ctx context.Context, load bench.Options, _ string) (*bench.Report, error) {
-					return runEpochlogTrial(ctx, cluster, load)
+				return use(func(ctx context.Context, load bench.Options, mode string) (*bench.Report, error) {
+					return runEpochlogTrial(ctx, cluster, load, mode)
 				})
 			})
 		},
 	}, err
 }
 
-func runEpochlogTrial(ctx context.Context, cluster *devcluster.Cluster, load bench.Options) (*bench.Report, error) {
+func runEpochlogTrial(ctx context.Context, cluster *devcluster.Cluster, load bench.Options, mode string) (*bench.Report, error) {
 	// A standby that the last trial overloaded must be synchronous again.
 	if _, err := newExperiment(cluster, load).WaitUntilNormal(ctx); err != nil {
 		return nil, err
@@ -53,6 +60,9 @@ func runEpochlogTrial(ctx context.Context, cluster *devcluster.Cluster, load ben
 		return nil, err
 	}
 	defer target.Close()
+	if mode == modeShared {
+		target.ShareClients(load.Connections, sharedClientCount)
+	}
 	report, err := bench.Run(ctx, load, target)
 	if crashes := cluster.ListCrashes(); len(crashes) > 0 {
 		err = errors.Join(err, errors.New(strings.Join(crashes, "\n")))

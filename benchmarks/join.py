@@ -18,18 +18,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-LOAD = "--rate 40000 --connections 3000"
+from commands import CommandRunner
+
 LINK_BYTES_PER_SECOND = 100e6
 NODES = {"main-1": "main", "main-2": "main", "main-3": "main", "east-1": "east"}
 # The witness makes the site south exist before it has a node.
 WITNESSES = {"witness-1": "main", "witness-2": "main", "witness-3": "south"}
 
 
-class Cluster:
+class Cluster(CommandRunner):
     """Three nodes, and one 40 ms away, that release no log."""
-
-    def __init__(self, binary: str, directory: Path, arguments: argparse.Namespace):
-        self.binary, self.directory, self.arguments = binary, directory, arguments
 
     def start(self, policy: str = "") -> None:
         text = f'[policy]\n{policy}\n[[links]]\nsites = ["main", "east"]\nround_trip = "40ms"\n'
@@ -38,18 +36,6 @@ class Cluster:
                 text += f'[[{table}]]\nname = "{name}"\nsite = "{site}"\naddress = "127.0.0.1:{port + index}"\n'
         (self.directory / "topology.toml").write_text(text)
         self.run("dev up --detach --direct-local --history-bytes 64GiB --topology topology.toml")
-
-    def spawn(self, arguments: str) -> subprocess.Popen[bytes]:
-        return subprocess.Popen([self.binary, *arguments.split()], cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-
-    def finish(self, process: subprocess.Popen[bytes]) -> bytes:
-        output, errors = process.communicate(timeout=600)
-        if process.returncode != 0:
-            raise RuntimeError(f"{process.args!r} exited with status {process.returncode}: {errors.decode()[-500:]}")
-        return output
-
-    def run(self, arguments: str) -> bytes:
-        return self.finish(self.spawn(arguments))
 
     def get_member(self, name: str) -> dict[str, Any]:
         return next(member for member in json.loads(self.run("status --json"))["members"] if member["name"] == name)
@@ -75,7 +61,7 @@ class Cluster:
         wait_until(lambda: self.get_member("east-1")["held_bytes"] == 0)
 
     def start_load(self) -> subprocess.Popen[bytes]:
-        load = self.spawn(f"bench --json --timeline --warmup 2s --duration 0 {LOAD}")
+        load = self.spawn(f"bench --json --timeline --warmup 2s --duration 0 {self.arguments.load}")
         assert load.stderr is not None
         load.stderr.readline()
         time.sleep(2 + self.arguments.seconds)
@@ -177,6 +163,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--gigabytes", type=float, default=2, help="the history before the event")
     parser.add_argument("--segments", type=int, default=163840)
+    parser.add_argument("--load", default="--rate 40000 --connections 3000", help="flags of `epochlog bench`")
     parser.add_argument("--seconds", type=int, default=8, help="of load before the event")
     parser.add_argument("--directory", help="on the disk to measure")
     arguments = parser.parse_args()

@@ -13,6 +13,7 @@ import (
 var scenarioTitles = map[string]string{
 	scenarioSingle:       "One client, 1 KiB",
 	scenarioConcurrent:   "Concurrent writers, one 1 KiB record each",
+	scenarioShared:       "The same writers on 16 connections",
 	scenarioBatched:      "Pipelined or batched, 1 KiB",
 	scenarioBatchedSmall: "Pipelined or batched, 100 B",
 }
@@ -104,7 +105,7 @@ func formatFloor(r *results) string {
 
 func formatComparison(r *results) string {
 	var rows [][]string
-	for _, scenario := range []string{scenarioSingle, scenarioConcurrent, scenarioBatched, scenarioBatchedSmall} {
+	for _, scenario := range []string{scenarioSingle, scenarioConcurrent, scenarioShared, scenarioBatched, scenarioBatchedSmall} {
 		for _, isPacked := range []bool{false, true} {
 			for _, info := range r.Systems {
 				if best := r.findBest(scenario, isPacked, info.Name); best != nil {

@@ -117,7 +117,7 @@ func (s *suite) measureSystem(ctx context.Context, current *system) {
 	s.runInDirectory(ctx, current.name, func(ctx context.Context, directory string) error {
 		return current.runCluster(ctx, directory, func(run runTrialFunc) error {
 			// The light scenarios come first, so that no backlog of a heavy one disturbs them.
-			for _, scenario := range []string{scenarioSingle, scenarioSweep, scenarioConcurrent, scenarioBatchedSmall, scenarioBatched} {
+			for _, scenario := range []string{scenarioSingle, scenarioSweep, scenarioConcurrent, scenarioShared, scenarioBatchedSmall, scenarioBatched} {
 				if slices.Contains(s.scenarios, scenario) {
 					s.runScenario(ctx, run, current, scenario)
 				}

@@ -20,6 +20,7 @@ const (
 const (
 	scenarioSingle       = "single"
 	scenarioConcurrent   = "concurrent"
+	scenarioShared       = "shared"
 	scenarioBatched      = "batched-1k"
 	scenarioBatchedSmall = "batched-100"
 	scenarioSweep        = "sweep"
@@ -29,7 +30,7 @@ const (
 var (
 	systemNames      = []string{epochlogName, postgresName, natsName, natsNoFsyncName, etcdName}
 	durablePeerNames = []string{postgresName, natsName, etcdName}
-	scenarioNames    = []string{scenarioSingle, scenarioConcurrent, scenarioBatched, scenarioBatchedSmall, scenarioSweep, scenarioBirchmoor}
+	scenarioNames    = []string{scenarioSingle, scenarioConcurrent, scenarioShared, scenarioBatched, scenarioBatchedSmall, scenarioSweep, scenarioBirchmoor}
 )
 
 // modePacked joins the records of a batch into one message. The peer then

@@ -62,6 +62,8 @@ func listTargets(r *results) []target {
 	best = r.findBest(scenarioConcurrent, false, durablePeerNames...)
 	addLower(measure, actual, "10 × the best durable peer ("+describePeer(best)+")", 10*best.getMedian(metricRate))
 	addLower(measure, actual, "NATS without fsync", r.findBest(scenarioConcurrent, false, natsNoFsyncName).getMedian(metricRate))
+	addLower(formatNumber(float64(r.Connections))+" writers on 16 connections, records/s", r.findBest(scenarioShared, false, epochlogName).getFigure(metricRate),
+		"10 × NATS with fsync", 10*r.findBest(scenarioConcurrent, false, natsName).getMedian(metricRate))
 
 	diskRate := getFloor(floorBandwidth, metricMegabytes) * 1e6 / replicaCount / experiment.RecordBytes
 	for _, batched := range []target{

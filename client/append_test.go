@@ -345,4 +345,24 @@ func TestClonesShareALimitOnLinksAndAllFindThePrimary(t *testing.T) {
 		clones[index].Close()
 	}
 	require.Equal(t, "extra links after Close", root.cluster.CountExtraLinks(), 0)
+	require.WaitUntil(t, time.Minute, "every descriptor is returned", func() bool { return root.cluster.descriptors.getBalance() == session.OwnLinkCount })
+}
+
+func (b *descriptorBudget) getBalance() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.balance
+}
+
+func TestDialWaitsUntilAClosingConnectionReturnsItsDescriptor(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.openClient(f.newOptions(f.authority))
+	closingCount := session.OwnLinkCount + c.cluster.ExtraLinkLimit
+	c.cluster.descriptors.add(-closingCount)
+	done := startAppend(t.Context(), c, "a")
+	time.Sleep(100 * time.Millisecond)
+	require.Equal(t, "connections without a free descriptor", f.nodes[0].connectionCount.Load(), 0)
+	c.cluster.descriptors.add(closingCount)
+	receive(t, f.nodes[0].appends).answer(wire.CodeOK, 0)
+	expectSaved(t, done, 0)
 }

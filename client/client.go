@@ -74,6 +74,7 @@ func (c *Client) Clone() *Client { return newClient(c.cluster) }
 
 func newClient(shared *cluster) *Client {
 	c := &Client{cluster: shared}
+	shared.descriptors.add(session.OwnLinkCount)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	appends := producer.New(ids.NewProducerID(), shared.options.BufferBytes)
 	c.session = session.New(shared.Cluster, appends, driver{c}, rand.Float64()) //nolint:gosec // Jitter needs no secrecy.
@@ -85,6 +86,9 @@ func newClient(shared *cluster) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.unlock()
+	if !c.isClosed() {
+		c.cluster.descriptors.add(-session.OwnLinkCount)
+	}
 	c.session.Close(ErrClosed)
 	c.endLifetime()
 	if c.timer != nil {

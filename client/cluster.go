@@ -17,9 +17,10 @@ import (
 // cluster is what a Client shares with its clones.
 type cluster struct {
 	*session.Cluster
-	options Options
-	dialer  *transport.Dialer
-	readers readerGroup
+	options     Options
+	dialer      *transport.Dialer
+	readers     readerGroup
+	descriptors descriptorBudget
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
 }

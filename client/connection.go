@@ -38,14 +38,19 @@ func getConnection(link *session.Link) *connection {
 // run dials, and then handles the node's frames until the connection fails.
 func (n *connection) run(ctx context.Context) {
 	c := n.client
+	if !c.cluster.descriptors.acquire(ctx, c.cluster.ExtraLinkLimit) {
+		return
+	}
+	releaseDescriptor := func() { c.cluster.descriptors.add(1) }
 	conn, err := c.cluster.dialer.Dial(ctx, n.link.Endpoint, wire.ServiceClient)
 	if err != nil {
+		releaseDescriptor()
 		n.reportFailure(err)
 		return
 	}
 	n.input = bufio.NewReaderSize(conn, replyBufferBytes)
 	n.frames = wire.NewReader(n.input)
-	startReading := c.cluster.readers.add(conn, func() (isOpen bool) {
+	startReading := c.cluster.readers.add(conn, releaseDescriptor, func() (isOpen bool) {
 		err := n.readFrames()
 		if isOpen = errors.Is(err, transport.ErrWouldBlock); !isOpen {
 			n.reportFailure(err)

@@ -34,7 +34,9 @@ type readAttempt struct {
 	// hasTransientFailure is true if another node may answer differently later.
 	refusal             error
 	hasTransientFailure bool
-	lastErr             error
+	// lastErr prefers an answer, if this round has one, to a failure to connect.
+	lastErr   error
+	hasAnswer bool
 }
 
 // connect opens a stream on some node, and applies its first message.
@@ -91,7 +93,7 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 		wait.Sleep(ctx, readRetryDelay)
 	}
 	attempt.roundCount++
-	attempt.refusal, attempt.hasTransientFailure = nil, false
+	attempt.refusal, attempt.hasTransientFailure, attempt.hasAnswer = nil, false, false
 	if r.isLinearizable() && !r.hasStarted && r.end == unbounded {
 		bounds, err := r.getBounds(ctx)
 		if err != nil {
@@ -144,8 +146,8 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 	} else if !errors.Is(attempt.refusal, ErrReleased) {
 		attempt.refusal = err
 	}
-	if isAnswer || attempt.refusal == nil {
-		attempt.lastErr = err
+	if isAnswer || attempt.refusal == nil && !attempt.hasAnswer {
+		attempt.lastErr, attempt.hasAnswer = err, isAnswer
 	}
 	return nil
 }

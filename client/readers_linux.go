@@ -15,6 +15,8 @@ import (
 const (
 	maxOwnReaders   = 64
 	minPollingCores = 4
+	// pollerTargetShare is low, because replies arrive in bursts, and an idle poller sleeps.
+	pollerTargetShare = 0.3
 )
 
 // readerGroup reads the connections of a Client and its clones.
@@ -27,20 +29,24 @@ type readerGroup struct {
 }
 
 // add returns the function that starts reading conn, and may block. From then on read is
-// called for each new input, until it reports that the connection has failed.
-func (g *readerGroup) add(conn *transport.Conn, read func() (isOpen bool)) (start func()) {
+// called for each new input, until it reports that the connection has failed. handleClosed follows the closing of its descriptor.
+func (g *readerGroup) add(conn *transport.Conn, handleClosed func(), read func() (isOpen bool)) (start func()) {
 	pollers := g.acquire()
 	if pollers == nil {
 		return func() {
 			defer g.release(&g.ownCount)
 			read()
+			conn.Close()
+			handleClosed()
 		}
 	}
 	isOpen := true
+	var socket *poller.Socket
 	handle := func() {
 		if isOpen && !read() {
 			isOpen = false
 			conn.Close()
+			socket.Post(handleClosed)
 			g.release(&g.polledCount)
 		}
 	}
@@ -60,7 +66,11 @@ func (g *readerGroup) acquire() *poller.Group {
 	isPolled := (g.busyPolls || g.ownCount >= maxOwnReaders) && coreCount >= minPollingCores
 	if isPolled && g.pollers == nil {
 		// It fails only for lack of descriptors, which a goroutine does not need.
-		if g.pollers, _ = poller.NewGroup(poller.Options{PollerCount: coreCount / 2, MaySpin: func(int) bool { return g.busyPolls }}); g.pollers != nil {
+		options := poller.Options{PollerCount: coreCount / 2, TargetShare: pollerTargetShare}
+		if g.busyPolls {
+			options.GetWaitKind = func(int) poller.WaitKind { return poller.WaitForCompletion }
+		}
+		if g.pollers, _ = poller.NewGroup(options); g.pollers != nil {
 			go g.pollers.Run()
 		}
 	}

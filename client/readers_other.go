@@ -11,8 +11,12 @@ import (
 // readerGroup gives each connection a goroutine; see readers_linux.go.
 type readerGroup struct{ busyPolls bool }
 
-func (*readerGroup) add(_ *transport.Conn, read func() (isOpen bool)) (start func()) {
-	return func() { read() }
+func (*readerGroup) add(conn *transport.Conn, handleClosed func(), read func() (isOpen bool)) (start func()) {
+	return func() {
+		read()
+		conn.Close()
+		handleClosed()
+	}
 }
 
 func (*readerGroup) expectBurst(time.Duration) {}

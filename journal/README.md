@@ -10,20 +10,25 @@ has the current figures.
 | **Replication** | |
 | [replication-state-machine](replication-state-machine.md) | Why is a data node one state machine? |
 | [host-and-replica](host-and-replica.md) | How does a replica run without I/O, under a host? |
+| [host-store](host-store.md) | How do the logs of a host share a journal, a cache, free space and one committer? |
 | [commit-path](commit-path.md) | What did one polling committer, a journal and reserved cores each gain, and what is left? |
 | [write-path](write-path.md) | What did pollers, inline sends and spinning each gain? |
 | [event-loops](event-loops.md) | Which thread should read, flush and reply, and when does busy-polling pay? |
 | [pollers](pollers.md) | How do the node and the Go client serve many connections with few wake-ups? |
+| [polling-bound](polling-bound.md) | When does polling cost latency, and how can a node tell? |
 | [bulk-throughput](bulk-throughput.md) | What bounds batched appends, large records and fast links? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
 | [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
+| [one-fetcher](one-fetcher.md) | How do repair, catch-up and history share one fetcher, and when is a gap skipped? |
 | [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
+| [history-baseline](history-baseline.md) | How does any primary notice a loss, whatever became of the other disks? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
 | [queue-prediction](queue-prediction.md) | How is our own queue told from jitter, and when does a link need more connections? |
+| [headroom](headroom.md) | How much of a full interface is left unused, and how often is more tried? |
 | [traffic-classes](traffic-classes.md) | How does other traffic yield a full network or disk to commits? |
 | [slow-members](slow-members.md) | When is a slow synchronous standby replaced? |
 | [commit-set-estimate](commit-set-estimate.md) | How does one estimate decide every optional swap, and name the bottleneck? |
@@ -82,6 +87,7 @@ has the current figures.
 | [seeded-operator](seeded-operator.md) | What do careless commands between faults lose, on real processes? |
 | [history-checker](history-checker.md) | How are the histories of real processes checked in bounded memory? |
 | [mixed-fault-harness](mixed-fault-harness.md) | How does the fault harness mix sizes, share clients and vary retention? |
+| [exceptions-to-promises](exceptions-to-promises.md) | Which qualifications in the guarantees narrowed a promise, and which only define it? |
 | [independent-check](independent-check.md) | Do the promises hold for Go, HTTP and PostgreSQL clients, and over a soak? |
 | [dependency-audit](dependency-audit.md) | Does the code match the documented behaviour of what it relies on? |
 | [link-emulator](link-emulator.md) | How do three sites run on one machine without root? |

@@ -85,6 +85,48 @@ Without the zeros, the scheduler still gave half of it: a read of 256 KiB takes 
 
 An outage also left the primary uploading: every node had failed, and the one that failed first won. A failure now counts against a node only if the store worked until then. The uploader reports each segment, and stops when it is replaced, so a handover takes one segment and not eight.
 
+### Staging
+
+With the journal, commits write every byte twice, and a backlog adds a read of every byte: not only of the backlog, but of all that is written until it ends. So the disk had to carry three times the write rate.
+
+| Option | Why not |
+|---|---|
+| Upload from an asynchronous standby | The election does that already. Three nodes have none, and its disk is no faster. |
+| Let every node upload a share | Three times the spare bandwidth is still a threshold, and commits must be ordered across nodes. |
+| Commit the newest segments first | The archive would have a hole after every outage, and `init --from-archive` would continue from beyond it. |
+| Send a segment while it is written | A multipart upload needs its key at the start, and the key has the segment's end. |
+| **Send new segments from memory, and commit them in their turn** | Chosen. An unfinished multipart upload, or a file without its link, is invisible. A change of uploader loses only that work. |
+
+Staging beside a backlog that the *store* limits would be harmful: at 60 MB/s with writes of 40, the hold would grow by 20 MB/s until the end instead of shrinking by 20. So the uploader compares its waits for the two, and stages only while the disk's is longer.
+
+Three nodes on emulated disks of 30 MB/s, writes of 10 MB/s, an outage of 12 s; one run each, side by side on a busy machine. The figure is the held log in MB, of which up to 67 is the unfinished segment.
+
+| Seconds after the outage | 0 | 8 | 16 | 24 | 40 | 56 |
+|---|---|---|---|---|---|---|
+| Without staging | 139 | 221 | 237 | 252 | 283 | 313 |
+| With it | 139 | 221 | 35 | 51 | 14 | 45 |
+
+The first comparison showed no backlog at all: its outage moved the identity away, which the uploader now writes again.
+
+## The start of an unreadable object
+
+A node may have only the start of a segment whose object is damaged. The longer object superseded that start, so it stayed missing, and the node kept all later log.
+
+| Option | Why not |
+|---|---|
+| Stop holding it | It is the last readable copy. |
+| Let the shorter object hide the longer | A restored or thawed object would stay hidden, and its rest lost. |
+| Let readers fall back after a failure, or consult the suspects | Four kinds of reader would each need it, and a listing would no longer say what can be read. |
+| **The shorter one serves its range if its copy number is higher, and the longer one the rest** | Chosen. It depends on keys alone. Earlier builds ignore the shorter one, as before. |
+
+## What a listing can show
+
+An independent check emptied an object, and replaced another by a directory. In both cases the nodes released their copies.
+The size follows from the key, so a wrong one is now damage without any read. A key that the store refuses to read is damage too, but only while it serves the identity: otherwise revoked keys would make every object a suspect.
+A loss was also reported only with the next successful upload, so one whose repair failed was never held. The audit now reports it at once.
+
+The same check found seeds that did not replay. The guess was the goroutine that commits. The cause was the archive's random ID: it changed a stored checksum's number of digits, and so the free space by one byte.
+
 ## Slow readers
 
 Sixty slow readers held the whole read-ahead budget. Smaller windows only raise that number. A message is now copied into the same revocable lease as one of local log, and a reader that takes 250 ms over it loses its read-ahead.
@@ -100,6 +142,14 @@ The library is the AWS SDK's `service/s3` alone. Its `config` module, which find
 | A concurrent conflict gives 409, after which a multipart upload must start again | 409 is an ordinary failure, and the whole segment is repeated. |
 | A GET of an object in Glacier Flexible Retrieval, Deep Archive or an archive tier of Intelligent-Tiering fails with `InvalidObjectState` until it is restored | It is cold: no copy, but not lost. SeaweedFS has no such classes, so a test answers in its place. |
 | A part has at least 5 MiB, and an upload at most 10,000 | Parts of 8 MiB. |
+| CompleteMultipartUpload may take minutes, sends white space meanwhile, and may fail inside a 200 | Only silence ends a request. The library finds the error. |
+| A part in progress may survive an abort, and ListMultipartUploads returns 1,000 at most | Each new uploader aborts one page of uploads that are a day old. |
+| A prefix takes at least 3,500 writes and 5,500 reads a second, and answers 503 while it scales | 400 MB/s is about 65 writes or 200 reads a second. The library retries 500, 502 to 504 and `SlowDown`. It does not retry a bare 429; the uploader then repeats the segment. |
+| A key may have characters that XML 1.0 cannot carry | **This was a fault:** one such foreign key failed every listing of its page. Listings now ask for URL encoding. SeaweedFS did not show it. |
+| A listing's 200 may have invalid XML | **This was a fault:** the library took an empty body, or other XML, for an empty bucket. A page must now have an end or a token. |
+| Directory buckets take no path-style requests | They are not supported. |
+
+The sources are the API reference in version 1.116.1 of the library, and the S3 User Guide.
 
 The tests add what a server may also do: 503 SlowDown, an error inside a 200, a redirect, and ignoring the condition.
 
@@ -133,3 +183,56 @@ At `efce778`, with four nodes on one disk and SeaweedFS in memory on the same 32
 At 400 MB/s the archive falls behind here. It yields to commits, which keep the shared disk busy, and a finished segment's start leaves the 96 MiB cache within 80 ms, so it must be read from that disk.
 A cache of 3 GiB, on a far busier machine, still left 1,060 MB. Not tried: a disk for each node, and sending a segment's parts before it is finished, which needs a key that is known at its start.
 The cause of the higher p99 was not profiled; a segment's upload is a burst of hashing and copying on cores that the server shares.
+
+### With `benchmarks/archive.py`
+
+It replaced the Go benchmarks. It gives the store its own cores or machine, and turns the archive on and off in one cluster. A 4 KiB flush took 0.08 to 0.17 ms in all runs below.
+
+**Commits.** Three nodes on 24 cores, 40,000 records/s, three samples of 3 s each way in a run, and the builds in turn. Without an archive, the p99 of one sample was 1.6 to 3.6 ms, so these ratios are coarse.
+
+| Hashing of parts | p50 | p99 | MB behind after 2, 4 and 6 s at 400 MB/s |
+|---|---|---|---|
+| In parallel, on a quarter of the cores (`7a0e385`) | 1.00, 1.02, 1.03 × | 1.05, 1.22, 2.81 × | 567, 243, 262; 580, 1,261, 1,737; 647, 1,109, 194 |
+| **While the part is written** (`4f18425`) | 1.00, 1.03, 0.91 × | 1.59, 1.10, 1.08 × | 714, 1,395, 1,805; 577, 1,190, 1,737; 643, 1,250, 1,930 |
+
+With the whole cluster and its load on 8 cores, the p99 was 3.7 and 2.6 × (one run each). A fixed interval between parts was written, and dropped without a recorded measurement: hashing in line spaces them without a constant.
+
+At 400 MB/s, every run had archived everything within 2.5 s of the load's end, and two dropped by up to 900 MB in one step. That suggests that the later segments were staged, and waited for an early one that had left the cache. It was not traced.
+
+Six runs of 20 s followed at `81bfbd5`, on a contended host (flush 0.15 to 0.21 ms). Four exceeded a limit of 55 s, which included the store's start and `verify`. Three of those printed nothing, and the cause is unknown.
+
+| Hashing | Writes, MB/s | MB behind |
+|---|---|---|
+| In parallel | 390 | 1,124 after 4 s, and then 67 to 195 |
+| In parallel | 349 | grew to 4,752; archived 4.6 s after the load |
+| While the part is written | 304 | 1,328 after 4 s, and then 54 to 211 |
+
+**Reads.** With the store on another machine, 20 ms away, a reader got 55 to 64% of it in most runs. The first guess was the size of the requests. Bare reads, taken in order through a window, showed the cause:
+the median request takes 0.1 to 0.2 s and the slowest 0.6, and meanwhile the window is full. Two runs each, in MB/s:
+
+| Requests | Window of 64 MiB | 128 MiB | No order |
+|---|---|---|---|
+| 16 of 4 MiB, as before | 165, 193 | 206, 272 | 225, 319 |
+| 8 of 4 MiB | 214, 230 | | |
+| 16 of 1 MiB | 177, 248 | | 234, 287 |
+| 32 of 1 MiB | 194, 216 | | 340, 343 |
+| **16 of 2 MiB** | | **257, 322** | |
+| 64 of 2 MiB | | | 208, 301; the slowest took 4 to 5 s |
+
+Through a node, that raised 162, 183 and 204 MB/s to 323, 312 and 333. It costs up to 128 MiB more on a node with two such readers.
+
+`restore-wal` reads 16 segments at once, each with its own reader, and so opens many connections. One limit of 16 long reads for each store gave 192 and 256 MB/s through a node (59 and 66%), and 237 and 276 without a cluster (73 and 71%).
+Without it they were 222 to 242, and 199 to 212. It was dropped: it still missed the target, and would cap all of a node's readers at one's rate on a faster store.
+
+Two figures of `restore-wal` were the script's faults. 151% of the store was WAL that the nodes still had, since attaching a database keeps it until a trim. 21% was a run without read-ahead, which ends with the leader of its session.
+
+## A check with real commands
+
+Four nodes and SeaweedFS, with every record compared. All of this held:
+
+- Recent objects that were deleted, truncated or changed by one byte, and all deleted documents, were back within 7 s. Four foreign keys changed nothing.
+- Old objects that were deleted, changed or replaced by another segment's content cost only their own ranges, in `read`, `check`, `verify` and `archive show`.
+- `read --since` found the exact record in the archive. A standby that was down for ten times `max_hold_bytes` held nothing, and returned complete.
+- A frozen and a killed store each gave a finding and no gap. `init --from-archive` named the end and the gaps, and its cluster served the log.
+
+One fault: after `archive release`, `verify` failed for as long as a damaged object existed. It now reports a gap.

@@ -28,7 +28,7 @@ replica, as repairs do, would have put a copy of every byte on the goroutine tha
 - **Verify, then adopt.** Adopting each segment as it arrives, as a detached range, needs no queue, but would serve it before its checksum chain is known. Segments now wait until they chain to the log. A forged last batch is caught only by that.
 - **The primary publishes who has what**, cut to what the recipient lacks. Asking each member in turn was simpler, but gave no way to agree on who crosses the WAN. The table is empty, and so not sent, in a cluster in which nobody lacks anything.
 - **One importer for each site.** Whoever has begun goes on, and otherwise the lowest ID begins. With the lowest ID alone, a later node would take over and fetch the stripes in flight again.
-- **Catching up stays forward.** A paused standby could jump to the end and backfill, with no further mechanism. But its readers would meet a gap, and its hold would protect nothing. It is fed by a peer through the existing relay order instead, from one peer and not several.
+- **Catching up stays forward.** A paused standby could jump to the end and backfill, with no further mechanism. But its readers would meet a gap, and its hold would protect nothing. It was first fed by one peer through a relay order, and now [fetches in order](one-fetcher.md).
 
 Ages were a surprise in the other direction. A replacement for a 30-day window needs the age of log that the primary released long ago. The index
 is logarithmic, so keeping its samples of released log costs a few hundred entries, and no source has to send any.

@@ -55,20 +55,6 @@ Probably a standby woken on the primary's core stayed there. A core is now held 
 - **Letting the journal run ahead by time alone.** With tiny segments a store had to create hundreds of files, which looked like a hung disk and caused 85 failovers in one test.
 - **The spacing of batches** made no difference in a closed loop: 282,000 to 298,000 records/s without, 280,000 to 292,000 with.
 
-## What holds back each target
-
-| Target | Stage |
-|---|---|
-| p99 of 1.3 × the floor | 70 to 80% of the slow appends overlap a journal write of over 1 ms, on the disk that the joining standby also writes to. The floor changes no standby. A collection, one in 4 s, sets p99.9. |
-| A client that sleeps | Its pollers' rounds take over 0.7 ms about 60 times a second, which overlaps half of the slow appends. |
-| One client | The floor took 0.40 ms in the one run beside it, and epochlog 0.39. |
-| Flushes of 1 ms | One write is in flight, so an append waits for two. More were not tried. |
-| Closed loop | Socket calls take almost half of the primary's time. Why it is 8% slower than before is not found: polling gains 3 to 10%. |
-| Batched, bursts, two cores | Not profiled on a quiet machine. On two cores nothing polls. |
-| pgbench | One run on a busy machine: 79% of two native standbys at 1 client, 98% at 16, 96% at 64. |
-
-Not tried: a store without the doublewrite file, and removing the remaining allocations, which are mostly compressed frames and pools that each collection empties.
-
 ## After pacing was deleted
 
 `compare.py --rounds 3` on another idle 32-core guest, on which one run of the floor had a p50 of 0.88 ms and a p99 of 1.80. Medians, and the range of p99.
@@ -80,3 +66,35 @@ Not tried: a store without the doublewrite file, and removing the remaining allo
 | `separate-single` | 0.46, 0.75 | 0.76 | 1.77 | 1.4, 3.3 |
 
 On shared cores, p99 has not improved beyond the noise.
+
+## Small writes behind the log
+
+p99 in ms, from single runs unless a range is given. Hosts differ from run to run, so only large differences count.
+
+The floor showed what the segments' writes cost a commit: 2.6 to 3.1 with writes of 1 MiB, 1.55 to 2.06 with 256 KiB, 1.75 with 64 KiB, and 2.0 to 2.1 with a sync after each MiB.
+Two flushes in flight gave it 1.65, so the product still has one.
+
+| Change | Gain |
+|---|---|
+| Unsynced writes of 256 KiB, staggered by member, and a sync at 8 MiB; with it, reused frames and buffers | `polled` from 2.9–4.3 to 2.05–2.9; not timed apart |
+| A sender continues a backlog for four frames | Closed loop: shipping from 3 to 2.1 ms, no clear gain in rate. Batched: 822,000 against 774,000/s |
+| A flush is bulk from 1 MiB | `bursty` on a busy machine: 7.1, 9.4, 23 at 512 KiB; 4.7, 6.1, **5,263** at 1 MiB; 7.3, 9.0, 11 at 2 MiB |
+| The generator counts samples every 10 ms | None that was clear. **Wrong guess:** that its count each second caused the client's stalls |
+| The generator's sleeping schedulers reserve cores | `separate` on a busy machine: 1.6, 5.9, 35 against 4.0, 6.4, 18. A slow round of a client's poller had been preempted up to 58 times |
+| Pollers double after one full round (dropped) | None: `bursty` 10.2 against 10.5, `separate` 3.5 against 3.0 |
+
+The backlog of 5 s is not explained; other tests were using the machine. An attempt to repeat it found something else: under bursts, a local standby that had been paused
+for 300 ms had not replaced its remote stand-in 13 s later.
+
+## What holds back each target
+
+| Target | Stage |
+|---|---|
+| p99 of 1.3 × the floor | At p99, the journal's write takes 0.6 ms, and the wait for the previous one 0.45 to 0.6. The floor changes no standby. A collection on the primary sets p99.9. |
+| A client that sleeps | The kernel runs its poller and a sending thread on one core: 1.6 ms of a slow append was in the client. |
+| One client | The floor took 0.40 ms in the one run beside it. |
+| Flushes of 1 ms | Such a flush really takes 1.9 ms, and an append waits for two. |
+| Bursts | The disk: 5 to 6 ms of a slow append, while nine logs get 280 MB/s each. |
+| Two cores | The primary's cores are saturated, and appends wait in its pollers. Fewer pollers, shorter rounds and larger batches gained nothing. |
+| Closed loop | Socket calls take half of the primary's time. |
+| Batched | The flush: 7.8 ms on the primary, of which the checksum takes 1.6 and the doublewrite file 2.7. An unsafe build without both reached only 897,000/s. |

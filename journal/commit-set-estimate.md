@@ -68,3 +68,27 @@ and a standby, `status` and `check` named both disks and suggested a switchover 
 
 The code shrank less than was hoped: from 805 lines to about 720, with 7 ranks and 20 constants. The reasons, the list of outliers and the package's interface are new,
 and most of the old ranks were about fitness, not speed.
+
+## On separate machines, the tail is still open
+
+At `bbcc702`, with a local spare, 8,000 records/s and a new term for each trial. The longest wait of each trial, and the p99 just before it, in ms:
+
+| Frozen standby | 47 | 573 | 55 | 55 | 68 | 50 | 68 | 608 | 295 | 49 | 78 | 60 | 47 | 45 | 52 | 47 | 45 | 50 | 51 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99 before | 18 | 20 | 9 | 13 | 9 | 18 | 22 | 56 | 19 | 7 | 25 | 13 | 9 | 11 | 12 | 8 | 6 | 16 | 14 |
+
+In the two worst, no trial decided before `sync_timeout`, and the spare was then proposed within 70 ms. Five of 20 slow disks were not replaced in 2 s, with a p99 of 16 to 83 ms before, against a median of 10.
+All of these fell into periods in which the tunnelled network was slow. The guess was that the traffic scheduler held the spare back, although the stalled commits needed no bandwidth.
+
+The simulator shows such waits with a local spare and an interface that carries 2.6 of the 8 copies. Tried there: while one member is stalled and another keeps up, a warm candidate needs no grant.
+Until the frozen standby was replaced, over 12 seeds:
+
+| | ms |
+|---|---|
+| As it is | 144 158 176 182 185 311 313 320 340 381 409 488 |
+| Without grants | 152 164 165 172 174 190 199 334 370 463 509 527 |
+
+Not kept: the median falls, but the worst case does not. `findFault` also waits for twice the peak of every member of the next set, and a queue on the primary's interface raises those peaks. That is the next thing to try.
+Until then, a freeze on a congested interface can cost `sync_timeout` and the spare's catch-up, as in the release.
+
+Of 11 periods with 5% loss, eight hit the node while it was the primary, by a mistake in the script. They cost waits of 418 to 864 ms, and nothing deposed it. The two that hit a synchronous standby caused no wait over 21 ms and no swap, so they do not show that a lossy link is replaced.

@@ -84,3 +84,20 @@ No change was aimed at the last row, and six trials do not show that its worst c
 
 The new timing made seed 2756 of the simulator fail. Four broken connections had doubled the timeout of a node's only source of history, and its retry delay
 after one timeout, to a minute in all. Both now double only with timeouts.
+
+## Twenty trials each
+
+`epochlog faults recovery` at `1c0583a`, on 32 cores with a flush of 0.13 ms. The last column is how long the guest's CPUs waited for the host's. The release did not run beside it.
+
+| Event | To the next saved append, ms | CPU wait |
+|---|---|---|
+| Primary killed | 118 118 100 103 122 110 106 121 103 103 102 114 127 117 118 115 106 111 105 198 | 4% |
+| The same with a local spare | 98 186 130 125 112 133 171 131 167 114 126 255 160 121 236 164 154 145 145 148 | 2% |
+| Switchover | 53 65 38 60 48 41 46 48 52 60 58 46 39 36 43 37 29 19 29 23 | 15% |
+| Primary frozen, local spare, beyond 2,000 | 164 208 149 131 139 137 137 115 105 128 135 136 131 98 126 105 141 122 122 113 | 0 |
+| Synchronous standby frozen, local spare | 40 40 43 45 44 43 44 41 43 44 40 42 47 43 43 42 41 47 42 40 | 0 |
+
+A local spare should make a kill cheaper, and did so only in the first trial. Those trials follow each other every 2.5 s, and a client opens its spare connection up to 3 s after it has moved. That is the likely cause, and was not traced.
+
+On separate machines at `bbcc702` (8,000 records/s from 300 connections), one kill that cost 92 ms split as follows, by clocks that may differ by tens of ms: 46 until the successor led, 15 until it proposed its commit set, and 19 until that was committed.
+So two epochs, each with a round trip to the remote witnesses, remain on the path. Naming the new commit set in the failover's own epoch would save one, and was not built.

@@ -65,9 +65,4 @@ that segment. The earlier uploader had stored the rest alone, without a checkpoi
 With two voters, every commit needs both. So if a node knows a later epoch, the entry for it in the remaining witness's log is the committed one, and it applies that.
 With three or more that is unsafe, since its entry may be of an earlier Raft term, and needless, since the others are a majority.
 
-## Still open
-
-- About one seed in a thousand with an archive fails because a member has just backfilled log that is in no report yet: it releases that although the archive lacks it, or
-  retires with it. In both traces other members kept that log.
-- A damaged object supersedes an open one. A node that has only the start of that segment keeps all later log until `archive release`.
-- A loss is not recorded if the next primary restarted from a disk that refused the ledger, or the window was set while the only holder was cut off.
+[history-baseline](history-baseline.md) has the next sweeps, and what became of the faults that this one left open.

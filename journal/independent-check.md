@@ -515,3 +515,124 @@ No seed failed a check of durability or recovery. This check fixed none of them,
 | Writes do not resume | 2 | 8022944 |
 | Log is released before it is archived | 1 | 9003231 |
 | A segment is not released, not archived, or has no file | 3 | 9001556 |
+
+# The sixth check
+
+It covered the fetcher, the archiver, the account of history, write-behind and the new scheduler, and was made by someone who wrote none of them.
+
+## Checks that had changed after they failed
+
+Where an exemption could simply be removed, it was, and 6,000 seeds and 3,000 with an archive ran without it. None needed one, so the verdicts rest on reading.
+
+| Check | Was the old one wrong? | Verdict |
+|---|---|---|
+| `checkArchiveHold` | Yes: nobody can archive a segment whose only copy is damaged. | It excused any log that a fault had ever destroyed, on a node with any flipped bit. The bit must now be in that segment. |
+| Log that a start revives | Yes: nobody knows of it before its node reports. | Every later fault made it unknown again. It now stays known. |
+| The archive's end after `archive release` | Yes, if the release gave up the last record. | The archive then never had to resume. A further record is appended, and the old check applies. |
+| A canceled transfer | No. The simulator skipped it, but the node still dialed the removed member. | The node skips it too. |
+| `inheritClaim` | Yes. The guard cannot see log that is copied after its survey, and another holder has that. | Kept. |
+| A required state that became a scenario | Yes: 300 seeds miss a state of 1% in one run of 20. | Kept. The scenario asserts more. |
+| `MeasureDiskBytes`, `checkStoredEpoch` | See the fifth check. | Kept. |
+| `TestRepairBesideAHungFlush...` | Yes: the journal took the hung write, so no repair waited. | Kept. Another test hangs the journal. |
+| Flips that were repaired or are in an index, and history on slow links | Yes. Each misjudged the disk, or never reached its state. | Kept. |
+| `TestWarmCandidateDoesNotFloodAFullInterface` | Yes: commits alone queue for up to 24 of its 25 ms. | Kept. It allows lower classes 20 ms, and they added at most 12.6 in 400 samples. |
+| A blocked witness gets the removed nodes that it names started | The status asks for that. | Kept. If such a node is gone, the operator needs `--trust-disks`. |
+
+## A careless operator
+
+Scripts on real processes removed two holders at once, killed and emptied the only one, gave commands during a stall, vandalized an archive, ran three removed witnesses
+on old and empty disks, and kept a writer and a reader connected while every process was replaced. `TestSeededOperator` ran 48 further seeds.
+
+| Fault | Fix |
+|---|---|
+| An object was truncated, or replaced by a directory. The nodes still had its log, but released it, and it was lost. | `9728568` |
+| `read --since` said `released` while the only holder of a long window was down. | `0d27a27` |
+| A member that died before its first report was removed with the only claim on its window. | `22bffe8` |
+| A segment that was lost everywhere kept `verify` failing for good (seed 5022), and `check` named losses that had been restored. | `9c1462e` |
+| Seeds with an archive did not replay. | `9728568` |
+| A read that timed out named a dead node's dial error instead of the refusal, and a critical `check` printed a usage hint. | `bff3302`, `5da6b55` |
+
+[Exceptions to the promises](exceptions-to-promises.md) has the reading of the guarantees.
+
+## Promise 4 on a new machine
+
+`faults run --episodes async-change` ran twice on each of four new machines of 8 cores, beside a probe that timed the first write to a fresh page.
+
+| | First run | Second run |
+|---|---|---|
+| A page fault during the first seconds of load | 15 to 64 µs | 2 to 9 µs |
+| Time to touch the first GiB | 1.5 to 3 s | 0.5 to 1 s |
+| Runs with slow appends from the first append on | 3 of 4 | 0 of 4 |
+
+All 14 processes and the load start at once, with records of up to 16 MiB, and touch over a GiB. The host maps each page of a new guest on its first use, which takes about
+8 s of processor time here, and the 8 cores were 5 to 25% idle. Each slow span began with the first append, 1.5 to 2.6 s before the removal was requested. The harness blames the change
+for any span that overlaps it, and was left so. One second run also had a span of 0.9 s, 7 s into its load, on a machine whose page faults were again 20 to 40 µs.
+
+## The duration of CI
+
+It took 27 minutes on 32 cores.
+
+| Cause | Change |
+|---|---|
+| PostgreSQL's `restore_command` did not get `GORACE`, so each call slept for a second at its exit. | It gets it, and so do the scripts. |
+| The scenarios (323 s), the linters and the package build (99 s) ran alone. | They run at `SCHED_IDLE` beside the tests. |
+| Two packages of tests on real processes ran at once, and mostly waited. | Three, from 24 cores on. |
+| `NewRangeSet` sorted a copy of every input, which was a sixth of the simulator's time. | It sorts only what is out of order. |
+
+Idle priority is not free. With the race detector, `test/fault` took 199 s alone and 243 s beside the scenarios on another machine, and a freeze of 1.5 s once outlasted the timeout of 2 s. So those tests wait for the idle ones.
+
+After these changes it took 837 s at `bbcc702`, on 26 cores that other work shared.
+
+## Failures that had been seen once
+
+| Failure | Cause | Evidence |
+|---|---|---|
+| `TestOverloadIsRefusedAndLosesNothing` hung, with a standby that was `streaming` at 8 MiB. | Not the credit, as first guessed: 8 MiB was the history window. Checkpoints went to the stripes without their marker, so the standby read too few frames there, or halted at one out of order. | `279aafb` failed 3 of 3 runs, with one hang and two halts. With only `48f7e76` added, it passed 60 of 60. |
+| `BenchmarkOverload` with 1 MiB records | Probably the same. It was not run on the old commit. | Its five such cases pass at `1c0583a`. 1,760 connections get half the rate of 176. |
+| The test of stripes counted 6 connections, in 15 of 50 runs on two cores. | The remote standby could enter the commit set, and the other link then rightly opened no stripes. A round of 3.8 MiB may also fit into the kernel's send buffer. | A slower proxy left 8 failures in 40. With fixed roles and three rounds at once, 51 of 51 pass. The two were not tried apart. |
+| `TestAbsentStandbyPinsNothing...` stopped saving at seed 17. | One batch of 49 KiB in the window, and a doublewrite file of 64 KiB, filled the disk of 128 KiB. The refusal was right. | With 32 KiB of writers' buffers and the same assertions, 200 seeds pass. The old test passed 150 on a later commit, so the argument is the bound. |
+
+## Further checks that changed
+
+| Check | Verdict |
+|---|---|
+| `TestJournalsLogReachesTheSegments` allows 160 ms for 8 MiB. | As strict: without the limit on bytes, it fails 3 of 3 seeds. |
+| An ordinary epoch sets `max_hold_bytes`, not a window. | Kept. With a window, only the count of epochs fails, because of the baseline. No write pauses in 10 seeds. |
+| The model of the log lets a restart find what was written behind. | Kept. All durable log is still required. |
+| Two frozen standbys are replaced in 75 ms, not 55. | Weaker, on purpose: a remote standby enters later. The target is 100 ms. |
+| The oracle waits for a `restore_command`, and the hold-limit episode for the standbys. | Kept. Each establishes a precondition. |
+| The bit flips of `RepairData` went with that message. | `Sink.writeBatches` verifies each batch. The simulator forges only backfill, not repairs or catch-up. |
+| The simulator's operator runs `archive release` after an allowed loss. | Kept. The runbook says so, and it needs a last copy to have gone. |
+| The full copy-on-write volume excuses a second log's truncation. | Kept. It is the first log's exemption. |
+
+## Separate machines, with an archive
+
+Five nodes, three witnesses and `faults observe` each had a virtual machine, and a tenth machine kept adding a standby and retiring the last. The load was 3,000 records/s and 20 shared writers, about 11 MiB/s, for 200 s.
+The window was 256 MiB, and 1 GiB for every third new standby. The archive was on SeaweedFS, which was frozen three times for 12 s.
+
+| | `1c0583a` | `864025f` |
+|---|---|---|
+| Power losses, counted by machine | 6 | 16, of which 8 were all the fixed machines together |
+| A site or node whose packets were all dropped | 1 | 2 |
+| Kills and pauses | 0 | 16 |
+| From `fsfreeze` on the primary to another writable one | 2.4 s; another overlapped a switchover | 2.4 s |
+| Standbys added | 15 | 3 |
+| Appends saved, and records read | 535,092 and 13.7 million | 465,108 and 10.8 million |
+| Failovers | 3 | 5 |
+| Violations | none | one of promise 9, see below |
+
+No record was lost, repeated or changed. `verify` passed, and two nodes served the whole log, mostly from the archive, with the SHA-256 that a reader had got by following it through the faults.
+`observe` does not check promises 4 and 13. No partition between two working sides was made, and the power losses keep direct writes.
+
+**The violation** was "the cluster has no node named new-2". The script retired that node 12 s after the load had ended, while `observe` was reading every member's log. The run was not repeated.
+
+**Not fixed: a new standby can take long to become current.** Most took 0.3 to 2.7 s, but two that overlapped the failover from a frozen disk took 11 and 16 s. One took 149 s, until the load had ended.
+Its primary then shared its disk and two cores, and the primary logged every few seconds that standbys did not keep up with their relay. It is not known whether the machine or the scheduler was the limit.
+
+## The upgrades
+
+Clusters of `9caaa5da337e`, with an archive, and of `c337096ee795` were upgraded to `1c0583a` and to `103b08e` as the changelog says. Each had 400,000 records, a switchover, a standby that was down and held log,
+a node with a longer window, and processes that were killed. After 200,000 more records, the return of that standby, the replacement of the long window's node and another kill of everything, all records read back
+identical. The client of `9caaa5da337e` still wrote, the older one was refused by version, and both old builds refused the new directories.
+
+The plan for removing the long window's node said that it had the last copy of every offset, although others had the newer ones. The refusal itself was right.

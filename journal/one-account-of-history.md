@@ -40,7 +40,7 @@ A stored ledger may be a minute old, so a new primary cuts it by its age windows
 It now needs a holder with a window as long. Windows in different units are never as long; `standby set NAME history default` is the way out, and is
 allowed while the policy's window covers everything.
 
-[history-ledger](history-ledger.md) has the faults that the simulator then found in this design.
+[history-ledger](history-ledger.md) has the faults that the simulator then found in this design, and [history-baseline](history-baseline.md) why the owed log left the ledger.
 
 ## Wrong guesses
 

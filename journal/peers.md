@@ -52,3 +52,21 @@ blocking sockets, because Go's poller can run both ends on one thread, which two
 
 The history window is filled before the run without changes. Otherwise that run alone would pay for new segments, and flatter the
 ratio. The percentiles of the run with changes cover only the retirement, the addition and a short pause after each.
+
+## On 32 cores
+
+PostgreSQL 18.6, NATS 2.15.3 and etcd 3.7.4, with three replicas each. Three rounds at `537ed29`, as [benchmarks/README.md](../benchmarks/README.md) describes,
+with trials of 2 s and every record read back. Each round ran epochlog and PostgreSQL, and then NATS and etcd, always in that order.
+The slowest of three 4 KiB flushes took 0.23 to 0.29 ms. Steal time was 10%, 11% and 1% of the guest's busy time for epochlog and PostgreSQL,
+which were both fastest in the third round in most columns, and under 1% for the others. Figures marked † are from an earlier run, at `912dc14`.
+
+| System | One client, p50 ms | Concurrent, records/s | Batched 1 KiB, records/s | Batched 100 B, million/s |
+|---|---|---|---|---|
+| **epochlog** | 0.62 (0.60–0.67) | 247,000 (193,000–267,000) | 786,000 (779,000–833,000) | 7.44 (7.25–7.66) |
+| PostgreSQL | 1.19 (1.02–1.24) | 23,400 (21,300–25,800) | 381,000 (350,000–387,000) | 2.10 (2.05–2.27) |
+| NATS | 1.48 (1.45–1.50) | 45,100 (43,700–45,600) | 89,400 † | 0.131 (0.120–0.139) † |
+| etcd | 1.44 (1.27–1.46) | 25,400 (25,300–29,300) | 87,900 (85,700–89,300) † | 0.161 (0.141–0.175) † |
+| NATS without fsync (not durable) | 0.69 (0.67–0.71) | 121,000 (109,000–128,000) | | |
+| PostgreSQL, a batch packed in one message | | | 393,000 (368,000–448,000) | 3.81 (3.51–4.00) |
+| NATS, packed | | | 131,000 (110,000–134,000) † | 1.44 (1.43–1.50) † |
+| etcd, packed | | | 203,000 (189,000–216,000) † | 2.04 (1.71–2.20) † |

@@ -126,3 +126,27 @@ All twelve replicas were streaming before and after the runs. Each ended with it
 
 `attach` won one round of three with 1 client, two with 16, and all three with 64. The ranges overlap in each row, so three rounds of 3 s are weak evidence. The machines' traffic passes through a tunnel that uses the sender's cores,
 so native's eight copies cost its host more than they would with a real network card, which favors `attach`. The bytes miss the target of a quarter, as on one machine and for the same reason.
+
+## On the committer, and compressed
+
+The committer now reads the WAL (`8cbccb4`), polls during its flush (`05117fd`) and stores it compressed (`5022111`). Their separate gains were not recorded.
+PostgreSQL 18.6 on one noisy virtual machine of 8 cores, rounds of 2 s in rotating order, with a flush of 0.09 to 0.15 ms. Transactions/s at `5b08b33`:
+
+| Clients | Native | `attach` | `attach`, never polling |
+|---|---|---|---|
+| 1 | 244, 796, 720 | 550, 766, 738 | 646, 805, 668 |
+| 16 | 5930, 5540, 4868 | 6139, 6286, 4083 | 5449, 5091, 4899 |
+| 64 | 4229, 6369, 6916 | 5379, 6049, 7531 | 6045, 5698, 6028 |
+
+An hour later, with the first version of the [polling bound](polling-bound.md):
+
+| Clients | Native | `attach` | `attach`, never polling |
+|---|---|---|---|
+| 1 | 402, 438, 473, 476, 403, 454, 482 | 345, 285, 502, 427, 440, 438, 511 | 313, 452, 396, 383, 382, 458, 544 |
+| 16 | 4052, 2600, 3078, 2645, 3156, 3663, 3351 | 4037, 3734, 2624, 3862, 3699, 3523, 4277 | 3558, 3583, 2020, 3803, 3864, 3302, 3510 |
+| 64 | 4554, 1864, 1763, 3469, 2967, 4538, 4419 | 4096, 3854, 3574, 3503, 3764, 3418, 4234 | 3973, 2983, 1176, 3884, 3938, 3956, 2978 |
+
+The medians are 103, 111 and 95% of native, and then 96, 118 and 109%. Seven rounds with the bound's second version gave 90, 114 and 119%:
+472, 2,353 and 3,371 against native's 522, 2,065 and 2,824, and 515, 2,140 and 2,517 without polling. Only 16 clients won every time.
+
+In a check by hand, `9caaa5da337e` stored 2,000 transactions, this version reopened that log and added 2,000, and `postgres restore` returned all 4,000 with the database's sum.

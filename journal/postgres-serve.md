@@ -17,7 +17,7 @@ problem: PostgreSQL takes a broken stream for a reason to retry, never for the e
 - A cascading walsender may have sent part of a record beyond the point where its timeline is left. So a live stream needs no look-ahead.
 - `WalRcvFetchTimeLineHistoryFiles` asks for every number up to the newest, so a skipped timeline needs its placeholder here too.
 - `pg_receivewal` refuses a server whose major version is above its own. The log does not hold the database's version, so the server reports 15.
-- A promotion stops the walreceiver at once, whereas it drains `restore_command`. A streamed replica therefore depends on the fence to be complete.
+- A promotion stops the walreceiver at once, whereas it drains `restore_command`, unless it arrives during a call that fails. A streamed replica therefore depends on the fence to be complete.
   Without it, the receiver's refusal of a fork is what keeps a returned commit from being lost.
 
 ## Where it runs
@@ -128,3 +128,18 @@ and that stripes, which take round trips to dial, caused the outliers (they star
 
 Commits on nine nodes, old against new, p50 in ms, on the same busy cores: at 100 records/s 2.08, 1.79, 1.53 against 2.19, 1.73, 1.96, and at 4,000 1.88, 2.27, 1.93 against 1.61, 2.60, 2.46.
 The ranges overlap, so a small cost is not excluded. The primary's CPU time at 100 records/s halved, and a synchronous standby's did not change; an asynchronous one's was not measured.
+
+### With `attach` and default segments
+
+`-visibility 3s`, PostgreSQL 18.6, two replicas, everything on a noisy virtual machine of 8 cores with a flush of 0.09 to 0.14 ms. The load reached 33 to 38 MB/s. The p99 of each round, in ms:
+
+| Variant | Native, no link | 5 ms away | 20 ms away |
+|---|---|---|---|
+| `5b08b33`, idle | 1.5, 1.5, 1.4 | 7.7, 7.8, 7.7 | 23, 23, 23 |
+| Under load | 52, 55, 55 | 136, 64, 64 | 373, 84, 84 |
+| and `wal_init_zero = off` | 3, 3, 5 | 158, 25, 47 | 93, 36, 48 |
+| and the first [polling bound](polling-bound.md), two runs | 3 to 6 | 716, 24, 40; 159, 54, 84 | 279, 39, 42; 370, 52, 63 |
+| and a `ShipInterval` of 1 ms, alternating with those | 5 to 13 | 203, 174, 44; 44, 44, 189 | 533, 242, 63; 90, 102, 133 |
+
+With default settings, the later rounds are the link's delay plus 4 to 10 ms behind a native standby, whose own zero-filling exceeds the target. A shorter interval was worse in the later rounds, and was dropped.
+**The first loaded round of a cluster lags by up to 0.7 s, and the cause is not established.** A rate limit or a reader's credit that starts low would explain it.

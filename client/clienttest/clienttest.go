@@ -135,7 +135,9 @@ func openServer(process *config.Process, logger *slog.Logger) (serve func(contex
 		return func(ctx context.Context) error { return server.Serve(ctx, httpapi.NewWitnessHandler(server, process)) }, err
 	}
 	server, err := node.New(process, logger)
-	return func(ctx context.Context) error { return server.Serve(ctx, httpapi.NewNodeHandler(server, process)) }, err
+	return func(ctx context.Context) error {
+		return server.Serve(ctx, httpapi.NewNodeHandler(server.GetDefaultReplica(), process))
+	}, err
 }
 
 func (c *Cluster) waitForStatus(findProblem func(*admin.Status) error) *admin.Status {

@@ -16,6 +16,7 @@ import struct
 import sys
 import time
 import tomllib
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from itertools import islice
@@ -103,7 +104,11 @@ class Client:
                             failure = line
                             break
                         if line["type"] == "record":
-                            yield line["offset"], base64.b64decode(line["base64"])
+                            record = base64.b64decode(line["base64"])
+                            if zlib.crc32(record) != line["crc32"]:
+                                failure = {"code": "damaged", "message": f"record {line['offset']} does not match its crc32"}
+                                break
+                            yield line["offset"], record
                             offset, previous_term = line["offset"] + 1, line["term"]
                         deadline = time.monotonic() + self._timeout_seconds
             except TRANSPORT_ERRORS as error:

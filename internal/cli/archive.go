@@ -19,6 +19,9 @@ import (
 	"github.com/epochlog/epochlog/internal/units"
 )
 
+// storeTimeout ends a command whose store does not answer.
+const storeTimeout = 30 * time.Second
+
 func newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "archive", Short: "Inspect the archive, or release its hold"}
 	command.AddCommand(newArchiveShowCommand(), newArchiveReleaseCommand())
@@ -49,7 +52,7 @@ func (f *archiveFlags) openSnapshot(command *cobra.Command) (*archive.Snapshot, 
 	if err := f.validate(); err != nil {
 		return nil, err
 	}
-	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath}, ids.ClusterID(f.cluster))
+	return archive.OpenSnapshot(command.Context(), f.url, archive.StoreOptions{SettingsPath: f.settingsPath, Timeout: storeTimeout}, ids.ClusterID(f.cluster))
 }
 
 // archiveReport says which log an archive has.

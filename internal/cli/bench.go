@@ -100,9 +100,8 @@ func runBench(command *cobra.Command, options bench.Options, clientCount int, ve
 	if err := useSpareCores(command); err != nil {
 		return err
 	}
-	if clientOptions.BusyPoll = options.Polls; options.Polls {
-		affinity.AllowReservations()
-	}
+	clientOptions.BusyPoll = options.Polls
+	affinity.AllowReservations()
 	target, err := bench.NewLogTarget(clientOptions)
 	if err != nil {
 		return err

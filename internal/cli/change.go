@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -241,7 +242,8 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 func showChangeProgress(line *progressLine, progress admin.Progress) {
 	member := progress.Copying
 	if member != nil && member.Backfill != nil {
-		line.showBar(member.Name+" is current; copying history", *member.RetainedBytes, *member.RetainedBytes+member.Backfill.RemainingBytes, member.Backfill.String())
+		totalBytes := *member.RetainedBytes + member.Backfill.MissingBytes
+		line.showBar(member.Name+" is current; copying history", totalBytes-member.Backfill.RemainingBytes, totalBytes, member.Backfill.String())
 		return
 	}
 	if member == nil || member.Current || member.LagBytes == nil || member.ReceiveBytesPerSecond == nil {
@@ -254,7 +256,10 @@ func showChangeProgress(line *progressLine, progress admin.Progress) {
 	} else if *member.ReceiveBytesPerSecond == 0 || *member.LagBytes == 0 {
 		timeLeft = "time left unknown"
 	}
-	remainingBytes := int64(*member.LagBytes)
+	remainingBytes, sources := int64(*member.LagBytes), ""
+	if len(member.CatchUpSources) > 0 {
+		sources = " from " + strings.Join(member.CatchUpSources, ", ")
+	}
 	line.showBar("copying to "+member.Name, *member.RetainedBytes, *member.RetainedBytes+remainingBytes,
-		fmt.Sprintf("%s to go, %s, %s", units.FormatBytes(remainingBytes), admin.FormatRate(*member.ReceiveBytesPerSecond), timeLeft))
+		fmt.Sprintf("%s to go%s, %s, %s", units.FormatBytes(remainingBytes), sources, admin.FormatRate(*member.ReceiveBytesPerSecond), timeLeft))
 }

@@ -75,12 +75,15 @@ func newFaultsRecoveryCommand() *cobra.Command {
 
 func measureRecoveries(m *measurement, events []experiment.Event, trialCount int) (err error) {
 	var recoveries []experiment.Recovery
-	rows := [][]string{{"EVENT", "TRIALS", "TO NEXT SAVED APPEND (MEDIAN / WORST)", "LONGEST WAIT (MEDIAN / WORST)", "DEGRADED (MEDIAN / WORST)"}}
+	rows := [][]string{{"EVENT", "TRIALS", "TO NEXT SAVED APPEND (MEDIAN / WORST)", "LONGEST WAIT", "DURATION", "P99 BEFORE", "P99 AFTER"}}
 	for _, event := range events {
 		err = m.runExperiment(!event.NeedsEmulatedSite(), func(e *experiment.Experiment) error {
 			recovery, err := e.MeasureRecovery(m.command.Context(), event, trialCount)
 			recoveries = append(recoveries, recovery)
-			rows = append(rows, []string{event.Name, strconv.Itoa(len(recovery.Wait.TrialsMs)), recovery.Stall.String(), recovery.Wait.String(), recovery.Degraded.String()})
+			rows = append(rows, []string{
+				event.Name, strconv.Itoa(len(recovery.Wait.TrialsMs)), recovery.Stall.String(), recovery.Wait.String(),
+				recovery.Duration.String(), recovery.P99Before.String(), recovery.P99After.String(),
+			})
 			return err
 		})
 		if err != nil {

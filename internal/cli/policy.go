@@ -53,7 +53,7 @@ func newPolicySetCommand() *cobra.Command {
   max_hold_bytes      most log to hold for one standby (0: until a disk would fill)
   max_record_bytes    largest record
   segment_bytes       size of a log file, the unit of release
-  wan_compression     compress the log that goes to other sites (true or false)
+  wan_compression     compress WAL, and the log that goes to other sites (true or false)
   site_relay          always feed each site's asynchronous standbys through one of them (true or false)
   automatic_relay     do so while the network cannot carry every copy (true or false)
   archive_url         s3://BUCKET/PREFIX, file:///DIRECTORY or none

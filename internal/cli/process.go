@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/cli/profiling"
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/exithelper"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/node"
@@ -45,13 +46,14 @@ The witnesses decide whether it is the primary or a standby. It logs to stderr.`
 		if err != nil {
 			return nil, err
 		}
+		replica := server.GetDefaultReplica()
 		serve := func(ctx context.Context, handler http.Handler) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			go postgres.RunEmbedded(ctx, server, process.Name, logger)
+			go postgres.RunEmbedded(ctx, replica, process.Name, logger)
 			return server.Serve(ctx, handler)
 		}
-		return &service{serve: serve, api: httpapi.NewNodeHandler(server, process), health: httpapi.NewNodeHealthHandler(server)}, nil
+		return &service{serve: serve, api: httpapi.NewNodeHandler(replica, process), health: httpapi.NewNodeHealthHandler(replica)}, nil
 	})
 }
 
@@ -149,6 +151,13 @@ func (r *processRunner) loadProcess() (*config.Process, error) {
 }
 
 func (r *processRunner) runProcess(ctx context.Context, process *config.Process, logger *slog.Logger) error {
+	if r.role == pki.RoleNode {
+		if stopHelper, err := exithelper.Start(); err != nil {
+			logger.Warn("cannot start the exit helper, so the witnesses would notice a crash of this node about 100 ms later", "error", err)
+		} else {
+			defer func() { _ = stopHelper() }() // It also ends with this process.
+		}
+	}
 	if directory := cmp.Or(r.profileDirectory, os.Getenv(profileDirectoryVariable)); directory != "" {
 		profiler := profiling.Profiler{Directory: directory, Name: process.Name, Duration: time.Duration(r.profileDuration), Logger: logger}
 		stopProfiler, err := profiler.Start()

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -37,9 +38,10 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 	// Errors from a command's own code carry a status. The rest come from
 	// cobra's validation of flags and arguments.
 	status := getExitStatus(err, exitUsage)
-	if message := err.Error(); message != "" {
-		fmt.Fprintln(stderr, "epochlog:", message)
+	if errors.Is(err, errReported) { // A critical check also has the status of a usage error.
+		return status
 	}
+	fmt.Fprintln(stderr, "epochlog:", err)
 	if status == exitUsage {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}

@@ -148,6 +148,8 @@ func formatMemberRow(status *admin.Status, member admin.MemberStatus) []string {
 	}
 	if member.Relay != "" {
 		role += " via " + member.Relay
+	} else if len(member.CatchUpSources) > 0 {
+		role += " via " + strings.Join(member.CatchUpSources, ", ")
 	}
 	lag := formatOptional(member.LagSeconds, admin.FormatSeconds)
 	behind := formatOptional(member.LagBytes, func(count uint64) string { return units.FormatBytes(int64(count)) })

@@ -24,6 +24,7 @@ func newVerifyCommand() *cobra.Command {
 compare the checksums. Writes and release go on meanwhile: a node reads at full
 speed while its log is idle, and otherwise at --busy-rate, newest log first.
 A node that finds damage repairs it from a peer. One node then rereads the archive.
+Damage that is recorded as a loss of history is named, and counts as a gap.
 
 Exit status: 0 if every replica was read and all are identical, 1 if one is
 damaged or differs, and otherwise 4.`,
@@ -119,6 +120,9 @@ func writeVerifyReport(output io.Writer, report *admin.VerifyReport) {
 	for _, difference := range report.Differences {
 		fmt.Fprintf(output, "%s differs between offsets %d and %d (positions %d and %d): %s\n", difference.Name,
 			difference.From.Offset, difference.To.Offset, difference.From.Position, difference.To.Position, sanitizeText(difference.Reason))
+	}
+	for _, lost := range report.Lost {
+		fmt.Fprintf(output, "%s is damaged between offsets %d and %d, which are recorded as lost\n", lost.Name, lost.From.Offset, lost.To.Offset)
 	}
 	defer writeArchiveCheck(output, report.Archive)
 	if readCount := len(report.Replicas) - len(listUnreadReplicas(report)); report.Identical {

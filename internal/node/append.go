@@ -53,8 +53,9 @@ type appendCall chan wire.AppendResult
 
 // Append stores an append and waits for its result. If ctx ends first, the outcome is
 // unknown, and the code is wire.CodeDeposed. It keeps the payload only until it returns.
-func (h *Host) Append(ctx context.Context, message wire.Append) wire.AppendResult {
-	startedAt := time.Now()
+func (r *Replica) Append(ctx context.Context, message wire.Append) wire.AppendResult {
+	h, startedAt := r.host, time.Now()
+	message.Log = r.linkEnd.Log
 	result := h.awaitAppend(ctx, message)
 	h.metrics.observeAppend(result.Code, len(message.Payload), time.Since(startedAt))
 	return result
@@ -69,7 +70,7 @@ func (h *Host) awaitAppend(ctx context.Context, message wire.Append) wire.Append
 	if refusal != nil {
 		return message.NewResult(refusal.Code, refusal.Message)
 	}
-	r.postEvents(event{request: request})
+	h.postEvents(event{target: r, request: request})
 	select {
 	case result := <-call:
 		return result
@@ -79,7 +80,7 @@ func (h *Host) awaitAppend(ctx context.Context, message wire.Append) wire.Append
 	}
 }
 
-func (h *Host) validateAppend(message wire.Append, caller replication.Caller) (*replica, replication.Request, *wire.Error) {
+func (h *Host) validateAppend(message wire.Append, caller replication.Caller) (*Replica, replication.Request, *wire.Error) {
 	r, refusal := h.findReplica(message.Log)
 	if refusal != nil {
 		return nil, replication.Request{}, refusal

@@ -2,11 +2,12 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"syscall"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -31,26 +32,26 @@ func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
 		},
 	}
 	return archive.Access{
-		Lifetime: h.lifetime, Source: source, Budget: h.readLimits.ArchiveBudget,
+		Lifetime: h.lifetime, Source: source, ReadClock: time.Now, GenerateID: rand.Text, Budget: h.readLimits.ArchiveBudget,
 		OpenStore: func(url string) (archive.Store, error) { return archive.OpenStore(url, options) },
 	}
 }
 
 // GetArchiveView implements reads.Replica.
-func (r *replica) GetArchiveView() replication.ArchiveView {
+func (r *Replica) GetArchiveView() archiver.View {
 	if configuration := r.GetConfiguration(); configuration == nil || configuration.Policy.Archive.URL == "" {
-		return replication.ArchiveView{}
+		return archiver.View{}
 	}
-	return queryReplica(r, func(time.Time) replication.ArchiveView { return r.core.GetArchiveView() })
+	return queryReplica(r, func(time.Time) archiver.View { return r.core.GetArchiveView() })
 }
 
 // ReportArchiveRead implements reads.Replica.
-func (r *replica) ReportArchiveRead(err error) {
-	r.post(func(now time.Time) { r.core.HandleArchiveRead(now, err) })
+func (r *Replica) ReportArchiveRead(err error) {
+	r.post(func(now time.Time) { r.core.GetArchiver().HandleRead(now, err) })
 }
 
 // VerifyArchive rereads the archive from an offset on, for about duration. A refusal is a *wire.Error.
-func (r *replica) VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error) {
+func (r *Replica) VerifyArchive(ctx context.Context, from ids.Offset, duration time.Duration) (wire.ArchiveCheck, error) {
 	log := r.GetArchiveView().Log
 	if log == nil {
 		return wire.ArchiveCheck{}, wire.NewError(wire.CodeUnavailable, "%s has no access to an archive", r.host.process.Name)

@@ -14,12 +14,9 @@ type archiveSource struct {
 }
 
 func (s *archiveSource) Read(buffer []byte, from, to ids.Position, maxBytes int) ([]byte, error) {
-	disk := s.host.bandwidth.Disk
-	if s.IsCached(from) || !disk.HasCommits() {
+	bandwidth := s.host.bandwidth
+	if s.IsCached(from) || !bandwidth.Disk.IsContended() {
 		return s.Log.Read(buffer, from, to, maxBytes)
 	}
-	if err := disk.Acquire(s.host.lifetime, traffic.ClassArchive, maxBytes); err != nil {
-		return nil, err
-	}
-	return s.ReadPaced(buffer, from, to, maxBytes, record.MaxBatchBytes)
+	return s.ReadPaced(buffer, from, to, maxBytes, record.MaxBatchBytes, bandwidth.NewReadThrottle(s.host.lifetime, traffic.ClassArchive))
 }

@@ -4,13 +4,20 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/backfill"
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/links"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/node/transfer"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/wal"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -18,50 +25,74 @@ const (
 	segmentFrameBytes = 512 << 10
 	maxFetchBytes     = 16 << 10
 	// fetchTimeout ends the answer to a peer that is gone. One that runs gives up much sooner.
-	fetchTimeout = 10 * time.Minute
+	fetchTimeout     = 10 * time.Minute
+	idleFetchTimeout = time.Second
+	// maxYieldTime is the lag from which history yields to new log, and for how long each frame does.
+	maxYieldTime = 500 * time.Millisecond
 )
 
-// runTransfer copies one stripe of history to the disk.
-func (r *replica) runTransfer(transfer *replication.Transfer) {
-	ctx, cancel := context.WithCancel(r.host.lifetime)
+// runTransfer copies one stripe.
+func (r *Replica) runTransfer(started replication.Transfer) {
+	select {
+	case <-started.Canceled: // A later event of the same Ready has ended it, and may have removed its source.
+		return
+	default:
+	}
+	h := r.host
+	ctx, cancel := context.WithCancel(h.lifetime)
 	defer cancel()
 	go func() {
 		select {
-		case <-transfer.Canceled:
+		case <-started.Canceled:
 			cancel()
 		case <-ctx.Done():
 		}
 	}()
-	sink := &replication.SegmentSink{Log: r.disk.Log, Transfer: transfer, Deliver: func(segment *wal.Import) {
-		r.post(func(now time.Time) { r.core.HandleSegment(now, transfer, segment) })
+	sink := &transfer.Sink{Log: r.disk.Log, Transfer: started.Transfer, Deliver: func(piece *backfill.Piece) {
+		r.post(func(now time.Time) { r.core.HandlePiece(now, started.Transfer, piece) })
 	}}
+	sink.Throttle = h.bandwidth.NewWriteThrottle(ctx, traffic.ClassBackfill)
 	defer sink.Close()
-	err := r.host.fetchSegments(ctx, transfer, func(data *wire.SegmentData) error {
-		if err := r.host.bandwidth.Disk.Acquire(ctx, traffic.ClassBackfill, len(data.Batches)); err != nil {
+	write := func(data *wire.SegmentData) error {
+		if started.Request.Priority == wire.PriorityBackfill && !started.Source.IsLocal {
+			r.yieldToShipping(ctx)
+		}
+		if err := ctx.Err(); err != nil {
 			return err
 		}
 		return sink.Write(data)
-	})
-	r.post(func(now time.Time) { r.core.HandleTransferEnd(now, transfer, err) })
+	}
+	var err error
+	if started.Archive != nil {
+		err = started.Archive.SendSegments(ctx, &started.Request, h.readLimits.ArchiveBudget, write)
+	} else {
+		// Nearby, a new connection costs a stripe of history nothing, and gives the few transfers another path.
+		request := started.Request
+		request.Log = r.linkEnd.Log
+		err = h.fetchFrames(ctx, started.Source.Endpoint, &request, !started.IsDiskBound(), wire.TypeSegmentData, func(body []byte) error {
+			data, err := wire.ParseSegmentData(body)
+			if err != nil {
+				return err
+			}
+			return write(&data)
+		})
+	}
+	r.post(func(now time.Time) { r.core.HandleTransferEnd(now, started.Transfer, err) })
 }
 
-// fetchSegments passes the answer to transfer.Request to write, which waits for the disk.
-func (h *Host) fetchSegments(ctx context.Context, transfer *replication.Transfer, write func(*wire.SegmentData) error) error {
-	if transfer.Archive != nil {
-		return transfer.Archive.SendSegments(ctx, &transfer.Request, h.readLimits.ArchiveBudget, write)
-	}
-	return h.fetchFrames(ctx, transfer.Source, &transfer.Request, wire.TypeSegmentData, func(body []byte) error {
-		data, err := wire.ParseSegmentData(body)
-		if err != nil {
-			return err
+// yieldToShipping delays the next frame of history while the node lags. New log shares the link into the site with
+// history, but has another sender, so no scheduler sees both. The wait is bounded, since the lag may have another cause.
+func (r *Replica) yieldToShipping(ctx context.Context) {
+	for deadline := time.Now().Add(maxYieldTime); time.Now().Before(deadline); {
+		if lag := r.GetReadView().Lag; lag.Bytes == 0 || lag.Staleness < maxYieldTime || wait.Sleep(ctx, replication.TickInterval) != nil {
+			return
 		}
-		return write(&data)
-	})
+	}
 }
 
 // FetchRecords implements reads.Replica.
-func (r *replica) FetchRecords(ctx context.Context, forward replication.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
-	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, wire.TypeReadData, func(body []byte) error {
+func (r *Replica) FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
+	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, false, wire.TypeReadData, func(body []byte) error {
 		data, err := wire.ParseReadData(body)
 		if err != nil {
 			return err
@@ -70,15 +101,69 @@ func (r *replica) FetchRecords(ctx context.Context, forward replication.Forward,
 	})
 }
 
-// fetchFrames sends request to a member, and passes the body of each frame of its answer to handle.
-func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, expected wire.Type, handle func(body []byte) error) error {
-	conn, err := h.dialer.Dial(ctx, peer, wire.ServiceHistory)
-	if err != nil {
-		return err
+// idleConnections keeps the connection of a finished transfer for the next, which then needs no handshake and no slow start.
+type idleConnections struct {
+	mutex   sync.Mutex
+	entries []*idleConnection
+}
+
+type idleConnection struct {
+	peer wire.Endpoint
+	conn *transport.Conn
+}
+
+func (c *idleConnections) put(peer wire.Endpoint, conn *transport.Conn) {
+	entry := &idleConnection{peer, conn}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = append(c.entries, entry)
+	time.AfterFunc(idleFetchTimeout, func() {
+		if c.take(func(other *idleConnection) bool { return other == entry }) != nil {
+			_ = conn.Close()
+		}
+	})
+}
+
+// take returns nil if no entry matches.
+func (c *idleConnections) take(matches func(*idleConnection) bool) (conn *transport.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(c.entries, matches); index >= 0 {
+		conn = c.entries[index].conn
+		c.entries = slices.Delete(c.entries, index, index+1)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	conn.BufferInput()
+	return conn
+}
+
+// fetchFrames sends request to a member, and passes the body of each frame of its answer to handle.
+func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, isReused bool, expected wire.Type, handle func(body []byte) error) (err error) {
+	conn := h.idleFetchConnections.take(func(idle *idleConnection) bool { return isReused && idle.peer == peer })
+	if conn == nil {
+		if conn, err = h.dialer.Dial(ctx, peer, wire.ServiceHistory); err != nil {
+			return err
+		}
+		conn.BufferInput()
+	}
+	// A transfer is canceled once the log has its last piece, which may be just before the end of the answer is read.
+	isRead := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		select {
+		case <-isRead:
+		case <-time.After(replication.TickInterval):
+			_ = conn.Close()
+		}
+	})
+	err = receiveAnswer(conn, request, expected, handle)
+	stop()
+	if close(isRead); err == nil && isReused {
+		h.idleFetchConnections.put(peer, conn)
+	} else {
+		_ = conn.Close()
+	}
+	return err
+}
+
+func receiveAnswer(conn *transport.Conn, request *wire.Fetch, expected wire.Type, handle func(body []byte) error) (err error) {
 	for err = wire.WriteMessage(conn, request); err == nil; {
 		frameType, body, readError := conn.Frames.ReadFrame(wire.MaxFrameBytes)
 		switch {
@@ -87,24 +172,26 @@ func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wir
 		case frameType == wire.TypeReadEnd:
 			return nil
 		case frameType != expected:
-			return wire.NewError(wire.CodeMalformed, "%s sent frame type %d, expected %d", peer.Name, frameType, expected)
+			return wire.NewError(wire.CodeMalformed, "%s sent frame type %d, expected %d", conn.Peer.Name, frameType, expected)
 		}
 		err = handle(body)
 	}
 	return err
 }
 
-// serveHistory answers one Fetch.
+// serveHistory answers each Fetch in turn.
 func (h *Host) serveHistory(ctx context.Context, conn *transport.Conn) {
-	err := h.answerFetch(ctx, conn)
+	var buffer []byte
+	err := h.answerFetch(ctx, conn, &buffer)
+	for err == nil && wire.WriteMessage(conn, wire.Signal(wire.TypeReadEnd)) == nil {
+		err = h.answerFetch(ctx, conn, &buffer)
+	}
 	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
 		conn.Refuse(refusal)
-	} else if err == nil {
-		_ = wire.WriteMessage(conn, wire.Signal(wire.TypeReadEnd)) // Without it the peer asks again.
 	}
 }
 
-func (h *Host) answerFetch(ctx context.Context, conn *transport.Conn) error {
+func (h *Host) answerFetch(ctx context.Context, conn *transport.Conn, buffer *[]byte) error {
 	if err := conn.SetReadDeadline(time.Now().Add(fetchTimeout)); err != nil {
 		return err
 	}
@@ -124,7 +211,7 @@ func (h *Host) answerFetch(ctx context.Context, conn *transport.Conn) error {
 		return refusal
 	}
 	if request.Read == nil {
-		return r.sendSegments(ctx, conn, request)
+		return r.sendLog(ctx, conn, request, buffer)
 	}
 	if refusal := r.GetReadView().CheckPeer(conn.Peer.Name, request.Member); refusal != nil {
 		return refusal
@@ -133,29 +220,33 @@ func (h *Host) answerFetch(ctx context.Context, conn *transport.Conn) error {
 	return r.reader.ServeForwarded(ctx, conn, *request.Read)
 }
 
-func (r *replica) sendSegments(ctx context.Context, conn *transport.Conn, request *wire.Fetch) error {
-	cursor := replication.NewSegmentCursor(r.disk.Log, r.GetReadView(), conn.Peer.Name, *request)
-	output := r.host.bandwidth.Network.NewWriter(ctx, traffic.ClassBackfill, conn)
+func (r *Replica) sendLog(ctx context.Context, conn *transport.Conn, request *wire.Fetch, buffer *[]byte) error {
+	cursor := transfer.Cursor{Log: r.disk.Log, Request: *request, Check: readview.NewFetchCheck(conn.Peer.Name, request, r.GetReadView)}
+	if _, err := cursor.Check(); err != nil {
+		return err
+	}
+	h, class, sentBytes := r.host, transfer.Classes[request.Priority], r.host.metrics.linkBytes
+	if request.Priority == wire.PriorityBackfill {
+		sentBytes = h.metrics.historyBytes
+	}
+	cursor.Throttle = h.bandwidth.NewReadThrottle(ctx, class)
+	output := h.bandwidth.Network.NewWriter(ctx, class, conn)
 	var deadline transport.RollingDeadline
-	for buffer := []byte(nil); ; {
-		if err := r.host.bandwidth.Disk.Acquire(ctx, traffic.ClassBackfill, segmentFrameBytes); err != nil {
-			return err
-		}
-		frame, err := cursor.Next(buffer, r.GetReadView(), segmentFrameBytes)
+	for {
+		frame, err := cursor.Next(*buffer, segmentFrameBytes)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(cursor.CheckUnchanged(r.GetReadView()), deadline.Extend(fetchTimeout, conn.SetWriteDeadline)); err != nil {
+		if err := deadline.Extend(fetchTimeout, conn.SetWriteDeadline); err != nil {
 			return err
 		}
 		if _, err := output.Write(frame); err != nil {
 			return err
 		}
-		r.host.metrics.historyBytes.Add(float64(len(frame)))
-		if cap(frame) <= maxRetainedBufferBytes {
-			buffer = frame
+		if sentBytes.Add(float64(len(frame))); cap(frame) <= links.MaxRetainedBufferBytes {
+			*buffer = frame
 		}
 	}
 }

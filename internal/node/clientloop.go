@@ -15,9 +15,8 @@ import (
 type clientLoop struct {
 	host  *Host
 	index int
-	// events are the requests of this round, all for target.
+	// events are the requests of this round.
 	events []event
-	target *replica
 	// writers are the sessions with replies to write at the end of this round.
 	writers      []*session
 	spareResults []replication.Result
@@ -33,7 +32,7 @@ func (h *Host) openPollers() (err error) {
 		h.clientLoops = append(h.clientLoops, &clientLoop{host: h, index: index})
 	}
 	h.pollers, err = poller.NewGroup(poller.Options{
-		PollerCount: len(h.clientLoops), IsFirstReserved: true, MaySpin: h.maySpin,
+		PollerCount: len(h.clientLoops), TargetShare: pollerTargetShare, IsFirstReserved: true, GetWaitKind: h.getWaitKind,
 		FinishRound: func(index int) { h.clientLoops[index].finishRound() },
 	})
 	if err != nil {
@@ -59,17 +58,14 @@ func (l *clientLoop) finishRound() {
 	l.writers = l.writers[:0]
 }
 
-// addEvent keeps the requests of a session in order.
-func (l *clientLoop) addEvent(target *replica, added event) {
-	if target != l.target {
-		l.submitEvents()
-	}
-	l.events, l.target = append(l.events, added), target
+func (l *clientLoop) addEvent(target *Replica, added event) {
+	added.target = target
+	l.events = append(l.events, added)
 }
 
 func (l *clientLoop) submitEvents() {
 	if len(l.events) > 0 {
-		l.target.postEvents(l.events...)
+		l.host.postEvents(l.events...)
 		clear(l.events)
 		l.events = l.events[:0]
 	}

@@ -1,34 +1,66 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// The committer is the host's first poller. It alone runs the state machine, reads the links,
+// The committer is the host's first poller. It alone runs the replicas, reads the links,
 // and starts and ends the journal's writes. While the load is light it serves the clients too,
 // so a commit then changes threads only between machines. Its invariants:
 //
 //   - It never waits for a disk, a socket or another goroutine. The one call that can block,
-//     the submission of a write, is the last use of the state machine in a round, and the poller
+//     the submission of a write, is the last use of its state in a round, and the poller
 //     goes on without it.
 //   - A link is closed, and the read view published, before any other output of the same event is acted on.
 //   - A commit starts no goroutine and uses no channel.
+//   - A round visits only the active replicas, and one write of the journal serves all that wait for it.
 //
 // See journal/commit-path.md.
 const committerIndex = 0
 
 // event is an append, or a function of the state machine if run is set.
 type event struct {
+	// target is nil for an event of the host.
+	target  *Replica
 	request replication.Request
 	// body holds the request's payload, or is nil. It is recycled after the event, unless the state machine keeps it.
 	body *[]byte
 	run  func(now time.Time)
+}
+
+// committer is the state of the first poller. Other goroutines use only queue.
+type committer struct {
+	queue eventQueue
+	// active holds the replicas that have had an event in this round, or are busy.
+	active []*Replica
+	// hasEvents is set by each event whose output has not been taken.
+	hasEvents bool
+	ready     replication.Ready
+	// awaitedCount is the number of replicas that commits wait for.
+	awaitedCount int
+	ticker       *time.Timer
+	nextTickAt   time.Time
+
+	// writeQueue is nil if the kernel has refused one.
+	writeQueue *vfs.WriteQueue
+	// journalRequests is in order of arrival. The first writingCount are being written, as one.
+	journalRequests []journalRequest
+	writingCount    int
+}
+
+type journalRequest struct {
+	*replication.DiskRequest
+	source    *Replica
+	startedAt time.Time
 }
 
 // eventQueue passes events from any goroutine to the committer.
@@ -40,38 +72,77 @@ type eventQueue struct {
 }
 
 // post runs an event soon. It does not block.
-func (r *replica) post(run func(now time.Time)) { r.postEvents(event{run: run}) }
+func (h *Host) post(run func(now time.Time)) { h.postEvents(event{run: run}) }
+
+// post is Host.post for an event of the replica's state machine.
+func (r *Replica) post(run func(now time.Time)) { r.host.postEvents(event{target: r, run: run}) }
 
 // postEvents costs no system call while the committer polls.
-func (r *replica) postEvents(events ...event) {
-	r.queue.mutex.Lock()
-	r.queue.events = append(r.queue.events, events...)
-	r.queue.mutex.Unlock()
-	r.host.pollers.Wake(committerIndex)
+func (h *Host) postEvents(events ...event) {
+	h.queue.mutex.Lock()
+	h.queue.events = append(h.queue.events, events...)
+	h.queue.mutex.Unlock()
+	h.pollers.Wake(committerIndex)
+}
+
+// activate returns the state machine, whose output this round will take.
+func (r *Replica) activate() *replication.Node {
+	if r.host.hasEvents = true; !r.isActive {
+		r.isActive, r.host.active = true, append(r.host.active, r)
+	}
+	return r.core
+}
+
+// startEvent is activate for an event that may change what can be read.
+func (r *Replica) startEvent() *replication.Node {
+	r.isViewStale = true
+	return r.activate()
 }
 
 // commit ends each round of the committer, after it has read its sockets.
-func (r *replica) commit() {
+func (h *Host) commit() {
 	now := clock.Now()
-	r.finishJournalWrite(now)
-	now = r.runEvents(now)
-	for hasSent := true; hasSent; {
-		r.core.TakeReady(now, &r.ready)
-		hasSent = r.dispatch(now)
-		r.ready.Reset()
+	if h.writingCount > 0 && h.writeQueue != nil {
+		if hasEnded, err := h.writeQueue.TakeResult(); hasEnded {
+			h.finishJournalWrite(now, err)
+		}
 	}
-	if r.tickInterval > replication.TickInterval && r.core.GetTickInterval() < r.tickInterval {
-		r.scheduleTick(now, replication.TickInterval)
+	now = h.runEvents(now)
+	// Sending a frame is an event too, also for another replica on the same connection.
+	for h.hasEvents = true; h.hasEvents; {
+		h.hasEvents = false
+		for _, r := range h.active {
+			r.processOutput(now)
+		}
 	}
-	if r.isSubmissionDue {
-		r.isSubmissionDue = false
-		r.host.pollers.CallBlocking(committerIndex, r.submitJournalWrite)
+	h.active = slices.DeleteFunc(h.active, func(r *Replica) bool {
+		interval := r.core.GetTickInterval()
+		if interval < r.tickInterval {
+			r.scheduleTick(now, replication.TickInterval)
+		}
+		r.isActive = interval == replication.TickInterval // The output of a busy replica also depends on the time.
+		return !r.isActive
+	})
+	if h.writingCount == 0 && len(h.journalRequests) > 0 {
+		h.startJournalWrite()
+	}
+}
+
+func (r *Replica) processOutput(now time.Time) {
+	h := r.host
+	r.core.TakeReady(now, &h.ready)
+	r.dispatch(now, &h.ready)
+	h.ready.Reset()
+	if isAwaited := r.core.IsAwaited(); isAwaited && !r.isAwaited {
+		r.isAwaited, h.awaitedCount = true, h.awaitedCount+1
+	} else if !isAwaited && r.isAwaited {
+		r.isAwaited, h.awaitedCount = false, h.awaitedCount-1
 	}
 }
 
 // runEvents returns a time that no event precedes.
-func (r *replica) runEvents(now time.Time) time.Time {
-	q := &r.queue
+func (h *Host) runEvents(now time.Time) time.Time {
+	q := &h.queue
 	q.mutex.Lock()
 	events := q.events
 	q.events = q.spare
@@ -81,9 +152,11 @@ func (r *replica) runEvents(now time.Time) time.Time {
 	}
 	for index := range events {
 		if e := &events[index]; e.run != nil {
+			if e.target != nil {
+				e.target.startEvent()
+			}
 			e.run(now)
-			r.isViewStale = true
-		} else if isPayloadKept := r.core.Submit(now, &e.request); !isPayloadKept && e.body != nil {
+		} else if isPayloadKept := e.target.activate().Submit(now, &e.request); !isPayloadKept && e.body != nil {
 			buffers.Put(e.body)
 		}
 	}
@@ -92,14 +165,14 @@ func (r *replica) runEvents(now time.Time) time.Time {
 	return now
 }
 
-// dispatch acts on the state machine's output. It reports whether a link has taken a frame, and so may have another.
-func (r *replica) dispatch(now time.Time) (hasSent bool) {
-	h, ready := r.host, &r.ready
-	for _, link := range ready.Dials {
-		r.dialLink(link)
-	}
+// dispatch acts on the state machine's output.
+func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
+	h := r.host
 	for _, link := range ready.Closes {
-		getLinkConnection(link).close()
+		h.hub.Close(link)
+	}
+	for _, link := range ready.Dials { // After the closes, so that a link that timed out is not replaced on its own connection.
+		h.hub.Dial(now, &r.linkEnd, link)
 	}
 	isViewNew := r.isViewStale || ready.HasLocationChange
 	if r.isViewStale = false; isViewNew {
@@ -110,7 +183,7 @@ func (r *replica) dispatch(now time.Time) (hasSent bool) {
 	}
 	h.deliverResults(ready.Results)
 	for _, frame := range ready.Frames {
-		hasSent = getLinkConnection(frame.Link).send(frame) || hasSent
+		h.hub.Send(now, frame)
 	}
 	r.scheduleFlush(ready.DiskRequests)
 	for _, request := range ready.DiskRequests {
@@ -120,39 +193,37 @@ func (r *replica) dispatch(now time.Time) (hasSent bool) {
 		result.Caller.(boundsCaller).handleBounds(result.Bounds, result.Refusal)
 	}
 	for _, control := range ready.Controls {
-		h.mesh.Send(control.To, control.Message)
+		// A witness would take the report or proposal of any log for one of `default`.
+		if r.linkEnd.Log == ids.DefaultLog || control.Message.Poll != nil {
+			h.mesh.Send(control.To, control.Message)
+		}
 	}
 	for _, signal := range ready.NetworkSignals {
-		h.bandwidth.Network.ObserveCommit(signal)
+		h.hub.ObserveDelay(signal)
+	}
+	if ready.HasPeerCommits {
+		h.bandwidth.Disk.ObservePeerCommit()
 	}
 	for _, request := range ready.BandwidthRequests {
-		getLinkConnection(request.Link).requestBandwidth(request)
+		h.hub.RequestBandwidth(request)
 	}
 	if ready.HasLocationChange {
 		r.locationChanged.WakeAll()
 	}
 	if isViewNew {
-		r.reader.WakeReaders()
+		r.reader.WakeReaders(&r.view)
 	}
 	for _, transfer := range ready.Transfers {
 		h.workers.start(func() { r.runTransfer(transfer) })
 	}
-	return hasSent
 }
 
 // startDiskRequest leaves all but the journal's writes to other goroutines.
-func (r *replica) startDiskRequest(request *replication.DiskRequest) {
-	if write := request.Journal; write != nil {
-		if descriptor, isUsable := vfs.GetDescriptor(write.File); isUsable && r.host.writeQueue != nil {
-			r.host.writeQueue.Prepare(descriptor, write.Data, write.Offset)
-			r.journalRequest, r.journalStartedAt, r.isSubmissionDue = request, time.Now(), true
-			return
-		}
+func (r *Replica) startDiskRequest(request *replication.DiskRequest) {
+	if request.Journal != nil {
+		r.host.journalRequests = append(r.host.journalRequests, journalRequest{request, r, time.Now()})
+		return
 	}
-	r.executeOnWorker(request)
-}
-
-func (r *replica) executeOnWorker(request *replication.DiskRequest) {
 	r.host.workers.start(func() {
 		if startedAt := time.Now(); r.host.lifetime.Err() == nil {
 			request.Execute(&r.disk)
@@ -162,29 +233,44 @@ func (r *replica) executeOnWorker(request *replication.DiskRequest) {
 	})
 }
 
-// submitJournalWrite leaves a write that the kernel cannot queue to a worker, which reports any fault of the disk.
-func (r *replica) submitJournalWrite() {
-	if r.host.writeQueue.Submit() != nil {
-		r.post(func(time.Time) {
-			r.executeOnWorker(r.journalRequest)
-			r.journalRequest = nil
-		})
+func (h *Host) startJournalWrite() {
+	write := h.journalRequests[0].Journal
+	for h.writingCount = 1; h.writingCount < len(h.journalRequests) && write.Join(h.journalRequests[h.writingCount].Journal); {
+		h.writingCount++
 	}
-}
-
-func (r *replica) finishJournalWrite(now time.Time) {
-	request := r.journalRequest
-	if request == nil {
+	descriptor, isUsable := vfs.GetDescriptor(write.File)
+	if !isUsable || h.writeQueue == nil {
+		h.writeJournalOnWorker(write)
 		return
 	}
-	if hasEnded, err := r.host.writeQueue.TakeResult(); hasEnded {
-		r.journalRequest, r.isViewStale, request.Err = nil, true, request.Journal.Finish(err)
-		r.observeDiskRequest(request, time.Since(r.journalStartedAt))
-		r.core.HandleDiskCompletion(now, request)
-	}
+	h.writeQueue.Prepare(descriptor, write.Data, write.Offset)
+	h.pollers.CallBlocking(committerIndex, func() {
+		if h.writeQueue.Submit() != nil {
+			h.writeJournalOnWorker(write)
+		}
+	})
 }
 
-func (r *replica) observeDiskRequest(request *replication.DiskRequest, duration time.Duration) {
+// writeJournalOnWorker does a write that the kernel cannot queue, and so finds any fault of the disk.
+func (h *Host) writeJournalOnWorker(write *wal.JournalWrite) {
+	h.workers.start(func() {
+		if h.lifetime.Err() == nil {
+			err := write.WriteAndSync()
+			h.post(func(now time.Time) { h.finishJournalWrite(now, err) })
+		}
+	})
+}
+
+func (h *Host) finishJournalWrite(now time.Time, err error) {
+	for _, request := range h.journalRequests[:h.writingCount] {
+		request.Err = request.Journal.Finish(err)
+		request.source.observeDiskRequest(request.DiskRequest, time.Since(request.startedAt))
+		request.source.startEvent().HandleDiskCompletion(now, request.DiskRequest)
+	}
+	h.journalRequests, h.writingCount = slices.Delete(h.journalRequests, 0, h.writingCount), 0
+}
+
+func (r *Replica) observeDiskRequest(request *replication.DiskRequest, duration time.Duration) {
 	if request.Kind != replication.DiskJournal && request.Kind != replication.DiskFlush {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // testNode is a data node of a cluster with no synchronous standby and one witness.
 type testNode struct {
 	*Host
+	*Replica
 	t           *testing.T
 	dialer      *transport.Dialer
 	disk        *faultyDisk
@@ -71,7 +73,7 @@ func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Nod
 	t.Cleanup(ports.ReleaseAll)
 	describe := func(names ...string) (described []config.Node) {
 		for _, name := range names {
-			described = append(described, config.Node{Name: name, Site: "main", Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20})
+			described = append(described, config.Node{Name: name, Site: strings.Split(name, "-")[0], Address: must(ports.ReserveFree())(t), ReserveBytes: 1 << 20})
 			configure(&described[len(described)-1])
 		}
 		return described
@@ -87,10 +89,7 @@ func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Nod
 	for _, bundle := range cluster.Bundles[:len(names)] {
 		nodes = append(nodes, startProcess(t, must(config.LoadProcess(bundle.Path))(t), dialer))
 	}
-	require.WaitUntil(t, testTimeout, "the first node is the primary", func() bool {
-		_, err := nodes[0].GetBounds(t.Context())
-		return err == nil
-	})
+	require.WaitUntil(t, testTimeout, "the first node is the primary", nodes[0].isWritable)
 	return nodes
 }
 
@@ -111,7 +110,7 @@ func startProcess(t *testing.T, process *config.Process, dialer *transport.Diale
 	t.Helper()
 	disk, attachCount := &faultyDisk{FS: vfs.OS}, new(attachCounter)
 	server := must(openHost(process, slog.New(slog.NewTextHandler(attachCount, nil)), disk))(t)
-	n := &testNode{Host: server, t: t, dialer: dialer, disk: disk, attachCount: attachCount, stop: startServing(t, server.Serve)}
+	n := &testNode{Host: server, Replica: server.GetDefaultReplica(), t: t, dialer: dialer, disk: disk, attachCount: attachCount, stop: startServing(t, server.Serve)}
 	t.Cleanup(func() {
 		require.WaitUntil(n.t, testTimeout, "every session has ended", n.hasNoSession)
 		require.WaitUntil(n.t, testTimeout, "every budget is free", func() bool {
@@ -163,6 +162,7 @@ func (n *testNode) waitForStage(expected stage, sessionCount int) {
 type testClient struct {
 	*transport.Conn
 	t        *testing.T
+	log      ids.LogID
 	producer ids.ProducerID
 	sequence ids.Sequence
 }
@@ -180,7 +180,7 @@ func (c *testClient) encodeAppend(data []byte) []byte {
 	c.sequence++
 	payload := record.Payload(nil).AppendRecord(data)
 	return (&wire.Append{
-		Producer: c.producer, Sequence: c.sequence, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset,
+		Log: c.log, Producer: c.producer, Sequence: c.sequence, NotBefore: wire.AnyOffset, ExpectedOffset: wire.AnyOffset,
 		Checksum: payload.ComputeChecksum(), Payload: payload,
 	}).AppendFrame(nil)
 }

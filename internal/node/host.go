@@ -11,15 +11,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/links"
 	"github.com/epochlog/epochlog/internal/node/reads"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // Host is the process of a data node: its listener, connections, budgets and
@@ -33,24 +37,31 @@ type Host struct {
 	mesh        *transport.Mesh
 	metrics     *metrics
 
-	replicas map[ids.LogID]*replica
-	// replica is that of the log `default`.
-	*replica
+	store      *wal.Store
+	identities *replication.IdentityFile
+	// The replicas share boot and startedAt, from which their stamps count, so each can use any answer of a witness.
+	boot      ids.BootID
+	startedAt time.Time
+	// replicas has one for each log of the store, and never changes.
+	replicas map[ids.LogID]*Replica
+	// logChanges wakes the store's maintenance, which suspends a log that has not changed for idleLogTimeout.
+	logChanges     chan struct{}
+	idleLogTimeout time.Duration
 
-	receivers receiverRegistry
+	committer
 
 	clientLoops []*clientLoop
-	// The first of the pollers is the committer, which owns writeQueue. That is nil if the kernel has refused one.
-	pollers    *poller.Group
-	writeQueue *vfs.WriteQueue
+	// The first of the pollers is the committer.
+	pollers *poller.Group
 	// committerDone is closed once no event will run.
 	committerDone chan struct{}
 	// sessions holds each open *session as a key.
 	sessions sync.Map
 	// uploads covers the appends that are arriving, and unsaved those that a replica has.
-	uploads, unsaved *budget
-	readLimits       *reads.Limits
-	stripes          transport.StripeRegistry
+	uploads, unsaved     *budget
+	readLimits           *reads.Limits
+	hub                  *links.Hub
+	idleFetchConnections idleConnections
 	// bandwidth is asked by all traffic that no write waits for.
 	bandwidth traffic.Limiters
 
@@ -60,7 +71,7 @@ type Host struct {
 	workers  workerGroup
 }
 
-// New opens the node's data directory on fileSystem and recovers its log.
+// New opens the node's data directory and recovers its logs.
 func New(process *config.Process, logger *slog.Logger) (*Host, error) {
 	return openHost(process, logger, vfs.OS)
 }
@@ -71,27 +82,53 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		return nil, err
 	}
 	h := &Host{
-		process:       process,
-		logger:        logger,
-		credentials:   credentials,
-		dialer:        &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
-		metrics:       newMetrics(),
-		committerDone: make(chan struct{}),
-		uploads:       newBudget(maxUploadBytes),
-		unsaved:       newBudget(maxUnsavedBytes),
-		bandwidth:     traffic.NewLimiters(),
+		process:        process,
+		logger:         logger,
+		credentials:    credentials,
+		dialer:         &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy},
+		metrics:        newMetrics(),
+		boot:           ids.NewBootID(),
+		replicas:       map[ids.LogID]*Replica{},
+		logChanges:     make(chan struct{}, 1),
+		idleLogTimeout: defaultIdleLogTimeout,
+		committerDone:  make(chan struct{}),
+		uploads:        newBudget(maxUploadBytes),
+		unsaved:        newBudget(maxUnsavedBytes),
+		bandwidth:      traffic.NewLimiters(),
 	}
 	h.readLimits, h.metrics.bandwidth = reads.NewLimits(h.bandwidth), h.bandwidth
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())
-	if h.replica, err = h.openReplica(fileSystem, process.DataDirectory); err != nil {
+	h.store, err = wal.OpenStore(wal.Options{
+		FS: fileSystem, Directory: process.DataDirectory, CacheBytes: process.CacheBytes, ReserveBytes: process.ReserveBytes, RunTasks: wal.RunConcurrently,
+	})
+	if err != nil {
 		return nil, err
 	}
-	h.disk.Archive = h.newArchiveAccess(h.disk.Log)
-	h.replicas = map[ids.LogID]*replica{ids.DefaultLog: h.replica}
-	if err := h.openPollers(); err != nil {
-		return nil, errors.Join(err, h.close())
+	if h.identities, err = replication.LoadIdentity(fileSystem, process.DataDirectory, process.Cluster, process.Name); err == nil {
+		err = h.openPollers()
 	}
+	if err != nil {
+		return nil, errors.Join(err, h.store.Close())
+	}
+	h.startedAt = clock.Now()
+	for _, log := range h.store.ListLogs() {
+		h.replicas[log.GetID()] = h.newReplica(log)
+	}
+	h.hub = h.newLinkHub()
 	return h, nil
+}
+
+func (h *Host) newLinkHub() *links.Hub {
+	return &links.Hub{
+		Lifetime: h.lifetime, Dialer: h.dialer, Pollers: h.pollers, Bandwidth: h.bandwidth, CreditBytes: replication.DefaultCreditBytes, Logger: h.logger,
+		Post: h.post, Start: h.workers.start, CountSentBytes: h.metrics.linkBytes.Add,
+		FindReplica: func(log ids.LogID) *links.Replica {
+			if r := h.replicas[log]; r != nil {
+				return &r.linkEnd
+			}
+			return nil
+		},
+	}
 }
 
 // errStopped is the cause of an orderly stop.
@@ -115,21 +152,27 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		HTTP:           handler,
 		Services: map[wire.Service]func(context.Context, *transport.Conn){
 			wire.ServiceControl:     h.mesh.ServeConn,
-			wire.ServiceReplication: h.serveLink,
-			wire.ServiceStripe:      h.stripes.ServeConn,
+			wire.ServiceReplication: h.hub.ServeConn,
+			wire.ServiceStripe:      h.hub.ServeStripe,
 			wire.ServiceHistory:     h.serveHistory,
 			wire.ServiceClient:      h.serveSession,
 			wire.ServiceReceiver:    h.serveReceiver,
-			wire.ServiceRead:        h.reader.ServeConn,
+			wire.ServiceRead:        reads.NewConnHandler(h.findReader),
 		},
 	}
-	if configuration := h.GetConfiguration(); configuration != nil {
+	if configuration := h.GetDefaultReplica().GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
 	}
 	for _, r := range h.replicas {
-		r.start()
+		state := r.disk.Log.GetState()
+		h.logger.Info("node started", "address", h.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 	}
-	h.workers.start(h.runPollers)
+	h.startTicker()
+	// Sessions and witnesses know only the log `default`.
+	announced := h.GetDefaultReplica()
+	for _, run := range []func(){announced.runLocationUpdates, announced.runMemberAnnouncements, h.runMaintenance, h.runScrub, h.runPollers} {
+		h.workers.start(run)
+	}
 	h.stop(h.listener.Serve(h.lifetime, socket))
 	h.pollers.Stop()
 	<-h.committerDone
@@ -151,13 +194,24 @@ func (h *Host) closeStorage() (err error) {
 		err = h.writeQueue.Close()
 	}
 	for _, r := range h.replicas {
-		err = errors.Join(err, r.close())
+		r.storeSavedPoint()
 	}
-	return err
+	return errors.Join(err, h.store.Close())
+}
+
+// GetDefaultReplica returns the replica of the log `default`.
+func (h *Host) GetDefaultReplica() *Replica { return h.replicas[ids.DefaultLog] }
+
+func (h *Host) findReader(log ids.LogID) (*reads.Service, error) {
+	r, refusal := h.findReplica(log)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return r.reader, nil
 }
 
 // findReplica returns a refusal if the host has no replica of log.
-func (h *Host) findReplica(log ids.LogID) (*replica, *wire.Error) {
+func (h *Host) findReplica(log ids.LogID) (*Replica, *wire.Error) {
 	if r := h.replicas[log]; r != nil {
 		return r, nil
 	}
@@ -171,10 +225,10 @@ func (h *Host) handleControl(from wire.Peer, message *wire.Control) {
 }
 
 // GetCredentials returns the node's certificate.
-func (h *Host) GetCredentials() *pki.Credentials { return h.credentials }
+func (r *Replica) GetCredentials() *pki.Credentials { return r.host.credentials }
 
 // GetCollector returns the metrics of the write and read paths.
-func (h *Host) GetCollector() prometheus.Collector { return h.metrics }
+func (r *Replica) GetCollector() prometheus.Collector { return r.host.metrics }
 
 // workerGroup is a sync.WaitGroup that events may still add to while it is waited for.
 type workerGroup struct {

@@ -19,7 +19,7 @@ const (
 // serveLocate answers at once if the term has reached minTerm. Otherwise
 // announceLocation answers, or else the timer: a held Locate has no goroutine,
 // so thousands cost a new primary nothing but their replies.
-func (c *session) serveLocate(r *replica, minTerm ids.Term) {
+func (c *session) serveLocate(r *Replica, minTerm ids.Term) {
 	if location := r.GetLocation(); location.Term >= minTerm {
 		c.answerLocate(&location)
 		return
@@ -49,7 +49,7 @@ func (c *session) answerLocate(location wire.Message) {
 
 // runLocationUpdates passes each configuration on to the listener, and a new or
 // coming primary on to the writers.
-func (r *replica) runLocationUpdates() {
+func (r *Replica) runLocationUpdates() {
 	for previous := r.GetLocation(); ; {
 		changed := r.locationChanged.Subscribe()
 		if configuration := r.GetConfiguration(); configuration != nil {
@@ -65,16 +65,16 @@ func (r *replica) runLocationUpdates() {
 }
 
 // runMemberAnnouncements tells every client of each new node and witness, which it needs once the others are
-// gone, and of a new successor. That follows a swap, whose backlog of appends must not wait for the announcements.
-func (r *replica) runMemberAnnouncements() {
+// gone, of a new successor, and that this node no longer leads. A backlog of appends follows those changes, and must not wait for the announcements.
+func (r *Replica) runMemberAnnouncements() {
 	h := r.host
 	for previous := r.GetLocation(); ; {
 		changed, location := r.locationChanged.Subscribe(), r.GetLocation()
-		if location.HasNewEndpoint(&previous) || location.Term == previous.Term && location.HasNewSuccessor(&previous) {
+		if location.HasNewEndpoint(&previous) || location.Term == previous.Term && location.HasNewSuccessor(&previous) || previous.IsPrimary && !location.IsPrimary {
 			sessionCount := 0
 			for key := range h.sessions.Range {
 				c := key.(*session)
-				c.socket.Post(func() { c.answerLocate(new(r.GetLocation())) })
+				c.socket.Post(func() { c.answerLocate(r.role.Load().getAnnouncement()) })
 				if sessionCount++; sessionCount%announcedSessionCount == 0 && wait.Sleep(h.lifetime, announcementInterval) != nil {
 					return
 				}
@@ -97,14 +97,13 @@ func (h *Host) preparePollers(previous, location *wire.Location) {
 	}
 }
 
-// announceLocation tells the writers of a new or coming primary. The other
-// standbys answer only those who wait: every writer hears from a primary, and
-// further copies would compete with the new one's first appends.
+// announceLocation tells the writers of a new or coming primary. Any other
+// node answers only those who wait, since further copies would compete with the first appends of the term.
 func (h *Host) announceLocation(previous, location *wire.Location) {
 	if location.Term == previous.Term && location.SwitchoverTarget == previous.SwitchoverTarget {
 		return
 	}
-	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), previous.IsPrimary || location.IsPrimary
+	frame, isUnsolicited := wire.Message(encodedFrame(location.AppendFrame(nil))), location.IsPrimary
 	for key := range h.sessions.Range {
 		c := key.(*session)
 		c.socket.Post(func() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -14,43 +15,56 @@ const (
 	maintenanceStepBytes = 256 << 10
 	// idleMaintenancePause follows a step that left no work.
 	idleMaintenancePause = 100 * time.Millisecond
-	// unchangedMaintenancePause is the further pause while the log stays the same.
+	// unchangedMaintenancePause is the further pause while the logs stay the same.
 	unchangedMaintenancePause = time.Second
+	// defaultIdleLogTimeout is how long an unchanged log keeps its files open.
+	defaultIdleLogTimeout = 10 * time.Second
 )
 
 // noteLogChanges wakes the maintenance if the log has changed. Only the committer calls it.
-func (r *replica) noteLogChanges() {
+func (r *Replica) noteLogChanges(now time.Time) {
 	if state := r.disk.Log.GetState(); state.First != r.maintained.First || state.Stored != r.maintained.Stored {
 		r.maintained = state
-		wait.Notify(r.logChanges)
+		r.changedAt.Store(int64(now.Sub(r.host.startedAt)))
+		wait.Notify(r.host.logChanges)
 	}
 }
 
-func (r *replica) runLogMaintenance() {
-	for pause := time.Duration(0); wait.Sleep(r.host.lifetime, pause) == nil; {
+func (h *Host) runMaintenance() {
+	for pause := time.Duration(0); wait.Sleep(h.lifetime, pause) == nil; {
 		if pause == idleMaintenancePause {
 			select {
-			case <-r.logChanges:
+			case <-h.logChanges:
 			case <-time.After(unchangedMaintenancePause):
-			case <-r.host.lifetime.Done():
+			case <-h.lifetime.Done():
 				return
 			}
 		}
-		if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassMaintenance, maintenanceStepBytes) != nil {
+		if h.bandwidth.Disk.Acquire(h.lifetime, traffic.ClassMaintenance, maintenanceStepBytes) != nil {
 			return
 		}
 		startedAt := time.Now()
-		more, err := r.disk.Log.Maintain()
+		h.suspendIdleLogs()
+		more, err := h.store.Maintain()
 		switch {
 		case errors.Is(err, wal.ErrFailed):
-			r.host.stop(err)
+			h.stop(err)
 		case err != nil:
-			r.host.logger.Error("log maintenance failed", "error", err)
+			h.logger.Error("log maintenance failed", "error", err)
 			pause = time.Second
 		case more:
-			pause = traffic.GetRestAfter(time.Since(startedAt))
+			pause = traffic.GetRestAfter(time.Since(startedAt), h.bandwidth.Disk.IsContended())
 		default:
 			pause = idleMaintenancePause
+		}
+	}
+}
+
+func (h *Host) suspendIdleLogs() {
+	uptime := clock.Now().Sub(h.startedAt)
+	for _, r := range h.replicas {
+		if state := r.disk.Log.GetState(); state.Stored == state.End && uptime-time.Duration(r.changedAt.Load()) >= h.idleLogTimeout {
+			_ = r.disk.Log.Suspend() // An error is final, so Maintain returns it.
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -25,7 +24,7 @@ func (c boundsCall) handleBounds(bounds wire.Bounds, refusal *wire.Error) {
 
 // GetBounds returns the first offset and a linearizable saved offset. Only the
 // primary can; a refusal is a *wire.Error.
-func (r *replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
+func (r *Replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 	call := make(boundsCall, 1)
 	r.post(func(now time.Time) { r.core.ConfirmBounds(now, call) })
 	select {
@@ -40,42 +39,28 @@ func (r *replica) GetBounds(ctx context.Context) (wire.Bounds, error) {
 }
 
 // GetStatus describes the node to an operator.
-func (r *replica) GetStatus() wire.NodeStatus {
+func (r *Replica) GetStatus() wire.NodeStatus {
 	return queryReplica(r, r.core.GetStatus)
 }
 
 // queryReplica returns the result of an event. Once the committer has stopped, it runs that itself.
-func queryReplica[T any](r *replica, query func(now time.Time) T) T {
+func queryReplica[T any](r *Replica, query func(now time.Time) T) T {
 	result := make(chan T, 1)
 	r.post(func(now time.Time) { result <- query(now) })
 	select {
 	case value := <-result:
 		return value
 	case <-r.host.committerDone:
-		r.queue.mutex.Lock()
-		defer r.queue.mutex.Unlock()
+		r.host.queue.mutex.Lock()
+		defer r.host.queue.mutex.Unlock()
 		return query(clock.Now())
 	}
 }
 
-// GetLocation says where the primary is.
-func (r *replica) GetLocation() wire.Location {
-	published := r.published.Load()
-	location := *published.location
-	location.SavedOffset = published.view.Saved.Offset
-	return location
-}
-
-// GetConfiguration returns the newest configuration that the node knows, or nil.
-func (r *replica) GetConfiguration() *topology.Configuration { return r.published.Load().configuration }
-
-// GetReadView returns what the node may serve, as of its last event.
-func (r *replica) GetReadView() *replication.ReadView { return &r.published.Load().view }
-
 // Read streams saved records to sink. A refusal is a *wire.Error, and follows whole messages.
-func (r *replica) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
+func (r *Replica) Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error {
 	return r.reader.Read(ctx, request, sink)
 }
 
 // GetLog returns the log, for reading.
-func (r *replica) GetLog() *wal.Log { return r.disk.Log }
+func (r *Replica) GetLog() *wal.Log { return r.disk.Log }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/buffers"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -108,7 +109,8 @@ func (g *receiverRegistry) answerQuery(ctx context.Context) *wire.ReceiverStatus
 
 // serveReceiver takes the reports of a receiver in another process.
 func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
-	defer h.receivers.setStatus(conn, nil)
+	receivers := &h.GetDefaultReplica().receivers
+	defer receivers.setStatus(conn, nil)
 	for conn.SetDeadline(time.Now().Add(receiverTimeout)) == nil {
 		status, err := wire.ReadReceiverStatus(conn.Frames)
 		if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
@@ -122,7 +124,7 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 			return
 		}
 		status.Name, status.IsEmbedded = conn.Peer.Name, false
-		if wire.WriteMessage(conn, h.receivers.answerReport(ctx, conn, status)) != nil {
+		if wire.WriteMessage(conn, receivers.answerReport(ctx, conn, status)) != nil {
 			return
 		}
 	}
@@ -130,27 +132,32 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 
 // ReportReceiver takes a report of the receiver in this process, and returns the reply that
 // wire.ReceiverStatus describes.
-func (r *replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
+func (r *Replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
 	status.Name, status.IsEmbedded = r.host.process.Name, true
-	return r.host.receivers.answerReport(ctx, nil, &status), nil
+	return r.receivers.answerReport(ctx, nil, &status), nil
 }
 
 // ForgetReceiver withdraws that receiver's report.
-func (r *replica) ForgetReceiver() { r.host.receivers.setStatus(nil, nil) }
+func (r *Replica) ForgetReceiver() { r.receivers.setStatus(nil, nil) }
 
 // ListReceivers returns the reports of the PostgreSQL receivers that report to the node, or run in it.
-func (h *Host) ListReceivers() []wire.ReceiverStatus { return h.receivers.listStatuses() }
+func (r *Replica) ListReceivers() []wire.ReceiverStatus { return r.receivers.listStatuses() }
 
 // SubscribeToLocation returns a channel that is closed once GetLocation or GetConfiguration has a new result.
-func (r *replica) SubscribeToLocation() <-chan struct{} { return r.locationChanged.Subscribe() }
+func (r *Replica) SubscribeToLocation() <-chan struct{} { return r.locationChanged.Subscribe() }
+
+// RunWALReader is poller.Group.RunReader on the committer, which then alone takes WAL from its socket to the wait set.
+func (r *Replica) RunWALReader(conn *poller.Conn, read func() error) error {
+	return r.host.pollers.RunReader(conn, read)
+}
 
 // appendCallback is the replication.Caller of one call of StartWALAppend.
 type appendCallback func(*wire.AppendResult)
 
 // StartWALAppend submits records as the payload of message, for the receiver in this process.
-// It copies them, and blocks only while the append buffers are full. Unless it returns a refusal,
-// it calls done exactly once, on a goroutine that serves the log, so done must not block.
-func (r *replica) StartWALAppend(ctx context.Context, message wire.Append, records [][]byte, done func(*wire.AppendResult)) error {
+// It copies them and never blocks, so the caller must bound its pending appends. Unless it returns a
+// refusal, it calls done exactly once, on the committer, so done must not block.
+func (r *Replica) StartWALAppend(message wire.Append, records [][]byte, done func(*wire.AppendResult)) error {
 	h, payloadBytes := r.host, 0
 	for _, data := range records {
 		payloadBytes += len(data) + binary.MaxVarintLen32
@@ -166,7 +173,7 @@ func (r *replica) StartWALAppend(ctx context.Context, message wire.Append, recor
 		done(result)
 		h.metrics.observeAppend(result.Code, payloadBytes, time.Since(startedAt))
 	}))
-	if refusal == nil && !h.acquireUnsaved(ctx, getAppendCost(payloadBytes)) {
+	if refusal == nil && !h.unsaved.take(getAppendCost(payloadBytes)) {
 		refusal = h.newOverloadError()
 	}
 	if refusal != nil {
@@ -174,11 +181,11 @@ func (r *replica) StartWALAppend(ctx context.Context, message wire.Append, recor
 		return refusal
 	}
 	request.LogKind = topology.LogKindPostgres
-	r.postEvents(event{request: request, body: body})
+	h.postEvents(event{target: r, request: request, body: body})
 	return nil
 }
 
 // ReleaseProducer forgets a producer of StartWALAppend, which must append nothing more.
-func (r *replica) ReleaseProducer(producer ids.ProducerID) {
+func (r *Replica) ReleaseProducer(producer ids.ProducerID) {
 	r.post(func(time.Time) { r.core.ReleaseProducer(producer) })
 }

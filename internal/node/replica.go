@@ -2,18 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/clock"
-	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/node/frames"
+	"github.com/epochlog/epochlog/internal/node/links"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
-	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -24,97 +20,61 @@ const (
 	stripeBytes = 64 << 20
 )
 
-// replica gives the state machine of one log its disk and its clock. See committer.go.
-type replica struct {
-	host    *Host
-	disk    replication.Disk
-	encoder replication.Encoder
-	reader  *reads.Service
-	queue   eventQueue
+// Replica is a host's copy of one log. It has no goroutine or timer: the host's serve it. See committer.go.
+type Replica struct {
+	host      *Host
+	disk      replication.Disk
+	linkEnd   links.Replica
+	reader    *reads.Service
+	receivers receiverRegistry
 
 	// Only the committer uses these fields.
-	core  *replication.Node
-	ready replication.Ready
+	core *replication.Node
+	// isActive is true while the replica is in committer.active.
+	isActive bool
+	// isAwaited is true while committer.awaitedCount includes it.
+	isAwaited bool
 	// isViewStale is true after an event that may have changed what can be read.
-	isViewStale bool
-	// journalRequest has been with the host's write queue since journalStartedAt, or is nil.
-	journalRequest   *replication.DiskRequest
-	journalStartedAt time.Time
-	isSubmissionDue  bool
-	ticker           *time.Timer
-	tickInterval     time.Duration
-	startedAt        time.Time
-	maintained       wal.State
+	isViewStale  bool
+	nextTickAt   time.Time
+	tickInterval time.Duration
+	maintained   wal.State
 	// stopYielding ends the throttling of the latest flush.
 	stopYielding context.CancelFunc
 
-	// published is what other goroutines know of the state machine.
-	published atomic.Pointer[snapshot]
+	// changedAt is the host's uptime at the last change of the log's segments.
+	changedAt atomic.Int64
+
+	publication
 	// locationChanged wakes everyone who waits for a new location.
 	locationChanged wait.Broadcast
-	// logChanges wakes the log's maintenance.
-	logChanges chan struct{}
 }
 
-// snapshot is immutable.
-type snapshot struct {
-	view          replication.ReadView
-	location      *wire.Location
-	configuration *topology.Configuration
-}
-
-func (h *Host) openReplica(fileSystem vfs.FS, directory string) (*replica, error) {
+func (h *Host) newReplica(log *wal.Log) *Replica {
 	process := h.process
-	log, err := wal.Open(wal.Options{
-		FS: fileSystem, Directory: directory, CacheBytes: process.CacheBytes, ReserveBytes: process.ReserveBytes, RunTasks: wal.RunConcurrently,
-	})
-	if err != nil {
-		return nil, err
-	}
-	identity, err := replication.LoadIdentity(fileSystem, directory, process.Cluster, process.Name)
-	if err != nil {
-		return nil, errors.Join(err, log.Close())
-	}
-	r := &replica{
-		host:         h,
-		disk:         replication.Disk{Log: log, FS: fileSystem, Directory: directory},
-		encoder:      replication.Encoder{Log: log},
-		startedAt:    clock.Now(),
-		logChanges:   make(chan struct{}, 1),
-		stopYielding: func() {},
-	}
+	r := &Replica{host: h, disk: replication.Disk{Log: log, Identities: h.identities, Archive: h.newArchiveAccess(log)}, stopYielding: func() {}}
 	r.core = replication.NewNode(replication.Options{
 		Self:               wire.Endpoint{Name: process.Name, Address: process.Address},
-		Boot:               ids.NewBootID(),
-		Identity:           identity,
+		Boot:               h.boot,
+		Identity:           h.identities.GetIdentity(log.GetID()),
 		Witnesses:          process.Witnesses,
 		Log:                log,
 		SavedPointInterval: savedPointInterval,
 		StripeBytes:        stripeBytes,
+		DiskID:             identifyDisk(process.DataDirectory),
 		Logger:             h.logger,
-	}, r.startedAt)
-	r.reader = reads.NewService(r, log, h.readLimits, h.metrics.reads)
-	r.published.Store(&snapshot{r.core.GetReadView(r.startedAt), new(r.core.GetLocation()), r.core.GetConfiguration()})
-	return r, nil
-}
-
-func (r *replica) start() {
-	state := r.disk.Log.GetState()
-	r.host.logger.Info("node started", "address", r.host.process.Address, "first_offset", state.First.Offset, "end_offset", state.End.Offset)
-	r.ticker = time.AfterFunc(time.Hour, func() {
-		if r.host.lifetime.Err() == nil {
-			r.ticker.Reset(poller.MaxBlockedTime) // If the tick does not run, the next replaces a committer that is blocked.
-			r.post(r.tick)
-		}
-	})
-	r.ticker.Reset(0)
-	for _, run := range []func(){r.runLocationUpdates, r.runMemberAnnouncements, r.runLogMaintenance, r.runScrub} {
-		r.host.workers.start(run)
+	}, h.startedAt)
+	r.linkEnd = links.Replica{
+		Machine: linkMachine{r}, Log: log.GetID(),
+		Encoder: &frames.Encoder{Log: log, IsDiskShared: h.bandwidth.Disk.IsContended},
 	}
+	r.reader = reads.NewService(r, log, h.readLimits, h.metrics.reads)
+	r.publish(h.startedAt, true)
+	return r
 }
 
-// close stores the saved point, so that the next start need not check the log before it.
-func (r *replica) close() error {
+// storeSavedPoint spares the next start a check of the log before that point.
+func (r *Replica) storeSavedPoint() {
 	if state := r.disk.Log.GetState(); state.Stored != state.Durable {
 		_ = r.disk.Log.Flush() // Close tries again, and reports the error.
 	}
@@ -123,27 +83,33 @@ func (r *replica) close() error {
 			r.host.logger.Error("cannot store the saved offset", "offset", saved.Offset, "error", err)
 		}
 	}
-	return r.disk.Log.Close()
 }
 
-func (r *replica) publish(now time.Time, hasLocationChange bool) {
-	previous := r.published.Load()
-	next := &snapshot{r.core.GetReadView(now), previous.location, r.core.GetConfiguration()}
-	if hasLocationChange {
-		next.location = new(r.core.GetLocation())
-	}
-	r.published.Store(next)
+// linkMachine activates a replica for each event of its links.
+type linkMachine struct{ replica *Replica }
+
+func (m linkMachine) Accept(peerName string, connection any) *replication.Link {
+	return m.replica.startEvent().Accept(peerName, connection)
 }
 
-func (r *replica) tick(now time.Time) {
-	r.core.Tick(now)
-	r.noteLogChanges()
-	r.scheduleTick(now, r.core.GetTickInterval())
+func (m linkMachine) HandleConnected(link *replication.Link) {
+	m.replica.startEvent().HandleConnected(link)
 }
 
-// scheduleTick keeps the phase of the ticks that an idle replica skips, so a record
-// after a pause is shipped as soon as any other.
-func (r *replica) scheduleTick(now time.Time, interval time.Duration) {
-	r.tickInterval = interval
-	r.ticker.Reset(interval - now.Sub(r.startedAt)%replication.TickInterval)
+func (m linkMachine) HandleMessage(now time.Time, link *replication.Link, message wire.Message) {
+	m.replica.startEvent().HandleMessage(now, link, message)
+}
+
+func (m linkMachine) HandleArrival(link *replication.Link, byteCount int64) {
+	m.replica.startEvent().HandleArrival(link, byteCount)
+}
+
+func (m linkMachine) HandleGrant(now time.Time, request *replication.BandwidthRequest) {
+	m.replica.startEvent().HandleGrant(now, request)
+}
+
+func (m linkMachine) HandleSent(frame *replication.Frame) { m.replica.activate().HandleSent(frame) }
+
+func (m linkMachine) HandleClosed(now time.Time, link *replication.Link, cause error) {
+	m.replica.startEvent().HandleClosed(now, link, cause)
 }

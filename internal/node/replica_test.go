@@ -238,7 +238,7 @@ func TestRepairBesideAHungFlushStopsNoProbeOrStatus(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the file holds the record again", func() bool { return bytes.Contains(must(os.ReadFile(damagedPath))(t), data) })
 }
 
-func (r *replica) getUnflushedBytes() int64 {
+func (r *Replica) getUnflushedBytes() int64 {
 	state := r.disk.Log.GetState()
 	return int64(state.End.Position - state.Durable.Position)
 }

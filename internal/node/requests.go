@@ -171,7 +171,7 @@ func (c *session) finishAppend() {
 	}
 }
 
-func (c *session) submitAppend(r *replica, request *replication.Request) {
+func (c *session) submitAppend(r *Replica, request *replication.Request) {
 	request.MayKeepPayload = true
 	c.getLoop().addEvent(r, event{request: *request, body: c.inbox.body})
 	c.inbox.body = nil

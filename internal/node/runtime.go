@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/epochlog/epochlog/internal/affinity"
+	"github.com/epochlog/epochlog/internal/network/poller"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// maxSpinningPollers bounds the cores that busy-polling takes. spareCoreCount are left for all other work.
 	maxSpinningPollers = 3
 	spareCoreCount     = 2
+	// pollerTargetShare is high, because a poller that busy-polls takes a core whatever its load.
+	pollerTargetShare = 0.7
 )
 
 // coreCount allows for the process's CPU affinity and for the quota of its control group.
@@ -34,7 +37,14 @@ func TuneRuntime() {
 	}
 }
 
-// maySpin lets only the pollers that a commit waits for busy-poll.
-func (h *Host) maySpin(pollerIndex int) bool {
-	return !h.process.NeverPolls && pollerIndex < min(maxSpinningPollers, coreCount-spareCoreCount) && (pollerIndex != committerIndex || h.core.IsAwaited())
+// getWaitKind lets only the pollers that a commit waits for busy-poll.
+func (h *Host) getWaitKind(pollerIndex int) poller.WaitKind {
+	switch isCommitter := pollerIndex == committerIndex; {
+	case h.process.NeverPolls, pollerIndex >= min(maxSpinningPollers, coreCount-spareCoreCount), isCommitter && h.awaitedCount == 0:
+		return poller.WaitWithoutPolling
+	case isCommitter && (h.writingCount > 0 || h.unsaved.usedBytes.Load() > 0):
+		return poller.WaitForCompletion
+	default:
+		return poller.WaitForRequest
+	}
 }

@@ -19,45 +19,54 @@ const (
 	scrubStateInterval = time.Second
 )
 
-// runScrub rereads the log, so that damage is found and repaired while the
-// other replicas still have that range.
-func (r *replica) runScrub() {
-	// A node with known damage is not appointed, so damage in old history that
-	// is found any earlier could leave a restarted cluster without a primary.
-	for !r.isServing() {
-		if wait.Sleep(r.host.lifetime, scrubStepPause) != nil {
-			return
+// runScrub rereads the logs, one at a time, so that damage is found and repaired while the
+// other members still have that range.
+func (h *Host) runScrub() {
+	logs, nextPassAt := h.store.ListLogs(), map[*wal.Log]time.Time{}
+	storeStates := func() {
+		for _, log := range logs {
+			h.logScrubError(log.StoreScrubState())
 		}
 	}
-	r.logScrubError(r.disk.Log.RecheckDamage())
-	var nextPassAt, storedAt time.Time
-	for pause := scrubStepPause; wait.Sleep(r.host.lifetime, pause) == nil; {
-		// Between passes the state is still stored, because repairs change it too.
-		if pause = scrubStateInterval; time.Now().After(nextPassAt) {
-			if r.host.bandwidth.Disk.Acquire(r.host.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
-				break
-			}
-			passComplete, err := r.disk.Log.Scrub(scrubStepBytes)
-			r.logScrubError(err)
-			if pause = scrubStepPause; passComplete {
-				nextPassAt = time.Now().Add(scrubPassPause)
+	defer storeStates()
+	var storedAt time.Time
+	for pause := scrubStepPause; wait.Sleep(h.lifetime, pause) == nil; {
+		var due *wal.Log
+		for _, log := range logs {
+			// A node with known damage is not appointed, so damage in old history that is
+			// found before it serves could leave a restarted cluster without a primary.
+			if passAt, hasStarted := nextPassAt[log]; !hasStarted && h.replicas[log.GetID()].isServing() {
+				h.logScrubError(log.RecheckDamage())
+				nextPassAt[log] = time.Now()
+			} else if hasStarted && time.Now().After(passAt) && (due == nil || passAt.Before(nextPassAt[due])) {
+				due = log
 			}
 		}
+		if pause = scrubStepPause; due != nil {
+			if h.bandwidth.Disk.Acquire(h.lifetime, traffic.ClassScrub, scrubStepBytes) != nil {
+				return
+			}
+			passComplete, err := due.Scrub(scrubStepBytes)
+			if h.logScrubError(err); passComplete {
+				nextPassAt[due] = time.Now().Add(scrubPassPause)
+			}
+		} else if len(nextPassAt) == len(logs) {
+			pause = scrubStateInterval // Between passes the state is still stored, because repairs change it too.
+		}
 		if time.Since(storedAt) >= scrubStateInterval {
-			r.logScrubError(r.disk.Log.StoreScrubState())
+			storeStates()
 			storedAt = time.Now()
 		}
 	}
-	r.logScrubError(r.disk.Log.StoreScrubState())
 }
 
-func (r *replica) isServing() bool {
+func (r *Replica) isServing() bool {
 	return r.GetReadView().CheckRequest(&wire.ReadRequest{}) == nil
 }
 
 // logScrubError omits a full disk, which status reports.
-func (r *replica) logScrubError(err error) {
+func (h *Host) logScrubError(err error) {
 	if err != nil && !errors.Is(err, wal.ErrNoSpace) {
-		r.host.logger.Error("scrub failed", "error", err)
+		h.logger.Error("scrub failed", "error", err)
 	}
 }

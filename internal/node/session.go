@@ -56,8 +56,9 @@ func (h *Host) serveSession(ctx context.Context, conn *transport.Conn) {
 		return
 	}
 	if conn.Hello.LogKind == topology.LogKindPostgres {
-		h.post(func(time.Time) { h.core.CountReceivers(1) })
-		defer h.post(func(time.Time) { h.core.CountReceivers(-1) })
+		r := h.GetDefaultReplica()
+		r.post(func(time.Time) { r.core.CountReceivers(1) })
+		defer r.post(func(time.Time) { r.core.CountReceivers(-1) })
 	}
 	h.metrics.sessionCount.Inc()
 	h.sessions.Store(c, nil)

@@ -50,10 +50,11 @@ func startSlowProxy(t *testing.T, node *config.Node, busyCount *atomic.Int64) {
 func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) {
 	var busyCount atomic.Int64
 	nodes := startCluster(t, 1, func(node *config.Node) {
-		if node.Name == "main-2" || node.Name == "main-3" {
+		node.AsyncOnly = node.Name == "east-1"
+		if node.Name == "main-2" || node.Name == "east-1" {
 			startSlowProxy(t, node, &busyCount)
 		}
-	}, "main-1", "main-2", "main-3")
+	}, "main-1", "main-2", "east-1") // In one site, a standby that lags would fetch from the other.
 	primary := nodes[0]
 	client, data := primary.connect(wire.ServiceClient), make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
@@ -63,34 +64,27 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 			client.requireSaved(data[:recordBytes])
 		}
 	}
-	for round := 0; round < 2 || busyCount.Load() < 2*(1+wire.StripeCount); round++ {
-		if round == 20 {
+	for round := 0; busyCount.Load() < 2*(1+wire.StripeCount); round++ {
+		if round == 6 {
 			t.Fatalf("%d connections carry log, expected %d for each link", busyCount.Load(), 1+wire.StripeCount)
 		}
-		writeRound()
+		// A sender finds its connection full only when a write blocks, and the kernel's send buffer can hold 4 MiB.
+		for range 3 {
+			writeRound()
+		}
+		// Beside commits that fill their own link, the other gets too few grants to fill it.
+		require.WaitUntil(t, testTimeout, "the asynchronous standby has the log", func() bool {
+			return nodes[2].Replica.disk.Log.GetState().End == primary.Replica.disk.Log.GetState().End
+		})
 	}
 	time.Sleep(4 * time.Second) // Stripes that are idle for longer than their timeout have not failed.
 	writeRound()
 	writeRound()
-	expected := primary.replica.disk.Log.GetState()
+	expected := primary.Replica.disk.Log.GetState()
 	for _, standby := range nodes[1:] { // One is synchronous, and the other gets grants.
-		log := standby.replica.disk.Log
+		log := standby.Replica.disk.Log
 		require.WaitUntil(t, testTimeout, "the standby has the log", func() bool { return log.GetState().End == expected.End })
 		require.Equal(t, "checksum of the log", log.GetState().LastChecksum, expected.LastChecksum)
 		require.Equal(t, "links of the standby", standby.attachCount.Load(), 1)
 	}
-}
-
-func TestLinkReturnsToOneConnectionWhenItsRateFalls(t *testing.T) {
-	load := linkLoad{startedAt: time.Unix(1, 0)}
-	needsStripes := func(byteCount int, busyTime time.Duration) bool {
-		load.byteCount, load.busyTime = byteCount, busyTime
-		load.update(load.startedAt.Add(loadInterval))
-		return load.needsStripes
-	}
-	require.Equal(t, "stripes while one connection keeps up", needsStripes(1000, loadInterval/3), false)
-	require.Equal(t, "stripes once it is full", needsStripes(3000, loadInterval), true)
-	require.Equal(t, "stripes while they carry more", needsStripes(9000, 0), true)
-	require.Equal(t, "stripes near the rate of one connection", needsStripes(2000, 0), true)
-	require.Equal(t, "stripes well below it", needsStripes(1000, 0), false)
 }

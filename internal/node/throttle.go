@@ -1,24 +1,31 @@
 package node
 
 import (
+	"bytes"
 	"context"
-	"time"
+	"fmt"
+	"os"
+	"syscall"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 )
 
+// maxStorePieces bounds the round trips to the disk that one write of the segments takes beside commits.
+const maxStorePieces = 4
+
 // scheduleFlush makes a flush that no commit waits for ask for the disk before each of its
 // writes, until something does wait for it. Only the committer calls it.
-func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
+func (r *Replica) scheduleFlush(requests []*replication.DiskRequest) {
 	for _, request := range requests {
-		if request.Kind == replication.DiskStore {
-			request.Throttle = chargingThrottle{r.host.bandwidth.Disk}
-		} else if request.Kind == replication.DiskFlush && !request.IsUrgent {
+		if request.MayYield {
 			r.stopYielding()
 			var ctx context.Context
 			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
-			request.Throttle = r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby, &request.YieldTime)
+			throttle := r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby)
+			request.Throttle, throttle.WaitTime = throttle, &request.YieldTime
+		} else if request.Kind == replication.DiskStore {
+			request.Throttle = traffic.StoreThrottle{Limiters: r.host.bandwidth, MinPieceBytes: int(request.ByteCount) / maxStorePieces}
 		}
 	}
 	if r.core.IsFlushAwaited() {
@@ -26,9 +33,13 @@ func (r *replica) scheduleFlush(requests []*replication.DiskRequest) {
 	}
 }
 
-// chargingThrottle is for writes with the priority of commits: they never wait, but leave less to the lower classes.
-type chargingThrottle struct{ disk *traffic.Limiter }
-
-func (chargingThrottle) AcquireWrite(maxBytes int) int { return maxBytes }
-
-func (t chargingThrottle) ObserveWrite(byteCount int, _ time.Duration) { t.disk.Charge(byteCount) }
+// identifyDisk returns the same text to all processes whose directories are on one device of one
+// running kernel, also in containers. It returns "" if that is unknown.
+func identifyDisk(directory string) string {
+	var status syscall.Stat_t
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || syscall.Stat(directory, &status) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s/%d", bytes.TrimSpace(bootID), status.Dev)
+}

@@ -9,8 +9,9 @@
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5
-//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kind 6
+//	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence,
+//	                         6 is up to 1 MiB of WAL as one S2 block
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
 //	 7  reserved        u8   zero
 //	 8  system ID       u64
@@ -29,8 +30,10 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -39,8 +42,10 @@ const (
 	magic       = "PGWL"
 	headerBytes = 36
 	// formatVersion is the newest version. Each kind is written in the version that introduced it.
-	formatVersion  = 3
+	formatVersion  = 4
 	fenceTimeBytes = 8
+	// maxCompressedWALBytes is a walsender's largest message, with the largest pages.
+	maxCompressedWALBytes = 1 << 20
 	// PostgreSQL allows segments of 1 MiB to 1 GiB.
 	minSegmentShift, maxSegmentShift = 20, 30
 )
@@ -96,13 +101,15 @@ const (
 	kindFence
 	kindLift
 	kindReplicaFence
+	// kindCompressedWAL is only stored. parseChunk returns it as a kindWAL.
+	kindCompressedWAL
 )
 
 // isWAL reports whether the kind belongs to a section.
 func (k kind) isWAL() bool { return k == kindSection || k == kindWAL }
 
 func (k kind) getVersion() byte {
-	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3}[k]
+	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4}[k]
 }
 
 // unixMicroseconds is a time on the clock of a database's host.
@@ -171,7 +178,28 @@ func (c *chunk) appendTo(buffer []byte) []byte {
 	return append(binary.LittleEndian.AppendUint64(buffer, uint64(c.sectionOffset)), c.data...)
 }
 
-// parseChunk decodes a chunk that aliases the record's data.
+// appendCompressedTo is appendTo for a kindWAL, which it compresses if that saves an eighth.
+func (c *chunk) appendCompressedTo(buffer []byte) []byte {
+	if len(c.data) > maxCompressedWALBytes {
+		return c.appendTo(buffer)
+	}
+	header := chunk{database: c.database, Position: c.Position, kind: kindCompressedWAL, sectionOffset: c.sectionOffset}
+	encoded := slices.Grow(header.appendTo(buffer), s2.MaxEncodedLen(len(c.data)))
+	block := s2.Encode(encoded[len(encoded):cap(encoded)], c.data)
+	if len(block) > len(c.data)-len(c.data)/8 {
+		return c.appendTo(encoded[:len(buffer)])
+	}
+	return encoded[:len(encoded)+len(block)]
+}
+
+func decompressWAL(block []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err == nil && length > maxCompressedWALBytes {
+		return nil, fmt.Errorf("its length is %d bytes, expected at most %d", length, maxCompressedWALBytes)
+	}
+	return s2.Decode([]byte{}, block)
+}
+
+// parseChunk decodes a chunk that may alias the record's data.
 func parseChunk(record client.Record) (chunk, error) {
 	data := record.Data
 	// Text can start with the magic, but has no zero byte.
@@ -188,7 +216,15 @@ func parseChunk(record client.Record) (chunk, error) {
 		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
 		data:          data[headerBytes:],
 	}
-	if parsed.kind < kindSection || parsed.kind > kindReplicaFence || data[4] != parsed.kind.getVersion() ||
+	isKindValid := parsed.kind >= kindSection && parsed.kind <= kindCompressedWAL && data[4] == parsed.kind.getVersion()
+	if isKindValid && parsed.kind == kindCompressedWAL {
+		wal, err := decompressWAL(parsed.data)
+		if err != nil {
+			return chunk{}, fmt.Errorf("%w: the WAL at offset %d does not decompress: %w", ErrMismatch, record.Offset, err)
+		}
+		parsed.kind, parsed.data = kindWAL, wal
+	}
+	if !isKindValid ||
 		parsed.kind == kindReplicaFence && len(parsed.data) != fenceTimeBytes ||
 		data[6] < minSegmentShift || data[6] > maxSegmentShift ||
 		parsed.sectionOffset > record.Offset || parsed.getEnd().LSN-parsed.getSegment().LSN > parsed.segmentBytes {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -23,7 +24,7 @@ const (
 	minEmbeddedTimeout = time.Second
 )
 
-// Host is the data node in which RunEmbedded runs. node.Host documents the methods.
+// Host is the data node in which RunEmbedded runs. node.Replica documents the methods.
 type Host interface {
 	GetConfiguration() *topology.Configuration
 	GetLocation() wire.Location
@@ -31,7 +32,8 @@ type Host interface {
 
 	GetBounds(context.Context) (wire.Bounds, error)
 	Read(context.Context, wire.ReadRequest, wire.ReadSink) error
-	StartWALAppend(ctx context.Context, message wire.Append, records [][]byte, done func(*wire.AppendResult)) error
+	RunWALReader(conn *poller.Conn, read func() error) error
+	StartWALAppend(message wire.Append, records [][]byte, done func(*wire.AppendResult)) error
 	ReleaseProducer(ids.ProducerID)
 
 	ReportReceiver(context.Context, wire.ReceiverStatus) (*wire.ReceiverStatus, error)
@@ -42,6 +44,8 @@ type Host interface {
 type duty struct {
 	database  *topology.Database
 	isPrimary bool
+	// isCompressing follows wan_compression, which is turned off to keep sizes independent of content.
+	isCompressing bool
 	// timeout bounds both a silence between the receiver and the database, and a stall of the log.
 	// So a primary that is frozen or cut off has lost the slot when the witnesses replace it.
 	timeout time.Duration
@@ -55,11 +59,12 @@ func findDuty(host Host, name string) duty {
 	if member := configuration.FindMemberByName(name); member == nil || !configuration.IsInCommitSet(member.ID) {
 		return duty{}
 	}
-	return duty{configuration.Database, host.GetLocation().IsPrimary, max(configuration.Policy.FailureTimeout, minEmbeddedTimeout)}
+	policy := &configuration.Policy
+	return duty{configuration.Database, host.GetLocation().IsPrimary, policy.WANCompression, max(policy.FailureTimeout, minEmbeddedTimeout)}
 }
 
 func (d duty) isEqual(other duty) bool {
-	return d.database.IsEqual(other.database) && d.isPrimary == other.isPrimary && d.timeout == other.timeout
+	return d.database.IsEqual(other.database) && d.isPrimary == other.isPrimary && d.isCompressing == other.isCompressing && d.timeout == other.timeout
 }
 
 // RunEmbedded receives the WAL of the configuration's database while host, the node with the
@@ -102,7 +107,7 @@ func (d duty) listDSNs() (dsns []string) {
 
 func (d duty) receiveWAL(ctx context.Context, host Host, reports *reporter, logger *slog.Logger) {
 	options := ReceiveOptions{Slot: d.database.Slot, ApplicationName: d.database.ApplicationName, AcceptedNames: d.database.AcceptedNames, Logger: logger}
-	r := &receiver{options: options, log: embeddedLog{host}, reports: reports, stallTimeout: d.timeout}
+	r := &receiver{options: options, log: embeddedLog{host}, reports: reports, stallTimeout: d.timeout, isCompressing: d.isCompressing}
 	for ctx.Err() == nil {
 		r.noteFailure(r.run(ctx, d.listDSNs()...), 0)
 		wait.Sleep(ctx, permanentRetryDelay)

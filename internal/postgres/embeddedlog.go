@@ -7,14 +7,20 @@ import (
 	"sync"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// maxBufferedRecords bounds the memory of an embeddedReader: a record has at most 128 KiB of WAL.
-const maxBufferedRecords = 64
+const (
+	// maxBufferedRecords bounds the memory of an embeddedReader: a record has at most 128 KiB of WAL.
+	maxBufferedRecords = 64
+	// maxPendingBytes is what an embeddedPipeline submits ahead of its results, as a client's connection may.
+	maxPendingBytes = 8 << 20
+)
 
 // embeddedLog is the receiverLog of the primary's own replica.
 type embeddedLog struct{ Host }
@@ -78,44 +84,69 @@ func (*embeddedReader) Close()                          {}
 type embeddedPipeline struct {
 	host    Host
 	ctx     context.Context //nolint:containedctx // As in client.Pipeline.
+	source  *poller.Conn
 	message wire.Append
 
 	mutex        sync.Mutex
 	pendingCount int
+	pendingBytes int
 	failure      error
 	// drained, if not nil, is closed when pendingCount reaches 0.
 	drained chan struct{}
 }
 
-func (l embeddedLog) NewPipeline(ctx context.Context) pipeline {
-	return &embeddedPipeline{host: l.Host, ctx: ctx, message: wire.Append{Producer: ids.NewProducerID(), NotBefore: wire.AnyOffset}}
+func (l embeddedLog) NewPipeline(ctx context.Context, source *poller.Conn) pipeline {
+	return &embeddedPipeline{host: l.Host, ctx: ctx, source: source, message: wire.Append{Producer: ids.NewProducerID(), NotBefore: wire.AnyOffset}}
+}
+
+// RunSource leaves input in the socket while the pipeline is full.
+func (p *embeddedPipeline) RunSource(receiveMessage func() error) error {
+	defer context.AfterFunc(p.ctx, p.source.Wake)()
+	return p.host.RunWALReader(p.source, func() error {
+		for !p.isFull() || p.ctx.Err() != nil {
+			if err := receiveMessage(); err != nil {
+				return err
+			}
+		}
+		return transport.ErrWouldBlock
+	})
+}
+
+func (p *embeddedPipeline) isFull() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pendingBytes >= maxPendingBytes
 }
 
 func (p *embeddedPipeline) AppendAt(expectedOffset client.Offset, done func(client.Offset, error), records ...[]byte) error {
+	byteCount := 0
+	for _, data := range records {
+		byteCount += len(data)
+	}
 	p.mutex.Lock()
 	failure := p.failure
 	// Any positive count makes the primary require the previous sequence.
 	p.message.UnresolvedCount = min(p.pendingCount, 1)
-	p.pendingCount++
+	p.pendingCount, p.pendingBytes = p.pendingCount+1, p.pendingBytes+byteCount
 	p.mutex.Unlock()
 	if failure == nil {
 		p.message.Sequence, p.message.ExpectedOffset = p.message.Sequence+1, expectedOffset
-		failure = p.host.StartWALAppend(p.ctx, p.message, records, func(result *wire.AppendResult) {
+		failure = p.host.StartWALAppend(p.message, records, func(result *wire.AppendResult) {
 			var err error
 			if result.Code != wire.CodeOK {
 				err = &wire.Error{Code: result.Code, Message: result.Message}
 			}
 			done(result.Offset, err)
-			p.finishAppend(err)
+			p.finishAppend(byteCount, err)
 		})
 	}
 	if failure != nil {
-		p.finishAppend(failure)
+		p.finishAppend(byteCount, failure)
 	}
 	return failure
 }
 
-func (p *embeddedPipeline) finishAppend(err error) {
+func (p *embeddedPipeline) finishAppend(byteCount int, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.failure == nil {
@@ -124,6 +155,10 @@ func (p *embeddedPipeline) finishAppend(err error) {
 	if p.pendingCount--; p.pendingCount == 0 && p.drained != nil {
 		close(p.drained)
 	}
+	if p.pendingBytes >= maxPendingBytes {
+		p.source.Wake()
+	}
+	p.pendingBytes -= byteCount
 }
 
 // Close waits for the pending appends, or for the end of the pipeline's context.

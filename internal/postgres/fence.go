@@ -105,7 +105,7 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
 	var report *wire.ReceiverStatus
-	for retry := (backoff{maxDelay: maxRetryDelay}); report == nil; retry.sleep(ctx) {
+	for retry := (retryTimer{maxDelay: maxRetryDelay}); report == nil; retry.sleep(ctx) {
 		retry.startedAt = time.Now()
 		var err error
 		if report, err = reporter.ReportReceiver(ctx, wire.ReceiverStatus{State: wire.ReceiverQuery}); err != nil && (ctx.Err() != nil || isPermanent(err)) {

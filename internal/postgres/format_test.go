@@ -2,12 +2,15 @@ package postgres
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -45,6 +48,42 @@ func TestReplicaFenceFormatVersion3(t *testing.T) {
 	}
 	if _, err := parseChunk(client.Record{Data: stored[:len(stored)-1]}); !errors.Is(err, ErrMismatch) {
 		t.Errorf("a short time gave error %v, expected ErrMismatch", err)
+	}
+}
+
+func TestCompressedWALFormatVersion4(t *testing.T) {
+	const header = "5047574c04061400" + "0807060504030201" + "03000000" + "1000300001000000" + "0500000000000000"
+	parse := func(text string) (chunk, error) {
+		stored, _ := hex.DecodeString(text)
+		return parseChunk(client.Record{Offset: 9, Data: stored})
+	}
+	expected := chunk{database: testDatabase, Position: Position{Timeline: 3, LSN: 0x1_0030_0010}, kind: kindWAL, sectionOffset: 5, data: []byte("ababababab")}
+	if actual, err := parse(header + "0a" + "046162" + "1102"); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("chunk is %+v with error %v, expected %+v", actual, err, expected)
+	}
+	pastSegment := hex.EncodeToString(s2.Encode(nil, make([]byte, testDatabase.segmentBytes-0x0f)))
+	for block, cause := range map[string]string{"": "does not decompress", "0a046162": "does not decompress", "818040": "expected at most 1048576", pastSegment: "invalid header"} {
+		if _, err := parse(header + block); !errors.Is(err, ErrMismatch) || errors.Is(err, errStrayRecord) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("block %.20q gave error %v, expected a refusal with %q", block, err, cause)
+		}
+	}
+}
+
+func TestWALIsCompressedOnlyIfThatSavesSpace(t *testing.T) {
+	random := make([]byte, 8192)
+	_, _ = rand.Read(random)
+	for name, test := range map[string]struct {
+		wal      []byte
+		expected kind
+	}{
+		"one byte": {[]byte{1}, kindWAL}, "random": {random, kindWAL}, "repeated": {bytes.Repeat(random, 2), kindCompressedWAL},
+		"largest": {make([]byte, maxCompressedWALBytes), kindCompressedWAL}, "too large": {make([]byte, maxCompressedWALBytes+1), kindWAL},
+	} {
+		expected := chunk{database: database{segmentBytes: 16 << 20}, kind: kindWAL, data: test.wal}
+		stored := expected.appendCompressedTo(nil)
+		if actual, err := parseChunk(client.Record{Data: stored}); err != nil || kind(stored[5]) != test.expected || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: kind %d gave %d of %d bytes and error %v, expected kind %d", name, stored[5], len(actual.data), len(test.wal), err, test.expected)
+		}
 	}
 }
 
@@ -113,6 +152,7 @@ func TestHistoryWhoseSwitchPointsDescend(t *testing.T) {
 
 func FuzzParseChunk(f *testing.F) {
 	f.Add((&chunk{database: testDatabase, Position: Position{Timeline: 3}, kind: kindSection, data: []byte("1\t0/100\n2\t0/200\n")}).appendTo(nil))
+	f.Add((&chunk{database: testDatabase, kind: kindWAL, data: make([]byte, 100)}).appendCompressedTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := parseChunk(client.Record{Offset: 100, Data: data})
 		if err != nil {

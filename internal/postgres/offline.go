@@ -33,7 +33,7 @@ type offlineLog struct {
 // openOffline opens the archived WAL. If that does not reach back to start, which is where a recovery
 // begins or nil, or if its end cannot be read, it opens the newest earlier part that can serve the recovery.
 func (o *RestoreOptions) openOffline(ctx context.Context, start *recoveryStart) (*archive, error) {
-	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath}, o.Cluster)
+	snapshot, err := objectarchive.OpenSnapshot(ctx, o.ArchiveURL, objectarchive.StoreOptions{SettingsPath: o.ArchiveSettingsPath, Timeout: o.Timeout}, o.Cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/backoff"
+	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -81,7 +82,7 @@ func parseHosts(dsns []string, applicationName string) (hosts []*pgconn.Config, 
 			return nil, err
 		}
 		config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", applicationName
-		config.DialFunc = addRawIO(config.DialFunc)
+		config.DialFunc = wrapDialer(config.DialFunc)
 		config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
 			return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
 		}
@@ -97,6 +98,8 @@ type receiver struct {
 	reports *reporter
 	// stallTimeout is how long the log may save none of the pending WAL before the stream is ended.
 	stallTimeout time.Duration
+	// isCompressing is set in the log's primary, whose host sends every copy of the WAL.
+	isCompressing bool
 	// isAsyncAccepted is true if the operator has accepted commits that do not wait.
 	isAsyncAccepted bool
 	// lastProblem is the latest logged failure, which is not logged again.
@@ -137,7 +140,7 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.AcceptedNames, status.IsAsyncAccepted = r.options.AcceptedNames, r.isAsyncAccepted
 	})
-	for retry := (backoff{maxDelay: maxRetryDelay}); ; retry.sleep(ctx) {
+	for retry := (retryTimer{maxDelay: maxRetryDelay}); ; retry.sleep(ctx) {
 		retry.startedAt = time.Now()
 		hosts, err := parseHosts(dsns, r.options.ApplicationName)
 		isInvalid := err != nil
@@ -171,28 +174,28 @@ func (r *receiver) noteFailure(err error, attemptDuration time.Duration) {
 	}
 }
 
-// backoff doubles its delay after each attempt, and starts over after one that lasted.
-type backoff struct {
+// retryTimer backs off after each attempt, and starts over after one that lasted.
+type retryTimer struct {
 	delay, maxDelay time.Duration
 	startedAt       time.Time
 }
 
-func (b *backoff) sleep(ctx context.Context) {
+func (b *retryTimer) sleep(ctx context.Context) {
 	if time.Since(b.startedAt) > b.maxDelay {
 		b.delay = 0
 	}
-	b.delay = min(max(2*b.delay, minRetryDelay), b.maxDelay)
+	b.delay = backoff.Policy{Min: minRetryDelay, Max: b.maxDelay}.GetNextDelay(b.delay)
 	wait.Sleep(ctx, b.delay)
 }
 
-// addRawIO spares each read and write the wake-up of the runtime's monitor thread.
-func addRawIO(dial pgconn.DialFunc) pgconn.DialFunc {
+// wrapDialer makes each connection a poller.Conn.
+func wrapDialer(dial pgconn.DialFunc) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return transport.WrapRawIO(conn)
+		return poller.NewConn(conn)
 	}
 }
 
@@ -234,7 +237,7 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []*pgconn.Config
 // smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
 func (r *receiver) runSessions(ctx context.Context, source *server, host *pgconn.Config) error {
 	defer source.conn.Conn().Close()
-	for retry := (backoff{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
+	for retry := (retryTimer{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
 		retry.startedAt = time.Now()
 		err := r.runSession(ctx, source, host)
 		if _, isOfLog := errors.AsType[logError](err); !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
@@ -252,6 +255,7 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 	if err != nil {
 		return err
 	}
+	start.isCompressing = r.isCompressing
 	current, err := source.readSettings(setupCtx)
 	if err != nil {
 		return err

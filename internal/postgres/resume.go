@@ -33,6 +33,8 @@ type cursor struct {
 	// fence, if in force, is repeated after each append. A promoted
 	// server may send more WAL of the old timeline, which must stay fenced.
 	fence fence
+	// isCompressing stores WAL as kindCompressedWAL.
+	isCompressing bool
 }
 
 // newCursor returns a cursor for the server's WAL from lsn on, which starts a section at offset.
@@ -173,7 +175,11 @@ func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []
 	}
 	count := min(LSN(len(data)), c.segmentBytes-c.next.LSN%c.segmentBytes)
 	encoded.kind, encoded.sectionOffset, encoded.data = kindWAL, c.sectionOffset, data[:count]
-	*buffer = encoded.appendTo((*buffer)[:0])
+	if c.isCompressing {
+		*buffer = encoded.appendCompressedTo((*buffer)[:0])
+	} else {
+		*buffer = encoded.appendTo((*buffer)[:0])
+	}
 	records = append(records, *buffer)
 	if c.fence.timeline != 0 {
 		records = append(records, c.encodeFence(c.fence))

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
@@ -37,15 +40,21 @@ const (
 // errDrained means that the server has left COPY mode after endStream, and takes commands.
 var errDrained = errors.New("the stream has ended")
 
+// errFinished means that the server has sent all WAL up to the cursor's limit, or stops.
+var errFinished = errors.New("the server has no more WAL")
+
 // stream moves WAL from one connection in COPY mode to one Pipeline. The append
 // is written by the goroutine that read the WAL, and the report by the one that
-// read the result, so a commit waits for no hand-off between threads.
+// read the result. In the log's primary both are the committer, so no method may block there.
 type stream struct {
 	cursor
 	conn     net.Conn
+	frontend *pgproto3.Frontend
 	pipeline pipeline
 	buffer   []byte
 	reports  *reporter
+	// isAwaitingMessage is true once the read deadline of the next message is set.
+	isAwaitingMessage bool
 	// serverTimeout holds the time.Duration for which the server may be silent.
 	serverTimeout *atomic.Int64
 	// pendingCount is the number of appends without a result.
@@ -73,7 +82,10 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	}
 	defer context.AfterFunc(ctx, func() { hijacked.Conn.Close() })()
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{cursor: start, conn: hijacked.Conn, pipeline: r.log.NewPipeline(ctx), reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel}
+	s := &stream{
+		cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend, pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn)),
+		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel,
+	}
 	if s.hasPrefix {
 		s.reportSaved(s.next.LSN, false)
 	}
@@ -81,7 +93,9 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	var watchers sync.WaitGroup
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
 	watchers.Go(func() { s.watchLogEnd(ctx, r.log, r.stallTimeout) })
-	err = s.receive(hijacked.Frontend)
+	if err = s.pipeline.RunSource(s.receiveMessage); errors.Is(err, errFinished) {
+		err = nil
+	}
 	isDrained := errors.Is(err, errDrained)
 	if !isDrained {
 		s.conn.Close()
@@ -101,8 +115,16 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	return *failure
 }
 
+// getSocket returns the connection from wrapDialer that conn is, or encrypts.
+func getSocket(conn net.Conn) *poller.Conn {
+	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+		conn = encrypted.NetConn()
+	}
+	return conn.(*poller.Conn)
+}
+
 // endStream asks the server to leave COPY mode, which frees the slot and lets it shut down.
-// receive then discards the WAL that is still on its way.
+// receiveMessage then discards the WAL that is still on its way.
 func (s *stream) endStream(cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -115,8 +137,9 @@ func (s *stream) endStream(cause error) {
 
 func (s *stream) getServerTimeout() time.Duration { return time.Duration(s.serverTimeout.Load()) }
 
-func (s *stream) receive(frontend *pgproto3.Frontend) error {
-	for {
+// receiveMessage continues a partial message after transport.ErrWouldBlock.
+func (s *stream) receiveMessage() error {
+	if !s.isAwaitingMessage {
 		err := s.conn.SetReadDeadline(time.Now().Add(s.getServerTimeout()))
 		if err == nil && s.logFailure.Load() != nil {
 			err = s.conn.SetReadDeadline(time.Now().Add(endTimeout))
@@ -124,34 +147,34 @@ func (s *stream) receive(frontend *pgproto3.Frontend) error {
 		if err != nil {
 			return err
 		}
-		received, err := frontend.Receive()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return fmt.Errorf("PostgreSQL sent nothing for %s, its wal_sender_timeout", s.getServerTimeout())
-		} else if err != nil {
-			return fmt.Errorf("receive from PostgreSQL: %w", err)
-		}
-		isEnding := s.logFailure.Load() != nil
-		switch message := received.(type) {
-		case *pgproto3.CopyData:
-			if isEnding {
-				break
-			}
-			if err = s.handleCopyData(message.Data); err == nil && s.next.LSN == s.limit {
-				return nil
-			}
-		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			if !isEnding {
-				return nil
-			}
-		case *pgproto3.ReadyForQuery:
-			return errDrained
-		case *pgproto3.ErrorResponse:
-			err = pgconn.ErrorResponseToPgError(message)
-		}
-		if err != nil {
-			return err
-		}
 	}
+	received, err := s.frontend.Receive()
+	if s.isAwaitingMessage = errors.Is(err, transport.ErrWouldBlock); s.isAwaitingMessage {
+		return err
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("PostgreSQL sent nothing for %s, its wal_sender_timeout", s.getServerTimeout())
+	} else if err != nil {
+		return fmt.Errorf("receive from PostgreSQL: %w", err)
+	}
+	isEnding := s.logFailure.Load() != nil
+	switch message := received.(type) {
+	case *pgproto3.CopyData:
+		if isEnding {
+			break
+		}
+		if err = s.handleCopyData(message.Data); err == nil && s.next.LSN == s.limit {
+			return errFinished
+		}
+	case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+		if !isEnding {
+			return errFinished
+		}
+	case *pgproto3.ReadyForQuery:
+		return errDrained
+	case *pgproto3.ErrorResponse:
+		return pgconn.ErrorResponseToPgError(message)
+	}
+	return err
 }
 
 func (s *stream) handleCopyData(data []byte) error {
@@ -273,6 +296,6 @@ func (s *stream) sendMessage(now time.Time, message pgproto3.FrontendMessage) {
 	s.report, _ = message.Encode(s.report[:0])                 // It fails only for a gigabyte.
 	_ = s.conn.SetWriteDeadline(now.Add(s.getServerTimeout())) // If it fails, so does the write.
 	if _, err := s.conn.Write(s.report); errors.Is(err, os.ErrDeadlineExceeded) {
-		s.conn.Close() // After any other failure, receive reads the server's reason.
+		s.conn.Close() // After any other failure, receiveMessage reads the server's reason.
 	}
 }

@@ -25,9 +25,9 @@ import (
 // Reading stops at the first invalid record. Damage therefore looks like an
 // older disk, which the restart rule already assumes that every disk may be.
 const (
-	// FormatVersion is the version of the witness's file. Version 3 has the framing of
-	// version 2, and fields in the configuration that a reader of version 2 would drop.
-	FormatVersion = 3
+	// FormatVersion is the version of the witness's file. Later ones have the framing of
+	// version 2, and each has fields in the configuration that an earlier reader would drop.
+	FormatVersion = 4
 
 	fileMagic    = "epochlog witness"
 	logFileName  = "raft.log"

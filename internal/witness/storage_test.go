@@ -116,10 +116,10 @@ func TestUnusableDirectoryIsRefused(t *testing.T) {
 	_, locked := NewCore(CoreOptions{FS: disk, Directory: testDirectory, Cluster: testCluster}, testStart)
 	require.NoError(t, core.Close())
 	for expected, actual := range map[string]error{
-		"belongs to cluster cluster, not other": otherCluster,
-		"format version is 4":                   otherVersion,
-		"locked by another process":             locked,
-		"already exists":                        Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
+		"belongs to cluster cluster, not other":           otherCluster,
+		fmt.Sprint("format version is ", FormatVersion+1): otherVersion,
+		"locked by another process":                       locked,
+		"already exists":                                  Bootstrap(disk, testDirectory, core.GetConfiguration(), "w1"),
 	} {
 		if actual == nil || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)

@@ -94,6 +94,19 @@ func TestTimeBeforeTheRetainedLogIsRefusedWithoutAnArchive(t *testing.T) {
 	f.requireRead(f.end-2, "--since", since)
 }
 
+func TestTimeIsNotReleasedWhileItsOnlyHolderIsDown(t *testing.T) {
+	t.Parallel()
+	description := newTopology()
+	description.Nodes[3].History = &topology.HistoryWindow{UntilTrim: true}
+	f := startFixture(t, description)
+	f.appendRecords(3 * windowRecords)
+	f.awaitReleased(0, nodeNames[:3]...)
+	f.requireRead(0, "--since", "1h", "--node", "main-1")
+	f.Must(f.Kill("east-1"))
+	f.awaitFinding("history_unavailable")
+	f.requireResult(3, "a history window may still cover", "read", "--since", "1h", "--node", "main-1", "--timeout", "2s")
+}
+
 func TestAbsentStandbyReturnsWithoutAResync(t *testing.T) {
 	description := newTopology()
 	description.Nodes[3].History = &topology.HistoryWindow{Age: time.Hour}

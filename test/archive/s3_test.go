@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/s3test"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
+
+var firstSegmentPattern = regexp.MustCompile(`-0{16}-0{16}-.*\.log$`)
 
 // damagingWriter changes one bit of a response's body.
 type damagingWriter struct {
@@ -90,4 +93,24 @@ func TestS3FaultsLeaveNoGap(t *testing.T) {
 	f.requireRead(0, "--node", "east-1", "--from", "0")
 	f.requireResult(0, "The archive is intact from offset 0", "verify")
 	f.requireResult(0, "starts at offset 0 and ends at offset "+strconv.Itoa(f.end), "archive", "show", f.url, "--archive-settings", settings)
+
+	// No listing shows the archive tiers of Intelligent-Tiering. Only a read finds them.
+	server.SetFault(func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+		if request.Method == http.MethodGet && firstSegmentPattern.MatchString(request.URL.Path) {
+			s3test.WriteError(writer, http.StatusForbidden, "InvalidObjectState")
+		} else {
+			server.ServeHTTP(writer, request)
+		}
+	})
+	f.requireResult(3, "in cold storage", "read", "--node", "east-1", "--from", "0", "--timeout", "2s")
+	f.awaitFinding("archive_cold")
+	f.appendRecords(windowRecords)
+	f.awaitArchived()
+	ranges := f.GetStatus().Archive.Ranges
+	if len(ranges) != 1 || ranges[0].First == 0 || ranges[0].First > 10 {
+		t.Fatalf("the readable ranges are %v, expected all but the first segment", ranges)
+	}
+	f.requireRead(int(ranges[0].First), "--from", strconv.Itoa(int(ranges[0].First)))
+	server.SetFault(nil)
+	f.requireRead(0, "--from", "0")
 }

@@ -68,7 +68,7 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 
 func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 	forbidden := []string{"context", "crypto/rand", "math/rand/v2", "net", "os", "internal/network/transport", "internal/wait"}
-	for name, imports := range listPackages(t, "Imports", "./internal/node/commitset", "./internal/node/replication", "./internal/protocol/producer", "./internal/protocol/session", "./internal/protocol/topology") {
+	for name, imports := range listPackages(t, "Imports", "./internal/node/archiver", "./internal/node/authority", "./internal/node/barrier", "./internal/node/dedup", "./internal/node/logkind", "./internal/node/backfill", "./internal/node/commitset", "./internal/node/history", "./internal/node/readview", "./internal/node/routing", "./internal/node/replication", "./internal/protocol/producer", "./internal/protocol/session", "./internal/protocol/topology") {
 		for _, imported := range imports {
 			// Package topology uses net to parse addresses.
 			if slices.Contains(forbidden, imported) && (name != "internal/protocol/topology" || imported != "net") {
@@ -81,7 +81,7 @@ func TestStateMachinesImportNoNetworkOrRandomSource(t *testing.T) {
 func TestClientImportsNoServerPackage(t *testing.T) {
 	permitted := []string{
 		"internal/config", "internal/protocol/ids", "internal/network/pki", "internal/protocol/producer", "internal/protocol/record",
-		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/wait", "internal/protocol/wire", "internal/protocol/session", "internal/network/rawio", "internal/network/poller",
+		"internal/protocol/topology", "internal/network/transport", "internal/units", "internal/backoff", "internal/wait", "internal/protocol/wire", "internal/protocol/session", "internal/network/rawio", "internal/network/poller",
 		"internal/affinity",
 	}
 	rowIndexes := readTableRows(t)

@@ -1,12 +1,15 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -261,6 +264,44 @@ func TestDamagedDetachedRangeIsNoCopyUntilItIsReplaced(t *testing.T) {
 	startIntact()
 	c.checkRecovery()
 	c.expectCommitted(c.removeStandby("east-2", keepHistory))
+	c.checkRecovery()
+}
+
+func TestDamageThatIsRecordedAsLostIsAGapUntilItsFileIsRestored(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.expectCommitted(c.setMemberWindow("east-1", "until_trim", keepHistory))
+	c.appendSegments(12)
+	c.waitUntilReleased(c.ledger.getSavedEnd()/4, mainNodes...)
+	listFindings := func() (codes []string) {
+		var report checkReport
+		c.runJSON(&report, "check")
+		for _, finding := range report.Findings {
+			codes = append(codes, finding.Code)
+		}
+		return codes
+	}
+	restart, path := c.stopProcesses(true, "east-1"), c.listSegmentFiles("east-1")[1].path
+	content, err := os.ReadFile(path)
+	c.Must(errors.Join(err, os.Remove(path)))
+	restart()
+	clustertest.WaitUntil(t, func() error {
+		result, codes := c.Run("", "verify"), listFindings()
+		if result.Status != 0 || !strings.Contains(result.Stdout, "recorded as lost") || !slices.Contains(codes, "history_lost") || slices.Contains(codes, "damaged") {
+			return fmt.Errorf("check finds %v; verify: %v", codes, result)
+		}
+		return nil
+	})
+
+	restart = c.stopProcesses(true, "east-1")
+	c.Must(os.WriteFile(path, content, 0o600))
+	restart()
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "check"); result.Status != 0 {
+			return fmt.Errorf("check: %v", result)
+		}
+		return nil
+	})
 	c.checkRecovery()
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
@@ -237,5 +238,31 @@ func TestPostgresSmartShutdownOutlastsAStalledLog(t *testing.T) {
 			require.NoError(t, <-commit)
 			expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), 1, 2)
 		})
+	}
+}
+
+// The burst exceeds the primary's append buffers, and arrives in partial TLS records.
+func TestPostgresAttachedReceiverHoldsBackABurstForASlowLog(t *testing.T) {
+	t.Parallel()
+	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartDirect(t, newLocalTopology())}
+	f.installRestoreCommand(f.cluster.GetContextPath())
+	f.initDatabase("primary")
+	f.installCertificate("primary")
+	primary := f.startServer("primary", synchronousSetting, "ssl=on").awaitWritable()
+	f.cluster.MustRun("", "policy", "set", "wan_compression", "false")
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--sslmode", "require", "--wait")
+	primary.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
+	primary.takeBackup("backup")
+
+	f.cluster.Must(f.cluster.SetLimits(devcluster.Limits{FlushDelay: 100 * time.Millisecond}, "main"))
+	primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 100000000))")
+	f.cluster.ResetLimits()
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	expectCommits(f.startRecovery("backup", "restored", "").awaitWritable(), 1)
+	output, err := os.ReadFile(f.cluster.GetLogPath("main-1"))
+	require.NoError(t, err)
+	if strings.Contains(string(output), "overloaded") {
+		t.Errorf("the receiver overran the append buffers:\n%s", output)
 	}
 }

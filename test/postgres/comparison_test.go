@@ -19,15 +19,13 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
-	"github.com/epochlog/epochlog/internal/network/pki"
-	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
 )
 
 var (
 	pgbenchDuration = flag.Duration("pgbench", 0, "run the pgbench comparison, with this duration for each measurement")
 	pgbenchClients  = flag.String("pgbench-clients", "1,16,64", "client counts of the pgbench comparison")
 	pgbenchReplicas = flag.Int("pgbench-replicas", 0, "asynchronous replicas of each database in the pgbench comparison")
-	pgbenchSetups   = flag.String("pgbench-setups", "native,attach,receive", "databases of the pgbench comparison")
+	pgbenchSetups   = flag.String("pgbench-setups", "native,attach,receive", "databases of the pgbench comparison; attach-sleeping has busy_poll = false")
 	pgbenchRounds   = flag.Int("pgbench-rounds", 3, "alternating rounds of the comparisons")
 )
 
@@ -65,8 +63,10 @@ func TestPgbenchComparison(t *testing.T) {
 	fmt.Fprintln(table, "clients\tsetup\ttransactions/s\tp99 ms\tCOMMIT ms\tflush ms\tsent/WAL")
 	for clientCount := range strings.SplitSeq(*pgbenchClients, ",") {
 		results := make([][5][]float64, len(setups))
-		for range *pgbenchRounds {
-			for index, current := range setups {
+		for round := range *pgbenchRounds {
+			for turn := range setups {
+				index := (round + turn) % len(setups) // Rates drift, so no setup always runs first.
+				current := setups[index]
 				syscall.Sync() // One side's writeback must not slow the other's turn.
 				flushLatency, sentBytes, walBytes := measureFlush(i), current.countSentBytes(), current.countWALBytes()
 				rate, tailLatency, commitLatency := runPgbench(current, clientCount)
@@ -131,10 +131,7 @@ func startTuned(i *installation, name string, settings ...string) *server {
 // startWithStandbys replicates over TLS, as the log does.
 func startWithStandbys(i *installation) setup {
 	i.copyDirectory("template", "native")
-	bundle := pkitest.NewAuthority(i.t).IssueBundle(pki.RoleNode, "native")
-	require.NoError(i.t, os.WriteFile(i.getPath("native", "server.crt"), bundle.Certificate, 0o600))
-	require.NoError(i.t, os.WriteFile(i.getPath("native", "server.key"), bundle.Key, 0o600))
-	i.grantAccess(i.getPath("native"))
+	i.installCertificate("native")
 	result := setup{name: "native", primary: startTuned(i, "native", "ssl=on", "synchronous_standby_names=FIRST 2 (standby1, standby2)").awaitWritable()}
 	for index := range 2 + *pgbenchReplicas {
 		name := fmt.Sprint("standby", index+1)
@@ -165,12 +162,16 @@ func startWithReplicas(i *installation, mode string) setup {
 	return result
 }
 
-// startWithLog starts the receiver with the command that mode names, "attach" or "receive".
+// startWithLog starts the receiver with the command that mode starts with, "attach" or "receive".
 func startWithLog(i *installation, mode string, sites ...devcluster.Site) (setup, *clustertest.Cluster) {
-	cluster := clustertest.StartDirect(i.t, devcluster.NewTopology(sites))
+	layout := devcluster.NewTopology(sites)
+	for index := range layout.Nodes {
+		layout.Nodes[index].NeverPolls = strings.HasSuffix(mode, "-sleeping")
+	}
+	cluster := clustertest.StartDirect(i.t, layout)
 	i.copyDirectory("template", mode)
 	result := setup{name: mode, primary: startTuned(i, mode, synchronousSetting).awaitWritable()}
-	if mode == "attach" {
+	if strings.HasPrefix(mode, "attach") {
 		cluster.MustRun("", "postgres", "attach", "--host", result.primary.getAddress(), "--user", "postgres")
 		result.logProcessID = cluster.FindProcess(cluster.GetStatus().Primary).PID
 	} else {

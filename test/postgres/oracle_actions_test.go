@@ -250,9 +250,20 @@ func (r *oracleRun) promoteReplica() {
 	if !isFenced && sourceIndex == 1 { // Only the fence can wait until a replica of the feed has the last record.
 		r.cluster.MustRun("", "postgres", "fence", "--lift")
 	}
+	if !isFenced && sourceIndex == 0 {
+		replica.awaitRestoreAttempt()
+	}
 	r.run("pg_ctl", "promote", "--no-wait", "--pgdata", replica.name)
 	r.retireDatabase()
 	r.putIntoService(replica, r.getLatestTarget())
+}
+
+// awaitRestoreAttempt waits until a replica has read the log anew. A promotion that arrives during
+// a failing restore_command makes no further attempt. Each attempt ends with a search for the next timeline.
+func (s *server) awaitRestoreAttempt() {
+	countAttempts := func() int { return strings.Count(s.readLog(), ".history is beyond the end") }
+	expected := countAttempts() + 2
+	require.WaitUntil(s.t, clustertest.Timeout, "the replica runs its restore_command again", func() bool { return countAttempts() >= expected })
 }
 
 // awaitReplay waits until a replica has replayed what the database has flushed.

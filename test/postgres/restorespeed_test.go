@@ -37,7 +37,7 @@ func TestRestoreComparison(t *testing.T) {
 		t.Skip("a benchmark: pass -restore-transactions 64000 to run it")
 	}
 	i := newPgbenchInstallation(t)
-	bridged, cluster := startWithLog(i, "receive", devcluster.Site{Name: "main", NodeCount: 3, WitnessCount: 3}, devcluster.Site{Name: "east", NodeCount: 1})
+	bridged, cluster := startWithLog(i, "attach", devcluster.Site{Name: "main", NodeCount: 3, WitnessCount: 3}, devcluster.Site{Name: "east", NodeCount: 1})
 	i.installRestoreCommand(cluster.GetContextPath())
 	names := generateWAL(bridged.primary)
 	delayNode(t, cluster.Cluster, "east-1", *restoreRoundTrip)
@@ -131,7 +131,7 @@ func timeReading(i *installation, restoreCommand string, names []string) time.Du
 	start := time.Now()
 	for _, name := range names {
 		command := exec.Command("sh", "-c", strings.NewReplacer("%f", name, "%p", "../wal/"+name).Replace(restoreCommand))
-		command.Dir = i.getPath("receive") // Only a running server's directory gets read-ahead.
+		command.Dir = i.getPath("attach") // Only a running server's directory gets read-ahead.
 		if output, err := command.CombinedOutput(); err != nil {
 			i.t.Fatalf("restore-wal %s: %v\n%s", name, err, output)
 		}

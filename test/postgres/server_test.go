@@ -18,6 +18,8 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/pginstall"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/lab/testenv"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
 )
 
 // installation runs PostgreSQL's programs in one directory, as its owner.
@@ -67,6 +69,14 @@ func (i *installation) initDatabase(name string, arguments ...string) {
 	if !i.isDurable {
 		i.writeFile(name+"/postgresql.conf", "fsync = off\n")
 	}
+}
+
+// installCertificate lets a data directory start with ssl=on.
+func (i *installation) installCertificate(name string) {
+	bundle := pkitest.NewAuthority(i.t).IssueBundle(pki.RoleNode, name)
+	require.NoError(i.t, os.WriteFile(i.getPath(name, "server.crt"), bundle.Certificate, 0o600))
+	require.NoError(i.t, os.WriteFile(i.getPath(name, "server.key"), bundle.Key, 0o600))
+	i.grantAccess(i.getPath(name))
 }
 
 // copyDirectory copies a data directory, and adds the given empty files.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/devcluster"
 	"github.com/epochlog/epochlog/internal/lab/pgdemo"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -24,6 +25,7 @@ var (
 	visibilityDuration = flag.Duration("visibility", 0, "run the visibility comparison, with this duration for each measurement")
 	visibilitySites    = flag.String("visibility-sites", "east,west", "the site of each replica of the visibility comparison")
 	visibilityRate     = flag.Int("visibility-rate", 40, "MB/s of WAL in the visibility comparison")
+	visibilityZeroFill = flag.Bool("visibility-zero-fill", true, "wal_init_zero of the visibility comparison's replicas")
 )
 
 const (
@@ -39,18 +41,20 @@ func TestVisibilityComparison(t *testing.T) {
 	if *visibilityDuration == 0 {
 		t.Skip("a benchmark: pass -visibility 10s to run it")
 	}
-	f := newFixture(t, pgdemo.NewTopology())
+	t.Setenv("TMPDIR", devcluster.GetDiskTemporaryDirectory())
+	f := &fixture{installation: newInstallation(t), cluster: clustertest.StartDirect(t, pgdemo.NewTopology())}
+	f.installRestoreCommand(f.cluster.GetContextPath())
 	f.isDurable = true
 	f.initDatabase("primary")
 	settings := []string{"max_wal_size=8GB", "shared_buffers=1GB", "max_standby_streaming_delay=-1"}
 	primary := f.startServer("primary", append(settings, synchronousSetting)...).awaitWritable()
-	f.startReceiver(primary)
-	primary.awaitSynchronousStandbys(1)
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--wait")
 	primary.execute(pgdemo.ProbeSchema, "CREATE TABLE bulk (payload text) WITH (autovacuum_enabled = off)", fmt.Sprintf(`CREATE TABLE payloads AS SELECT id,
 		(SELECT string_agg(md5(id || ' ' || part), '') FROM generate_series(1, 32) part) AS payload FROM generate_series(0, %d) id`, payloadCount+20),
 		"CREATE INDEX ON payloads (id)", "VACUUM ANALYZE payloads")
 	primary.takeBackup("backup")
 	primary.takeBackup("native", "--wal-method=stream", "--write-recovery-conf")
+	settings = append(settings, fmt.Sprint("wal_init_zero=", *visibilityZeroFill))
 	names, replicas := []string{"native, no link"}, []*server{f.startServer("native", settings...)}
 	for index, site := range strings.Split(*visibilitySites, ",") {
 		replica := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0", "--site", site).startReplica("backup", fmt.Sprint("replica-", index), settings...)

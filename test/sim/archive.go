@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/transfer"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -122,8 +123,9 @@ func (s *simulation) deleteSegments(matches func(archive.Segment) bool) (count i
 
 func (n *nodeShell) newArchiveAccess() archive.Access {
 	return archive.Access{
-		Lifetime: context.Background(), Source: n.log,
-		OpenStore: func(string) (archive.Store, error) { return &n.sim.store.MemoryStore, nil },
+		Lifetime: context.Background(), Source: n.log, ReadClock: n.readClock,
+		GenerateID: func() string { return fmt.Sprintf("%026X", n.sim.random.Uint64()) },
+		OpenStore:  func(string) (archive.Store, error) { return &n.sim.store.MemoryStore, nil },
 	}
 }
 
@@ -147,22 +149,22 @@ func (n *nodeShell) startArchiveRequest(request *replication.DiskRequest, decide
 }
 
 // startArchiveTransfer copies a whole stripe in one step.
-func (n *nodeShell) startArchiveTransfer(sink *replication.SegmentSink) {
-	s, transfer := n.sim, sink.Transfer
+func (n *nodeShell) startArchiveTransfer(started replication.Transfer, sink *transfer.Sink) {
+	s := n.sim
 	n.schedule(s.drawScale(100*time.Microsecond, max(time.Millisecond, s.store.maxDelay)), func() {
 		n.awaitDisk(func() {
 			select {
-			case <-transfer.Canceled:
+			case <-started.Canceled:
 				return
 			default:
 			}
 			s.store.user = n.host
-			err := transfer.Archive.SendSegments(context.Background(), &transfer.Request, nil, sink.Write)
+			err := started.Archive.SendSegments(context.Background(), &started.Request, nil, sink.Write)
 			if s.store.user = nil; err == nil {
 				s.count("history was backfilled from the archive")
 			}
 			sink.Close()
-			n.core.HandleTransferEnd(n.readClock(), transfer, err)
+			n.core.HandleTransferEnd(n.readClock(), started.Transfer, err)
 		})
 	})
 }
@@ -235,8 +237,11 @@ func (s *simulation) findHighestStartOffset() (highest ids.Offset) {
 // checkArchiveHold runs when the node has released the log up to last.
 func (n *nodeShell) checkArchiveHold(last *batch) {
 	s := n.sim
-	_, isDestroyed := s.selectGone(n.host.destroyed, s.getNewest()).Find(last.getEnd().Position - 1)
-	isUnreadable := isDestroyed && n.host.hasFlippedBit()
+	// Nobody can archive a segment whose only copy is damaged.
+	isUnreadable := n.host.hasFlippedBit() && slices.ContainsFunc(n.host.disk.flips, func(flip bitFlip) bool {
+		_, isGone := s.selectGone(s.findSegmentRange(flip.path), s.getNewest()).Find(last.getEnd().Position - 1)
+		return isGone
+	})
 	if s.policy.Archive.URL != "" && !s.store.archived[last] && !isUnreadable && last.getEnd().Offset > s.findHighestStartOffset() {
 		s.fail(checkArchive, "%s released log up to %+v, which is not archived", n.boot, last.End())
 	}
@@ -263,7 +268,7 @@ func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 // releaseArchiveHold follows the runbook for log that the archive needs and no node has any more.
 func (s *simulation) releaseArchiveHold() {
 	n := s.getPrimaryHost().getNode()
-	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" || !s.hasLostDisk && len(s.timelines) == 1 {
+	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" || !s.hasLostDisk && len(s.timelines) == 1 && !s.ledger.isLossAllowed {
 		return
 	}
 	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && len(status.Extent.Missing) > 0 || strings.Contains(status.Failure.Message, "log is damaged")) {
@@ -278,12 +283,17 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 		return ""
 	}
 	ctx, t := context.Background(), s.getNewestTimeline()
+	if t.getSavedOffset() == 0 || len(s.store.segments) == 0 && s.findHighestStartOffset() >= t.getSavedOffset() {
+		s.submitProbeCall() // An override or the operator has given up every record, and only a record ends a segment.
+	}
 	snapshot, err := archive.ReadSnapshot(ctx, &s.store.MemoryStore, clusterID)
 	if err != nil {
 		return err.Error()
 	}
-	isGivenUp := s.findHighestStartOffset() >= t.getSavedOffset() && snapshot.Last.End.Offset < t.getSavedOffset()
-	if snapshot.Last.End.Offset != t.getSavedOffset() && !isGivenUp || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
+	if s.findHighestStartOffset() >= t.getSavedOffset() && snapshot.Last.End.Offset < t.getSavedOffset() {
+		s.submitProbeCall() // The operator has given up the end of the log. The archive must resume with the next record.
+	}
+	if snapshot.Last.End.Offset != t.getSavedOffset() || snapshot.Branch.Terms.LastTerm() != t.getTip().Term {
 		return "the archive ends at " + path.Base(snapshot.Last.Key)
 	}
 	claim, err := snapshot.ReadClaim(ctx)
@@ -291,7 +301,7 @@ func (s *simulation) findUnfinishedArchiveWork() string {
 	if err := errors.Join(err, listError); err != nil {
 		return err.Error()
 	}
-	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst().Position < snapshot.Last.End.Position || missing.GetFirst() != snapshot.Last.End && !isGivenUp {
+	if missing := claim.GetRanges().Subtract(readable); missing.GetFirst() != snapshot.Last.End {
 		return fmt.Sprintf("the archive lacks %+v", missing[0])
 	}
 	for _, gap := range claim.Gaps {

@@ -24,11 +24,13 @@ func TestRandomFaultsWithAnArchive(t *testing.T) {
 	if newFlagTracer().output != nil {
 		seedCount = 1
 	}
-	t.Log(runSweep(t, *firstSeedFlag, seedCount, func(s *simulation) {
-		chosen := drawParameters(&s.scheduler)
-		chosen.drawArchive(&s.scheduler)
-		s.runWith(chosen)
-	}).formatReport())
+	t.Log(runSweep(t, *firstSeedFlag, seedCount, (*simulation).runSeedWithArchive).formatReport())
+}
+
+func (s *simulation) runSeedWithArchive() {
+	chosen := drawParameters(&s.scheduler)
+	chosen.drawArchive(&s.scheduler)
+	s.runWith(chosen)
 }
 
 // useArchive gives each node a disk of 128 KiB above its reserve.
@@ -46,15 +48,18 @@ func (c *scenario) getUploader() *host {
 }
 
 func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
-	runScenario(t, useArchive, func(c *scenario) {
+	// The window keeps the last batch, and the doublewrite file grows to its size. An unbounded backlog could fill a disk by itself.
+	runScenario(t, func(p *parameters) { useArchive(p); p.writerBufferBytes = 32 << 10 / p.writerCount }, func(c *scenario) {
 		c.maxRecordBytes = 2000
 		c.n6.cutPower()
 		for round := range 20 {
 			c.saveBytes(64 << 10)
 			if round == 10 {
+				c.requireCount("log was detached", 0)
 				c.switchOver()
 			}
 		}
+		detachCount := c.counts["log was detached"] // A standby that reconnects late after the switchover has its hold in the archive too.
 		c.require(c.findStandbyStatus(c.n6).HeldBytes == 0, "the primary holds log for n6")
 		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"}))
 		c.waitFor("the change of archive_url is refused", refused.isDenied)
@@ -62,7 +67,7 @@ func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
 		c.waitForCatchUp(c.n6)
 		c.waitFor("expiry resumes", func() bool { return c.counts["archived segment expired"] > 100 })
 		c.requireCount("epoch: drop_hold", 0)
-		c.requireCount("log was detached", 1)
+		c.requireCount("log was detached", detachCount+1)
 	})
 }
 
@@ -260,7 +265,8 @@ func TestHoleInTheArchiveIsHeldAfterARestartDuringAnOutage(t *testing.T) {
 		c.saveBytes(256 << 10)
 		c.runFor(2 * time.Second)
 		released := c.getUploader().getNode().log.GetState().First.Position
-		c.deleteSegments(func(s archive.Segment) bool { return s.Start.Position >= from && s.End.Position <= released })
+		// The object that ends at released stays: without a later one, the archive would have no hole, only an earlier end.
+		c.deleteSegments(func(s archive.Segment) bool { return s.Start.Position >= from && s.End.Position < released })
 		c.waitFor("the hole is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
 		hole := c.getArchiveStatus().Extent.Missing[0]
 		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour

@@ -2,10 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -128,19 +129,81 @@ func TestBackfillSurvivesItsSourcesAndThePrimary(t *testing.T) {
 	}
 }
 
+func useLargeSegments(p *parameters) {
+	p.policy.SegmentBytes, p.policy.WANCompression, p.windowBytes = 256<<10, false, 256<<10
+}
+
+// pauseDuringWrites saves byteCount in large records while h is paused.
+func (c *scenario) pauseDuringWrites(h *host, byteCount int64) {
+	h.pauseProcess()
+	c.maxRecordBytes = 64 << 10
+	c.saveBytes(byteCount)
+	c.maxRecordBytes = 200
+	h.resumeProcess()
+}
+
 func TestPausedStandbyCatchesUpFromItsSite(t *testing.T) {
-	configure := func(p *parameters) {
-		p.policy.SegmentBytes, p.policy.WANCompression, p.windowBytes = 256<<10, false, 256<<10
-	}
-	runScenario(t, configure, func(c *scenario) {
-		c.n5.pauseProcess()
-		c.maxRecordBytes = 64 << 10
-		c.saveBytes(12 << 20)
-		c.maxRecordBytes = 200
+	runScenario(t, useLargeSegments, func(c *scenario) {
+		c.pauseDuringWrites(c.n5, 12<<20)
 		shippedBytes := c.n5.shippedBytes
-		c.n5.resumeProcess()
 		c.waitForCatchUp(c.n5)
 		c.require(c.n5.shippedBytes-shippedBytes < 3<<20, "the primary shipped %d bytes of 12 MiB", c.n5.shippedBytes-shippedBytes)
+	})
+}
+
+func TestCatchUpSurvivesItsSourceAndThePrimary(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"killed source":  func(c *scenario) { c.n4.cutPower() },
+		"removed source": func(c *scenario) { c.removeStandby(c.n4) },
+		"source that only the primary reaches": func(c *scenario) {
+			c.schedule(25*time.Second, c.partitionHosts([]*host{c.n5}, []*host{c.n4}))
+		},
+		"damaged source": func(c *scenario) {
+			files := c.n4.disk.listSegmentFiles()
+			c.n4.flipBit(files[len(files)-3], 800)
+		},
+		"failover": func(c *scenario) { c.n1.killProcess(); c.waitForNewTerm() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { useLargeSegments(p); p.creditBytes = 512 << 10 }, func(c *scenario) {
+				c.pauseDuringWrites(c.n5, 3<<20)
+				fetchedBytes := c.counts["byte was fetched to catch up"]
+				c.waitFor("n5 fetches", func() bool { return c.counts["byte was fetched to catch up"] > fetchedBytes })
+				injectFault(c)
+				c.waitForCatchUp(c.n5)
+				c.requireCount("log was detached", 0)
+			})
+		})
+	}
+}
+
+// The window is one byte, so a standby that skipped the gap would never have its records.
+func TestGapThatAMemberCanFillIsFetchedInOrder(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, _ := c.replaceCommitSet()
+		end := c.n6.disk.durable.End().Position
+		c.n6.startProcess()
+		c.waitFor("n6 has fetched log that the primary lacks", func() bool { return c.n6.disk.durable.End().Position > end })
+		c.require(c.n6.getNode().first <= end && incomplete[0].getNode().first > end, "n6 has skipped the gap, or the primary has filled it")
+		c.waitForCatchUp(c.n6)
+		c.requireCount("log was detached", 0)
+		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}
+
+// In order, it would copy 2 MiB that no window covers, and its link takes 20 s for that.
+func TestGapThatWasLeftToTheArchiveIsSkipped(t *testing.T) {
+	runScenario(t, func(p *parameters) { useArchiveWithRoom(p); p.policy.Archive.Age = 0 }, func(c *scenario) {
+		c.n6.killProcess()
+		c.writeHistory(2 << 20)
+		c.waitFor("the nodes have left the hold to the archive", func() bool { return c.n1.getNode().first > 2<<20 })
+		resumedAt := c.now
+		c.n6.bytesPerSecond = 100 << 10
+		c.n6.startProcess()
+		c.waitForCatchUp(c.n6)
+		c.require(c.now-resumedAt < 3*time.Second, "n6 is current after %v", c.now-resumedAt)
+		c.n6.bytesPerSecond = 0
+		c.requireCount("epoch: drop_hold", 0)
 	})
 }
 
@@ -179,7 +242,7 @@ func (c *scenario) requireRecord(h *host, offset ids.Offset) {
 	r := &reader{sim: c.simulation, node: h.getNode(), next: offset, buffer: make([]byte, 1<<20)}
 	view := r.node.core.GetReadView(r.node.readClock())
 	var refusal *wire.Error
-	r.cursor, refusal = replication.NewCursor(r.node.log, &view, wire.ReadRequest{From: &offset, Count: 1})
+	r.cursor, refusal = reads.NewCursor(r.node.log, &view, wire.ReadRequest{From: &offset, Count: 1})
 	c.require(refusal == nil, "%s refuses offset %d: %v", h, offset, refusal)
 	r.readMessage()
 	c.require(r.next == offset+1, "%s did not deliver offset %d", h, offset)
@@ -259,5 +322,21 @@ func TestEveryNodeIsReplacedAsFastAsTheGuardAllows(t *testing.T) {
 			c.waitForCompletion(h)
 			c.requireRecord(h, 0)
 		}
+	})
+}
+
+func TestStartingNodeAnswersTheAttachThatPrecededItsConfirmation(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		added := c.addHost(kindNode, "n7", 1)
+		c.addStandby(added)
+		heal := c.partitionHosts([]*host{added}, c.witnesses)
+		added.startProcess()
+		c.runFor(time.Second)
+		index := slices.IndexFunc(added.process.sockets, func(s *socket) bool { return s.peer.process.host == c.n1 })
+		c.require(index >= 0 && !c.findStandbyStatus(added).Connected, "before its confirmation n7 has no link from the primary, or is attached")
+		link := added.process.sockets[index]
+		heal()
+		c.waitFor("n7 is attached", func() bool { return c.findStandbyStatus(added).Connected })
+		c.require(!link.isClosed, "the primary had to dial again")
 	})
 }

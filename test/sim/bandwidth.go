@@ -12,17 +12,63 @@ type egressQueue struct {
 	// bytesPerSecond is the capacity, or 0 for no limit.
 	bytesPerSecond int
 	// emptyAt is when the queued bytes will have left.
-	emptyAt   time.Duration
-	sentBytes int
+	emptyAt time.Duration
+	// commitsEmptyAt is emptyAt without the bytes that were sent while isLowerClass.
+	commitsEmptyAt time.Duration
+	isLowerClass   bool
+	// enqueuedBytes of the message that is being sent have entered already.
+	enqueuedBytes int
+	sentBytes     int
 }
 
 // enqueue returns the time until byteCount more bytes have left.
 func (q *egressQueue) enqueue(now time.Duration, byteCount int) time.Duration {
+	byteCount -= q.enqueuedBytes
 	if q.sentBytes += byteCount; q.bytesPerSecond == 0 {
 		return 0
 	}
-	q.emptyAt = max(q.emptyAt, now) + time.Duration(byteCount)*time.Second/time.Duration(q.bytesPerSecond)
+	transferTime := time.Duration(byteCount) * time.Second / time.Duration(q.bytesPerSecond)
+	if q.emptyAt = max(q.emptyAt, now) + transferTime; !q.isLowerClass {
+		q.commitsEmptyAt = max(q.commitsEmptyAt, now) + transferTime
+	}
 	return min(q.emptyAt-now, maxTransferTime)
+}
+
+// sendCharged sends a frame of which the scheduler has granted grantedBytes, and then calls onSent.
+// As on a host, a large excess over a grant enters the interface in further granted pieces.
+func (n *nodeShell) sendCharged(output *socket, frame []byte, grantedBytes int, onSent func()) {
+	egress, unsentBytes := &n.host.egress, len(frame)
+	var sendPiece func(byteCount int)
+	sendPiece = func(byteCount int) {
+		if output.isClosed {
+			return
+		}
+		egress.isLowerClass = grantedBytes > 0 || !n.isCommitSetPeer(output)
+		defer func() { egress.isLowerClass, egress.enqueuedBytes = false, 0 }()
+		if unsentBytes -= byteCount; unsentBytes == 0 {
+			egress.enqueuedBytes = len(frame) - byteCount
+			output.send(frame, len(frame))
+			onSent()
+			return
+		}
+		egress.enqueue(n.sim.now, byteCount)
+		request := &traffic.Request{Class: traffic.ClassStandby, ByteCount: unsentBytes}
+		request.OnGrant = func() { sendPiece(request.ByteCount) }
+		n.scheduler.Submit(n.readClock(), request)
+	}
+	firstBytes := traffic.SelectFirstPiece(len(frame), grantedBytes)
+	n.scheduler.Charge(n.readClock(), firstBytes-grantedBytes)
+	sendPiece(firstBytes)
+}
+
+// isCommitSetPeer lets a test see log that is sent without the grant that it needs.
+func (n *nodeShell) isCommitSetPeer(output *socket) bool {
+	configuration := n.core.GetConfiguration()
+	if configuration == nil {
+		return false
+	}
+	member := configuration.FindMemberByName(output.peer.process.host.Name)
+	return member != nil && configuration.IsInCommitSet(member.ID)
 }
 
 // networkScheduler runs a node's traffic.Scheduler, as a traffic.Limiter does.
@@ -36,7 +82,7 @@ func (n *nodeShell) scheduleBandwidth(ready *replication.Ready) {
 	now := n.readClock()
 	for _, signal := range ready.NetworkSignals {
 		if !n.sim.ignoresNetworkDelay {
-			n.scheduler.ObserveCommit(now, signal)
+			n.scheduler.ObserveCommit(now, signal.Signal)
 		}
 	}
 	for _, request := range ready.BandwidthRequests {

@@ -29,16 +29,23 @@ func (c *scenario) limitInterface(copyCount float64) {
 	c.n1.egress.bytesPerSecond = int(copyCount * float64(c.n1.egress.sentBytes-sentBytes) / 8)
 }
 
-// measureInterface returns the 99th percentile of the primary's queueing delay during duration,
-// and the share of its capacity that was used.
-func (c *scenario) measureInterface(duration time.Duration) (delay time.Duration, utilization float64) {
-	egress := &c.n1.egress
+// interfaceLoad describes a host's interface during some time.
+type interfaceLoad struct {
+	// delay is the 99th percentile of the queueing delay. addedDelay is the most by which the lower classes have lengthened it.
+	delay, addedDelay time.Duration
+	utilization       float64
+}
+
+func (c *scenario) measureInterface(h *host, duration time.Duration) (load interfaceLoad) {
+	egress := &h.egress
 	sentBytes, delays := egress.sentBytes, []time.Duration(nil)
 	for end := c.now + duration; c.now < end; c.runFor(time.Millisecond) {
 		delays = append(delays, max(0, egress.emptyAt-c.now))
+		load.addedDelay = max(load.addedDelay, egress.emptyAt-max(c.now, egress.commitsEmptyAt))
 	}
 	slices.Sort(delays)
-	return delays[len(delays)*99/100], float64(egress.sentBytes-sentBytes) / duration.Seconds() / float64(egress.bytesPerSecond)
+	load.delay, load.utilization = delays[len(delays)*99/100], float64(egress.sentBytes-sentBytes)/duration.Seconds()/float64(egress.bytesPerSecond)
+	return load
 }
 
 func (c *scenario) listAsyncHosts() []*host { return c.listHosts(kindNode)[3:] }
@@ -55,7 +62,8 @@ func TestAsyncStandbysLagOnAFullInterface(t *testing.T) {
 			}, func(c *scenario) {
 				c.limitInterface(4)
 				c.runFor(200 * time.Millisecond) // Halving the capacity queues what is sent until the next acknowledgement.
-				delay, utilization := c.measureInterface(2 * time.Second)
+				load := c.measureInterface(c.n1, 2*time.Second)
+				delay, utilization := load.delay, load.utilization
 				c.require((delay > maxQueueDelay) == ignoresDelay, "the queueing delay is %v; the limit is %v", delay, maxQueueDelay)
 				if !ignoresDelay {
 					c.require(utilization >= 0.85, "%.2f of the interface is used, expected at least 0.85", utilization)
@@ -85,16 +93,18 @@ func TestFullInterfaceLeavesACandidateForTheCommitSet(t *testing.T) {
 	})
 }
 
-// Each short stall of a synchronous standby starts a trial of a warm candidate.
+// Each short stall of a synchronous standby starts a trial of a warm candidate. Commits take two thirds of
+// the interface, so their own bursts queue for longer than maxQueueDelay at some seeds.
 func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
+	const maxAddedDelay = 20 * time.Millisecond
 	runScenario(t, configureBulkLoad, func(c *scenario) {
 		c.limitInterface(3)
 		c.runFor(300 * time.Millisecond)
 		for range 4 {
 			c.sync1.pauseProcess()
 			c.schedule(15*time.Millisecond, c.sync1.resumeProcess)
-			delay, _ := c.measureInterface(150 * time.Millisecond)
-			c.require(delay <= maxQueueDelay, "the queueing delay is %v, expected at most %v", delay, maxQueueDelay)
+			added := c.measureInterface(c.n1, 150*time.Millisecond).addedDelay
+			c.require(added <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", added, maxAddedDelay)
 		}
 		c.n1.egress.bytesPerSecond = 0
 	})
@@ -107,10 +117,47 @@ func TestReturningSiteDoesNotDelayCommits(t *testing.T) {
 		applyToEach(site, (*host).pauseProcess)
 		c.runFor(time.Second)
 		applyToEach(site, (*host).resumeProcess)
-		delay, _ := c.measureInterface(time.Second)
+		delay := c.measureInterface(c.n1, time.Second).delay
 		c.require(delay <= maxQueueDelay, "the queueing delay is %v, expected at most %v", delay, maxQueueDelay)
 		applyToEach(site, c.waitForCatchUp)
 	})
+}
+
+// limitEgress gives each of hosts room for copyCount copies of the log.
+func (c *scenario) limitEgress(copyCount int, hosts ...*host) {
+	applyToEach(hosts, func(h *host) { h.egress.bytesPerSecond = copyCount * bulkBytesPerSecond })
+}
+
+// A synchronous standby sends its acknowledgements, and a primary without one its replies, behind the history that it serves.
+func TestSourcesOfHistoryKeepTheirQueuesShort(t *testing.T) {
+	for name, syncCount := range map[string]int{"synchronous standbys": 2, "a primary without any": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) {
+				configureBulkLoad(p)
+				keepHistory(p)
+				p.nodeSites, p.stripeBytes = []int{0, 0, 0, 1, 2, 2}, 4<<20
+			}, func(c *scenario) {
+				sources, limit := []*host{c.sync1, c.sync2}, maxQueueDelay
+				applyToEach([]*host{c.n4, c.n5, c.n6}, c.removeStandby)
+				if syncCount == 0 {
+					c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "0"})
+					c.waitFor("the primary is alone", func() bool { return len(c.getNewest().CommitSet) == 1 })
+					applyToEach(sources, c.removeStandby)
+					sources = []*host{c.n1}
+					limit += 2 * c.remoteLatency // Its only link, and so its only sign of a queue, is to another site.
+				}
+				c.runFor(5 * time.Second)
+				c.limitEgress(2, sources...)
+				added := c.startStandby("n7", 1)
+				c.waitFor("history arrives", func() bool { return added.fetchedBytes[sources[0]] > 0 })
+				c.runFor(time.Second) // The interface has a third of the capacity that a scheduler assumes, until a queue shows that.
+				load := c.measureInterface(sources[0], 500*time.Millisecond)
+				c.require(load.delay <= limit && load.utilization >= 0.7,
+					"the queueing delay is %v with %.2f of the interface used, expected at most %v and at least 0.7", load.delay, load.utilization, limit)
+				c.limitEgress(0, sources...)
+			})
+		})
+	}
 }
 
 func TestRelayTurnsOnAndOffByItself(t *testing.T) {

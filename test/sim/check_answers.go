@@ -63,7 +63,7 @@ func (n *nodeShell) checkFirstOffset(first ids.Offset) {
 	}
 	skipped := s.findRecordRange(first - 1)
 	if !n.isReadable {
-		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1]))
+		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1])).Intersect(s.getStoredCopy(n.host.disk))
 	}
 	if s.findRecords(s.selectCoveredSince(n.selectKept(skipped), n.host, n.configuration.Epoch)) != nil {
 		s.fail(checkAnswers, "%s starts a read at offset %d, but a member has the record before it, and its window covers that", n.boot, first)

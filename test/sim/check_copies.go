@@ -24,7 +24,7 @@ func (s *simulation) checkDroppedCopy(holder string, dropped ids.RangeSet, decid
 	gone = s.selectFollowed(gone)
 	for _, h := range s.listMemberHosts(newest) {
 		covered := s.selectCoveredSince(gone, h, decidedIn)
-		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
+		if last := s.findRecords(covered.Subtract(h.destroyed).Subtract(s.getFlipped(h)).Subtract(s.store.destroyed)); last != nil && !s.hasLostHoldSince(h, decidedIn) {
 			s.fail(checkCopies, "%s gave up the last copy of %+v, which a window of %s covers", holder, last.Start, h)
 		}
 		s.recordLoss(covered, s.getConfiguration(decidedIn))
@@ -121,7 +121,7 @@ func (s *simulation) checkDepartures(previous, next *topology.Configuration, cha
 			// Log that was lost before, and that a start has just brought back, is in no report yet.
 			revived := h.getUnknownTo(s.getPrimaryHost()).Intersect(s.ledger.gone)
 			gone := s.checkLastCopies(h.Name, s.getCopy(h).Subtract(revived), next, h.mayLoseHistory)
-			s.recordLoss(s.selectNoticed(h, gone), next)
+			s.recordLoss(gone, next)
 			s.checkCopyCount(h, next)
 		}
 	}
@@ -156,6 +156,7 @@ func (s *simulation) checkLastCopies(holder string, had ids.RangeSet, next *topo
 		s.count("last copy was given up on request")
 	}
 	s.ledger.gone = s.ledger.gone.Union(gone)
+	s.ledger.isLossAllowed = s.ledger.isLossAllowed || isLossAllowed && len(gone) > 0
 	return gone
 }
 
@@ -172,7 +173,7 @@ func (s *simulation) checkCopyCount(leaving *host, next *topology.Configuration)
 		if !findMemberAt(next, h).Retiring && h.isReachableSince(s.now-minReachableAge) {
 			reachableCount++
 		}
-		copied := s.getCopy(h).Union(h.destroyed) // Nobody may know of that fault yet.
+		copied := s.getStoredCopy(h.disk).Union(h.destroyed) // Nobody may know of that fault yet.
 		for count := len(uncopied) - 1; count > 0; count-- {
 			uncopied[count] = uncopied[count].Subtract(copied.Subtract(uncopied[count-1]))
 		}
@@ -201,6 +202,13 @@ func (s *simulation) observeDisturbances() {
 	for _, h := range s.hosts {
 		if h.kind == kindNode && (isNetworkFaulty || h.isDisturbed() || primary.isDisturbed()) {
 			h.disturbedAt = s.now
+		}
+	}
+	// Once every member has heard of a node's log, no later fault makes it unknown again.
+	members := s.listMemberHosts(s.getNewest())
+	for _, h := range members {
+		if h.unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return h.getUnknownTo(observer) != nil }) {
+			h.unreported = nil
 		}
 	}
 }

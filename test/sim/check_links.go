@@ -23,7 +23,7 @@ func (e *linkEnd) checkFrame(frame []byte) {
 	if !isRelayed && !isCompressed {
 		return
 	}
-	message, err := wire.ParseLinkMessage(frameType, frame[wire.FrameHeaderSize:])
+	message, err := new(wire.LinkDecoder).Parse(frameType, frame[wire.FrameHeaderSize:])
 	ship, isShip := message.(*wire.Ship)
 	if err != nil || !isShip {
 		s.fail(checkSavedLog, "%s encoded an invalid frame: %v", n.boot, err)

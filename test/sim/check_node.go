@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -34,8 +35,6 @@ type nodeObservation struct {
 	termBeforeDiscard ids.Term
 	// wasJoiningBeforeDiscard is true if it was joining in that configuration.
 	wasJoiningBeforeDiscard bool
-	// startedWithOldIdentity is true if its disk had failed to store the primary's account of history.
-	startedWithOldIdentity bool
 	// savedSamples holds its saved position at each tick at which that had grown.
 	savedSamples []moment
 	holdObservation
@@ -47,7 +46,6 @@ type nodeObservation struct {
 // every saved batch that it had reported durable.
 func (n *nodeShell) checkRecovery() {
 	s, disk, state := n.sim, n.host.disk, n.log.GetState()
-	n.startedWithOldIdentity = disk.hasOldIdentity
 	n.epochAtStart, n.first, n.quarantineCount = s.getNewest().Epoch, state.First.Position, n.countQuarantines()
 	if n.tip = s.batches[batchKey{state.End.Position, state.LastChecksum}]; n.tip == nil && state.End.Position > 0 {
 		s.fail(checkRecovery, "%s recovered a log that ends at %+v, which no primary wrote", n.boot, state.End)
@@ -147,9 +145,6 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 	if n.configuration, n.isPrimary = current, isPrimary; !isPrimary {
 		return
 	}
-	if n.startedWithOldIdentity {
-		s.ledger.lost, n.startedWithOldIdentity = nil, false // It cannot know of a loss that is not recorded yet.
-	}
 	for _, standby := range n.getStatus().Primary.Standbys {
 		if current.FindMember(standby.Member) == nil {
 			s.fail(checkHolds, "%s keeps a hold for %s, which is not a member in epoch %d", n.boot, standby.Name, current.Epoch)
@@ -241,7 +236,7 @@ func (n *nodeShell) checkMembership(action string) {
 	}
 }
 
-func (n *nodeShell) checkReadable(view *replication.ReadView) {
+func (n *nodeShell) checkReadable(view *readview.View) {
 	wasReadable := n.isReadable
 	if n.isReadable = view.CheckRequest(&wire.ReadRequest{}) == nil; !n.isReadable {
 		return
@@ -300,7 +295,7 @@ func (s *simulation) checkCommitSet() {
 	}
 }
 
-func (n *nodeShell) checkStaleness(view *replication.ReadView) {
+func (n *nodeShell) checkStaleness(view *readview.View) {
 	s := n.sim
 	if view.Lag.Staleness == wire.UnknownStaleness || n.saved == nil {
 		return

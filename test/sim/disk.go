@@ -32,11 +32,11 @@ type disk struct {
 	detached storedLog
 	// stored is all that its last process stored.
 	stored storedLog
+	// secondLog is nil while its content is unknown.
+	secondLog *secondLogContent
 	// hasRegressed is set when the disk may have lost data that its process had
 	// acknowledged, and cleared once the process has caught up again.
 	hasRegressed bool
-	// hasOldIdentity is set while the last attempt to store the identity has failed.
-	hasOldIdentity bool
 	// hasFailedSync is set while reads may show writes that the device lacks.
 	hasFailedSync bool
 	// isOvercommitted is set while another program has taken the reserve too.
@@ -155,10 +155,13 @@ func (h *host) flipBit(path string, bitIndex int64) {
 	d := h.disk
 	if d.memory.FlipBit(path, bitIndex) == nil {
 		h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
+		d.secondLog = nil
 		d.flips = append(d.flips, bitFlip{path, bitIndex / 8, byte(d.readByte(path, bitIndex/8))})
 		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
 		if h.kind == kindNode {
-			h.sim.recordDestruction(h, h.sim.findSegmentRange(path))
+			segment := h.sim.findDamagedSegment(d.flips[len(d.flips)-1])
+			h.destroyed, h.sim.ledger.gone = h.destroyed.Union(segment), h.sim.ledger.gone.Union(segment) // The file may yet grow.
+			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))
 		}
 	}
 }

@@ -68,7 +68,11 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 	if n.sim.count("log was journaled"); n.isInsideFlush {
 		n.sim.count("log was journaled during a flush")
 	}
-	write := request.Journal
+	write, second := request.Journal, n.startSecondLogWrite()
+	isJoined := second != nil && write.Join(second)
+	if isJoined {
+		n.sim.count("two logs shared a journal write")
+	}
 	n.scheduleSoon(func() {
 		n.awaitRequest(request, func() {
 			_, err := write.File.WriteAt(write.Data, write.Offset)
@@ -77,7 +81,11 @@ func (n *nodeShell) startJournalWrite(request *replication.DiskRequest) {
 					if err == nil {
 						err = write.File.Sync()
 					}
-					request.Err = write.Finish(err)
+					if request.Err = write.Finish(err); isJoined {
+						n.finishSecondLogWrite(second, err)
+					} else if second != nil {
+						n.finishSecondLogWrite(second, second.WriteAndSync())
+					}
 					n.scheduleSoon(func() { n.completeDiskRequest(request) })
 				})
 			})
@@ -159,7 +167,7 @@ func (n *nodeShell) completeDiskRequest(request *replication.DiskRequest) {
 	n.isRecordingSaved = n.isRecordingSaved && request.Kind != replication.DiskRecordSaved
 	n.core.HandleDiskCompletion(n.readClock(), request)
 	if request.Kind == replication.DiskStoreIdentity {
-		n.hasIdentityError, n.host.disk.hasOldIdentity = request.Err != nil, request.Err != nil
+		n.hasIdentityError = request.Err != nil
 		n.observeReportedEpoch()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -48,7 +49,7 @@ func (c *scenario) waitForWholeLog(h *host, first ids.Position) {
 // findRefusal returns why h refuses a read of offset from its own disk, or nil.
 func (c *scenario) findRefusal(h *host, offset ids.Offset) *wire.Error {
 	n := h.getNode()
-	_, refusal := replication.NewCursor(n.log, new(n.core.GetReadView(n.readClock())), wire.ReadRequest{From: &offset})
+	_, refusal := reads.NewCursor(n.log, new(n.core.GetReadView(n.readClock())), wire.ReadRequest{From: &offset})
 	return refusal
 }
 
@@ -179,7 +180,7 @@ func TestArchiveExpiresNothingThatAnIncompletePrimarysWindowCovers(t *testing.T)
 	runScenario(t, func(p *parameters) { useArchiveWithRoom(p); keepHistory(p) }, func(c *scenario) {
 		c.writeHistory(1 << 20)
 		added := c.addHost(kindNode, "n7", 0)
-		added.bytesPerSecond, c.store.unreachable[added] = 40<<10, true // It would copy from the archive at once.
+		added.historyBytesPerSecond, c.store.unreachable[added] = 40<<10, true // It would copy from the archive at once.
 		added.startProcess()
 		c.addStandby(added)
 		c.waitFor("n7 is active", func() bool { return isActive(c.findMember(added)) })
@@ -188,7 +189,7 @@ func TestArchiveExpiresNothingThatAnIncompletePrimarysWindowCovers(t *testing.T)
 		c.runFor(2 * time.Second)
 		c.require(c.getPrimaryHost() == added && added.getNode().first > 0, "n7 does not lead, or is complete")
 		c.requireCount("archived segment expired", 0)
-		added.bytesPerSecond = 0
+		removeBandwidthLimit(added)
 	})
 }
 
@@ -225,7 +226,7 @@ func TestFollowerOfAnIdleLogOutlastsTheReleaseOfItsMarkers(t *testing.T) {
 		n, offset := c.n4.getNode(), c.getNewestTimeline().getSavedOffset()
 		r := &reader{sim: c.simulation, node: n, next: offset, buffer: make([]byte, 1<<20)}
 		view := n.core.GetReadView(n.readClock())
-		r.cursor, _ = replication.NewCursor(n.log, &view, wire.ReadRequest{From: &offset, Follow: true})
+		r.cursor, _ = reads.NewCursor(n.log, &view, wire.ReadRequest{From: &offset, Follow: true})
 		c.require(r.cursor != nil && r.cursor.Seek(&view) == nil, "n4 refuses offset %d", offset)
 		position := n.tip.End().Position
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})

@@ -12,10 +12,10 @@ import (
 func (c *scenario) replaceCommitSet() (incomplete, holders []*host) {
 	holders = c.listHosts(kindNode)[:5]
 	c.n6.killProcess()
-	c.writeHistory(6 << 20) // The swaps over slow links can take 10 s, in which each new member copies 2 MiB.
+	c.writeHistory(6 << 20) // Each new member takes 30 s for it.
 	incomplete = []*host{c.startStandby("n7", 0), c.startStandby("n8", 0), c.startStandby("n9", 0)}
 	for _, h := range incomplete {
-		h.bytesPerSecond = 50 << 10
+		h.historyBytesPerSecond = 50 << 10
 	}
 	for _, h := range incomplete {
 		c.waitFor(h.Name+" is active", func() bool { return isActive(c.findMember(h)) })
@@ -32,7 +32,7 @@ func (c *scenario) replaceCommitSet() (incomplete, holders []*host) {
 	return incomplete, holders
 }
 
-func removeBandwidthLimit(h *host) { h.bytesPerSecond = 0 }
+func removeBandwidthLimit(h *host) { h.bytesPerSecond, h.historyBytesPerSecond = 0, 0 }
 
 func keepOnlyHeldLog(p *parameters) { p.policy.History = topology.HistoryWindow{Bytes: 1} }
 

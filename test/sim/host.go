@@ -47,7 +47,9 @@ type host struct {
 	isDestroyed bool
 	// bytesPerSecond, if positive, limits each stream toward the host.
 	bytesPerSecond int
-	egress         egressQueue
+	// historyBytesPerSecond is bytesPerSecond for the streams of its backfill alone.
+	historyBytesPerSecond int
+	egress                egressQueue
 	// shippedBytes counts the log, as encoded, that primaries have sent to it.
 	shippedBytes int
 	// fetchedBytes counts the history that it has received, by source.
@@ -297,5 +299,11 @@ func (p *process) runStep(run func()) {
 func (p *process) finishStep() {
 	if !p.hasEnded && p.shell != nil {
 		p.shell.finishStep()
+	}
+}
+
+func applyToEach(hosts []*host, apply func(*host)) {
+	for _, h := range hosts {
+		apply(h)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // useLargeJournal keeps a full ring or a new segment from causing a flush to the segments.
-func useLargeJournal(p *parameters) { p.journalBytes, p.policy.SegmentBytes = 8<<20, 64<<20 }
+func useLargeJournal(p *parameters) { p.journalBytes, p.policy.SegmentBytes = 16<<20, 64<<20 }
 
 // delayRequests lasts until the process ends, or is called again.
 func delayRequests(kind replication.DiskRequestKind, delay time.Duration, hosts ...*host) {
@@ -54,7 +54,7 @@ func TestJournalsLogReachesTheSegments(t *testing.T) {
 	}{
 		"after a time":       {64 << 20, 200, 1, 300 * time.Millisecond},
 		"after a checkpoint": {4 << 10, 8 << 10, 8 << 10, 50 * time.Millisecond},
-		"after a megabyte":   {64 << 20, 64 << 10, 1 << 20, 50 * time.Millisecond},
+		"after 8 MiB":        {64 << 20, 80 << 10, 8 << 20, 160 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(p *parameters) { useLargeJournal(p); p.policy.SegmentBytes = int64(test.segmentBytes) }, func(c *scenario) {
@@ -112,7 +112,7 @@ func TestPrimaryIsDeposedWhicheverRequestHangs(t *testing.T) {
 }
 
 func (c *scenario) commitOrdinaryEpoch() {
-	c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "until_trim"})
+	c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: "1GiB"})
 }
 
 func TestOrdinaryEpochDelaysNoWrite(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"sort"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -31,6 +30,8 @@ type ledger struct {
 	inherited []inheritedClaim
 	// hasCauseOfLoss is set by a disk fault, a stated limit or an operator's permission.
 	hasCauseOfLoss bool
+	// isLossAllowed is set when a holder leaves with a last copy, by --allow-history-loss.
+	isLossAllowed bool
 }
 
 // claim is one history window, without the log before trimOffset.
@@ -133,13 +134,28 @@ func (s *simulation) getStoredCopy(d *disk) ids.RangeSet {
 
 // getCopy is getStoredCopy without the segments that have a flipped bit.
 func (s *simulation) getCopy(h *host) ids.RangeSet {
-	stored := s.getStoredCopy(h.disk)
-	if h.hasFlippedBit() {
-		for _, flip := range h.disk.flips {
-			stored = stored.Subtract(s.findSegmentRange(flip.path))
+	return s.getStoredCopy(h.disk).Subtract(s.getFlipped(h))
+}
+
+// getFlipped returns the segments in which a read now finds a flipped bit.
+func (s *simulation) getFlipped(h *host) (flipped ids.RangeSet) {
+	if !h.hasFlippedBit() {
+		return nil
+	}
+	for _, flip := range h.disk.flips {
+		if !h.disk.hasFailedSync || h.disk.readByte(flip.path, flip.offset) == int(flip.value) {
+			flipped = flipped.Union(s.findDamagedSegment(flip))
 		}
 	}
-	return stored
+	return flipped
+}
+
+// findDamagedSegment returns nil if the bit is in the index that follows a segment's batches.
+func (s *simulation) findDamagedSegment(flip bitFlip) ids.RangeSet {
+	if segment := s.findSegmentRange(flip.path); flip.offset < segment.CountBytes() {
+		return segment
+	}
+	return nil
 }
 
 // findSegmentRange returns the log of the segment file at path, or nil for any other file. An unfinished segment has no end.
@@ -188,9 +204,9 @@ func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.Config
 // getDestroyed returns the log that faults took from h, and that it has not copied again.
 func (s *simulation) getDestroyed(h *host) ids.RangeSet {
 	if len(h.destroyed) == 0 {
-		return nil
+		return s.getFlipped(h)
 	}
-	return h.destroyed.Subtract(s.getCopy(h))
+	return h.destroyed.Subtract(s.getCopy(h)).Union(s.getFlipped(h))
 }
 
 func (s *simulation) getAllDestroyed() (destroyed ids.RangeSet) {
@@ -205,30 +221,8 @@ func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
 	h.destroyed = h.destroyed.Union(destroyed)
 	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(destroyed), true
 	if s.findMember(h) != nil {
-		s.recordLoss(s.selectNoticed(h, s.selectGone(destroyed, s.getNewest())), s.getNewest())
+		s.recordLoss(s.selectGone(destroyed, s.getNewest()).Subtract(h.getUnknownTo(s.getPrimaryHost())), s.getNewest())
 	}
-}
-
-// selectNoticed returns the part of set that the cluster must have known to exist under a window. If a window
-// is set while the only holder of some log is cut off, and that loses its disk, nobody can know of the loss.
-func (s *simulation) selectNoticed(holder *host, set ids.RangeSet) (noticed ids.RangeSet) {
-	const reportDelay = time.Second
-	t := s.getNewestTimeline()
-	for _, c := range listAllClaims(s.getNewest()) {
-		var knownAt time.Duration
-		for index, e := range s.epochs[:len(s.epochs)-1] {
-			if !slices.ContainsFunc(listAllClaims(e.configuration), func(earlier claim) bool { return earlier.window == c.window }) {
-				knownAt = s.epochs[index+1].committedAt + reportDelay
-			}
-		}
-		covered := s.selectCovered(set, c)
-		if index, _ := slices.BinarySearch(t.savedAt, knownAt); s.now > knownAt && s.now > holder.disturbedAt+reportDelay {
-			noticed = noticed.Union(covered)
-		} else if index < len(t.batches) {
-			noticed = noticed.Union(covered.Intersect(ids.NewSuffix(t.batches[index].Start)))
-		}
-	}
-	return noticed
 }
 
 // recordLoss runs when gone has lost its last copy for a valid cause.
@@ -255,10 +249,11 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 	l.recorded = l.recorded.Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
-			h.unreported, h.admittedAt = s.getCopy(h), s.now
+			unreported := s.getCopy(h)
 			if before := findMemberAt(previous, h); before != nil { // A resync changes nothing about what its windows were owed.
-				h.unreported = h.unreported.Subtract(s.selectCovered(h.unreported, listClaims(previous, before)...))
+				unreported = unreported.Subtract(s.selectCovered(unreported, listClaims(previous, before)...)).Union(h.unreported)
 			}
+			h.unreported, h.admittedAt = unreported, s.now
 		}
 	}
 	isLimit := slices.Contains([]topology.Kind{topology.KindDropHold, topology.KindDropArchiveHold, topology.KindSkipArchive}, change.Kind)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -24,7 +25,7 @@ func getLinkEnd(link *replication.Link) *linkEnd { return link.Connection.(*link
 
 func (n *nodeShell) dialLink(link *replication.Link) {
 	local := &linkEnd{node: n, link: link}
-	link.Connection = local
+	link.Connection, link.Window.Credit = local, &traffic.Credit{LimitBytes: n.sim.creditBytes}
 	local.socket = n.dial(link.Peer, local, func(remote *nodeShell, accepted *socket) socketHandler {
 		end := &linkEnd{node: remote, socket: accepted, isConnected: true}
 		end.link = remote.core.Accept(n.host.Name, end)
@@ -68,9 +69,11 @@ func (n *nodeShell) encodeFrame(frame *replication.Frame) ([]byte, error) {
 		defer log.Release()
 		return append(prefix, slices.Concat(log.Parts...)...), nil
 	}
-	encoded, err := n.encoder.Encode(frame, n.sim.frameBuffer)
+	start, err := n.encoder.Encode(frame, n.sim.frameBuffer)
+	encoded := start.Bytes
 	if err == nil {
-		err = n.encoder.SendRemainder(frame, nil, func(piece []byte) error {
+		start.Bytes = nil
+		err = n.encoder.SendRemainder(start, func(piece []byte) error {
 			encoded = append(encoded, piece...)
 			return nil
 		})
@@ -90,17 +93,18 @@ func (e *linkEnd) sendFrame(frame *replication.Frame) {
 	}
 	n.sim.frameBuffer = encoded
 	e.checkFrame(encoded)
-	n.scheduler.Charge(n.readClock(), len(encoded)-frame.GrantedBytes)
-	e.socket.send(slices.Clone(encoded), len(encoded))
-	e.unsent = frame
-	e.handleWritable()
+	startedAt := n.sim.now
+	n.sendCharged(e.socket, slices.Clone(encoded), frame.GrantedBytes, func() {
+		e.unsent, frame.GrantWait = frame, n.sim.now-startedAt
+		e.handleWritable()
+	})
 }
 
 func (e *linkEnd) handleMessage(message any) bool {
 	n := e.node
 	frame, _ := message.([]byte)
 	frameType := wire.Type(frame[wire.FrameHeaderSize-1])
-	parsed, err := wire.ParseLinkMessage(frameType, frame[wire.FrameHeaderSize:])
+	parsed, err := new(wire.LinkDecoder).Parse(frameType, frame[wire.FrameHeaderSize:])
 	if err != nil {
 		n.sim.fail(checkSavedLog, "%s sent an invalid frame to %s: %v", e.socket.peer.process.boot, n.boot, err)
 	}

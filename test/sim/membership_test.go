@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -142,7 +142,7 @@ func TestRemovedNodeStaysOutAfterRestartsAndNameReuse(t *testing.T) {
 
 func TestLagGrowsOnlyWhileCutOff(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
-		getView := func() *replication.ReadView { return new(c.n4.getNode().core.GetReadView(c.n4.process.readClock())) }
+		getView := func() *readview.View { return new(c.n4.getNode().core.GetReadView(c.n4.process.readClock())) }
 		request := &wire.ReadRequest{MaxLag: time.Second}
 		heal := c.partitionHosts([]*host{c.n4}, []*host{c.n1})
 		c.runFor(2 * time.Second)

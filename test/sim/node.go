@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/frames"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -16,10 +17,12 @@ type nodeShell struct {
 	*process
 	core *replication.Node
 	log  *wal.Log
+	// secondLog is nil unless parameters.hasSecondLog.
+	secondLog *wal.Log
 	flusher
 	networkScheduler
 	disk             replication.Disk
-	encoder          replication.Encoder
+	encoder          frames.Encoder
 	ready            replication.Ready
 	fetchers         []*fetcher
 	hasIdentityError bool
@@ -29,20 +32,27 @@ type nodeShell struct {
 
 func startNode(p *process) error {
 	s, memory := p.sim, p.host.disk.memory
-	log, err := wal.Open(wal.Options{FS: memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes})
+	store, err := wal.OpenStore(wal.Options{FS: memory, Directory: dataDirectory, CacheBytes: s.cacheBytes, ReserveBytes: s.reserveBytes, JournalBytes: s.journalBytes})
 	if err != nil {
 		return err
 	}
-	identity, err := replication.LoadIdentity(memory, dataDirectory, clusterID, p.host.Name)
+	identities, err := replication.LoadIdentity(memory, dataDirectory, clusterID, p.host.Name)
 	if err != nil || p.hasEnded {
 		return err
 	}
-	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, FS: memory, Directory: dataDirectory}, encoder: replication.Encoder{Log: log}}
+	log := store.ListLogs()[0]
+	n := &nodeShell{process: p, log: log, disk: replication.Disk{Log: log, Identities: identities}, encoder: frames.Encoder{Log: log}}
+	if s.hasSecondLog {
+		if err := n.openSecondLog(store); err != nil || p.hasEnded {
+			return err
+		}
+		p.repeat(300*time.Millisecond, n.changeSecondLog)
+	}
 	n.disk.Archive = n.newArchiveAccess()
 	n.core = replication.NewNode(replication.Options{
 		Self:               p.host.Endpoint,
 		Boot:               p.boot,
-		Identity:           identity,
+		Identity:           identities.GetIdentity(log.GetID()),
 		Witnesses:          p.host.getSeeds(),
 		Log:                log,
 		SavedPointInterval: s.stateStorageInterval,

@@ -147,6 +147,9 @@ func (s *simulation) attachCopies(change topology.Change) topology.Change {
 			copies = append(copies, *archived)
 		}
 	}
+	if len(views) > 0 { // The primary knows more of a node than that does until it is confirmed.
+		copies = slices.DeleteFunc(copies, func(entry topology.Copy) bool { return entry.Epoch == 0 })
+	}
 	if !slices.ContainsFunc(copies, func(entry topology.Copy) bool { return entry.Member == subject }) {
 		copies = append(copies, views...)
 	}

@@ -24,6 +24,7 @@ type parameters struct {
 
 	cacheBytes, reserveBytes, diskBytes    int64
 	stripeBytes, creditBytes, journalBytes int64
+	hasSecondLog                           bool
 	// forgedSegmentRate is the share of the segments in transfers whose last batch is replaced.
 	forgedSegmentRate                   float64
 	stateStorageInterval, scrubInterval time.Duration
@@ -92,6 +93,7 @@ func drawParameters(s *scheduler) parameters {
 	p.witnessFaultShare = drawElement(s.random, 0, 0.2, 0.4, 0.8)
 	p.milestoneFaultRate = drawElement(s.random, 0, 0.1, 0.4)
 	p.restartsProcesses = true
+	p.hasSecondLog = p.journalBytes == 64<<10 && p.diskBytes == vfs.DefaultMemoryCapacity // A small disk is sized for one log.
 	if p.isEnabled("bit flip") {
 		p.scrubInterval = s.drawScale(100*time.Millisecond, 10*time.Second)
 	}

@@ -102,8 +102,13 @@ func (s *simulation) superviseCluster() {
 		}
 	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); s.hasLostVoterInTransition && s.now > s.faultsEndAt+10*time.Second &&
-			newest.HasProcess(h.Name, true) && w.core.GetStatus().NeedsTrustDisks {
+		w := h.getWitness()
+		if w == nil || s.now <= s.faultsEndAt+10*time.Second || !newest.HasProcess(h.Name, true) || !w.core.GetStatus().NeedsTrustDisks {
+			continue
+		}
+		// It names the nodes to start. A power cut may have made it forget that one was removed.
+		applyToEach(s.listMemberHosts(s.getConfiguration(max(1, w.core.GetStatus().Epoch))), (*host).startProcess)
+		if s.hasLostVoterInTransition {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
 		}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -16,7 +16,7 @@ type reader struct {
 	sim *simulation
 	// node and cursor are the current stream, if cursor is not nil.
 	node    *nodeShell
-	cursor  *replication.Cursor
+	cursor  *reads.Cursor
 	buffer  []byte
 	request wire.ReadRequest
 	// last holds the record before next. It is nil until the first record.
@@ -52,7 +52,7 @@ func (r *reader) openStream() {
 	}
 	refusal := view.CheckRequest(&r.request)
 	if refusal == nil {
-		r.cursor, refusal = replication.NewCursor(r.node.log, &view, r.request)
+		r.cursor, refusal = reads.NewCursor(r.node.log, &view, r.request)
 	}
 	if r.next = view.FirstOffset; r.request.From != nil {
 		r.next = *r.request.From

@@ -275,13 +275,13 @@ func TestRetiringMemberStaysUntilThePrimaryHasItsHistory(t *testing.T) {
 	runScenario(t, keepHistory, func(c *scenario) {
 		c.writeHistory(1 << 20)
 		added := c.addHost(kindNode, "n7", 0)
-		added.bytesPerSecond = 50 << 10
+		added.historyBytesPerSecond = 50 << 10
 		added.startProcess()
 		c.addStandby(added)
 		c.waitFor("n7 has joined", func() bool { return c.findMember(added).State == topology.StateActive })
 		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
 		c.waitFor("n7 is the primary", func() bool { return c.getPrimaryHost() == added })
-		c.waitForWrites()
+		c.runFor(500 * time.Millisecond) // Each epoch voids the earlier reports.
 		retired := c.getMemberHost(c.getNewest().CommitSet[1].Member)
 		c.require(added.getNode().first > 0 && c.tryRemoval(retired), "n7 is complete, or %s cannot be retired", retired)
 		c.waitFor("it is removed", func() bool { return c.findMember(retired) == nil })

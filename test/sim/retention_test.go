@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -155,11 +154,10 @@ func TestAgeOfTheLogSurvivesARestartOfEverything(t *testing.T) {
 			runScenario(t, func(p *parameters) { p.policy.History = topology.HistoryWindow{Age: age} }, func(c *scenario) {
 				c.runFor(age)
 				for _, h := range c.listHosts(kindNode) {
-					identity := h.getNode().core.GetIdentity()
-					if h.cutPower(); isUpgrade {
-						identity.Retention = nil
-						h.disk.memory.SetFault(nil)
-						c.require(replication.StoreIdentity(h.disk.memory, dataDirectory, identity) == nil, "cannot store the identity of %s", h)
+					if isUpgrade {
+						c.cutPowerWithoutRetention(h)
+					} else {
+						h.cutPower()
 					}
 				}
 				applyToEach(c.listHosts(kindNode), (*host).startProcess)

@@ -48,6 +48,17 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 	})
 }
 
+// runSeeds fails t for the first seed that ends in a failure.
+func runSeeds(t *testing.T, run func(seed uint64) *violation) {
+	t.Helper()
+	forEachSeed(*firstSeedFlag, *scenarioSeedCountFlag, func(seed uint64) bool {
+		if failure := run(seed); failure != nil {
+			t.Errorf("seed %d: %v", seed, failure)
+		}
+		return !t.Failed()
+	})
+}
+
 func (c *scenario) start(configure func(*parameters)) {
 	chosen := newReferenceParameters()
 	if configure != nil {
@@ -195,10 +206,4 @@ func (c *scenario) requireCount(state string, expected int) {
 func (w *writer) cancelCalls() {
 	w.producer.Cancel(nil, errCanceled)
 	w.advanceProducer()
-}
-
-func applyToEach(hosts []*host, apply func(*host)) {
-	for _, h := range hosts {
-		apply(h)
-	}
 }

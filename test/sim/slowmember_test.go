@@ -283,7 +283,8 @@ func TestRecordThatIsSlowToArriveIsNoStall(t *testing.T) {
 		c.waitFor("a remote standby has replaced it", func() bool { return !c.isInCommitSet(c.sync1) })
 		applyToEach([]*host{c.n4, c.n5, c.n6}, func(h *host) { h.bytesPerSecond = 100_000 })
 		since := c.now
-		for range 4 {
+		// The sizes are random, so four records may all be small.
+		for count := 0; count < 4 || count < 20 && c.measureWorstPause(since) <= c.policy.SyncTimeout; count++ {
 			c.maxRecordBytes = 150_000
 			c.writers[0].submitCall(false)
 			c.maxRecordBytes = 16

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -146,7 +147,11 @@ func (c *socket) scheduleReceive(minDelay time.Duration) {
 	if c.isReceiving || len(c.inbox) == 0 {
 		return
 	}
-	if rate := c.process.host.bytesPerSecond; rate > 0 {
+	rate := c.process.host.bytesPerSecond
+	if f, isFetcher := c.handler.(*fetcher); isFetcher && f.sink.Transfer.Request.Priority == wire.PriorityBackfill {
+		rate = cmp.Or(c.process.host.historyBytesPerSecond, rate)
+	}
+	if rate > 0 {
 		transferTime := min(time.Duration(c.inbox[0].byteCount)*time.Second/time.Duration(rate), maxTransferTime)
 		c.reportArrival(minDelay, transferTime)
 		minDelay += transferTime

@@ -47,7 +47,8 @@ var requiredStates = []string{
 	"log was relayed", "log was compressed", "producer was released", "link ran out of credit", "client asked a witness",
 	"clock was stepped", "hold was inherited",
 	"log was detached", "history was backfilled", "gap in a log was closed", "transfer of history failed", "primary backfilled",
-	"covered log lost its last copy", "epoch: record_loss", "reachable member left the window its copies", "node called itself complete",
+	"log was fetched for a repair", "log was fetched to catch up",
+	"covered log lost its last copy", "epoch: record_loss", "epoch: set_baseline", "reachable member left the window its copies", "node called itself complete",
 	"removed process forged a configuration",
 }
 
@@ -134,12 +135,16 @@ func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	runTraced := func(seed uint64, output io.Writer) *simulation {
 		s := newSimulation(seed, tracer{output: output, tracesMessages: output != nil})
-		if failure := s.catchViolation(s.runSeed); failure != nil {
+		run := s.runSeed
+		if seed%2 == 1 {
+			run = s.runSeedWithArchive
+		}
+		if failure := s.catchViolation(run); failure != nil {
 			t.Fatalf("seed %d: %v", seed, failure)
 		}
 		return s
 	}
-	for seed := range 1 + getQuickSeedCount()/40 {
+	for seed := range 2 + getQuickSeedCount()/40 {
 		first, second := sha256.New(), sha256.New()
 		traced, untraced := runTraced(seed, first), runTraced(seed, nil)
 		if runTraced(seed, second); !bytes.Equal(first.Sum(nil), second.Sum(nil)) {

@@ -56,9 +56,7 @@ func (s *simulation) traceLink(from, to *host, message wire.Message) {
 	case *wire.Ship:
 		s.trace(to, "<- %s ship %d bytes, urgent %v, limits %+v, saved %+v", from, len(typed.Batches), typed.Urgent, typed.Limits, typed.Saved)
 	case *wire.Ledger:
-		s.trace(to, "<- %s ledger: owed %v, accounts %v", from, typed.Owed, typed.Accounts)
-	case *wire.RepairData:
-		s.trace(to, "<- %s repair data, %d bytes", from, len(typed.Batches))
+		s.trace(to, "<- %s ledger: %v", from, typed.Accounts)
 	default:
 		encoded, _ := json.Marshal(message) // These types have no field that fails.
 		s.trace(to, "<- %s %T %.400s", from, message, encoded)

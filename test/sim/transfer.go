@@ -6,17 +6,20 @@ import (
 	"io"
 	"slices"
 
+	"github.com/epochlog/epochlog/internal/node/backfill"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/node/transfer"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // fetcher is the receiving end of a transfer.
 type fetcher struct {
 	node   *nodeShell
 	socket *socket
-	sink   replication.SegmentSink
+	sink   transfer.Sink
 	// isRequested is true once the request is sent.
 	isRequested, hasEnded bool
 }
@@ -26,29 +29,35 @@ type supplier struct {
 	node   *nodeShell
 	socket *socket
 	// cursor is nil before the request and after the answer.
-	cursor *replication.SegmentCursor
+	cursor *transfer.Cursor
+	// grant is nil unless a frame waits for it, or is being sent.
+	grant *traffic.Request
 }
 
 // endOfAnswer stands for the frame that ends an answer.
 type endOfAnswer struct{ err error }
 
-func (n *nodeShell) startTransfer(transfer *replication.Transfer) {
-	f := &fetcher{node: n, sink: replication.SegmentSink{Log: n.log, Transfer: transfer, Deliver: func(segment *wal.Import) {
-		n.core.HandleSegment(n.readClock(), transfer, segment)
+func (n *nodeShell) startTransfer(started replication.Transfer) {
+	f := &fetcher{node: n, sink: transfer.Sink{Log: n.log, Transfer: started.Transfer, Deliver: func(piece *backfill.Piece) {
+		n.core.HandlePiece(n.readClock(), started.Transfer, piece)
 	}}}
-	if transfer.Archive != nil {
-		n.startArchiveTransfer(&f.sink)
+	if started.Archive != nil {
+		n.startArchiveTransfer(started, &f.sink)
 		return
 	}
 	select {
-	case <-transfer.Canceled: // A later event of the same Ready has ended it.
+	case <-started.Canceled: // A later event of the same Ready has ended it.
 		return
 	default:
 	}
-	if member := n.configuration.FindMemberByName(transfer.Source.Name); member == nil || member.Address != transfer.Source.Address {
-		n.sim.fail(checkNonMembers, "%s fetches history from %s, which is not a member in its epoch", n.boot, transfer.Source.Name)
+	if member := n.configuration.FindMemberByName(started.Source.Name); member == nil || member.Address != started.Source.Address {
+		n.sim.fail(checkNonMembers, "%s fetches history from %s, which is not a member in its epoch", n.boot, started.Source.Name)
 	}
-	f.socket = n.dial(transfer.Source, f, func(remote *nodeShell, accepted *socket) socketHandler {
+	durable := n.log.GetState().Durable.Position
+	if request := &started.Request; request.Priority == wire.PriorityCatchUp && durable > 0 && int64(request.From)-int64(durable) >= n.sim.creditBytes {
+		n.sim.fail(checkFlowControl, "%s fetches log from position %d, and has flushed only up to %d", n.boot, request.From, durable)
+	}
+	f.socket = n.dial(started.Source.Endpoint, f, func(remote *nodeShell, accepted *socket) socketHandler {
 		return &supplier{node: remote, socket: accepted}
 	})
 	n.fetchers = append(n.fetchers, f)
@@ -98,9 +107,11 @@ func (f *fetcher) handleMessage(message any) bool {
 		return true
 	}
 	data, err := wire.ParseSegmentData(message.([]byte)[wire.FrameHeaderSize:])
-	if err == nil {
-		f.node.host.fetchedBytes[f.socket.peer.process.host] += len(data.Batches)
+	if source := f.socket.peer.process.host; err == nil && f.sink.Transfer.Request.Priority == wire.PriorityBackfill {
+		f.node.host.fetchedBytes[source] += len(data.Batches)
 		err = f.sink.Write(f.node.sim.corruptSegmentData(data))
+	} else if err == nil {
+		err = f.sink.Write(&data)
 	}
 	if err != nil {
 		f.finish(err)
@@ -130,15 +141,26 @@ func (s *simulation) corruptSegmentData(data wire.SegmentData) *wire.SegmentData
 func (u *supplier) handleClosed() {}
 
 func (u *supplier) handleMessage(message any) bool {
-	view := u.node.core.GetReadView(u.node.readClock())
-	u.cursor = replication.NewSegmentCursor(u.node.log, &view, u.socket.peer.process.host.Name, message.(wire.Fetch))
+	n, request := u.node, message.(wire.Fetch)
+	u.cursor = &transfer.Cursor{Log: n.log, Request: request, Check: readview.NewFetchCheck(u.socket.peer.process.host.Name, &request, func() *readview.View {
+		return new(n.core.GetReadView(n.readClock()))
+	})}
 	u.handleWritable()
 	return true
 }
 
 func (u *supplier) handleWritable() {
 	n := u.node
-	if u.cursor == nil || !u.socket.isWritable() {
+	if u.cursor == nil || u.grant != nil || !u.socket.isWritable() {
+		return
+	}
+	u.grant = &traffic.Request{Class: transfer.Classes[u.cursor.Request.Priority], ByteCount: drawElement(n.sim.random, 1, 2000, 512<<10), OnGrant: u.sendFrame}
+	n.scheduler.Submit(n.readClock(), u.grant)
+}
+
+func (u *supplier) sendFrame() {
+	n, grantedBytes := u.node, u.grant.ByteCount
+	if u.socket.isClosed {
 		return
 	}
 	if !n.sim.isHealed && n.sim.isEnabled("broken connection") && n.sim.drawChance(0.1) {
@@ -146,24 +168,23 @@ func (u *supplier) handleWritable() {
 		u.socket.breakConnection(n.sim.drawChance(0.8)) // A transfer is too short for faults at random times.
 		return
 	}
-	view := n.core.GetReadView(n.readClock())
-	frame, err := u.cursor.Next(nil, &view, drawElement(n.sim.random, 1, 2000, 512<<10))
-	if err == nil {
-		err = u.cursor.CheckUnchanged(&view)
-	}
+	frame, err := u.cursor.Next(nil, grantedBytes)
 	if err != nil {
 		if u.cursor = nil; errors.Is(err, io.EOF) {
 			err = nil
 		}
+		u.grant = nil
 		u.socket.send(endOfAnswer{err}, 1)
 		return
 	}
 	u.checkFrame(frame)
-	u.socket.send(frame, len(frame))
-	n.scheduleSoon(u.handleWritable)
+	n.sendCharged(u.socket, frame, grantedBytes, func() {
+		u.grant = nil
+		u.handleWritable()
+	})
 }
 
-// checkFrame requires that history is saved log, and goes to a member.
+// checkFrame requires that log goes to a member, and is saved unless it is for a repair.
 func (u *supplier) checkFrame(frame []byte) {
 	n, s, peer := u.node, u.node.sim, u.socket.peer.process.host
 	if n.configuration.FindMemberByName(peer.Name) == nil {
@@ -171,8 +192,23 @@ func (u *supplier) checkFrame(frame []byte) {
 	}
 	data, _ := wire.ParseSegmentData(frame[wire.FrameHeaderSize:])
 	for sent, err := range record.Batches(data.Batches) {
-		if known := s.batches[batchKey{sent.End().Position, sent.Checksum}]; err != nil || known == nil || !bytes.Equal(known.Bytes, sent.Bytes) || !n.saved.hasPrefix(known) {
-			s.fail(checkSavedLog, "%s supplies history at %+v that is not its saved log", n.boot, sent.Start)
+		known, allowed := s.batches[batchKey{sent.End().Position, sent.Checksum}], n.saved
+		switch u.cursor.Request.Priority {
+		case wire.PriorityRepair:
+			allowed = n.tip
+			s.count("log was fetched for a repair")
+		case wire.PriorityCatchUp: // The primary knows that it is saved, which this node may not have heard.
+			if slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.contains(known) }) {
+				allowed = n.tip
+			}
+			s.count("log was fetched to catch up")
+			s.counts["byte was fetched to catch up"] += sent.Length
+		}
+		if known != nil && storedLog(n.log.ListDetached()).contains(known) && slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.contains(known) }) {
+			allowed = known // A log that has just been detached has no saved point.
+		}
+		if err != nil || known == nil || !bytes.Equal(known.Bytes, sent.Bytes) || !allowed.hasPrefix(known) {
+			s.fail(checkSavedLog, "%s supplies log at %+v that is not its saved log", n.boot, sent.Start)
 		}
 	}
 }

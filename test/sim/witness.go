@@ -57,9 +57,10 @@ func (s *simulation) listSeeds() (seeds []wire.Endpoint) {
 }
 
 func (w *witnessShell) tick() {
+	w.observeSilence()
 	w.exitOnError(w.core.Tick(w.readClock()))
 	if delay, isBeforeTick := w.core.GetDetectorDelay(); isBeforeTick {
-		w.schedule(delay, func() { w.exitOnError(w.core.TickDetector(w.readClock())) })
+		w.schedule(delay, func() { w.observeSilence(); w.exitOnError(w.core.TickDetector(w.readClock())) })
 	}
 	if disk := w.host.disk; disk.hasRegressed && !w.hasEnded && w.isAdmitted() {
 		w.sim.count("witness with a lost or old disk was admitted")
@@ -87,6 +88,7 @@ func (w *witnessShell) handleControl(from *host, message *wire.Control) {
 	if message.ProbeReply != nil {
 		w.observeProbeReply(message.ProbeReply)
 	}
+	w.observeSilence() // The process may crash after it has stored a vote, and before its step ends.
 	w.exitOnError(w.core.Step(w.readClock(), from.getPeer(), message))
 }
 

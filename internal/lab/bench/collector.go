@@ -8,7 +8,11 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-const shardCount = 64
+const (
+	shardCount = 64
+	// countInterval keeps each count of samples short. The kernel may run it on the CPU of a thread that reads replies.
+	countInterval = 10 * time.Millisecond
+)
 
 // sample is the outcome of one append. Times count from the start of the run.
 type sample struct {
@@ -38,6 +42,7 @@ type collector struct {
 
 	latencies, intervalLatencies, delays histogram
 	measuredRecords, measuredBytes       int64
+	timelineSaved, timelineFailed        int64
 	lastEnd, worstPause, intervalStall   time.Duration
 	firstErr                             error
 }
@@ -57,11 +62,7 @@ func (c *collector) add(outcome sample) {
 	shard.mutex.Unlock()
 }
 
-// collect ends one interval of the timeline.
-func (c *collector) collect(now time.Duration) Interval {
-	before := c.report
-	c.intervalLatencies.reset()
-	c.intervalStall = 0
+func (c *collector) countSamples() {
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
@@ -71,13 +72,20 @@ func (c *collector) collect(now time.Duration) Interval {
 			c.count(&shard.spare[sampleIndex])
 		}
 	}
+}
+
+// collect ends one interval of the timeline.
+func (c *collector) collect(now time.Duration) Interval {
+	c.countSamples()
 	interval := Interval{
 		EndSeconds: now.Round(time.Millisecond).Seconds(),
-		Saved:      c.report.Saved - before.Saved,
-		Failed:     c.report.Refused + c.report.Unknown - before.Refused - before.Unknown,
+		Saved:      c.report.Saved - c.timelineSaved,
+		Failed:     c.report.Refused + c.report.Unknown - c.timelineFailed,
 		MaxStallMs: toMilliseconds(c.intervalStall),
 		Latency:    c.intervalLatencies.summarize(),
 	}
+	c.intervalLatencies.reset()
+	c.intervalStall, c.timelineSaved, c.timelineFailed = 0, c.report.Saved, c.timelineFailed+interval.Failed
 	c.report.Timeline = append(c.report.Timeline, interval)
 	if c.options.OnInterval != nil {
 		c.options.OnInterval(interval)

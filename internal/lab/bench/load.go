@@ -104,7 +104,7 @@ func (r *run) startSlot(connectionIndex int) {
 // turns: scheduler k of n starts appends k, k+n, k+2n and so on.
 func (r *run) runOpenLoop() {
 	appendRate := float64(r.options.Rate) / float64(r.options.BatchSize)
-	schedulerCount := max(1, min(int(appendRate/appendsPerScheduler+0.5), runtime.GOMAXPROCS(0)/2))
+	schedulerCount := max(1, min(int(appendRate*max(1, r.options.Bursts.RateFactor)/appendsPerScheduler+0.5), runtime.GOMAXPROCS(0)/2))
 	if r.options.Polls {
 		schedulerCount = (schedulerCount + 1) / 2 // None of their time goes to sleeping and waking.
 	}
@@ -123,7 +123,7 @@ func (r *run) runOpenLoop() {
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() {
-			var core affinity.Reservation
+			var core affinity.Reservation // Otherwise the kernel wakes the readers of replies on this busy core.
 			defer core.Release()
 			if !r.options.Polls {
 				defer usePreciseSleep()()
@@ -134,7 +134,7 @@ func (r *run) runOpenLoop() {
 				if !isDue {
 					return
 				}
-				if r.options.Polls && now-renewedAt > maxSleep {
+				if now-renewedAt > maxSleep {
 					renewedAt = now
 					core.Renew()
 				}

@@ -146,12 +146,16 @@ func (r *run) offerLoad(ctx, lifetime context.Context, abort context.CancelCause
 		r.outstanding.Wait()
 	}()
 
-	ticker := time.NewTicker(r.options.Interval)
+	ticker, countTicker := time.NewTicker(r.options.Interval), time.NewTicker(countInterval)
 	defer ticker.Stop()
+	defer countTicker.Stop()
 	for lastProgress := time.Duration(0); ; {
 		select {
 		case <-completed:
 			return r.buildReport()
+		case <-countTicker.C:
+			r.collector.countSamples()
+			continue
 		case <-ticker.C:
 		}
 		now := r.getElapsed()

@@ -42,6 +42,10 @@ func Main(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
 		panic(err)
 	}
+	// A race in a node then counts as a crash.
+	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
+		panic(err)
+	}
 	directory, err := os.MkdirTemp("", "epochlog-binary-")
 	if err != nil {
 		panic(err)
@@ -64,8 +68,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("build the binary: %w\n%s", err, output)
 	}
-	// A race in a node then counts as a crash.
-	return path, os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+	return path, nil
 })
 
 // IsRaceBuild reports whether the tests, and so the binary, use the race detector.

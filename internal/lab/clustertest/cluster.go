@@ -213,12 +213,13 @@ func (c *Cluster) AwaitFullStatus(description string, isDone func(*admin.Status)
 // last result after Timeout.
 func WaitUntil(t testing.TB, findProblem func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); ; time.Sleep(pollInterval) {
+	// A long wait polls less often, since each poll may start a process.
+	for startedAt := time.Now(); ; time.Sleep(max(pollInterval, time.Since(startedAt)/100)) {
 		err := findProblem()
 		if err == nil {
 			return
 		}
-		if time.Now().After(deadline) {
+		if time.Since(startedAt) > Timeout {
 			t.Fatalf("after %v: %v", Timeout, err)
 		}
 	}

@@ -47,6 +47,7 @@ func (c *Cluster) ListEnvironment() []string {
 	return []string{
 		"EPOCHLOG_CONTEXT=" + c.GetContextPath(),
 		"PATH=" + filepath.Dir(GetBinary(c.t)) + ":" + os.Getenv("PATH"),
+		"GORACE=" + os.Getenv("GORACE"),
 	}
 }
 

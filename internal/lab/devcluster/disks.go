@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // Wipe empties the data directories of stopped processes. It changes nothing
@@ -70,7 +71,7 @@ func (c *Cluster) removeDisk(process *managedProcess) error {
 // removeGradually is os.RemoveAll for a disk on which other nodes commit. Their flushes wait
 // while blocks are freed, so it frees a few at a time, as a node does.
 func removeGradually(directory string) error {
-	const stepBytes = 8 << 20
+	const stepBytes = wal.MaxDeletedBytes
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error { // RemoveAll reports what fails.
 		if err != nil || !entry.Type().IsRegular() {
 			return err
@@ -82,7 +83,7 @@ func removeGradually(directory string) error {
 		for size := info.Size(); size > 0 && err == nil; size -= stepBytes {
 			startedAt := time.Now()
 			err = os.Truncate(path, max(0, size-stepBytes))
-			time.Sleep(traffic.GetRestAfter(time.Since(startedAt)))
+			time.Sleep(traffic.GetRestAfter(time.Since(startedAt), true))
 		}
 		return err
 	})

@@ -35,6 +35,8 @@ type Experiment struct {
 	// Log receives progress.
 	Log func(format string, values ...any)
 
+	trialIndex int
+
 	mutex sync.Mutex
 	// window holds the intervals of the load since measureWindow began.
 	window []bench.Interval

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/bench"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -45,9 +44,9 @@ var events = []Event{
 	{Name: "primary-frozen", role: topology.RolePrimary, inject: []step{pauseProcess, waitForReplacement}},
 	{Name: "primary-cut-off", role: topology.RolePrimary, inject: []step{isolateProcess, waitForReplacement}, shapesSite: true},
 	{Name: "async-slow-disk", role: topology.RoleAsync, inject: []step{delayFlushes, waitWhileSlow, restoreProcess, waitForCatchUp}},
-	{Name: "sync-slow-disk", role: topology.RoleSync, inject: []step{delayFlushes, waitWhileSlow}, restore: []step{endProbation}},
-	{Name: "sync-slow-link", role: topology.RoleSync, inject: []step{delayLink, waitWhileSlow}, restore: []step{endProbation}, shapesSite: true},
-	{Name: "sync-lossy-link", role: topology.RoleSync, inject: []step{dropPackets, waitWhileSlow}, restore: []step{endProbation}, shapesSite: true},
+	{Name: "sync-slow-disk", role: topology.RoleSync, inject: []step{delayFlushes, waitForReplacement}, restore: []step{endProbation}},
+	{Name: "sync-slow-link", role: topology.RoleSync, inject: []step{delayLink, waitForReplacement}, restore: []step{endProbation}, shapesSite: true},
+	{Name: "sync-lossy-link", role: topology.RoleSync, inject: []step{dropPackets, waitForReplacement}, restore: []step{endProbation}, shapesSite: true},
 	{Name: "sync-flapping", role: topology.RoleSync, inject: []step{flapLink}, restore: []step{endProbation}, shapesSite: true},
 	{Name: "interface-full", role: topology.RolePrimary, inject: []step{limitEgress, waitWhileSlow}, shapesSite: true},
 }
@@ -81,10 +80,11 @@ type Recovery struct {
 	Stall Trials `json:"stall"`
 	// Wait is the longest wait of any append, so it covers the backlog too.
 	Wait Trials `json:"wait"`
-	// Degraded is the time in which nothing was saved, or the median latency was
-	// over degradedFactor times that before the event. It shows whether a member
-	// that stays slow was replaced.
-	Degraded Trials `json:"degraded"`
+	// Duration is the time until status shows that the event is over: for a fault of the commit set, that the member was replaced.
+	Duration Trials `json:"duration"`
+	// P99After is measured while the fault still lasts.
+	P99Before Trials `json:"p99_before"`
+	P99After  Trials `json:"p99_after"`
 }
 
 // Trials holds one duration for each trial.
@@ -106,39 +106,43 @@ func (t Trials) String() string { return fmt.Sprintf("%.1f / %.1f ms", t.MedianM
 func (e *Experiment) MeasureRecovery(ctx context.Context, event Event, trialCount int) (Recovery, error) {
 	recovery := Recovery{Event: event.Name}
 	_, err := e.RunUnderLoad(ctx, func(ctx context.Context) error {
-		for trial := range trialCount {
-			before, window, err := e.runTrial(ctx, event)
-			if err != nil {
-				return fmt.Errorf("%s, trial %d: %w", event.Name, trial+1, err)
+		for e.trialIndex = range trialCount {
+			if err := e.runTrial(ctx, event, &recovery); err != nil {
+				return fmt.Errorf("%s, trial %d: %w", event.Name, e.trialIndex+1, err)
 			}
-			waitMs, stallMs := findLongestWaits(window)
-			degradedMs := measureDegradedMs(before, window)
-			e.Log("%s, trial %d: stall %.1f ms, longest wait %.1f ms, degraded for %.0f ms", event.Name, trial+1, stallMs, waitMs, degradedMs)
-			recovery.Degraded.add(degradedMs)
-			recovery.Stall.add(stallMs)
-			recovery.Wait.add(waitMs)
 		}
 		return nil
 	})
 	return recovery, err
 }
 
-func (e *Experiment) runTrial(ctx context.Context, event Event) (before, window []bench.Interval, err error) {
+func (e *Experiment) runTrial(ctx context.Context, event Event, recovery *Recovery) error {
 	status, name, err := e.selectMember(ctx, event.role)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if err := errors.Join(e.runSteps(ctx, name, event.prepare...), wait.Sleep(ctx, settleDuration)); err != nil {
-		return nil, nil, err
+		return err
 	}
-	before, window, err = e.recordWindow(ctx, func(ctx context.Context) error { return e.runSteps(ctx, name, event.inject...) })
+	var duration time.Duration
+	before, window, err := e.recordWindow(ctx, func(ctx context.Context) error {
+		defer func(startedAt time.Time) { duration = time.Since(startedAt) }(time.Now())
+		return e.runSteps(ctx, name, event.inject...)
+	})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if after := e.Cluster.GetAdmin().LearnConfiguration(nil); event.role != topology.RolePrimary && after.Term != status.Term {
-		return nil, nil, fmt.Errorf("a false failover began term %d", after.Term)
+		return fmt.Errorf("a false failover began term %d", after.Term)
 	}
-	return before, window, e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
+	waitMs, stallMs := findLongestWaits(window)
+	e.Log("%s, trial %d: stall %.1f ms, longest wait %.1f ms, over after %d ms", event.Name, e.trialIndex+1, stallMs, waitMs, duration.Milliseconds())
+	recovery.Stall.add(stallMs)
+	recovery.Wait.add(waitMs)
+	recovery.Duration.add(float64(duration.Milliseconds()))
+	recovery.P99Before.add(measureSettledP99Ms(before))
+	recovery.P99After.add(measureSettledP99Ms(window))
+	return e.runSteps(ctx, name, append([]step{restoreProcess}, event.restore...)...)
 }
 
 func (e *Experiment) runSteps(ctx context.Context, name string, steps ...step) error {

@@ -14,35 +14,28 @@ import (
 const (
 	// slowDuration is how long a member stays slow.
 	slowDuration = 5 * time.Second
-	// addedDelay is below sync_timeout, so that a slow member never stalls.
-	addedDelay = 100 * time.Millisecond
-	packetLoss = 0.05
+	packetLoss   = 0.05
 
 	flapCount    = 4
 	flapDowntime = 1200 * time.Millisecond
 	flapUptime   = 3800 * time.Millisecond
 
-	degradedFactor = 3
-	// baselineCount is the number of intervals, all within settleDuration, that give the normal latency.
-	baselineCount = 5
+	// settledCount is the number of intervals, all within settleDuration, that give a settled latency.
+	settledCount = 5
 )
 
-func measureDegradedMs(before, window []bench.Interval) (degradedMs float64) {
-	if len(before) == 0 {
-		return 0
+// addedDelays are used by successive trials. They are below sync_timeout, so that a slow member never stalls.
+var addedDelays = []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond}
+
+func (e *Experiment) getAddedDelay() time.Duration { return addedDelays[e.trialIndex%len(addedDelays)] }
+
+// measureSettledP99Ms returns the median p99 of the last intervals.
+func measureSettledP99Ms(intervals []bench.Interval) float64 {
+	var settled Trials
+	for _, interval := range intervals[max(0, len(intervals)-settledCount):] {
+		settled.add(interval.P99Ms)
 	}
-	var baseline Trials
-	for _, interval := range before[max(0, len(before)-baselineCount):] {
-		baseline.add(interval.P50Ms)
-	}
-	previous := before[len(before)-1]
-	for _, interval := range window {
-		if interval.Saved == 0 || interval.P50Ms > degradedFactor*baseline.MedianMs {
-			degradedMs += 1000 * (interval.EndSeconds - previous.EndSeconds)
-		}
-		previous = interval
-	}
-	return degradedMs
+	return settled.MedianMs
 }
 
 func waitWhileSlow(ctx context.Context, _ *Experiment, _ string) error {
@@ -50,11 +43,11 @@ func waitWhileSlow(ctx context.Context, _ *Experiment, _ string) error {
 }
 
 func delayFlushes(_ context.Context, e *Experiment, name string) error {
-	return e.Cluster.SetLimits(devcluster.Limits{FlushDelay: addedDelay}, name)
+	return e.Cluster.SetLimits(devcluster.Limits{FlushDelay: e.getAddedDelay()}, name)
 }
 
 func delayLink(_ context.Context, e *Experiment, name string) error {
-	return e.shapeSiteLink(name, linkemulator.Shape{RoundTrip: addedDelay})
+	return e.shapeSiteLink(name, linkemulator.Shape{RoundTrip: e.getAddedDelay()})
 }
 
 func dropPackets(_ context.Context, e *Experiment, name string) error {

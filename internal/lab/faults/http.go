@@ -34,6 +34,7 @@ type httpReply struct {
 	Count       int            `json:"count"`
 	Term        ids.Term       `json:"term"`
 	Base64      []byte         `json:"base64"`
+	CRC32       uint32         `json:"crc32"`
 	Lag         struct {
 		Seconds *float64 `json:"seconds"`
 	} `json:"lag"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -58,6 +59,7 @@ func (c *httpClient) readStream(ctx context.Context, node, address string, curso
 		case line.Code == "diverged":
 			checker.RecordCheck(history.PromiseReadsArePrefix, fmt.Errorf("an HTTP read of %s: %s", node, line.Message))
 		case line.Type == "record":
+			c.checkCRC32(node, line.Offset, line.Base64, fmt.Sprint(line.CRC32))
 			c.session.recordRead(&cursor.readCursor, node, line.Offset, line.Base64)
 			c.session.httpRecordCount.Add(1)
 			cursor.lastTerm = line.Term
@@ -101,6 +103,7 @@ func (c *httpClient) readOwnWrite(ctx context.Context, node, address string) {
 	defer response.Body.Close()
 	switch data, err := io.ReadAll(response.Body); {
 	case err == nil && response.StatusCode == http.StatusOK:
+		c.checkCRC32(node, offset, data, response.Header.Get("Epochlog-Crc32"))
 		c.session.checker.RecordRead(node, offset, offset, data)
 		c.session.httpRecordCount.Add(1)
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
@@ -118,4 +121,12 @@ func (c *httpClient) querySavedOffset(ctx context.Context, _, address string) {
 	if status, reply := c.fetchReply(ctx, address, httpRequest{path: "/v1/bounds"}); status == http.StatusOK {
 		c.session.checker.RecordSavedOffset(call, reply.SavedOffset)
 	}
+}
+
+func (c *httpClient) checkCRC32(node string, offset ids.Offset, data []byte, expected string) {
+	var err error
+	if actual := fmt.Sprint(crc32.ChecksumIEEE(data)); actual != expected {
+		err = fmt.Errorf("%s sent offset %d over HTTP with the CRC-32 %q, and its bytes have %s", node, offset, expected, actual)
+	}
+	c.session.checker.RecordCheck(history.PromiseBytesIntact, err)
 }

@@ -84,6 +84,11 @@ func (e *episode) testHoldAcrossSwitchover(ctx context.Context) error {
 	dead, paused := names[0], names[1]
 	holdLimitBytes := min(max(int64(e.session.options.Rate)*holdLimitBytesPerRate, minHoldLimitBytes), maxHoldLimitBytes)
 	e.Log("  with max_hold_bytes %d: kill %s, pause %s later, switch over, and remove %s", holdLimitBytes, dead, paused, dead)
+	for _, name := range names { // One that still lags by earlier large records would rightly lose its hold.
+		if _, err := e.waitForStandby(ctx, name); err != nil {
+			return err
+		}
+	}
 	var acknowledged ids.Position
 	err = runSteps(
 		func() error { return e.cluster.ApplyChange(ctx, newPolicyChange("max_hold_bytes", holdLimitBytes)) },

@@ -46,7 +46,8 @@ func GrantAccess(root string) error {
 // NewCommand returns a program that ends with the caller, and ignores its PG* variables.
 func (i Installation) NewCommand(program string, arguments ...string) *exec.Cmd {
 	command := exec.Command(filepath.Join(i.BinaryDirectory, program), arguments...) //nolint:noctx // A server is stopped with a signal.
-	command.Dir, command.Env = i.Directory, []string{"LC_ALL=C", "PATH=" + os.Getenv("PATH")}
+	// Without the tests' GORACE, each restore_command that has the race detector sleeps for a second at its exit.
+	command.Dir, command.Env = i.Directory, []string{"LC_ALL=C", "PATH=" + os.Getenv("PATH"), "GORACE=" + os.Getenv("GORACE")}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
 	if os.Geteuid() == 0 {
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}

@@ -4,6 +4,7 @@
 package poller
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,12 +12,11 @@ import (
 
 // A Group uses as few of its pollers as the load allows, because a busier one finds more
 // work at each wake-up. It adds half as many again when one is busy for saturatedShare of a
-// loadInterval, and after each shrinkInterval keeps as many as leave each busy for targetShare.
+// loadInterval, and after each shrinkInterval keeps as many as leave each busy for Options.TargetShare.
 const (
 	loadInterval   = 8 * time.Millisecond
 	shrinkInterval = 500 * time.Millisecond
 	saturatedShare = 0.9
-	targetShare    = 0.55
 	// A reserved poller gives up the other sockets when it is busy for reservedShare, and takes
 	// them back when they need less than lightShare of one.
 	reservedShare = 0.75
@@ -26,10 +26,12 @@ const (
 // Options configures a Group.
 type Options struct {
 	PollerCount int
+	// TargetShare is the load of each poller to which the Group shrinks. A lower one drains a backlog sooner, and takes more CPU time.
+	TargetShare float64
 	// FinishRound, if set, runs on the poller with that index after each round.
 	FinishRound func(pollerIndex int)
-	// MaySpin, if set, says whether the poller with that index may busy-poll while work keeps arriving.
-	MaySpin func(pollerIndex int) bool
+	// GetWaitKind, if set, runs on the poller with that index when it has no work, and lets it busy-poll.
+	GetWaitKind func(pollerIndex int) WaitKind
 	// IsFirstReserved keeps the first poller for the pinned sockets, unless the load is light.
 	IsFirstReserved bool
 }
@@ -42,6 +44,7 @@ type Group struct {
 	activeCount atomic.Int64
 	socketCount atomic.Uint64
 	running     sync.WaitGroup
+	stopped     chan struct{}
 
 	// mutex guards the measurement of the load.
 	mutex                  sync.Mutex
@@ -53,7 +56,7 @@ type Group struct {
 
 // NewGroup returns a Group without sockets. Its descriptors are released when Run returns.
 func NewGroup(options Options) (*Group, error) {
-	g := &Group{options: options, measuredSince: time.Now()}
+	g := &Group{options: options, measuredSince: time.Now(), stopped: make(chan struct{})}
 	g.activeCount.Store(1)
 	for index := range options.PollerCount {
 		p, err := newPoller(g, index)
@@ -70,6 +73,7 @@ func NewGroup(options Options) (*Group, error) {
 
 // Run handles rounds until Stop.
 func (g *Group) Run() {
+	defer close(g.stopped)
 	g.running.Add(len(g.pollers))
 	for _, p := range g.pollers {
 		go p.run()
@@ -131,7 +135,7 @@ func (g *Group) recordLoad(p *poller, now time.Time, busyTime, elapsed time.Dura
 		g.grownAt = now
 	case period > shrinkInterval:
 		load := g.busyTime.Seconds() / period.Seconds()
-		if sharedCount = min(sharedCount, 1+int64(load/targetShare)); load < lightShare {
+		if sharedCount = min(sharedCount, 1+int64(load/cmp.Or(g.options.TargetShare, saturatedShare))); load < lightShare {
 			sharedCount = 1 - reservedCount
 		}
 		g.activeCount.Store(reservedCount + sharedCount)

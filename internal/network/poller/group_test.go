@@ -34,14 +34,14 @@ func newLoadedGroup(options Options) (offerLoad func(coreCount float64) int64) {
 }
 
 func TestGroupGrowsWhenSaturatedAndShrinksToItsLoad(t *testing.T) {
-	offerLoad := newLoadedGroup(Options{})
+	offerLoad := newLoadedGroup(Options{TargetShare: 0.55})
 	require.Equal(t, "the pollers for 20 cores", offerLoad(20), 8)
 	require.Equal(t, "the pollers for 1.5 cores", offerLoad(1.5), 3)
 	require.Equal(t, "the pollers for 0.1 cores", offerLoad(0.1), 1)
 }
 
 func TestReservedPollerServesOtherSocketsOnlyUnderLightLoad(t *testing.T) {
-	offerLoad := newLoadedGroup(Options{IsFirstReserved: true})
+	offerLoad := newLoadedGroup(Options{TargetShare: 0.55, IsFirstReserved: true})
 	require.Equal(t, "the pollers for 0.5 cores", offerLoad(0.5), 1)
 	require.Equal(t, "the pollers for 0.8 cores", offerLoad(0.8), 2)
 	require.Equal(t, "the pollers for 20 cores", offerLoad(20), 8)

@@ -3,6 +3,7 @@ package poller
 import (
 	"errors"
 	"net"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/network/rawio"
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -42,4 +43,14 @@ func (s pinnedStream) writeOnce(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return rawio.Write(uintptr(s.descriptor), data)
+}
+
+// MeasureQueueDelay is rawio.MeasureQueueDelay. Any goroutine may call it.
+func (s *Socket) MeasureQueueDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.descriptor < 0 {
+		return 0
+	}
+	return rawio.MeasureQueueDelay(uintptr(s.descriptor))
 }

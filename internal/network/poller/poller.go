@@ -103,7 +103,7 @@ func (p *poller) run() {
 	spinner := spinner{core: new(affinity.Reservation)}
 	defer spinner.core.Release()
 	for options := &p.group.options; !p.isStopped; {
-		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.MaySpin == nil || !options.MaySpin(p.index) || !spinner.spin())
+		mayBlock := len(p.scheduled) == 0 && p.state.Load() == stateRunning && (options.GetWaitKind == nil || !spinner.spin(options.GetWaitKind(p.index)))
 		timeoutMs := 0
 		if mayBlock && p.state.CompareAndSwap(stateRunning, stateBlocked) {
 			timeoutMs = spinner.getSleepTimeoutMs()

@@ -94,7 +94,7 @@ func startPolledServer(t *testing.T) *polledServer {
 
 func startServerWith(t *testing.T, adopt func(*Group, *transport.Conn, func()) (*Socket, error)) *polledServer {
 	t.Helper()
-	group := startGroup(t, Options{PollerCount: 4, MaySpin: func(int) bool { return true }})
+	group := startGroup(t, Options{PollerCount: 4, GetWaitKind: func(int) WaitKind { return WaitForRequest }})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &polledServer{group: group, authority: pkitest.NewAuthority(t), address: listener.Addr().String(), accepted: make(chan *polledConn, 1)}

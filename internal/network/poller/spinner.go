@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxSpin is how long a poller busy-polls for its next work, if its last wait was shorter too.
+	// maxSpin is how long a poller busy-polls for its next work, if its last wait of that kind was shorter too.
 	maxSpin = time.Millisecond
 	// An empty poll that takes over lossThreshold has given the CPU to another thread. Polling
 	// pauses once such losses are maxLossShare of a reviewInterval.
@@ -19,6 +19,20 @@ const (
 	// The pause doubles for as long as each attempt ends in one.
 	minSpinPause = 250 * time.Millisecond
 	maxSpinPause = 16 * time.Second
+)
+
+// WaitKind says what a poller waits for. Kinds are timed apart, because they alternate: a long
+// wait for a request says nothing of the wait for its flush.
+type WaitKind int
+
+// The kinds of wait.
+const (
+	// WaitWithoutPolling always sleeps.
+	WaitWithoutPolling WaitKind = iota
+	WaitForRequest
+	// WaitForCompletion is for work that is in progress on a disk, a peer or another thread.
+	WaitForCompletion
+	waitKindCount
 )
 
 // reservation is an affinity.Reservation.
@@ -35,7 +49,8 @@ type reservation interface {
 type spinner struct {
 	// startedAt is the start of the current wait, or zero, and polledAt its last poll.
 	startedAt, polledAt time.Time
-	lastWait            time.Duration
+	kind                WaitKind
+	lastWaits           [waitKindCount]time.Duration
 	// pollTime and lostTime count from reviewedAt.
 	pollTime, lostTime time.Duration
 	reviewedAt         time.Time
@@ -45,13 +60,16 @@ type spinner struct {
 }
 
 // spin reports whether the caller should poll once more instead of blocking.
-func (s *spinner) spin() bool {
-	if s.startedAt.IsZero() {
-		s.startedAt = time.Now()
-		s.polledAt = s.startedAt
-		return s.lastWait < maxSpin && s.startedAt.After(s.pausedUntil)
+func (s *spinner) spin(kind WaitKind) bool {
+	if kind == WaitWithoutPolling {
+		return false
 	}
-	if s.lastWait >= maxSpin || s.polledAt.Sub(s.startedAt) >= maxSpin || s.polledAt.Before(s.pausedUntil) {
+	if s.startedAt.IsZero() {
+		s.startedAt, s.kind = time.Now(), kind
+		s.polledAt = s.startedAt
+		return s.lastWaits[kind] < maxSpin && s.startedAt.After(s.pausedUntil)
+	}
+	if s.lastWaits[s.kind] >= maxSpin || s.polledAt.Sub(s.startedAt) >= maxSpin || s.polledAt.Before(s.pausedUntil) {
 		return false
 	}
 	// The kernel often wakes a thread, its own disk workers too, on this CPU.
@@ -77,7 +95,7 @@ func (s *spinner) observePoll(now time.Time) {
 // endWait reports that there is work at now.
 func (s *spinner) endWait(now time.Time) {
 	if !s.startedAt.IsZero() {
-		s.startedAt, s.lastWait = time.Time{}, now.Sub(s.startedAt)
+		s.startedAt, s.lastWaits[s.kind] = time.Time{}, now.Sub(s.startedAt)
 	}
 	s.review(now)
 }

@@ -35,10 +35,21 @@ func TestPollingPausesLongerForAsLongAsItLosesTheCPU(t *testing.T) {
 	require.Equal(t, "the pause after a quiet period", s.pausedUntil.Sub(s.polledAt), minSpinPause)
 }
 
-func TestPollerSleepsAfterALongWaitAndDuringAPause(t *testing.T) {
-	require.Equal(t, "polling after a short wait", (&spinner{lastWait: maxSpin / 2}).spin(), true)
-	require.Equal(t, "polling after a long wait", (&spinner{lastWait: maxSpin}).spin(), false)
-	require.Equal(t, "polling during a pause", (&spinner{pausedUntil: time.Now().Add(time.Hour)}).spin(), false)
+func TestPollerSleepsAfterALongWaitOfTheSameKindAndDuringAPause(t *testing.T) {
+	s := spinner{core: new(fakeReservation)}
+	waitFor := func(kind WaitKind, duration time.Duration) (isPolling bool) {
+		isPolling = s.spin(kind)
+		s.endWait(s.startedAt.Add(duration))
+		return isPolling
+	}
+	waitFor(WaitForRequest, maxSpin)
+	for range 2 {
+		require.Equal(t, "polling for a completion after a short wait for one", waitFor(WaitForCompletion, maxSpin/2), true)
+		require.Equal(t, "polling for a request after a long wait for one", waitFor(WaitForRequest, maxSpin), false)
+	}
+	require.Equal(t, "polling in WaitWithoutPolling", s.spin(WaitWithoutPolling), false)
+	s.pausedUntil = time.Now().Add(time.Hour)
+	require.Equal(t, "polling during a pause", s.spin(WaitForCompletion), false)
 }
 
 func TestCoreIsReservedOnlyWhilePollingPays(t *testing.T) {

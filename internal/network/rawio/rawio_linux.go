@@ -7,7 +7,10 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Read makes one read. It returns syscall.EAGAIN, unwrapped, if there is no input.
@@ -35,4 +38,13 @@ func transfer(name string, call, descriptor uintptr, buffer []byte) (int, error)
 			return int(byteCount), nil
 		}
 	}
+}
+
+// MeasureQueueDelay returns how far a TCP socket's smoothed round trip is above its minimum, or 0 if that is unknown.
+func MeasureQueueDelay(descriptor uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Rtt < info.Min_rtt {
+		return 0
+	}
+	return time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
 }

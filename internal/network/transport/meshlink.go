@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -24,10 +25,6 @@ const (
 	partBytes     = 16 << 10
 	maxOwedParts  = 16
 
-	// The first redials follow within milliseconds, because repeated ECONNREFUSED is how the
-	// witnesses learn that a primary was killed.
-	minRedialDelay = time.Millisecond
-	maxRedialDelay = 200 * time.Millisecond
 	// hedgeInterval starts another TCP dial beside one that hangs. A short timeout would never
 	// connect over a slow link, and a long one would outlast a partition. Handshakes are not
 	// hedged: one that is slow for lack of CPU would only get slower.
@@ -41,6 +38,10 @@ const (
 	// unanswered. TCP would retransmit with a growing backoff long after a partition healed.
 	minSilenceTimeout = 2 * time.Second
 )
+
+// The first redials follow within milliseconds, because repeated ECONNREFUSED is how the
+// witnesses learn that a primary was killed.
+var redialBackoff = backoff.Policy{Min: time.Millisecond, Max: 200 * time.Millisecond}
 
 // link keeps one outbound control connection open.
 type link struct {
@@ -113,14 +114,14 @@ func (l *link) run(ctx context.Context) {
 		case <-l.wake:
 		case <-ctx.Done():
 		}
-		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
+		delay = redialBackoff.GetNextDelay(delay)
 	}
 }
 
 // probeListener makes the second dial after a lost connection without waiting for the result of
 // the first. A remote witness then has its two refusals after one round trip instead of two.
 func (l *link) probeListener(ctx context.Context) {
-	if l.mesh.handlers.Refused == nil || wait.Sleep(ctx, minRedialDelay) != nil {
+	if l.mesh.handlers.Refused == nil || wait.Sleep(ctx, redialBackoff.Min) != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, hedgeInterval)

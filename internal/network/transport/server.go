@@ -127,7 +127,7 @@ func (a *acceptor) startConnection(ctx context.Context, connection net.Conn) {
 		a.logger.Error("cannot use an accepted connection", "error", err)
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, socketKey{}, accepted))
 	accepted.ctx = ctx
 	accepted.onClose = func() {
 		cancel()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // socket is the connection under TLS.
@@ -29,6 +30,19 @@ type socket struct {
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
 	limiter  *handshakeLimiter
 	heldSlot chan struct{}
+}
+
+// socketKey is the key of an accepted socket in the context of its handler.
+type socketKey struct{}
+
+// MeasureQueueDelay returns how far the kernel's round trip on the accepted connection of ctx is above its
+// minimum. Unlike a round trip of messages, that excludes the buffers and the processor time at both ends.
+// It returns 0 if that is unknown.
+func MeasureQueueDelay(ctx context.Context) time.Duration {
+	if accepted, isAccepted := ctx.Value(socketKey{}).(*socket); isAccepted {
+		return accepted.runtime.measureQueueDelay()
+	}
+	return 0
 }
 
 // newSocket closes connection if it fails.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,6 +50,11 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 	s := &runtimeStream{raw: raw, reader: transfer{call: rawio.Read}, writer: transfer{call: rawio.Write}}
 	s.reader.attempt, s.writer.attempt = s.reader.attemptOnce, s.writer.attemptOnce
 	return s, err
+}
+
+func (s *runtimeStream) measureQueueDelay() (delay time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) { delay = rawio.MeasureQueueDelay(descriptor) }) // A closed socket has no queue.
+	return delay
 }
 
 func (s *runtimeStream) Read(buffer []byte) (int, error) {

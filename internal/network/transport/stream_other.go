@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // runtimeStream uses the blocking calls of a net.Conn, so TrySend leaves everything to FinishSend.
 type runtimeStream struct {
@@ -12,6 +15,8 @@ type runtimeStream struct {
 func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 	return &runtimeStream{Conn: connection}, nil
 }
+
+func (s *runtimeStream) measureQueueDelay() time.Duration { return 0 }
 
 func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {
 	if !mayWait {

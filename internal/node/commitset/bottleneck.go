@@ -19,13 +19,13 @@ func (m *Member) findResource(delay time.Duration) wire.Resource {
 // FindBottleneck returns the member that commits wait for longest, or nil on an idle log. If
 // several are far slower than the rest, it names them all, since replacing one would gain nothing.
 func (s *Selector) FindBottleneck(now time.Time) *wire.Bottleneck {
-	if len(s.Primary.samples) < sampleCount/2 || now.Sub(s.sealedAt) > 3*idleTimeout {
+	if len(s.primary.samples) < sampleCount/2 || now.Sub(s.sealedAt) > 3*measurementLifetime {
 		return nil
 	}
 	delays := s.listDelays()
 	// If every member's disk is slow, the best candidate shows what a healthy one needs.
 	isAllDisks := !slices.ContainsFunc(delays, func(b wire.Bottleneck) bool { return b.Resource != wire.ResourceDisk })
-	candidates := s.listStandbys(func(m *Member) bool { return !m.IsIncumbent && m.Fitness <= Reserve })
+	candidates := s.listStandbys(func(m *Member) bool { return !m.isIncumbent && m.fitness <= reserve })
 	if isAllDisks && len(candidates) > 0 && len(delays) > 1 {
 		delays = append(delays, wire.Bottleneck{Delay: candidates[0].estimateDelay()})
 	}
@@ -46,14 +46,14 @@ func (s *Selector) FindBottleneck(now time.Time) *wire.Bottleneck {
 
 // listDelays returns the median delays of the primary and the wait set, longest first.
 func (s *Selector) listDelays() []wire.Bottleneck {
-	primaryDelay := s.Primary.getMedian()
-	delays := []wire.Bottleneck{{Name: s.Primary.Name, Resource: wire.ResourceDisk, Delay: primaryDelay}}
+	primaryDelay := s.primary.getMedian()
+	delays := []wire.Bottleneck{{Name: s.primary.Member.Name, Resource: wire.ResourceDisk, Delay: primaryDelay}}
 	var local []wire.Bottleneck
 	for _, m := range s.cluster.Standbys {
 		median := m.getMedian()
-		switch delay := (wire.Bottleneck{Name: m.Name, Resource: m.findResource(median), Delay: median}); {
+		switch delay := (wire.Bottleneck{Name: m.Member.Name, Resource: m.findResource(median), Delay: median}); {
 		case !m.IsAwaited || len(m.samples) == 0:
-		case m.IsLocal:
+		case m.isLocal:
 			local = append(local, delay)
 		default:
 			delays = append(delays, delay)
@@ -65,7 +65,7 @@ func (s *Selector) listDelays() []wire.Bottleneck {
 	if len(local) > 1 && !slices.ContainsFunc(local, func(b wire.Bottleneck) bool {
 		return b.Resource != wire.ResourceLink || b.Delay < max(local[0].Delay*2/3, primaryDelay+minGain)
 	}) {
-		local[0].Name, local = s.Primary.Name, local[:1]
+		local[0].Name, local = s.primary.Member.Name, local[:1]
 	}
 	delays = append(delays, local...)
 	slices.SortStableFunc(delays, compareDelays)

@@ -1,159 +1,176 @@
 package commitset
 
 import (
-	"math"
+	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// Fitness orders standbys by everything but speed, best first.
-type Fitness int
-
-// The values of Fitness.
-const (
-	// Requested is the target of a switchover.
-	Requested Fitness = iota
-	// Preferred is faster or nearer than a member of the commit set. Only Select sets it.
-	Preferred
-	Ready
-	// Reserve is still copying history, or is on probation.
-	Reserve
-	// Full stops writes, but its disk's reserve holds the start marker of a term, without which no node serves reads.
-	Full
-	Leaving
-	// Lagging would delay writes, so it is chosen only while they are blocked anyway.
-	Lagging
-	Unfit
-)
+// candidateTimeout is how long writes wait for a candidate that makes no progress, beside two round
+// trips, and how long one stays warm after the last reason for it.
+const candidateTimeout = maxStall / 2
 
 // Status is what the primary knows of a member.
 type Status struct {
+	Member *topology.Member
+	// Process is the one that last connected, and Durable the end of what it has flushed.
 	Process topology.Process
-	Name    string
-	Fitness Fitness
-	// Fault completes a sentence that starts with Name, and says why Fitness is not Ready.
-	Fault   string
-	IsLocal bool
-	// IsInCommitSet is about the member, and IsIncumbent about its connected process.
-	IsInCommitSet, IsIncumbent bool
+	Durable ids.Position
+	// HasFailed is true if it is known to have been unreachable in this term.
+	IsConnected, HasFailed bool
+	// IsServing is true if it has made progress within sync_timeout, and IsResponsive if it could and still answers.
+	IsServing, IsResponsive bool
 	// IsAwaited is true in the wait set.
 	IsAwaited bool
+	// IsFull and IsImpaired are about its disk.
+	IsFull, IsImpaired bool
+	// HasUniqueLog is true while others need its log, and LacksHistory while it needs theirs.
+	HasUniqueLog, LacksHistory bool
 	// LinkDelay is the latest round trip, and RoundTrip its recent minimum.
-	LinkDelay, RoundTrip time.Duration
-	FlushTime            time.Duration
+	LinkDelay, RoundTrip, FlushTime time.Duration
 	// Stall is how long it has made no progress.
 	Stall time.Duration
-	// BacklogBytes is the saved log that it has not received.
+	// BacklogBytes is the saved log that it lacks, or 0 if it is caught up.
 	BacklogBytes int64
 }
 
-const (
-	// A standby that was replaced for a fault must be healthy for a period between these before it
-	// returns. Any standby is healthy for minProbation before it displaces a remote one.
-	minProbation = 2 * time.Second
-	maxProbation = 64 * time.Second
-	// candidateTimeout, plus two round trips, is how long writes wait for a candidate that makes no progress.
-	candidateTimeout = 100 * time.Millisecond
-	// catchUpTimePerByte, about 1 Gbit/s, weighs a candidate's backlog against its delay.
-	catchUpTimePerByte = 8 * time.Nanosecond
+// fitness orders standbys by everything but speed, best first.
+type fitness int
 
-	backoffFactor   = 4
-	backoffHalfLife = 10 * time.Minute
+const (
+	// requested is the target of a switchover.
+	requested fitness = iota
+	// preferred is faster or nearer than a member of the commit set.
+	preferred
+	ready
+	// reserve is still copying history, or is on probation.
+	reserve
+	// full stops writes, but its disk's reserve holds the start marker of a term, without which no node serves reads.
+	full
+	leaving
+	// lagging would delay writes, so it is chosen only while they are blocked anyway.
+	lagging
+	unfit
 )
 
-// Member is the primary or a standby. Its zero value is ready for Update.
-type Member struct {
-	Status
-	meter
-	healthySince time.Time
-	// probation is the period that it is serving, or 0. failures remembers the earlier ones.
-	probation time.Duration
-	failures  backoff
-	// droppedUntil is set for a candidate that stalled while writes waited for it.
-	droppedUntil time.Time
-	warmUntil    time.Time
-	// isOutpaced is true from the trial that it lost until reviewSwap has judged that trial.
-	isOutpaced bool
-	// The fitness that a trial gave it lasts until verdictUntil, since the winner needs time to be proposed.
-	verdictUntil time.Time
+// assessment has a fault that completes a sentence which starts with the member's name.
+type assessment struct {
+	fitness fitness
+	fault   string
 }
 
-// Update takes a new status before Select, and lowers the fitness of a standby that has failed lately.
-func (m *Member) Update(now time.Time, status Status) {
+// Member is a standby. Its zero value is ready for use, and the caller sets Status before each Select.
+type Member struct {
+	Status
+	assessment
+	meter
+	// isInCommitSet is about the member, and isIncumbent about its Process.
+	isLocal, isInCommitSet, isIncumbent bool
+
+	healthySince time.Time
+	// probation is the period that it is serving, or 0. failureCount counts up to failedAt.
+	probation    time.Duration
+	failureCount int
+	failedAt     time.Time
+	// droppedUntil is set for a candidate that stalled while writes waited for it.
+	droppedUntil time.Time
+
+	warmUntil time.Time
+	// The assessment from a trial lasts until verdictUntil, since the winner needs time to be proposed.
+	verdictUntil time.Time
+	// lostAt is when it lost a trial. It is cleared if the fault proves real, so a lasting one marks a needless swap.
+	lostAt time.Time
+}
+
+// assessStandby judges the Status alone.
+func (s *Selector) assessStandby(m *Member) assessment {
+	isLeaving := m.Member.Retiring || !m.Member.SyncEligible
+	// An incumbent that exceeds sync_timeout but answers may be no slower than the others, which only a trial shows.
+	isOnlySlow := m.isIncumbent && m.IsResponsive && m.LinkDelay+m.FlushTime > s.cluster.Configuration.Policy.SyncTimeout/2
+	mayEnter := (!isLeaving || m.isInCommitSet) && m.Member.State == topology.StateActive && !m.IsImpaired &&
+		(!m.IsFull || !s.cluster.IsWritable) && !s.isAwaitingBetter(m)
 	switch {
-	case status.IsInCommitSet == m.IsInCommitSet:
-	case status.IsInCommitSet:
-		m.probation, m.isOutpaced, m.excess = 0, false, 0
-	case m.isOutpaced || m.Fitness == Unfit:
-		m.healthySince, m.probation = now, m.failures.raise(now, minProbation, maxProbation)
+	case !m.IsConnected:
+		return assessment{unfit, "is not connected"}
+	case !m.IsServing && !isOnlySlow:
+		return assessment{unfit, "has stalled"}
+	case !m.isIncumbent && !mayEnter:
+		return assessment{fitness: unfit}
+	case !m.isIncumbent && (isLeaving || !m.IsAwaited && m.BacklogBytes > 0):
+		return assessment{fitness: lagging}
+	case isLeaving && !m.HasUniqueLog:
+		return assessment{leaving, "is retiring or not sync_eligible"}
+	case m.IsFull:
+		return assessment{full, "has a full disk"}
+	case m.Member.ID == s.cluster.Configuration.SwitchoverTarget:
+		return assessment{fitness: requested}
+	case !m.isIncumbent && m.LacksHistory:
+		return assessment{fitness: reserve}
+	default:
+		return assessment{fitness: ready}
 	}
-	if status.IsInCommitSet != m.IsInCommitSet || status.Fitness > Reserve {
-		m.verdictUntil = time.Time{}
-	} else if now.Before(m.verdictUntil) {
-		status.Fitness, status.Fault = m.Fitness, m.Fault
+}
+
+// isAwaitingBetter reports whether a better candidate than m may be about to connect to a new primary: a member
+// of the commit set, or one in the primary's site. After a restart, those are themselves just starting.
+func (s *Selector) isAwaitingBetter(m *Member) bool {
+	timeout := remoteBias
+	if s.cluster.IsRestart {
+		timeout = probationBackoff.Min / 2
 	}
-	m.Status = status
-	if m.Fitness == Unfit || m.Fitness == Full || m.Stall > maxStall+m.RoundTrip {
+	return s.cluster.TermAge < timeout && slices.ContainsFunc(s.cluster.Standbys, func(other *Member) bool {
+		isBetter := other.isLocal && other.Member.SyncEligible && (!m.isLocal || other.isInCommitSet && !m.isInCommitSet)
+		return isBetter && !other.IsConnected && (s.cluster.IsRestart || !other.HasFailed)
+	})
+}
+
+// setInCommitSet starts the probation of a standby that was replaced for a fault.
+func (m *Member) setInCommitSet(now time.Time, isInCommitSet bool) {
+	switch {
+	case isInCommitSet == m.isInCommitSet:
+		return
+	case isInCommitSet:
+		m.probation, m.excess = 0, 0
+	case m.isUnderReview(now) || m.fitness == unfit:
+		if now.Sub(m.failedAt) > swapCooldown {
+			m.failureCount = 0
+		}
+		// Two steps at a time, or a standby that flaps every 20 s would stall writes five times.
+		m.probation = probationBackoff.GetDelay(2 * m.failureCount)
+		m.healthySince, m.failedAt, m.failureCount = now, now, m.failureCount+1
+	}
+	m.isInCommitSet, m.verdictUntil = isInCommitSet, time.Time{}
+}
+
+// updateFitness combines current with what the standby has done lately.
+func (m *Member) updateFitness(now time.Time, current assessment) {
+	if current.fitness > reserve || !now.Before(m.verdictUntil) {
+		m.assessment, m.verdictUntil = current, time.Time{}
+	}
+	if m.IsConnected && !m.isIncumbent {
+		m.fault = "has a new process"
+	}
+	if m.fitness == unfit || m.fitness == full || m.Stall > maxStall+m.RoundTrip {
 		m.healthySince = now
 	}
-	if m.IsAwaited && !m.IsIncumbent && m.Fitness != Unfit && m.Stall > candidateTimeout+2*m.RoundTrip {
-		m.healthySince, m.droppedUntil = now, now.Add(minProbation)
+	if m.IsAwaited && !m.isIncumbent && m.fitness != unfit && m.Stall > candidateTimeout+2*m.RoundTrip {
+		m.healthySince, m.droppedUntil = now, now.Add(probationBackoff.Min)
 	}
-	if m.IsIncumbent || !now.Before(m.droppedUntil) {
+	if m.isIncumbent || !now.Before(m.droppedUntil) {
 		m.droppedUntil = time.Time{}
 	} else {
-		m.Fitness = max(m.Fitness, Lagging)
+		m.fitness = max(m.fitness, lagging)
 	}
 	if m.GetRemainingProbation(now) == 0 {
 		m.probation = 0
-	} else if m.Fitness == Ready {
-		m.Fitness = Reserve
+	} else if m.fitness == ready {
+		m.fitness = reserve
 	}
-}
-
-// IsWarm reports whether the standby should be sent unsaved log and flush it at once, although no write waits for it.
-func (m *Member) IsWarm(now time.Time) bool {
-	return now.Before(m.warmUntil) && !m.IsIncumbent && m.Fitness != Unfit
 }
 
 // GetRemainingProbation returns how much longer a replaced standby must stay healthy.
 func (m *Member) GetRemainingProbation(now time.Time) time.Duration {
 	return max(0, m.probation-now.Sub(m.healthySince))
-}
-
-// estimateDelay returns how long a commit would wait for m: for its link, the flush in progress and its own.
-func (m *Member) estimateDelay() time.Duration { return m.LinkDelay + 2*m.FlushTime }
-
-// estimateEntryCost adds the time that m needs to catch up, and any silence beyond that between heartbeats.
-// Among standbys that are nearly as fast, it prefers a local one and one that is already timed.
-func (m *Member) estimateEntryCost() time.Duration {
-	cost := m.estimateDelay() + time.Duration(m.BacklogBytes)*catchUpTimePerByte + max(0, m.Stall-candidateTimeout/2-m.RoundTrip)
-	if m.Fitness == Reserve || m.probation > 0 || !m.droppedUntil.IsZero() {
-		cost += maxStall
-	}
-	if !m.IsLocal {
-		cost += 2 * minGain
-	}
-	if !m.isTimed {
-		cost += minGain
-	}
-	return cost
-}
-
-// backoff is a duration that grows with each event, and decays without one.
-type backoff struct {
-	value    time.Duration
-	raisedAt time.Time
-}
-
-func (b *backoff) getValue(now time.Time) time.Duration {
-	return time.Duration(float64(b.value) * math.Exp2(-float64(now.Sub(b.raisedAt))/float64(backoffHalfLife)))
-}
-
-// raise multiplies the value, to at least floor and at most limit. It never lowers it.
-func (b *backoff) raise(now time.Time, floor, limit time.Duration) time.Duration {
-	current := b.getValue(now)
-	b.value, b.raisedAt = max(current, floor, min(backoffFactor*current, limit)), now
-	return b.value
 }

@@ -16,10 +16,9 @@ const ms = time.Millisecond
 
 // node models a member whose flushes overlap, so that each batch takes its link and its disk's time.
 type node struct {
-	Status
-	member                    *Member
+	*Member
+	name                      string
 	frozenUntil, progressedAt time.Time
-	durable                   ids.Position
 }
 
 // model seals a batch every millisecond, and commits each selection at once. It has
@@ -35,36 +34,48 @@ type model struct {
 }
 
 func newModel() *model {
-	m := &model{now: time.Unix(1e9, 0), cluster: Cluster{Policy: &topology.Policy{SyncStandbys: 2, SyncTimeout: 500 * ms}, HasWitnessContact: true}}
-	for _, name := range []string{"p", "a", "b", "c", "r"} {
-		status := Status{Name: name, Fitness: Ready, IsLocal: name != "r", FlushTime: ms}
-		member := &m.selector.Primary
-		if name != "p" {
-			member = new(Member)
-			m.cluster.Standbys = append(m.cluster.Standbys, member)
-		}
-		m.nodes = append(m.nodes, &node{Status: status, member: member, progressedAt: m.now})
+	configuration := &topology.Configuration{Policy: topology.Policy{SyncStandbys: 2, SyncTimeout: 500 * ms}, Members: make([]topology.Member, 5)}
+	m := &model{now: time.Unix(1e9, 0), cluster: Cluster{Configuration: configuration, IsWritable: true, HasWitnessContact: true, TermAge: time.Hour}}
+	var processes []topology.Process
+	for index, name := range []string{"p", "a", "b", "c", "r"} {
+		member := &configuration.Members[index]
+		*member = topology.Member{ID: ids.MemberID(index + 1), Name: name, Site: "main", SyncEligible: true, State: topology.StateActive}
+		processes = append(processes, topology.Process{Member: member.ID, Boot: "first"})
+		status := Status{Member: member, Process: processes[index], IsConnected: true, IsServing: true, FlushTime: ms}
+		m.nodes = append(m.nodes, &node{Member: &Member{Status: status}, name: name, progressedAt: m.now})
+		m.cluster.Standbys = append(m.cluster.Standbys, m.nodes[index].Member)
 	}
+	m.cluster.Standbys, configuration.CommitSet, configuration.Members[4].Site = m.cluster.Standbys[1:], processes[:1], "east"
 	m.setLink("r", 10*ms)
-	m.commit(m.cluster.Standbys[:2])
+	m.commit(processes[1:3])
 	m.runFor(3 * time.Second)
 	return m
 }
 
 func (m *model) findNode(name string) *node {
-	return m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.Name == name })]
+	return m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.name == name })]
+}
+
+func (m *model) update(names string, change func(*Status)) {
+	for name := range strings.FieldsSeq(names) {
+		change(&m.findNode(name).Status)
+	}
+}
+
+func (m *model) disconnect(names string) {
+	m.update(names, func(s *Status) { s.IsConnected, s.IsServing = false, false })
 }
 
 func (m *model) setLink(names string, delay time.Duration) {
-	for name := range strings.FieldsSeq(names) {
-		m.findNode(name).LinkDelay, m.findNode(name).RoundTrip = delay, delay
-	}
+	m.update(names, func(s *Status) { s.LinkDelay, s.RoundTrip = delay, delay })
 }
 
 func (m *model) setDisk(names string, delay time.Duration) {
-	for name := range strings.FieldsSeq(names) {
-		m.findNode(name).FlushTime = delay
-	}
+	m.update(names, func(s *Status) { s.FlushTime = delay })
+}
+
+func (m *model) setBacklog(names string, byteCount int64) {
+	m.update(names, func(s *Status) { s.BacklogBytes = byteCount })
 }
 
 func (m *model) freeze(names string, duration time.Duration) {
@@ -73,33 +84,29 @@ func (m *model) freeze(names string, duration time.Duration) {
 	}
 }
 
-func (m *model) commit(standbys []*Member) {
-	for _, n := range m.nodes[1:] {
-		isSelected := slices.Contains(standbys, n.member)
-		n.IsInCommitSet, n.IsIncumbent, n.IsAwaited = isSelected, isSelected, isSelected
+func (m *model) commit(standbys []topology.Process) {
+	configuration := m.cluster.Configuration
+	configuration.CommitSet = slices.Concat(configuration.CommitSet[:1], standbys)
+	for _, n := range m.nodes {
+		n.IsAwaited = slices.Contains(standbys, n.Process)
 	}
 }
 
+// formatCommitSet lists the standbys in the order of succession.
 func (m *model) formatCommitSet() string {
-	var names []string
-	for _, n := range m.nodes {
-		if n.IsIncumbent {
-			names = append(names, n.Name)
-		}
-	}
-	return strings.Join(names, " ")
+	return strings.Join(m.cluster.Configuration.ListCommitSetNames()[1:], " ")
 }
 
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(ms) {
 		for _, n := range m.nodes {
-			for int(n.durable) < len(m.sealTimes) && !m.now.Before(n.frozenUntil) && m.now.Sub(m.sealTimes[n.durable]) >= n.LinkDelay+n.FlushTime {
-				n.durable, n.progressedAt = n.durable+1, m.now
+			for int(n.Durable) < len(m.sealTimes) && !m.now.Before(n.frozenUntil) && m.now.Sub(m.sealTimes[n.Durable]) >= n.LinkDelay+n.FlushTime {
+				n.Durable, n.progressedAt = n.Durable+1, m.now
 			}
 			n.Stall = m.now.Sub(n.progressedAt)
-			m.selector.RecordFlush(m.now, n.member, n.durable)
-			n.member.Update(m.now, n.Status)
 		}
+		m.selector.RecordOwnFlush(m.now, m.nodes[0].Durable)
+		m.cluster.FlushTime = m.nodes[0].FlushTime
 		if selected, reason := m.selector.Select(m.now, m.cluster); reason != "" {
 			m.reasons = append(m.reasons, reason)
 			if !m.isCommitDelayed {
@@ -111,10 +118,20 @@ func (m *model) runFor(duration time.Duration) {
 	}
 }
 
-func TestSelect(t *testing.T) {
-	setFitness := func(m *model, name string, fitness Fitness) {
-		m.findNode(name).Fitness, m.findNode(name).Fault = fitness, "has failed"
+// skipTime leaves the log idle for duration.
+func (m *model) skipTime(duration time.Duration) {
+	for _, n := range m.nodes {
+		n.Durable = ids.Position(len(m.sealTimes))
+		m.selector.RecordFlush(m.now, n.Member, n.Durable)
 	}
+	m.selector.RecordOwnFlush(m.now, m.nodes[0].Durable)
+	m.now = m.now.Add(duration)
+	for _, n := range m.nodes {
+		n.progressedAt = m.now
+	}
+}
+
+func TestSelect(t *testing.T) {
 	for _, test := range []struct {
 		name     string
 		inject   func(*model)
@@ -123,19 +140,40 @@ func TestSelect(t *testing.T) {
 		expected, reason string
 	}{
 		{"healthy", func(*model) {}, time.Second, "a b", ""},
-		{"unfit", func(m *model) { setFitness(m, "a", Unfit) }, ms, "b c", "a has failed; c enters"},
-		{"unfit, incomplete spare", func(m *model) { setFitness(m, "a", Unfit); setFitness(m, "c", Reserve) }, ms, "b r", "a has failed; r enters"},
-		{"leaving, lagging spares", func(m *model) { setFitness(m, "a", Leaving); setFitness(m, "c", Lagging); setFitness(m, "r", Lagging) }, time.Second, "a b", ""},
-		{"blocked, lagging spare", func(m *model) {
-			setFitness(m, "a", Unfit)
-			setFitness(m, "c", Lagging)
-			setFitness(m, "r", Unfit)
-			m.cluster.IsBlocked = true
-		}, ms, "b c", "a has failed"},
-		{"requested", func(m *model) { setFitness(m, "r", Requested) }, time.Second, "a r", "b is no longer needed; r enters"},
+		{"disconnected", func(m *model) { m.disconnect("a") }, ms, "b c", "a is not connected; c enters"},
+		{"too few are fit", func(m *model) { m.disconnect("a c r") }, time.Second, "a b", ""},
+		{"beyond sync_timeout", func(m *model) { m.findNode("a").IsServing = false }, ms, "b c", "a has stalled; c enters"},
+		{"beyond sync_timeout, but all are as slow", func(m *model) {
+			m.setDisk("a b c r", 600*ms)
+			m.update("a b", func(s *Status) { s.IsServing, s.IsResponsive = false, true })
+		}, 5 * time.Second, "a b", ""},
+		{"restarted", func(m *model) { m.findNode("a").Process.Boot = "second" }, ms, "a b", "a has a new process"},
+		{"full", func(m *model) { m.findNode("a").IsFull = true }, ms, "b c", "a has a full disk; c enters"},
+		{"full, and so are the spares", func(m *model) { m.update("a c r", func(s *Status) { s.IsFull = true }) }, time.Second, "a b", ""},
+		{"retiring", func(m *model) { m.findNode("a").Status.Member.Retiring = true }, ms, "b c", "a is retiring"},
+		{"retiring, with log that others need", func(m *model) {
+			m.update("a", func(s *Status) { s.Member.Retiring, s.HasUniqueLog = true, true })
+		}, time.Second, "a b", ""},
+		{"retiring, lagging spares", func(m *model) { m.findNode("a").Status.Member.Retiring = true; m.setBacklog("c r", 1<<30) }, time.Second, "a b", ""},
+		{"incomplete spare", func(m *model) { m.disconnect("a"); m.findNode("c").LacksHistory = true }, ms, "b r", "a is not connected; r enters"},
+		{"impaired spare", func(m *model) { m.disconnect("a"); m.findNode("c").IsImpaired = true }, ms, "b r", "a is not connected; r enters"},
+		{"ineligible spare", func(m *model) { m.disconnect("a"); m.findNode("c").Status.Member.SyncEligible = false }, ms, "b r", "a is not connected; r enters"},
+		{"blocked, lagging spares", func(m *model) { m.disconnect("a"); m.setBacklog("c", 1<<30); m.setBacklog("r", 1<<25) }, ms, "b r", "a is not connected"},
+		{"new term, local standbys are connecting", func(m *model) { m.disconnect("a c"); m.cluster.TermAge = ms }, ms, "a b", ""},
+		{"new term, local standbys have failed", func(m *model) {
+			m.disconnect("a c")
+			m.update("a c", func(s *Status) { s.HasFailed = true })
+			m.cluster.TermAge = ms
+		}, ms, "b r", "a is not connected; r enters"},
+		{"restart, a member is still starting", func(m *model) {
+			m.disconnect("a")
+			m.findNode("a").HasFailed, m.cluster.TermAge, m.cluster.IsRestart = true, 500*ms, true
+		}, ms, "a b", ""},
+		{"requested", func(m *model) { m.cluster.Configuration.SwitchoverTarget = m.findNode("r").Process.Member }, time.Second, "a r", "b is no longer needed; r enters"},
 		{"short stall", func(m *model) { m.freeze("a", 20*ms) }, time.Second, "a b", ""},
 		{"frozen", func(m *model) { m.freeze("a", time.Hour) }, 30 * ms, "b c", "a stalled for 2"},
-		{"both frozen", func(m *model) { m.freeze("a b", time.Hour) }, 55 * ms, "c r", "b stalled for 5"},
+		{"both frozen", func(m *model) { m.freeze("a b", time.Hour) }, 75 * ms, "c r", "b stalled for 7"},
+		{"frozen in turn", func(m *model) { m.freeze("a", time.Hour); m.runFor(20 * ms); m.freeze("b", time.Hour) }, 75 * ms, "c r", "b stalled for 7"},
 		{"all frozen", func(m *model) { m.freeze("p a b c r", 300*ms) }, time.Second, "a b", ""},
 		{"frozen without witnesses", func(m *model) { m.freeze("a", time.Hour); m.cluster.HasWitnessContact = false }, 400 * ms, "a b", ""},
 		{"slow link", func(m *model) { m.setLink("a", 20*ms) }, time.Second, "b c", "a has a slow link"},
@@ -144,25 +182,37 @@ func TestSelect(t *testing.T) {
 		{"slow alike", func(m *model) { m.setDisk("a b c r", 100*ms) }, 10 * time.Second, "a b", ""},
 		{"slow primary too", func(m *model) { m.setDisk("p a", 100*ms) }, 10 * time.Second, "a b", ""},
 		{"spares no faster", func(m *model) { m.setLink("a", 40*ms); m.setLink("c r", 30*ms) }, 10 * time.Second, "a b", ""},
-		{"long sync_timeout", func(m *model) { m.setLink("a", 100*ms); m.cluster.Policy.SyncTimeout = 10 * time.Second }, 10 * time.Second, "a b", ""},
+		{"long sync_timeout", func(m *model) { m.setLink("a", 100*ms); m.cluster.Configuration.Policy.SyncTimeout = 10 * time.Second }, 10 * time.Second, "a b", ""},
 		{"stall after a needless swap", func(m *model) {
 			m.freeze("a", 40*ms)
 			m.runFor(10 * time.Second)
 			m.freeze("b", 150*ms)
 		}, time.Second, "b c", "a stalled"},
+		{"stall at the end of the cooldown", func(m *model) {
+			m.freeze("a", 40*ms)
+			m.runFor(10 * time.Second)
+			m.skipTime(swapCooldown - time.Minute)
+			m.freeze("b", 150*ms)
+		}, time.Second, "b c", "a stalled"},
+		{"stall after the cooldown", func(m *model) {
+			m.freeze("a", 40*ms)
+			m.runFor(10 * time.Second)
+			m.skipTime(swapCooldown)
+			m.freeze("b", time.Hour)
+		}, 30 * ms, "c a", "b stalled"},
 		{"stall after a justified swap", func(m *model) {
 			m.freeze("a", time.Second)
 			m.runFor(10 * time.Second)
 			m.freeze("b", time.Hour)
-		}, 30 * ms, "a c", "b stalled"},
+		}, 30 * ms, "c a", "b stalled"},
 		{"repeated stalls after a needless swap", func(m *model) {
 			m.freeze("a", 40*ms)
 			for range 8 {
 				m.runFor(time.Second)
 				m.freeze("b", 100*ms)
 			}
-		}, time.Second, "a c", "b has a slow link"},
-		{"return to the site", func(m *model) { m.freeze("a b", 500*ms) }, 3 * time.Second, "a c", "r is in another site than the primary; a enters"},
+		}, time.Second, "c a", "b has a slow link"},
+		{"return to the site", func(m *model) { m.freeze("a b", 500*ms) }, 3 * time.Second, "c a", "r is in another site than the primary; a enters"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			m := newModel()
@@ -178,30 +228,34 @@ func TestSelect(t *testing.T) {
 
 func TestCandidateIsWarmOnlyWhileAMemberIsLate(t *testing.T) {
 	m := newModel()
-	spare := m.findNode("c").member
+	spare := m.findNode("c")
 	require.Equal(t, "warm while healthy", spare.IsWarm(m.now), false)
 	m.freeze("a", 20*ms)
 	m.runFor(20 * ms)
 	require.Equal(t, "warm during a stall", spare.IsWarm(m.now), true)
-	m.runFor(2 * warmDuration)
+	m.runFor(2 * candidateTimeout)
 	require.Equal(t, "warm after it", spare.IsWarm(m.now), false)
 }
 
 func TestProbationGrowsWithEachFailure(t *testing.T) {
 	m := newModel()
 	flapping := m.findNode("a")
-	m.findNode("c").Fitness = Unfit
-	for _, expected := range []time.Duration{2 * time.Second, 8 * time.Second, 32 * time.Second, maxProbation} {
-		flapping.Fitness = Unfit
+	m.disconnect("c")
+	for _, expected := range []time.Duration{2 * time.Second, 8 * time.Second, 32 * time.Second, 64 * time.Second} {
+		m.disconnect("a")
 		m.runFor(10 * ms)
-		flapping.Fitness = Ready
-		probation := flapping.member.GetRemainingProbation(m.now)
+		flapping.IsConnected, flapping.IsServing = true, true
+		probation := flapping.GetRemainingProbation(m.now)
 		require.Equal(t, "probation", probation.Round(time.Second), expected)
 		m.runFor(probation - 10*ms)
 		require.Equal(t, "commit set during the probation", m.formatCommitSet(), "b r")
 		m.runFor(20 * ms)
-		require.Equal(t, "commit set after it", m.formatCommitSet(), "a b")
+		require.Equal(t, "commit set after it", m.formatCommitSet(), "b a")
 	}
+	m.skipTime(swapCooldown)
+	m.disconnect("a")
+	m.runFor(10 * ms)
+	require.Equal(t, "probation after a long time without a failure", flapping.GetRemainingProbation(m.now).Round(time.Second), 2*time.Second)
 }
 
 func TestFindBottleneck(t *testing.T) {

@@ -37,14 +37,13 @@ func (a *nodeAPI) handleAppend(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer release()
-	if err := verifyDigest(writer, request, body); err != nil {
+	if err := verifyDigest(writer, request, body.data); err != nil {
 		return err
 	}
-	var recordCount int
-	if message.Payload, recordCount, err = format.decode(body); err != nil {
+	recordCount, err := format.fillAppend(&message, body)
+	if err != nil {
 		return err
 	}
-	message.Checksum = message.Payload.ComputeChecksum()
 	if recordCount == 0 {
 		return wire.NewError(wire.CodeMalformed, "batch has no records")
 	}

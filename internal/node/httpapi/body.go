@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -40,16 +41,22 @@ func newBodyBudget() bodyBudget {
 	}
 }
 
+// checkedBody is a request body whose checksum was computed piece by piece, as each left TLS.
+type checkedBody struct {
+	data     []byte
+	checksum record.Checksum
+}
+
 // readBody reads the request body under a reservation of copyCount times its
 // size. Unless it fails, the caller must call release.
-func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body []byte, release func(), err error) {
+func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body *checkedBody, release func(), err error) {
 	tooLarge := func() error {
 		return wire.NewError(wire.CodeTooLarge, "request body exceeds the limit of %d bytes", maxAppendBodyBytes)
 	}
 	if request.ContentLength > maxAppendBodyBytes {
 		return nil, nil, tooLarge()
 	}
-	release = func() {}
+	body, release = new(checkedBody), func() {}
 	for _, class := range b {
 		// A chunked body has no known size. It moves through the classes, and
 		// one byte beyond a limit shows that it does not fit.
@@ -65,8 +72,8 @@ func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body []byt
 			return nil, nil, err
 		}
 		release = releaseNext
-		body, err = fillBuffer(append(make([]byte, 0, limit+1), body...), request.Body)
-		if errors.Is(err, io.EOF) {
+		body.data = append(make([]byte, 0, limit+1), body.data...)
+		if err = body.fillBuffer(request.Body); errors.Is(err, io.EOF) {
 			return body, release, nil
 		}
 		if err != nil {
@@ -90,16 +97,15 @@ func (c sizeClass) reserve(ctx context.Context, bodyBytes, copyCount int64) (rel
 	return func() { budget.Release(weight) }, nil
 }
 
-// fillBuffer reads until buffer is at its capacity or source fails. Unlike
+// fillBuffer reads until data is at its capacity or source fails. Unlike
 // io.ReadFull, it keeps a body's end (io.EOF) distinct from its truncation
 // (io.ErrUnexpectedEOF), and a truncated record must never be appended.
-func fillBuffer(buffer []byte, source io.Reader) ([]byte, error) {
-	for len(buffer) < cap(buffer) {
-		count, err := source.Read(buffer[len(buffer):cap(buffer)])
-		buffer = buffer[:len(buffer)+count]
-		if err != nil {
-			return buffer, err
-		}
+func (b *checkedBody) fillBuffer(source io.Reader) (err error) {
+	for err == nil && len(b.data) < cap(b.data) {
+		var count int
+		free := b.data[len(b.data):cap(b.data)]
+		count, err = source.Read(free)
+		b.data, b.checksum = b.data[:len(b.data)+count], b.checksum.Extend(free[:count])
 	}
-	return buffer, nil
+	return err
 }

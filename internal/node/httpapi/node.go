@@ -17,7 +17,7 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// Node is the part of node.Host that the HTTP interface uses.
+// Node is the part of node.Replica that the HTTP interface uses.
 type Node interface {
 	Append(context.Context, wire.Append) wire.AppendResult
 	Read(ctx context.Context, request wire.ReadRequest, sink wire.ReadSink) error

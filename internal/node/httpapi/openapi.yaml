@@ -151,6 +151,7 @@ paths:
         "200":
           description: The record.
           headers:
+            Epochlog-Crc32: {schema: {type: integer, format: int64}, description: "The CRC-32 of the record, as in zlib."}
             Epochlog-Term: {schema: {type: integer}}
             Epochlog-Time: {schema: {type: string, format: date-time}}
             Epochlog-Lag-Records: {schema: {type: integer}}
@@ -509,6 +510,7 @@ components:
         offset: {$ref: "#/components/schemas/Offset"}
         term: {type: integer, format: int64}
         time: {type: string, format: date-time, description: "The primary's clock when it sequenced the record."}
+        crc32: {type: integer, format: int64, description: "The CRC-32 of the record, as in zlib."}
         text: {type: string}
         base64: {type: string, format: byte}
     ProgressLine:
@@ -701,6 +703,7 @@ components:
           description: Present while the member copies history.
           properties:
             remaining_bytes: {type: integer}
+            missing_bytes: {type: integer, description: Also what has arrived and is not part of its log yet.}
             copied_bytes: {type: integer}
             bytes_per_second: {type: integer}
             seconds_left: {type: number, nullable: true}
@@ -719,6 +722,7 @@ components:
         throttle: {type: string, enum: [network, primary_disk, own_disk], description: Present while the member is held back so that commits do not wait.}
         hold_seconds_left: {type: number, nullable: true, description: Null unless the hold grows.}
         catch_up_seconds: {type: number, nullable: true, description: Null unless the member is behind and gaining.}
+        catch_up_sources: {type: array, items: {type: string}, description: The peers from which it fetches the log while it is far behind.}
         retained_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         free_bytes: {$ref: "#/components/schemas/OptionalInteger"}
         certificate_expiry: {type: string, format: date-time}

@@ -103,6 +103,7 @@ func TestOpenAPIPropertiesExist(t *testing.T) {
 		Offset uint64 `json:"offset"`
 		Term   uint64 `json:"term"`
 		Time   string `json:"time"`
+		CRC32  uint32 `json:"crc32"`
 	}
 	values := map[string]any{
 		"Error": Error{}, "Endpoint": wire.Endpoint{}, "AppendResponse": appendResponse{}, "Bounds": wire.Bounds{},

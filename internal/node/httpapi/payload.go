@@ -29,13 +29,26 @@ const (
 type bodyFormat struct {
 	// copyCount bounds the memory of a request, as a multiple of its body size.
 	copyCount int64
-	// decode may overwrite body.
-	decode func(body []byte) (payload record.Payload, recordCount int, err error)
+	// decode appends the records of body to output.
+	decode func(output record.Payload, body []byte) (payload record.Payload, recordCount int, err error)
+}
+
+// fillAppend leaves no moment at which the records have no checksum. It decodes body twice, for the
+// checksum and for the payload, which the primary compares, and verifies body after both.
+func (f bodyFormat) fillAppend(message *wire.Append, body *checkedBody) (recordCount int, err error) {
+	if message.Payload, _, err = f.decode(make(record.Payload, 0, len(body.data)+binary.MaxVarintLen32), body.data); err == nil {
+		message.Checksum = message.Payload.ComputeChecksum()
+		message.Payload, recordCount, err = f.decode(message.Payload[:0], body.data)
+	}
+	if record.Checksum(0).Extend(body.data) != body.checksum {
+		return 0, wire.NewError(wire.CodeChecksumMismatch, "the body of %d bytes changed in the node's memory after it arrived", len(body.data))
+	}
+	return recordCount, err
 }
 
 var bodyFormats = map[string]bodyFormat{
 	mediaTypeRecord: {copyCount: 2, decode: decodeSingleRecord},
-	mediaTypeBatch:  {copyCount: 1, decode: decodeBinaryBatch},
+	mediaTypeBatch:  {copyCount: 2, decode: decodeBinaryBatch},
 	mediaTypeJSON:   {copyCount: 3, decode: decodeJSONBatch},
 }
 
@@ -58,14 +71,12 @@ func findBodyFormat(request *http.Request) (bodyFormat, error) {
 	return format, &Error{Status: http.StatusUnsupportedMediaType, Code: "unsupported_media_type", Message: message}
 }
 
-func decodeSingleRecord(body []byte) (record.Payload, int, error) {
-	return make(record.Payload, 0, len(body)+binary.MaxVarintLen32).AppendRecord(body), 1, nil
+func decodeSingleRecord(output record.Payload, body []byte) (record.Payload, int, error) {
+	return output.AppendRecord(body), 1, nil
 }
 
-// decodeBinaryBatch converts in place: below 256 MiB a uvarint is no longer
-// than the length prefix that it replaces.
-func decodeBinaryBatch(body []byte) (payload record.Payload, recordCount int, err error) {
-	for payload = body[:0]; len(body) > 0; recordCount++ {
+func decodeBinaryBatch(output record.Payload, body []byte) (payload record.Payload, recordCount int, err error) {
+	for payload = output; len(body) > 0; recordCount++ {
 		if len(body) < lengthPrefixBytes {
 			return nil, 0, wire.NewError(wire.CodeMalformed, "body ends inside the length prefix of record %d", recordCount)
 		}
@@ -82,10 +93,10 @@ func decodeBinaryBatch(body []byte) (payload record.Payload, recordCount int, er
 // decodeJSONBatch decodes {"records": [{"text": "..."}, {"base64": "..."}]}.
 // It uses jsontext because encoding/json silently replaces invalid UTF-8 and
 // drops all but the last of repeated fields, and either would alter records.
-func decodeJSONBatch(body []byte) (payload record.Payload, recordCount int, err error) {
+func decodeJSONBatch(output record.Payload, body []byte) (payload record.Payload, recordCount int, err error) {
 	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
 	parser := jsonParser{decoder: jsontext.NewDecoder(bytes.NewBuffer(body))}
-	payload = make(record.Payload, 0, len(body))
+	payload = output
 	parser.expectToken('{')
 	if name := parser.readString(); parser.err == nil && string(name) != "records" {
 		parser.err = fmt.Errorf("unknown field %.40q", name)

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"errors"
+	"hash/crc32"
 	"io"
+	"iter"
 	"net/http"
 	"strconv"
 	"time"
@@ -104,11 +106,12 @@ type singleRecordSink struct {
 }
 
 func (s *singleRecordSink) Encode(data *wire.ReadData, output io.Writer) error {
-	return visitRecords(data, func(_ ids.Offset, batch *record.Header, content []byte) error {
+	return visitRecords(data, func(_ ids.Offset, batch *record.Header, content []byte, checksum uint32) error {
 		s.isFound = true
 		header := s.writer.Header()
 		header.Set("Content-Type", mediaTypeRecord)
 		header.Set("Content-Length", strconv.Itoa(len(content)))
+		header.Set("Epochlog-Crc32", strconv.FormatUint(uint64(checksum), 10))
 		header.Set("Epochlog-Term", strconv.FormatUint(uint64(batch.Term), 10))
 		header.Set("Epochlog-Time", record.FormatTime(batch.UnixNano))
 		header.Set("Epochlog-Lag-Records", strconv.FormatUint(data.Lag.Records, 10))
@@ -136,26 +139,40 @@ func getOptionalOffset(parameters *query, name string) *ids.Offset {
 	return new(ids.Offset(parameters.getUint(name)))
 }
 
-// visitRecords calls visit for each record in [data.From, data.To).
-func visitRecords(data *wire.ReadData, visit func(ids.Offset, *record.Header, []byte) error) error {
+// visitRecords calls visit for each record in [data.From, data.To), with the CRC-32 for its reader to verify.
+// That is computed before the batch is verified, so the record always has one checksum or the other.
+func visitRecords(data *wire.ReadData, visit func(ids.Offset, *record.Header, []byte, uint32) error) error {
+	var checksums []uint32
 	for batch, err := range record.Batches(data.Batches) {
-		if err == nil {
-			err = batch.Verify() // An HTTP reader gets no checksum with which to do so.
-		}
 		if err != nil {
 			return err
 		}
-		for offset, content := range batch.Records() {
-			if offset >= data.To {
-				return nil
+		checksums = checksums[:0]
+		for _, content := range selectRecords(batch, data) {
+			checksums = append(checksums, crc32.ChecksumIEEE(content))
+		}
+		if err := batch.Verify(); err != nil {
+			return err
+		}
+		for offset, content := range selectRecords(batch, data) {
+			index := int(offset - max(data.From, batch.Start.Offset))
+			if index >= len(checksums) {
+				return record.ErrCorrupt
 			}
-			if offset < data.From {
-				continue
-			}
-			if err := visit(offset, &batch.Header, content); err != nil {
+			if err := visit(offset, &batch.Header, content, checksums[index]); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func selectRecords(batch record.Batch, data *wire.ReadData) iter.Seq2[ids.Offset, []byte] {
+	return func(yield func(ids.Offset, []byte) bool) {
+		for offset, content := range batch.Records() {
+			if offset >= data.To || offset >= data.From && !yield(offset, content) {
+				return
+			}
+		}
+	}
 }

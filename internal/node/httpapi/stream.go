@@ -69,11 +69,11 @@ func (s *recordStream) Encode(data *wire.ReadData, output io.Writer) error {
 	defer streamBuffers.Put(buffer)
 	var batchFields []byte
 	var batchStart ids.Point
-	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte) (err error) {
+	err := visitRecords(data, func(offset ids.Offset, batch *record.Header, content []byte, checksum uint32) (err error) {
 		if batchFields == nil || batch.Start != batchStart {
 			batchStart, batchFields = batch.Start, fmt.Appendf(batchFields[:0], `,"term":%d,"time":"%s"`, batch.Term, record.FormatTime(batch.UnixNano))
 		}
-		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, batchFields, content)
+		*buffer, err = s.writeRecord(output, (*buffer)[:0], offset, checksum, batchFields, content)
 		return err
 	})
 	if err != nil {
@@ -105,9 +105,9 @@ func (s *recordStream) writeFinalLine(line finalLine) {
 }
 
 // writeRecord returns buffer, which may have grown.
-func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, batchFields, content []byte) ([]byte, error) {
+func (s *recordStream) writeRecord(output io.Writer, buffer []byte, offset ids.Offset, checksum uint32, batchFields, content []byte) ([]byte, error) {
 	buffer = strconv.AppendUint(append(buffer, `{"type":"record","offset":`...), uint64(offset), 10)
-	buffer = append(buffer, batchFields...)
+	buffer = strconv.AppendUint(append(append(buffer, batchFields...), `,"crc32":`...), uint64(checksum), 10)
 	field, appendChunk := `,"base64":"`, appendBase64Chunk
 	if s.prefersText && utf8.Valid(content) {
 		field, appendChunk = `,"text":"`, appendTextChunk

@@ -10,7 +10,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// Node is the part of node.Host that its metrics come from.
+// Node is the part of node.Replica that its metrics come from.
 type Node interface {
 	Process
 	GetStatus() wire.NodeStatus

@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/archiver"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -19,7 +20,7 @@ import (
 const readAheadTimeout = 250 * time.Millisecond
 
 // findFirstArchived returns the first offset that the archive should have, or UnboundedOffset if that cannot precede the node's.
-func (s *Service) findFirstArchived(ctx context.Context, view *replication.ReadView) (ids.Offset, error) {
+func (s *Service) findFirstArchived(ctx context.Context, view *readview.View) (ids.Offset, error) {
 	archived := s.replica.GetArchiveView()
 	switch {
 	case view.FirstOffset <= archived.TrimOffset || archived.Log == nil && archived.Refusal == nil:
@@ -34,7 +35,7 @@ func (s *Service) findFirstArchived(ctx context.Context, view *replication.ReadV
 	return first, nil
 }
 
-func (s *Service) findArchivedTime(ctx context.Context, since time.Time, view *replication.ReadView) (ids.Offset, error) {
+func (s *Service) findArchivedTime(ctx context.Context, since time.Time, view *readview.View) (ids.Offset, error) {
 	archived := s.replica.GetArchiveView()
 	if archived.Refusal != nil {
 		return 0, archived.Refusal
@@ -46,7 +47,7 @@ func (s *Service) findArchivedTime(ctx context.Context, since time.Time, view *r
 }
 
 // explainArchiveFailure returns the refusal for err, which may be nil, and tells the replica.
-func (s *Service) explainArchiveFailure(ctx context.Context, archived *replication.ArchiveView, view *replication.ReadView, err error) error {
+func (s *Service) explainArchiveFailure(ctx context.Context, archived *archiver.View, view *readview.View, err error) error {
 	if absent, isAbsent := errors.AsType[*archive.AbsentError](err); isAbsent {
 		var claim archive.Claim
 		if claim, err = archived.Log.ReadClaim(ctx); err == nil {
@@ -63,7 +64,7 @@ func (s *Service) explainArchiveFailure(ctx context.Context, archived *replicati
 	case !isUnreadable || errors.Is(err, archive.ErrNotFound): // The next attempt lists the store again.
 		return wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
 	default:
-		refusal := wire.NewError(wire.CodeUnavailable, "the archive cannot serve offsets %d to %d: %v", unreadable.Segment.Start.Offset, unreadable.Segment.End.Offset-1, err)
+		refusal := wire.NewError(wire.CodeUnavailable, "the archive cannot serve offsets %d to %d: %v", unreadable.Segment.GetServedRange().First.Offset, unreadable.Segment.End.Offset-1, err)
 		if refusal.NextOffset = unreadable.Segment.End.Offset; errors.Is(err, archive.ErrDamaged) {
 			refusal.Code = wire.CodeDamaged
 		}
@@ -72,7 +73,7 @@ func (s *Service) explainArchiveFailure(ctx context.Context, archived *replicati
 }
 
 // explainAbsence says released only of log that the archive has given up.
-func explainAbsence(ctx context.Context, archived *replication.ArchiveView, view *replication.ReadView, absent *archive.AbsentError, claim *archive.Claim) *wire.Error {
+func explainAbsence(ctx context.Context, archived *archiver.View, view *readview.View, absent *archive.AbsentError, claim *archive.Claim) *wire.Error {
 	refusal := wire.NewError(wire.CodeReleased, "%v; the node's first retained offset is %d", absent, view.FirstOffset)
 	if refusal.NextOffset = absent.Next; view.FirstOffset > absent.Offset && (absent.Next == 0 || view.FirstOffset < absent.Next) {
 		refusal.NextOffset = view.FirstOffset
@@ -91,7 +92,7 @@ func explainAbsence(ctx context.Context, archived *replication.ArchiveView, view
 }
 
 // explainNoAccess serves a node that cannot read the archive, but may have heard what that has given up.
-func explainNoAccess(archived *replication.ArchiveView, offset ids.Offset) error {
+func explainNoAccess(archived *archiver.View, offset ids.Offset) error {
 	if extent := archived.Extent; extent != nil && !extent.IsPartial && offset < extent.End.Offset {
 		if _, isClaimed := extent.GetListed().Union(extent.Missing).FindOffset(offset); !isClaimed {
 			return errNoHolder
@@ -101,7 +102,7 @@ func explainNoAccess(archived *replication.ArchiveView, offset ids.Offset) error
 }
 
 // sendArchived sends archived records, up to the node's own or until the reader proves slow.
-func (r *readStream) sendArchived(ctx context.Context, view *replication.ReadView) error {
+func (r *readStream) sendArchived(ctx context.Context, view *readview.View) error {
 	archived := r.service.replica.GetArchiveView()
 	next, end := r.cursor.GetRange()
 	switch {

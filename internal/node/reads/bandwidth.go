@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -50,17 +52,21 @@ type scheduledSink struct {
 	output  io.Writer
 	// isRecent is set if the log of the current message may use the credit.
 	isRecent atomic.Bool
+	guard    queueGuard
 }
 
 func (s *Service) newScheduledSink(ctx context.Context, sink wire.ReadSink) *scheduledSink {
-	return &scheduledSink{ReadSink: sink, service: s, ctx: ctx, output: s.limits.bandwidth.Network.NewWriter(ctx, traffic.ClassRead, sinkWriter{sink})}
+	return &scheduledSink{
+		ReadSink: sink, service: s, ctx: ctx, output: s.limits.bandwidth.Network.NewWriter(ctx, traffic.ClassRead, sinkWriter{sink}),
+		guard: queueGuard{measureDelay: func() time.Duration { return transport.MeasureQueueDelay(ctx) }},
+	}
 }
 
 func (s *scheduledSink) Send(piece []byte) error {
 	service, limits, isSharing := s.service, s.service.limits, len(piece) <= maxSharingBytes
 	switch {
 	case len(piece) <= traffic.MaxUngrantedBytes, isSharing && service.sharedGrant.tryTake(len(piece)):
-	case s.isRecent.Load() && service.credit.trySpend(service.replica.GetReadView().Saved.Position, len(piece)):
+	case s.isRecent.Load() && s.guard.isClear(time.Now()) && service.credit.trySpend(service.replica.GetReadView().Saved.Position, len(piece)):
 		limits.bandwidth.Network.Charge(len(piece))
 	case isSharing && service.sharedGrant.isRenewing.CompareAndSwap(false, true):
 		if err := service.sharedGrant.renew(s.ctx, limits.bandwidth.Network, len(piece)); err != nil {

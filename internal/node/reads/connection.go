@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -16,9 +17,14 @@ const deliveryTimeout = 10 * time.Second
 
 const maxRequestBytes = 16 << 10
 
-// ServeConn answers a connection's requests in turn. It keeps reading during
+// NewConnHandler returns the handler of wire.ServiceRead. findService returns a *wire.Error for an unknown log.
+func NewConnHandler(findService func(ids.LogID) (*Service, error)) func(context.Context, *transport.Conn) {
+	return func(ctx context.Context, conn *transport.Conn) { serveConn(ctx, conn, findService) }
+}
+
+// serveConn answers a connection's requests in turn. It keeps reading during
 // each, to notice when the client disconnects.
-func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
+func serveConn(ctx context.Context, conn *transport.Conn, findService func(ids.LogID) (*Service, error)) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	requests := make(chan *wire.ReadRequest)
@@ -37,7 +43,11 @@ func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
 		}
 	}()
 	for request := range requests {
-		if s.answerRead(ctx, conn, request) != nil {
+		service, err := findService(request.Log)
+		if err == nil {
+			err = service.read(ctx, *request, &frameSink{conn: conn}, true, false)
+		}
+		if finishRead(conn, err) != nil {
 			return
 		}
 	}
@@ -46,9 +56,8 @@ func (s *Service) ServeConn(ctx context.Context, conn *transport.Conn) {
 	}
 }
 
-// answerRead returns an error if the connection must end.
-func (s *Service) answerRead(ctx context.Context, conn *transport.Conn, request *wire.ReadRequest) error {
-	err := s.read(ctx, *request, &frameSink{conn: conn}, true, false)
+// finishRead sends the result of a read. It returns an error if the connection must end.
+func finishRead(conn *transport.Conn, err error) error {
 	var last wire.Message = wire.Signal(wire.TypeReadEnd)
 	if refusal, ok := errors.AsType[*wire.Error](err); ok {
 		last = refusal

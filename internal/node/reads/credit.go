@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
@@ -54,4 +55,32 @@ func (c *readCredit) trySpend(saved ids.Position, byteCount int) bool {
 			return next <= uint64(saved)
 		}
 	}
+}
+
+// maxQueueDelay is the queue in the network from which a reader loses the credit, for one of queuePauses.
+// They grow while the queue returns with the credit. The first leaves the reader within the recent log.
+const maxQueueDelay = time.Millisecond
+
+var queuePauses = backoff.Policy{Min: creditInterval / 5, Max: 8 * creditInterval}
+
+// queueGuard keeps one reader's credit to the case that it is for: writers that have filled the
+// processors or the buffers. On a full network, each of its bytes would delay the commits.
+type queueGuard struct {
+	measureDelay func() time.Duration
+	// The credit returned, or will, at resumesAt, after pause. The delay is measured again at nextAt.
+	resumesAt, nextAt time.Time
+	pause             time.Duration
+}
+
+func (g *queueGuard) isClear(now time.Time) bool {
+	if !now.Before(g.resumesAt) && !now.Before(g.nextAt) {
+		if g.nextAt = now.Add(maxQueueDelay); g.measureDelay() > maxQueueDelay {
+			if now.Sub(g.resumesAt) > queuePauses.Min {
+				g.pause = 0
+			}
+			g.pause = queuePauses.GetNextDelay(g.pause)
+			g.resumesAt = now.Add(g.pause)
+		}
+	}
+	return !now.Before(g.resumesAt)
 }

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -25,11 +26,11 @@ func (s *Service) ServeForwarded(ctx context.Context, conn *transport.Conn, requ
 }
 
 // sendForwarded gets the next records from other members, until the node has them itself or their range ends.
-func (r *readStream) sendForwarded(ctx context.Context, view *replication.ReadView) error {
+func (r *readStream) sendForwarded(ctx context.Context, view *readview.View) error {
 	s := r.service
 	first, _ := r.cursor.GetRange()
 	var streamError error
-	err := s.askHolders(ctx, view.ListForwards(first), func(forward replication.Forward) wire.ReadRequest {
+	err := s.askHolders(ctx, view.ListForwards(first), func(forward history.Forward) wire.ReadRequest {
 		next, end := r.cursor.GetRange()
 		return wire.ReadRequest{From: &next, Count: uint64(max(min(end, forward.End), next+1) - next)}
 	}, func(data *wire.ReadData) (isLast bool, err error) {
@@ -74,9 +75,9 @@ func (s *Service) checkForwarded(data *wire.ReadData, next ids.Offset) error {
 }
 
 // findStartAtHolder returns the offset at which request starts at the first holder that answers.
-func (s *Service) findStartAtHolder(ctx context.Context, forwards []replication.Forward, request wire.ReadRequest) (found ids.Offset, err error) {
+func (s *Service) findStartAtHolder(ctx context.Context, forwards []history.Forward, request wire.ReadRequest) (found ids.Offset, err error) {
 	request.Count = 1
-	err = s.askHolders(ctx, forwards, func(replication.Forward) wire.ReadRequest { return request },
+	err = s.askHolders(ctx, forwards, func(history.Forward) wire.ReadRequest { return request },
 		func(data *wire.ReadData) (bool, error) {
 			found = data.From
 			return true, nil
@@ -85,7 +86,7 @@ func (s *Service) findStartAtHolder(ctx context.Context, forwards []replication.
 }
 
 // askHolders reads from the first holder that answers, until handle returns isLast. Any earlier error of handle counts against the holder.
-func (s *Service) askHolders(ctx context.Context, forwards []replication.Forward, makeRequest func(replication.Forward) wire.ReadRequest,
+func (s *Service) askHolders(ctx context.Context, forwards []history.Forward, makeRequest func(history.Forward) wire.ReadRequest,
 	handle func(*wire.ReadData) (isLast bool, err error),
 ) (err error) {
 	if len(forwards) == 0 {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -21,7 +21,7 @@ type brokenStreamError struct{ cause error }
 func (e *brokenStreamError) Error() string { return e.cause.Error() }
 
 // runWithAllHolders takes whatever the node lacks, or releases during the read, from other members or the archive.
-func (r *readStream) runWithAllHolders(ctx context.Context, view replication.ReadView) error {
+func (r *readStream) runWithAllHolders(ctx context.Context, view readview.View) error {
 	for ; ; view = r.service.getView() {
 		next, _ := r.cursor.GetRange()
 		if !view.IsStored(next) && !r.cursor.IsFinished() {
@@ -46,14 +46,14 @@ func (r *readStream) runWithAllHolders(ctx context.Context, view replication.Rea
 }
 
 // sendAbsent returns nil once it has sent some records that the node does not store.
-func (r *readStream) sendAbsent(ctx context.Context, view *replication.ReadView) error {
+func (r *readStream) sendAbsent(ctx context.Context, view *readview.View) error {
 	first, _ := r.cursor.GetRange()
 	if _, refusal := r.cursor.MakeHeartbeat(view); refusal != nil {
 		return refusal
 	}
 	r.sink.isRecent.Store(false)
 	var failures [2]error
-	for index, send := range []func(context.Context, *replication.ReadView) error{r.sendForwarded, r.sendArchived} {
+	for index, send := range []func(context.Context, *readview.View) error{r.sendForwarded, r.sendArchived} {
 		failures[index] = send(ctx, view)
 		if broken, isBroken := errors.AsType[*brokenStreamError](failures[index]); isBroken {
 			return broken.cause

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/node/buffers"
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -21,7 +21,7 @@ func (r *readStream) streamLargeBatch(ctx context.Context, batchBytes int) error
 	batch := r.cursor.TakeLargeBatch()
 	for sentBytes := 0; sentBytes < batchBytes; sentBytes += len(*piece) {
 		*piece = (*piece)[:min(sendPieceBytes, batchBytes-sentBytes)]
-		err := r.accessLog(ctx, batch.IsCached(), len(*piece), func(*replication.ReadView) error { return batch.ReadPiece(*piece) })
+		err := r.accessLog(ctx, batch.IsCached(), len(*piece), func(*readview.View) error { return batch.ReadPiece(*piece) })
 		if err == nil {
 			err = r.sink.Send(*piece)
 		}

@@ -81,6 +81,19 @@ func TestCreditFollowsTheWriteRateAndExpires(t *testing.T) {
 	require.Equal(t, "spends after a pause", countSpends(), 0)
 }
 
+func TestQueueInTheNetworkSuspendsTheCredit(t *testing.T) {
+	now, delay := time.Unix(1, 0), maxQueueDelay
+	guard := queueGuard{measureDelay: func() time.Duration { return delay }}
+	require.Equal(t, "credit without a queue", guard.isClear(now), true)
+	now, delay = now.Add(maxQueueDelay), 2*maxQueueDelay
+	require.Equal(t, "credit with one", guard.isClear(now), false)
+	now = now.Add(queuePauses.Min)
+	require.Equal(t, "credit while the queue lasts", guard.isClear(now), false)
+	delay = 0
+	require.Equal(t, "credit during the longer pause", guard.isClear(now.Add(queuePauses.Min)), false)
+	require.Equal(t, "credit after it", guard.isClear(now.Add(2*queuePauses.Min)), true)
+}
+
 func TestReaderOfRecentLogNeedsNoGrant(t *testing.T) {
 	n := startNode(t)
 	n.saveRecord(makeRecord(200 << 10))

@@ -15,8 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
 
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/readview"
+
 	"github.com/epochlog/epochlog/internal/lab/require"
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -35,8 +38,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type testNode struct {
 	*Service
 	t        *testing.T
-	view     atomic.Pointer[replication.ReadView]
-	archived replication.ArchiveView
+	view     atomic.Pointer[readview.View]
+	archived archiver.View
 }
 
 func startNode(t *testing.T) *testNode {
@@ -57,13 +60,13 @@ func startNode(t *testing.T) *testNode {
 	return n
 }
 
-func (n *testNode) GetReadView() *replication.ReadView { return n.view.Load() }
+func (n *testNode) GetReadView() *readview.View { return n.view.Load() }
 
-func (n *testNode) FetchRecords(context.Context, replication.Forward, wire.ReadRequest, func(*wire.ReadData) error) error {
+func (n *testNode) FetchRecords(context.Context, history.Forward, wire.ReadRequest, func(*wire.ReadData) error) error {
 	return errors.ErrUnsupported // The node has no peer.
 }
 
-func (n *testNode) GetArchiveView() replication.ArchiveView { return n.archived }
+func (n *testNode) GetArchiveView() archiver.View { return n.archived }
 
 func (n *testNode) ReportArchiveRead(error) {}
 
@@ -73,8 +76,8 @@ func (n *testNode) appendBatch(kind record.Kind, recordCount int, appendBody fun
 	state := n.log.GetState()
 	header := record.Header{PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: 1, Start: state.End, Kind: kind}
 	require.NoError(n.t, errors.Join(n.log.Append(record.Seal(appendBody(make([]byte, record.HeaderSize)), header).Bytes), n.log.Flush()))
-	n.view.Store(&replication.ReadView{Saved: n.log.GetState().End})
-	n.WakeReaders()
+	n.view.Store(&readview.View{Saved: n.log.GetState().End})
+	n.WakeReaders(n.GetReadView())
 }
 
 // saveRecord gives each record a segment of its own.
@@ -86,10 +89,10 @@ func (n *testNode) saveRecord(data []byte) ids.Offset {
 
 // moveToArchive archives and releases all records.
 func (n *testNode) moveToArchive() {
-	handle, err := archive.Create(n.t.Context(), new(archive.MemoryStore), "cluster", nil)
+	handle, err := archive.Create(n.t.Context(), new(archive.MemoryStore), archive.Identity{ID: "id", Cluster: "cluster"})
 	require.NoError(n.t, err)
 	state := n.log.GetState()
-	task := archive.Task{Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, Saved: state.End.Position}
+	task := archive.Task{ReadClock: time.Now, Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, Saved: state.End.Position}
 	require.NoError(n.t, archive.NewUploader(nil).Advance(n.t.Context(), handle, n.log, &task))
 	n.log.Release(state.LastCheckpoint.Position)
 	n.archived.Log = handle.GetLog(ids.DefaultLog, state.Terms)

@@ -11,8 +11,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/readview"
+
 	"github.com/epochlog/epochlog/internal/clock"
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -35,11 +38,11 @@ const (
 type Replica interface {
 	// GetReadView returns the latest view, which must not be modified. A view that
 	// withdraws saved log is published before that log changes.
-	GetReadView() *replication.ReadView
+	GetReadView() *readview.View
 	GetBounds(context.Context) (wire.Bounds, error)
 	// FetchRecords passes the answer of another member to handle, until that fails.
-	FetchRecords(ctx context.Context, forward replication.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
-	GetArchiveView() replication.ArchiveView
+	FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
+	GetArchiveView() archiver.View
 	// ReportArchiveRead takes the result of a read of the archive, for the node's status.
 	ReportArchiveRead(error)
 }
@@ -64,21 +67,21 @@ type Service struct {
 	viewChanged  [wakeupGroupCount]wait.Broadcast
 	startedCount atomic.Uint64
 	// announced is the view at the last broadcast.
-	announced      atomic.Pointer[replication.ReadView]
+	announced      atomic.Pointer[readview.View]
 	isBroadcasting atomic.Bool
 }
 
 // NewService returns a Service that shares limits with the others of its host.
 func NewService(replica Replica, log *wal.Log, limits *Limits, metrics Metrics) *Service {
 	s := &Service{replica: replica, log: log, limits: limits, metrics: metrics}
-	s.announced.Store(new(replication.ReadView))
+	s.announced.Store(new(readview.View))
 	return s
 }
 
-// WakeReaders must follow each new view. It does not block.
-func (s *Service) WakeReaders() {
-	s.credit.observe(time.Now(), s.replica.GetReadView().Saved.Position)
-	if s.streamCount.Load() == 0 || !s.replica.GetReadView().ConcernsReaders(s.announced.Load()) || !s.isBroadcasting.CompareAndSwap(false, true) {
+// WakeReaders must follow each new view. It does not block, or keep view.
+func (s *Service) WakeReaders(view *readview.View) {
+	s.credit.observe(time.Now(), view.Saved.Position)
+	if s.streamCount.Load() == 0 || !view.ConcernsReaders(s.announced.Load()) || !s.isBroadcasting.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
@@ -90,12 +93,12 @@ func (s *Service) WakeReaders() {
 		}
 		time.Sleep(min(time.Duration(s.streamCount.Load()-1)*wakeupCost, maxWakeupInterval))
 		s.isBroadcasting.Store(false)
-		s.WakeReaders()
+		s.WakeReaders(s.replica.GetReadView())
 	}()
 }
 
 // getView returns the latest view, with its present staleness.
-func (s *Service) getView() replication.ReadView { return s.replica.GetReadView().AgeTo(clock.Now()) }
+func (s *Service) getView() readview.View { return s.replica.GetReadView().AgeTo(clock.Now()) }
 
 // Read streams saved records to sink. A refusal is a *wire.Error, and follows
 // whole messages.
@@ -125,10 +128,10 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 }
 
 // awaitReadable returns the view at which a read starts.
-func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) (replication.ReadView, error) {
+func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) (readview.View, error) {
 	if !request.Follow && !request.AllowUnconfirmed && s.getView().IsPrimary {
 		if _, err := s.replica.GetBounds(ctx); err != nil {
-			return replication.ReadView{}, err
+			return readview.View{}, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, minOffsetTimeout)

@@ -6,7 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -18,7 +19,7 @@ const freshnessPollInterval = 20 * time.Millisecond
 
 // openCursor resolves where a read starts. It may replace view. A read that another member has
 // forwarded gets only this node's log, so it is never passed on again.
-func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view *replication.ReadView, isForwarded bool) (_ *replication.Cursor, err error) {
+func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view *readview.View, isForwarded bool) (_ *Cursor, err error) {
 	switch {
 	case request.From != nil:
 	case !request.Since.IsZero():
@@ -35,7 +36,7 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 	if !isForwarded {
 		start = view.IncludeAllHolders()
 	}
-	cursor, refusal := replication.NewCursor(s.log, start, request)
+	cursor, refusal := NewCursor(s.log, start, request)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -43,7 +44,7 @@ func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view
 }
 
 // findOldest sets request.From to the oldest record of any holder. It refuses to skip one that only an unreachable member has.
-func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView) error {
+func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, view *readview.View) error {
 	first, err := s.findFirstArchived(ctx, view)
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, vie
 			break
 		}
 		// The holder's window may have moved since its report.
-		switch found, err := s.findStartAtHolder(ctx, []replication.Forward{start.Forward}, wire.ReadRequest{IncludeArchive: true}); {
+		switch found, err := s.findStartAtHolder(ctx, []history.Forward{start.Forward}, wire.ReadRequest{IncludeArchive: true}); {
 		case err == nil:
 			first = min(first, max(found, start.First))
 		case ctx.Err() != nil || errors.Is(err, &wire.Error{Code: wire.CodeOverloaded}):
@@ -80,7 +81,7 @@ func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, vie
 
 // findTime sets request.From. A read that follows may start at the log's end only once the node
 // has every record from before that time, or it would deliver those that arrive later.
-func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view *replication.ReadView, isForwarded bool) error {
+func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view *readview.View, isForwarded bool) error {
 	for deadline := time.Now().Add(minOffsetTimeout); ; *view = s.getView() {
 		isFresh := view.Lag.Staleness != wire.UnknownStaleness && time.Since(request.Since) >= view.Lag.Staleness
 		offset, err := s.seekTime(ctx, request.Since)
@@ -126,8 +127,10 @@ func convertToUnixNano(since time.Time) int64 {
 }
 
 // findEarlierTime asks the other holders for a time before the local log, which absence reports.
-func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *replication.ReadView, absence error) (ids.Offset, error) {
-	forwards := view.ListForwards(max(s.log.GetState().First.Offset, 1) - 1)
+func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *readview.View, absence error) (ids.Offset, error) {
+	first, oldest := s.log.GetState().First.Offset, min(view.GetOldestClaimed(), view.FirstOffset)
+	oldestHolders := view.ListForwards(oldest)
+	forwards := append(view.ListForwards(max(first, 1)-1), oldestHolders...)
 	offset, forwardError := s.findStartAtHolder(ctx, forwards, wire.ReadRequest{Since: since})
 	if forwardError == nil {
 		return offset, nil
@@ -136,9 +139,9 @@ func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *re
 	if archiveError == nil {
 		return offset, nil
 	}
-	if first := s.log.GetState().First.Offset; first > view.FirstOffset {
-		absence = view.ExplainAbsence(first - 1)
-		if errors.Is(forwardError, errReleased) {
+	// A time is released only if a holder of the oldest claimed record has said so.
+	if oldest < first {
+		if absence = view.ExplainAbsence(oldest); errors.Is(forwardError, errReleased) && len(oldestHolders) > 0 {
 			absence = forwardError
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -15,8 +15,10 @@ const readChunkBytes = 256 << 10
 
 // readStream delivers the messages of one read.
 type readStream struct {
+	// view is that of the last access to the log.
+	view    readview.View
 	service *Service
-	cursor  *replication.Cursor
+	cursor  *Cursor
 	sink    *scheduledSink
 	output  readOutput
 	// isNative is set if sink takes frames of the native protocol.
@@ -29,7 +31,7 @@ type readStream struct {
 	chunkBytes int
 }
 
-func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
+func (r *readStream) run(ctx context.Context, view readview.View) error {
 	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
 	defer heartbeat.Stop()
 	viewChanged := &r.service.viewChanged[r.service.startedCount.Add(1)%wakeupGroupCount]
@@ -52,7 +54,7 @@ func (r *readStream) run(ctx context.Context, view replication.ReadView) error {
 	return err
 }
 
-func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
+func (r *readStream) sendHeartbeat(view *readview.View) error {
 	var refusal *wire.Error
 	if r.message, refusal = r.cursor.MakeHeartbeat(view); refusal != nil {
 		return refusal
@@ -63,7 +65,7 @@ func (r *readStream) sendHeartbeat(view *replication.ReadView) error {
 
 // sendRecords sends one message. Whenever its lease is revoked, it waits for the
 // reader without one, and then reads the same batches again.
-func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView) error {
+func (r *readStream) sendRecords(ctx context.Context, view *readview.View) error {
 	if !r.cursor.IsPositioned() {
 		if err := r.seek(ctx); err != nil {
 			return err
@@ -95,7 +97,7 @@ func (r *readStream) sendRecords(ctx context.Context, view *replication.ReadView
 
 // seek reads too little to wait for a grant, which a reader of cached log never needs.
 func (r *readStream) seek(ctx context.Context) error {
-	return r.accessLog(ctx, false, 0, func(view *replication.ReadView) error {
+	return r.accessLog(ctx, false, 0, func(view *readview.View) error {
 		if refusal := r.cursor.Seek(view); refusal != nil {
 			return refusal
 		}
@@ -124,7 +126,11 @@ var errBufferTooSmall = errors.New("the next batch exceeds the buffer")
 
 func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 	var requiredBytes int
-	err := r.accessLog(ctx, r.cursor.IsCached(), r.chunkBytes, func(view *replication.ReadView) error {
+	bandwidth, isCached := r.service.limits.bandwidth, r.cursor.IsCached()
+	if r.cursor.Throttle = nil; !isCached && !r.sink.isRecent.Load() && bandwidth.Disk.IsContended() {
+		r.cursor.Throttle = bandwidth.NewReadThrottle(ctx, traffic.ClassRead)
+	}
+	err := r.accessLog(ctx, isCached || r.cursor.Throttle != nil, r.chunkBytes, func(view *readview.View) error {
 		var refusal *wire.Error
 		if r.message, requiredBytes, refusal = r.cursor.Read(buffer, view, min(readChunkBytes, cap(buffer))); refusal != nil {
 			return refusal
@@ -144,25 +150,24 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 
 func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 	r.message.Batches = buffer
-	return r.accessLog(ctx, false, len(buffer), func(*replication.ReadView) error { return r.cursor.Reread(buffer) })
+	return r.accessLog(ctx, false, len(buffer), func(*readview.View) error { return r.cursor.Reread(buffer) })
 }
 
 // accessLog calls read, and fails if the log lost saved records before it returned.
-func (r *readStream) accessLog(ctx context.Context, isCached bool, byteCount int, read func(*replication.ReadView) error) error {
-	if diskReads := r.service.limits.diskReads; !isCached {
-		disk, isRecent := r.service.limits.bandwidth.Disk, r.sink.isRecent.Load()
-		if isRecent {
+func (r *readStream) accessLog(ctx context.Context, needsNoGrant bool, byteCount int, read func(*readview.View) error) error {
+	if diskReads := r.service.limits.diskReads; !needsNoGrant {
+		if disk := r.service.limits.bandwidth.Disk; r.sink.isRecent.Load() {
 			disk.Charge(byteCount)
 		} else if err := disk.Acquire(ctx, traffic.ClassRead, byteCount); err != nil {
 			return err
 		}
-		r.cursor.IsPaced = !isRecent && disk.HasCommits()
 		if err := diskReads.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer diskReads.Release(1)
 	}
-	err := read(new(r.service.getView()))
+	r.view = r.service.getView()
+	err := read(&r.view)
 	if refusal := r.cursor.CheckUnchanged(r.service.replica.GetReadView()); refusal != nil {
 		return refusal
 	}

@@ -25,9 +25,6 @@ type Request struct {
 // NewRequest validates an append. It needs no Node, so that the cost of
 // walking the payload is paid in parallel, by the connections.
 func NewRequest(message wire.Append, caller Caller) (Request, *wire.Error) {
-	if refusal := wire.CheckLog(message.Log); refusal != nil {
-		return Request{}, refusal
-	}
 	checksum := message.Payload.ComputeChecksum()
 	recordCount, largestRecordBytes, err := message.Payload.Measure()
 	switch {
@@ -83,8 +80,8 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 // fails.
 func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	nextOffset := p.sequencer.getNextOffset()
-	code, storedOffset, isDuplicate := p.sequencer.producers.classifyAppend(&request.Append)
-	switch kindRefusal := p.checkWriterKind(request); {
+	code, storedOffset, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
+	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.isLogEmpty); {
 	case isDuplicate:
 		p.awaitSaved(request, storedOffset)
 		p.resolveWaiters()

@@ -1,248 +1,142 @@
 package replication
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/archiver"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
-const (
-	// accessCheckInterval is the period at which every node reads the archive's identity.
-	accessCheckInterval = 5 * time.Second
-	// readFailureDuration is for how long a node reports a failed read. The uploader reports what lasts.
-	readFailureDuration = 2 * accessCheckInterval
-	// archiveRetryDelay follows a failure of the store.
-	archiveRetryDelay = time.Second
-)
+// This file connects package archiver to the links, the disk and the sequencer.
 
-// archiveState is a node's use of the archive: every node proves its access, and one uploads.
-type archiveState struct {
-	// handle is nil until the identity object has been read.
-	handle       *archive.Archive
-	report       wire.ArchiveReport
-	isChecking   bool
-	checkAt      time.Time
-	readFailedAt time.Time
-
-	// order is the primary's latest, and terms its history. reportedOn was last sent sentReport.
-	order      wire.ArchiveOrder
-	terms      record.TermHistory
-	reportedOn *Link
-	sentReport wire.ArchiveReport
-
-	// A disk request uses uploader, or one that it replaced, while isUploading.
-	uploader    *archive.Uploader
-	isUploading bool
-	uploadAt    time.Time
+// sentState is the last message of one kind that a link was sent.
+type sentState[T comparable] struct {
+	link    *Link
+	message T
 }
 
-// getArchive returns nil unless the node has proved that its store is the cluster's archive.
-func (n *Node) getArchive() *archive.Archive {
-	if a := n.archive; a.handle != nil && n.member != nil && a.handle.ID == n.GetConfiguration().Archive.ID {
-		return a.handle
-	}
-	return nil
+// update reports whether link, which may be nil, has yet to be sent message.
+func (s *sentState[T]) update(link *Link, message T) bool {
+	previous := *s
+	*s = sentState[T]{link, message}
+	return link != nil && *s != previous
 }
 
-// resetArchive follows a new configuration. The positions in an order mean nothing after an override.
-func (n *Node) resetArchive(previous, next *topology.Configuration) {
-	if previous == nil || previous.Archive.Generation != next.Archive.Generation {
-		n.archive = &archiveState{report: wire.ArchiveReport{Generation: next.Archive.Generation}, terms: n.archive.terms}
-	}
-	if previous != nil && previous.Term != next.Term {
-		n.archive.order.Assignment, n.archive.terms = 0, nil
-		if previous.ForcedTerm != next.ForcedTerm {
-			n.archive.order.Extent = nil
-		}
-	}
-}
-
-func (n *Node) handleArchiveOrder(now time.Time, order *wire.ArchiveOrder) {
-	if a := n.archive; order.Generation == a.report.Generation {
-		if a.order = *order; a.uploader != nil && order.Assignment != a.report.Assignment {
-			a.uploader.Stop()
-			a.uploader = nil
-		}
-		n.startUpload(now)
-	}
-}
-
-// tendArchive starts whatever work is due, and reports its results.
-func (n *Node) tendArchive(now time.Time) {
-	if n.getPolicy().Archive.URL == "" {
+// runArchiveJobs starts whatever work is due, and reports its results.
+func (n *Node) runArchiveJobs(now time.Time) {
+	n.log.ExtendCache(n.archive.GetCacheBytes())
+	if n.member == nil || n.follower.isDiscarding || n.halted || n.getPolicy().Archive.URL == "" {
 		return
 	}
-	a := n.archive
-	if now.Sub(a.readFailedAt) > readFailureDuration {
-		a.report.Read = wire.ArchiveFailure{}
+	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position}
+	local.IsCurrentPrimary = n.primary != nil && readview.MeasureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
+	if directory := n.keeper.GetDirectory(); directory != nil {
+		local.Absent = directory.Absent
 	}
-	if a.uploader != nil {
-		a.report.Extent = a.uploader.GetExtent()
+	for _, job := range n.archive.TakeJobs(now, &local) {
+		n.startDiskRequest(&DiskRequest{
+			Kind: DiskArchive, run: func(disk *Disk) error { return job.Run(&disk.Archive) },
+			complete: func(now time.Time, err error) { job.Complete(now, err); n.runArchiveJobs(now) },
+		})
 	}
-	n.checkArchiveAccess(now)
-	n.startUpload(now)
-	if link := n.follower.link; link != nil && (link != a.reportedOn || a.report != a.sentReport) {
-		a.reportedOn, a.sentReport = link, a.report
-		link.send(new(a.report))
+	if report := n.archive.GetReport(); n.sentArchiveReport.update(n.follower.link, report) {
+		n.follower.link.send(&report)
 	}
 }
 
-// checkArchiveAccess creates a new identity only until the cluster has agreed on one. After that, a store
-// with no trace of it is the wrong one: another machine's directory, or an unmounted volume.
-func (n *Node) checkArchiveAccess(now time.Time) {
-	a, configuration := n.archive, n.GetConfiguration()
-	isStale := a.handle != nil && configuration.Archive.ID != "" && a.handle.ID != configuration.Archive.ID
-	if a.isChecking || now.Before(a.checkAt) && !isStale {
-		return
-	}
-	a.isChecking = true
-	handle, isCurrentPrimary := a.handle, n.primary != nil && measureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
-	n.startDiskRequest(&DiskRequest{
-		Kind: DiskArchive,
-		run: func(disk *Disk) (err error) {
-			handle, err = openArchive(&disk.Archive, configuration, handle, isCurrentPrimary)
-			return err
-		},
-		complete: func(now time.Time, err error) {
-			failure := describeArchiveFailure(err)
-			if failure.Fault != a.report.Access.Fault && err != nil {
-				n.logger.Warn("cannot use the archive", "url", configuration.Policy.Archive.URL, "error", err)
-			}
-			a.isChecking, a.report.Access, a.checkAt = false, failure, now.Add(archiveRetryDelay)
-			if a.uploader != nil {
-				a.report.Progress = a.uploader.GetProgress()
-			}
-			if err == nil {
-				a.handle, a.report.ID, a.checkAt = handle, handle.ID, now.Add(accessCheckInterval)
-			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
-				a.handle, a.report.ID = nil, ""
-			}
-		},
-	})
-}
-
-func openArchive(access *archive.Access, configuration *topology.Configuration, known *archive.Archive, isCurrentPrimary bool) (*archive.Archive, error) {
-	store, err := access.OpenStore(configuration.Policy.Archive.URL)
-	if err != nil {
-		return nil, err
-	}
-	agreed := &configuration.Archive
-	if agreed.ID == "" && !isCurrentPrimary { // Its configuration may be old.
-		if err := archive.CheckUnused(access.Lifetime, store, configuration.Cluster); err != nil {
-			return nil, err
-		}
-	}
-	if agreed.ID == "" {
-		return archive.Create(access.Lifetime, store, configuration.Cluster, agreed.Ancestors)
-	}
-	return archive.Reopen(access.Lifetime, store, archive.Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, known)
-}
-
-func describeArchiveFailure(err error) wire.ArchiveFailure {
-	fault := wire.ArchiveUnreachable
-	switch {
-	case err == nil:
-		return wire.ArchiveFailure{}
-	case errors.Is(err, archive.ErrWrongStore), errors.Is(err, archive.ErrNoCredentials):
-		fault = wire.ArchiveNoAccess
-	case errors.Is(err, archive.ErrFull):
-		fault = wire.ArchiveFull
-	case errors.Is(err, archive.ErrDamaged):
-		fault = wire.ArchiveDamaged
-	case errors.Is(err, archive.ErrCold):
-		fault = wire.ArchiveCold
-	case errors.Is(err, archive.ErrNotFound):
-		fault = wire.ArchiveLogMissing
-	}
-	return wire.ArchiveFailure{Fault: fault, Message: fmt.Sprintf("%.*s", topology.MaxTextBytes, err)}
-}
-
-// startUpload goes on without a link to the primary: what is saved stays saved, and a second uploader does no harm.
-func (n *Node) startUpload(now time.Time) {
-	a, handle := n.archive, n.getArchive()
-	if a.isUploading || a.order.Assignment == 0 || handle == nil || len(a.terms) == 0 || n.follower.isDiscarding || n.halted {
-		return
-	}
-	if a.report.Assignment != a.order.Assignment || a.uploader == nil {
-		a.uploader, a.uploadAt = archive.NewUploader(a.order.Extent), time.Time{}
-		a.report.Assignment, a.report.Epoch, a.report.Extent, a.report.Upload = a.order.Assignment, 0, nil, wire.ArchiveFailure{}
-	}
-	configuration, uploader := n.GetConfiguration(), a.uploader
-	task := &archive.Task{
-		Log:    ids.DefaultLog,
-		Branch: archive.Branch{Terms: a.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
-		Saved:  n.saved.Position, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
-		MaxAge: configuration.Policy.Archive.Age, KeepFrom: a.order.KeepFrom, Now: now.Round(0),
-		AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), archiveRetryDelay), accessCheckInterval),
-	}
-	if directory := n.backfill.directory; directory != nil {
-		task.Absent = directory.Absent
-	}
-	if a.order.Epoch != configuration.Epoch {
-		task.MaxAge = 0 // A newer epoch may have a further claim.
-	}
-	if now.Before(a.uploadAt) || task.Branch.Kind == topology.LogKindUnknown || !uploader.HasWork(n.log, task) {
-		return
-	}
-	a.isUploading = true
-	n.startDiskRequest(&DiskRequest{
-		Kind: DiskArchive,
-		run: func(disk *Disk) error {
-			return uploader.Advance(disk.Archive.Lifetime, handle, disk.Archive.Source, task)
-		},
-		complete: func(now time.Time, err error) {
-			if a.isUploading = false; a != n.archive || configuration.Term != n.GetConfiguration().Term {
-				a.uploader = nil
-				return
-			}
-			if a.uploader == uploader {
-				a.report.Epoch = configuration.Epoch
-				if a.report.Upload = describeArchiveFailure(err); err != nil {
-					n.logger.Warn("cannot extend the archive", "error", err)
-					a.uploadAt = now.Add(archiveRetryDelay)
-				}
-			}
-			if n.member != nil {
-				n.tendArchive(now)
-			}
-		},
-	})
-}
-
-// HandleArchiveRead takes the result of a read of the archive.
-func (n *Node) HandleArchiveRead(now time.Time, err error) {
-	n.archive.report.Read, n.archive.readFailedAt = describeArchiveFailure(err), now
-}
-
-// ArchiveView is what a node may read of the archive at one moment. Its zero value says that the cluster has none.
-type ArchiveView struct {
-	// Log is nil if the cluster has no archive, or if Refusal says why the node cannot read it.
-	Log     *archive.Log
-	Refusal *wire.Error
-	// Extent is the last that the node heard of, or nil.
-	Extent *wire.ArchiveExtent
-	// TrimOffset hides the archived records before it.
-	TrimOffset ids.Offset
-}
+// GetArchiver returns the worker, which is valid until the next event.
+func (n *Node) GetArchiver() *archiver.Worker { return n.archive }
 
 // GetArchiveView gives the node's own terms, which reach back to offset 0.
-func (n *Node) GetArchiveView() ArchiveView {
-	configuration := n.GetConfiguration()
-	if configuration.Policy.Archive.URL == "" {
-		return ArchiveView{}
+func (n *Node) GetArchiveView() archiver.View {
+	return n.archive.GetView(n.GetConfiguration(), n.self.Name, n.log.GetState().Terms, n.member != nil)
+}
+
+func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
+	s.archiveReport = *report
+	s.node.primary.planner.HandleArchiveReport(s.member.ID, report)
+}
+
+// getArchiveCoordinator starts another for each generation of the archive.
+func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
+	if p.archive == nil || p.archive.GetGeneration() != p.node.GetConfiguration().Archive.Generation {
+		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive)
 	}
-	view := ArchiveView{Extent: n.archive.order.Extent, TrimOffset: configuration.ForcedTrimOffset}
-	if handle, terms := n.getArchive(), n.log.GetState().Terms; handle != nil && len(terms) > 0 {
-		view.Log = handle.GetLog(ids.DefaultLog, terms)
-	} else {
-		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", n.self.Name, cmp.Or(n.archive.report.Access.Message, "it is trying"))
+	return p.archive
+}
+
+func (p *primary) describeArchiveCluster() *archiver.Cluster {
+	node, own := p.node, p.node.describeHolding()
+	cluster := &archiver.Cluster{Configuration: node.GetConfiguration(), Plan: p.planner.GetPlan(), Log: node.log, Saved: node.saved}
+	cluster.Members = []archiver.Member{{Member: node.member, Report: node.archive.GetReport(), Stored: own.Ranges.Union(ids.NewSuffix(own.Tail))}}
+	for _, s := range p.standbys {
+		member := archiver.Member{Member: s.member, Report: s.archiveReport, Lag: s.ack.Staleness}
+		if s.attached && s.isShippable() && s.ack.Received != s.ack.First {
+			tail := new(s.describeHistory()).GetTail()
+			member.Stored, member.Tail = s.holding.Ranges.Union(ids.NewSuffix(tail)), tail.Position
+		}
+		cluster.Members = append(cluster.Members, member)
 	}
-	return view
+	return cluster
+}
+
+// sendArchiveOrders runs before the plan is updated.
+func (p *primary) sendArchiveOrders(now time.Time) {
+	node := p.node
+	if node.getPolicy().Archive.URL == "" {
+		return
+	}
+	coordinator := p.getArchiveCoordinator()
+	if p.finishIdleSegment(now); node.halted {
+		return
+	}
+	cluster := p.describeArchiveCluster()
+	if p.isSavedKnown() && cluster.Configuration.Archive.ID != "" {
+		coordinator.Update(now, cluster)
+	}
+	node.archive.Follow(node.log.GetState().Terms)
+	node.archive.HandleOrder(new(coordinator.MakeOrder(cluster, node.member.ID)))
+	for _, s := range p.standbys {
+		if order := coordinator.MakeOrder(cluster, s.member.ID); s.attached && s.sentArchiveOrder.update(s.link, order) {
+			s.link.send(&order)
+		}
+	}
+}
+
+// finishIdleSegment ends a segment whose oldest record would otherwise wait for longer than archive_interval.
+func (p *primary) finishIdleSegment(now time.Time) {
+	node, checkpoint := p.node, p.node.log.GetState().LastCheckpoint
+	if !p.archive.ObserveLastSegment(now, &node.getPolicy().Archive, checkpoint, p.sequencer.end.Offset, maintenanceInterval) || p.refusal != nil || p.sequencer.producers == nil {
+		return
+	}
+	if p.sealBatch(now); node.halted || node.log.GetState().LastCheckpoint != checkpoint {
+		return
+	}
+	if err := p.sequencer.writeCheckpoint(now); err != nil {
+		node.halt(now, fmt.Errorf("append a checkpoint: %w", err))
+		return
+	}
+	node.requestFlush()
+	p.wakeWaitSet()
+}
+
+func (p *primary) findArchiveConfirmation(now time.Time) (topology.Change, bool) {
+	if configuration := p.node.GetConfiguration(); configuration.Policy.Archive.URL == "" || configuration.Archive.ID != "" {
+		return topology.Change{}, false
+	}
+	return p.getArchiveCoordinator().FindConfirmation(now, p.describeArchiveCluster())
+}
+
+func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {
+	if p.node.getPolicy().Archive.URL == "" {
+		return nil
+	}
+	coordinator, cluster := p.getArchiveCoordinator(), p.describeArchiveCluster()
+	status := coordinator.GetStatus(now, cluster)
+	status.HeldBytes, status.Lag = coordinator.MeasureBacklog(now, cluster, p.planner.FindArchiveHold(), p.node.keeper.MeasureAge)
+	return status
 }

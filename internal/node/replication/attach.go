@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -39,6 +40,10 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		link.send(&wire.Announce{Configuration: configuration}) // The sender steps down on it.
 		return
 	}
+	if !node.peers.IsConfirmed() && !node.halted { // A redial would take three round trips and a backoff.
+		f.deferAttach(link, attach)
+		return
+	}
 	primary := configuration.FindMember(configuration.Primary().Member)
 	isSuperseded := configuration.Term == f.term && attach.Stamp < f.echo
 	if node.member == nil || node.member.ID != attach.Standby || node.primary != nil ||
@@ -55,13 +60,13 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 		f.deferAttach(link, attach)
 		return
 	}
-	node.dropForeignAges()
-	f.attachStamp, f.sentHolding = attach.Stamp, node.describeHolding()
+	node.keeper.DropForeignAges()
+	f.sentHolding = node.describeHolding()
 	f.link, f.term, f.member, f.echo = link, configuration.Term, attach.Standby, attach.Stamp
-	node.archive.terms, node.archive.order.Assignment = attach.Terms, 0
+	node.archive.Follow(attach.Terms)
 	f.primary, f.echoedAt = primary.ID, now
-	node.primaryAges = decodeAges(now, attach.Ages)
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now), Holding: *f.sentHolding, LastChecksum: node.log.GetState().LastChecksum})
+	node.keeper.SetPrimaryAges(now, attach.Ages)
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: f.makeAck(now), Holding: *f.sentHolding, Ages: node.keeper.EncodeAges(now), LastChecksum: node.log.GetState().LastChecksum, DiskID: node.diskID})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
 }
@@ -73,10 +78,10 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	state := node.log.GetState()
 	// The primary's own term has no end yet: it never takes back a batch.
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
-	isOutdated := state.End.Position < attach.First.Position || attach.IsRestart && state.End.Position < attach.Start.Position
 	damageStart, _, isDamaged := node.log.GetDamageAfter(f.primaryFirst)
 	switch {
 	case state.End.Position == 0:
+		f.diverged = false // It would otherwise discard the log that is shipped next.
 		f.reconcileDetached(attach.Terms, attach.Start.Position)
 	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.diverged = false
@@ -93,7 +98,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
 		f.startDiscard(common, "")
-	case isOutdated && node.member.State != topology.StateNeedsResync && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
+	case state.End.Position < attach.SkipLimit && node.member.State != topology.StateNeedsResync && node.log.GetFreeBytes() > 0: // Detached log is released only after a flush.
 		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return "", log.Detach() })
@@ -120,9 +125,9 @@ func (f *follower) discardLog(from ids.Point, quarantineLabel string) {
 // withdrawLog ends every read, and serves none until the node has caught up again.
 func (f *follower) withdrawLog() {
 	f.node.generation++
-	f.node.limits, f.node.backfill.directory = wire.Limits{}, nil
+	f.node.keeper.DropOrders()
 	f.node.requireCatchUp()
-	f.freshness = freshness{}
+	f.freshness = readview.Freshness{}
 }
 
 func (f *follower) startDiscard(from ids.Point, quarantineLabel string) {
@@ -178,7 +183,7 @@ func (f *follower) finishDiscard(now time.Time, err error) {
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
 	}
 	f.pending = pendingAttach{}
-	node.dropForeignAges()
+	node.keeper.DropForeignAges()
 	node.stopBackfill()
 	node.assumeRole(now) // An appointment waits for the discard.
 	if pending.link != nil {
@@ -199,7 +204,8 @@ func (f *follower) fence() {
 func (f *follower) detach() {
 	if f.link != nil {
 		f.link.close()
-		f.link = nil
+		f.link, f.offer = nil, wire.Offer{}
+		f.node.reviewLinkedNeeds(f.node.tickedAt)
 		f.fenceRelayLinks()
 	}
 }

@@ -1,64 +1,103 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// minFeedBytes is the lead, beyond the usual lag, from which a peer feeds a standby.
-const minFeedBytes = 4 << 20
+// shippingPeriods is for how long the primary ships to a standby whose catch-up has stalled.
+var shippingPeriods = backoff.Policy{Min: linkTimeout, Max: time.Minute}
 
-// A standby that starts with an empty log or is far behind gets that log from a peer of its site,
-// the feeder, and so neither from the primary nor across the WAN. A feeder is a relay (routing.go)
-// for one standby, until that has caught up with it.
-
-// getEnd returns the position from which the standby needs log.
-func (s *standby) getEnd() ids.Position { return max(s.ack.Received.Position, s.start.Position) }
-
-// awaitsFeeder is true for the moment that a feeder may take to connect. The primary ships no log meanwhile.
-func (s *standby) awaitsFeeder(now time.Time) bool {
-	return s.feeder != nil && s.relayLink != nil && !s.isFedAtOnce() && !s.isOverdue(now, s.node.getStampTime(s.assignment))
+// catchUpState is the primary's offer to one standby. One that is empty or far behind fetches the log from
+// the peers of its site, and one that needs log which the primary lacks from any peer. The primary ships nothing
+// meanwhile, unless the standby stalls or writes are refused. It then ships too, or lets the standby skip its gap.
+type catchUpState struct {
+	// offerEnd is the position up to which it fetches.
+	offerEnd ids.Position
+	// Its log has ended at stalledPosition, all flushed, since stalledAt.
+	stalledPosition ids.Position
+	stalledAt       time.Time
+	shippingPeriod  time.Duration
+	// isWithheld is true while its fetcher alone supplies it.
+	isWithheld bool
+	shipUntil  time.Time
 }
 
-// reviewFeeder keeps, elects or drops the feeder of s.
-func (p *primary) reviewFeeder(now time.Time, s *standby) {
-	isEmpty := s.ack.Received.Position == 0
-	isForbidden := p.node.getPolicy().ForbidsAutomaticRelay && !p.node.getPolicy().SiteRelay
-	isSilent := !s.attached || s.isOverdue(now, s.ackedAt) // An order would expire before it returns.
-	if isForbidden || !p.isSavedKnown() || isSilent || s.isFedAtOnce() || !s.isShippable() || now.Before(s.directUntil) || s.feeder == nil && !isEmpty && p.isCaughtUp(s) {
-		s.feeder = nil
-		return
-	}
-	mayFeed := func(peer *standby, leadBytes ids.Position) bool {
-		received := peer.ack.Received.Position
-		return peer.attached && peer.member.Site == s.member.Site && peer.isShippable() && !peer.ack.Impaired && !peer.isOverdue(now, peer.ackedAt) &&
-			peer.ack.First.Position <= s.getEnd() && received > s.getEnd() && (isEmpty || !p.isCloseTo(s, received-min(received, leadBytes)))
-	}
-	if s.feeder != nil && mayFeed(s.feeder, 0) {
-		return
-	}
-	s.feeder = nil
-	if peers := slices.DeleteFunc(slices.Clone(p.standbys), func(peer *standby) bool { return !mayFeed(peer, minFeedBytes) }); len(peers) > 0 {
-		s.feeder = slices.MinFunc(peers, func(left, right *standby) int { return cmp.Compare(p.measureFeedCost(left), p.measureFeedCost(right)) })
-	}
+// isFetching reports whether the primary and the relays leave the next log to the standby's fetcher.
+func (s *standby) isFetching() bool {
+	return s.catchUp.isWithheld && s.getEnd() < s.catchUp.offerEnd && !s.isFedAtOnce()
 }
 
-// measureFeedCost orders feeders: those that follow the end first, of those the ones that no write
-// waits for, and of those the least busy.
-func (p *primary) measureFeedCost(peer *standby) (cost int) {
-	for _, s := range p.standbys {
-		if s.feeder == peer {
-			cost++
+// listLogs returns the logs, up to limit, of the attached standbys that match.
+func (p *primary) listLogs(limit ids.Position, matches func(*standby) bool) (logs []wire.MemberLog) {
+	for _, peer := range p.standbys {
+		if peer.attached && matches(peer) {
+			logs = append(logs, wire.MemberLog{Member: peer.member.ID, From: peer.ack.First.Position, To: min(peer.ack.Received.Position, limit)})
 		}
 	}
-	if peer.isAwaited {
-		cost += len(p.standbys)
+	return logs
+}
+
+// reviewOffer runs with each plan, for an attached standby.
+func (p *primary) reviewOffer(now time.Time, s *standby) (offer wire.Offer) {
+	c, end, policy := &s.catchUp, s.getEnd(), p.node.getPolicy()
+	s.hasLogGap = s.hasLogGap && end < p.copyStart.Position
+	mayFetchLocally := s.isShippable() && !s.isFedAtOnce() && !s.isFull() && !s.getRoute().IsRelayed() && (policy.SiteRelay || !policy.ForbidsAutomaticRelay)
+	mayFillGap := s.hasLogGap && end >= p.findSkipLimit(now, s)
+	offer.Logs = p.listLogs(p.node.saved.Position, func(peer *standby) bool {
+		isLocal := peer.member.Site == s.member.Site && !peer.ack.Impaired && now.Sub(peer.ackedAt) <= 2*(keepaliveInterval+peer.roundTrip)
+		return peer != s && p.isSavedKnown() && peer.ack.First.Position <= end && (mayFillGap || mayFetchLocally && isLocal)
+	})
+	var peerEnd ids.Position
+	for _, log := range offer.Logs {
+		peerEnd = max(peerEnd, log.To)
 	}
-	if !p.isCaughtUp(peer) {
-		cost += 2 * len(p.standbys)
+	// An offer is a period and a round trip old when it arrives, so a standby never gets closer than that.
+	minLeadBytes := 2*p.node.getBatchStripeBytes() + int64(float64(p.writeRate.bytesPerSecond)*(maintenanceInterval+2*s.roundTrip).Seconds())
+	if end != c.stalledPosition || end >= c.offerEnd || s.ack.Durable != s.ack.Received || !c.isWithheld {
+		c.stalledPosition, c.stalledAt = end, now
 	}
-	return cost
+	if c.offerEnd = min(c.offerEnd, peerEnd); mayFillGap || s.ack.Received.Position == 0 || measureDistance(end, peerEnd) > minLeadBytes {
+		c.offerEnd = peerEnd
+	}
+	if end < c.offerEnd {
+		offer.From, offer.To = s.start.Position, c.offerEnd
+	} else {
+		offer.Logs, c.shippingPeriod = nil, 0
+	}
+	if s.ackedAt.Sub(findLatest(c.stalledAt, p.node.resumedAt)) > linkTimeout {
+		p.node.logger.Info("a standby gets no log from its peers", "standby", s.member.Name, "position", end)
+		c.shippingPeriod = shippingPeriods.GetNextDelay(c.shippingPeriod)
+		c.shipUntil = now.Add(c.shippingPeriod)
+	}
+	if c.isWithheld = p.refusal == nil && !now.Before(c.shipUntil); s.ack.Impaired { // It may need a repair.
+		offer.Logs = p.listLogs(p.node.saved.Position, func(peer *standby) bool { return peer != s })
+	}
+	return offer
+}
+
+// findSkipLimit returns the position before which the standby's log may not end: it is then detached,
+// and starts again at the newest checkpoint. A gap that was left to the archive is always skipped, since
+// the standby would copy log that no window covers, and the archive serves its readers meanwhile.
+func (p *primary) findSkipLimit(now time.Time, s *standby) ids.Position {
+	limit := p.copyStart.Position
+	if s.isRestartDue {
+		return p.findStart().Position
+	}
+	if !p.isSavedKnown() || p.refusal != nil || s.isAwaited || s.member.State != topology.StateActive || now.Before(s.catchUp.shipUntil) {
+		return limit
+	}
+	if assignment := p.planner.GetPlan().Find(s.member.ID); assignment == nil || assignment.IsInArchive {
+		return limit
+	}
+	logs := p.listLogs(p.node.saved.Position, func(peer *standby) bool { return peer != s })
+	for _, log := range slices.DeleteFunc(logs, func(log wire.MemberLog) bool { return log.To < limit }) {
+		limit = min(limit, log.From)
+	}
+	return limit
 }

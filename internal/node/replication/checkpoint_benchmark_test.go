@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/node/dedup"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -29,7 +31,7 @@ func addProducers(t testing.TB, s *sequencer, count int) (longest time.Duration)
 	payload := record.Payload(nil).AppendRecord(nil)
 	for number := range count {
 		now := time.Now()
-		s.add(now, &record.Entry{Producer: makeProducerID(number), Sequence: 1, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
+		s.add(now, &record.Entry{Producer: ids.ProducerID{1, byte(number), byte(number >> 8), byte(number >> 16)}, Sequence: 1, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
 		longest = max(longest, time.Since(now))
 		if s.isBatchFull() || number == count-1 {
 			require.NoError(t, s.writeBatch(now, record.KindRecords))
@@ -45,14 +47,14 @@ func BenchmarkCheckpointStall(b *testing.B) {
 		b.Run(fmt.Sprint(producerCount), func(b *testing.B) {
 			s := startTestSequencer(b)
 			longestAdd := addProducers(b, s, producerCount)
-			var replay producerReplay
+			var replay dedup.Replay
 			var writes, replays []time.Duration
 			for b.Loop() {
 				startedAt := time.Now()
 				require.NoError(b, s.writeCheckpoint(startedAt))
 				writes = append(writes, time.Since(startedAt))
 				startedAt = time.Now()
-				require.NoError(b, replay.advance(s.log.(*wal.Log)))
+				require.NoError(b, replay.Advance(s.log.(*wal.Log)))
 				replays = append(replays, time.Since(startedAt))
 			}
 			slices.Sort(writes)
@@ -60,7 +62,7 @@ func BenchmarkCheckpointStall(b *testing.B) {
 			b.ReportMetric(longestAdd.Seconds()*1e3, "longest-add-ms")
 			b.ReportMetric(writes[len(writes)/2].Seconds()*1e3, "write-ms")
 			b.ReportMetric(replays[len(replays)/2].Seconds()*1e3, "replay-ms")
-			b.ReportMetric(float64(len(s.producers.producers)), "producers")
+			b.ReportMetric(float64(s.checkpointBytes), "checkpoint-bytes")
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/barrier"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -16,12 +17,9 @@ type commitState struct {
 	// markerEnd is the end of the term's start marker. Until it is saved, the
 	// primary does not know how much of the log that it inherited is saved.
 	markerEnd ids.Position
-	// confirmedAt is the latest time at which no later term can have saved
-	// anything.
-	confirmedAt time.Time
-	// waiters and barriers are in order of arrival.
+	// waiters are in order of arrival.
 	waiters  []waiter
-	barriers []barrier
+	barriers barrier.Queue
 }
 
 // waitEntry is a process that writes wait for, and the member's standby, which
@@ -53,7 +51,7 @@ func (p *primary) isSavedKnown() bool { return p.node.saved.Position >= p.marker
 func (p *primary) advanceSaved(now time.Time) {
 	node := p.node
 	durable, echo := node.log.GetState().Durable, node.getStamp(now)
-	p.selector.RecordFlush(now, &p.selector.Primary, durable.Position)
+	p.selector.RecordOwnFlush(now, durable.Position)
 	for _, entry := range p.waitSet {
 		if entry.standby.process != entry.process {
 			return
@@ -99,5 +97,5 @@ func (p *primary) abandonWaiters(refusal *wire.Error) {
 		unsaved.resolve(p.node, wire.AppendResult{Code: wire.CodeDeposed, Message: "the primary lost its term before the append was saved"})
 	}
 	p.waiters = nil
-	p.finishBarriers(refusal, func(barrier) bool { return true })
+	p.barriers.RefuseAll(refusal)
 }

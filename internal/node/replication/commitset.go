@@ -9,15 +9,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// proposalRetryInterval is the period at which a proposal is repeated.
-const proposalRetryInterval = 50 * time.Millisecond
-
 // swapState is the progress of a change of the commit set. One mechanism serves
 // a dead, slow, restarted, remote or retiring synchronous standby:
 //
 //  1. Package commitset selects the best set.
 //  2. Its new processes, the candidates, join the wait set.
-//  3. Once they hold everything that may be saved, and the ledger, the set is proposed.
+//  3. Once they hold everything that may be saved, the set is proposed.
 //  4. The wait set stays as it is until a later epoch is seen, because until
 //     then either set may be the committed one. A timeout resolves nothing.
 type swapState struct {
@@ -26,9 +23,8 @@ type swapState struct {
 	reason   string
 	selected []topology.Process
 	// proposal is the commit set change of step 4, or nil.
-	proposal         *topology.Change
-	proposalRetry    timer
-	preferLocalUntil time.Time
+	proposal      *topology.Change
+	proposalRetry timer
 }
 
 // reviewCommitSet advances the swap, and with it the state of the write path.
@@ -38,7 +34,7 @@ func (p *primary) reviewCommitSet(now time.Time) {
 		p.setWaitSet(p.selected)
 		p.proposeIfReady(now, p.selected)
 		p.proposalRetry.firedAt = now
-	} else if p.proposalRetry.fire(now, proposalRetryInterval) {
+	} else if p.proposalRetry.fire(now, heartbeatInterval) {
 		p.node.sendToWitnesses(&wire.Control{Propose: p.proposal})
 	}
 	for _, s := range p.standbys {
@@ -73,7 +69,7 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		if slices.Contains(current, process) {
 			continue
 		}
-		if s := p.findStandby(process.Member); s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) || !s.hasStoredLedger() {
+		if s := p.findStandby(process.Member); s.ack.Durable.Position < max(p.node.saved.Position, p.markerEnd) {
 			return
 		}
 		isChanged = true
@@ -82,23 +78,38 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		reason := p.reason[:min(len(p.reason), topology.MaxTextBytes)]
 		p.node.logger.Info("proposing a commit set", "reason", reason)
 		p.proposal = p.proposeChange(topology.Change{
-			Kind: topology.KindSetCommitSet, CommitSet: p.orderSuccession(selected), Retained: p.listRetained(now), Reason: reason,
+			Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected), Retained: p.planner.ListRetained(p.describeHistory(now)), Reason: reason,
 		})
 	}
 }
 
-// orderSuccession returns the commit set with selected, the primary's site first. Members otherwise
-// keep their order, because every client holds a spare connection to the first.
-func (p *primary) orderSuccession(selected []topology.Process) []topology.Process {
-	var local, remote []topology.Process
-	for _, member := range p.node.GetConfiguration().ListMembersInOrder() {
-		switch index := slices.IndexFunc(selected, func(process topology.Process) bool { return process.Member == member.ID }); {
-		case index < 0:
-		case member.Site == p.node.member.Site:
-			local = append(local, selected[index])
-		default:
-			remote = append(remote, selected[index])
+// selectStandbys runs package commitset.
+func (p *primary) selectStandbys(now time.Time) {
+	node := p.node
+	cluster := commitset.Cluster{
+		Configuration: node.GetConfiguration(), FlushTime: node.getFlushTime(now), IsWritable: p.refusal == nil,
+		HasWitnessContact: node.peers.HasWitnessContact(now), TermAge: now.Sub(p.startedAt), IsRestart: p.isRestart,
+	}
+	for _, s := range p.standbys {
+		s.estimate.Status = commitset.Status{
+			Member: s.member, Process: s.process, Durable: s.ack.Durable.Position,
+			IsConnected: s.attached, HasFailed: s.redialDelay > 0 || s.member.ID == p.silentMember, IsAwaited: s.isAwaited,
+			IsServing: s.isServing(now, s.process), IsResponsive: !s.hasLogGap && now.Sub(s.ackedAt) < 2*keepaliveInterval,
+			IsFull: s.isFull(), IsImpaired: s.ack.Impaired, LacksHistory: s.order.LacksSharedLog,
+			HasUniqueLog: s.member.Retiring && (len(node.backfill.Missing) > 0 || !p.planner.MayLeave(p.describeHistory(now), s.member, true)),
+			LinkDelay:    s.linkDelay, RoundTrip: s.roundTrip, FlushTime: s.ack.FlushTime, Stall: s.measureStall(now),
+		}
+		if !p.isCaughtUp(s) {
+			s.estimate.BacklogBytes = measureDistance(s.ack.Received.Position, node.saved.Position)
+		}
+		cluster.Standbys = append(cluster.Standbys, &s.estimate)
+	}
+	p.selector.RecordBatch(now, p.sequencer.end.Position) // A start marker is not sealed like a batch.
+	p.selected, p.reason = p.selector.Select(now, cluster)
+	for _, s := range p.standbys {
+		wasWarm := s.isWarm
+		if s.isWarm = s.estimate.IsWarm(now); s.isWarm && !wasWarm {
+			s.link.markDue()
 		}
 	}
-	return slices.Concat([]topology.Process{p.node.getProcess()}, local, remote)
 }

@@ -1,41 +1,32 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-const (
-	// pollInterval is the period at which a node asks for a newer epoch.
-	// Witnesses also push each one, so this only covers a lost message.
-	pollInterval = time.Second
-	// confirmInterval is the period at which a linearizable read is repeated.
-	confirmInterval = 100 * time.Millisecond
-)
-
 // HandleControl handles a message from a witness.
 func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Control) {
 	switch {
 	case !from.IsWitness || n.halted:
-	case message.Probe != nil && n.isMemberPeer(from.Name, true):
+	case message.Probe != nil && n.peers.IsMember(from.Name, true):
 		if message.Probe.CanCommit {
-			n.witnessContacts[from.Name] = now
+			n.peers.RecordContact(now, from.Name)
 		}
 		reply := &wire.ProbeReply{Nonce: message.Probe.Nonce, Report: n.getReport(now), StoredEpoch: n.disk.storedIdentity.getEpoch()}
 		n.sendControl(from.Endpoint, &wire.Control{ProbeReply: reply})
-	case message.Probe != nil && n.mayIntroduceMembers(from):
+	case message.Probe != nil && n.peers.MayIntroduceMembers(from):
 		n.sendControl(from.Endpoint, &wire.Control{Poll: &wire.Poll{Epoch: n.getEpoch()}})
 	case message.Poll != nil && message.Poll.Epoch < n.getEpoch():
 		// Witnesses whose disks were rolled back recover the configuration this way, or learn of their removal.
 		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: n.GetConfiguration(), Nonce: message.Poll.Nonce}})
 	case message.Poll != nil && message.Poll.Nonce != (wire.Nonce{}):
 		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Nonce: message.Poll.Nonce}})
-	case message.Announce != nil && n.isMemberPeer(from.Name, true):
+	case message.Announce != nil && n.peers.IsMember(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
-	case message.Announce != nil && n.mayIntroduceMembers(from):
+	case message.Announce != nil && n.peers.MayIntroduceMembers(from):
 		n.learnConfiguration(now, message.Announce.Configuration)
 	}
 }
@@ -44,55 +35,15 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if !n.learnConfiguration(now, announce.Configuration) || announce.Nonce.Boot != n.boot {
 		return
 	}
-	n.isolation = 0
-	// An answer below startEpoch comes from witnesses that lost their disks.
-	if !n.confirmed && announce.Configuration.Epoch >= n.startEpoch {
-		n.confirmed = true
+	if n.peers.HandleAnswer(announce.Configuration.Epoch) {
 		n.assumeRole(now)
+		if pending := n.follower.pending; pending.link != nil {
+			n.follower.pending = pendingAttach{}
+			n.HandleMessage(now, pending.link, pending.attach)
+		}
 	}
 	if n.primary != nil && announce.Configuration.Term == n.primary.term {
 		n.primary.confirmTerm(n.getStampTime(wire.Stamp(announce.Nonce.Count)))
-	}
-}
-
-func (n *Node) pollWitnesses(now time.Time) {
-	poll := &wire.Poll{Epoch: n.getEpoch()}
-	interval := pollInterval
-	if !n.confirmed || (n.primary != nil && n.primary.needsWitnessConfirmation(now)) {
-		interval = confirmInterval
-	}
-	if !n.poll.fire(now, interval) {
-		return
-	}
-	if n.observeIsolation(interval); interval == confirmInterval || n.isolation > 0 {
-		poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
-	}
-	if n.follower.link == nil {
-		n.sendToWitnesses(&wire.Control{Poll: poll})
-		return
-	}
-	// The primary announces each epoch too, so one witness at a time is enough.
-	witnesses := n.GetConfiguration().Witnesses
-	n.pollCount++
-	witness := witnesses[n.pollCount%len(witnesses)]
-	n.sendControl(wire.Endpoint{Name: witness.Name, Address: witness.Address}, &wire.Control{Poll: poll})
-}
-
-func (n *Node) sendToWitnesses(message *wire.Control) {
-	var endpoints []wire.Endpoint
-	if !n.confirmed {
-		// The stored configuration may be so old that its witnesses are gone.
-		endpoints = slices.Clone(n.seeds)
-	}
-	if configuration := n.GetConfiguration(); configuration != nil {
-		for _, witness := range configuration.Witnesses {
-			if endpoint := (wire.Endpoint{Name: witness.Name, Address: witness.Address}); !slices.Contains(endpoints, endpoint) {
-				endpoints = append(endpoints, endpoint)
-			}
-		}
-	}
-	for _, endpoint := range endpoints {
-		n.sendControl(endpoint, message)
 	}
 }
 
@@ -136,4 +87,22 @@ func (p *primary) proposeChange(change topology.Change) *topology.Change {
 	}
 	p.node.sendToWitnesses(&wire.Control{Propose: &change})
 	return &change
+}
+
+func (n *Node) pollWitnesses(now time.Time) {
+	needsConfirmation := n.primary != nil && n.primary.barriers.NeedsWitnesses(now, n.primary.refusal != nil)
+	targets, needsNonce := n.peers.PlanPoll(now, needsConfirmation, n.follower.link != nil, n.hasAttachedLink())
+	for _, target := range targets {
+		poll := &wire.Poll{Epoch: n.getEpoch()}
+		if needsNonce {
+			poll.Nonce = wire.Nonce{Boot: n.boot, Count: uint64(n.getStamp(now))}
+		}
+		n.sendControl(target, &wire.Control{Poll: poll})
+	}
+}
+
+func (n *Node) sendToWitnesses(message *wire.Control) {
+	for _, endpoint := range n.peers.ListWitnesses() {
+		n.sendControl(endpoint, message)
+	}
 }

@@ -3,11 +3,10 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/archive"
-	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
@@ -19,34 +18,24 @@ const (
 // Log is the part of a wal.Log that is in memory. It is all that a replica can
 // call, so no event waits for a disk.
 type Log interface {
-	GetState() wal.State
+	history.Log
 	GetSaved() ids.Point
-	GetFreeBytes() int64
 	GetDamage() (from, to ids.Position, found bool)
-	GetDamageAfter(position ids.Position) (from, to ids.Position, found bool)
 	HasUncertainTerms() bool
+	IsCached(position ids.Position) bool
+	ExtendCache(byteCount int64)
 	Append(batches []byte) error
 	AppendSplit(head, tail []byte) error
 	StartJournalWrite() *wal.JournalWrite
-	Release(before ids.Position)
-	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
-	FindSegmentStart(position ids.Position) ids.Point
-	FindReleaseLimit(offset ids.Offset) ids.Position
-	FindAgeLimit(cutoff time.Time) ids.Position
-	ListDetached() []ids.Range
-	ListSuspected() []ids.Range
-	ListIntactRanges(limit ids.Position) []ids.Range
 	CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool)
 }
 
 // Disk is the storage of one replica. Only its host has it.
 type Disk struct {
-	Log *wal.Log
-	// FS and Directory hold the identity.
-	FS        vfs.FS
-	Directory string
-	Archive   archive.Access
+	Log        *wal.Log
+	Identities *IdentityFile
+	Archive    archive.Access
 }
 
 // DiskRequestKind says what a DiskRequest does, so that a host can schedule it.
@@ -54,7 +43,7 @@ type DiskRequestKind uint8
 
 // At most one of the first four kinds is in progress at a time. DiskJournal runs beside DiskStore only.
 const (
-	// DiskFlush makes log durable in the segments, and DiskStore moves log there that is durable in the journal.
+	// DiskFlush makes log durable in the segments, and DiskStore writes log there that nothing waits for.
 	DiskFlush DiskRequestKind = iota
 	DiskStore
 	DiskDiscard
@@ -77,9 +66,11 @@ type DiskRequest struct {
 	// ByteCount is the size of a flush when it was requested.
 	ByteCount int64
 
-	// Journal is the write of a DiskJournal. The host may do it in its own way instead of calling Execute.
+	// Journal is the write of a DiskJournal. A host of several replicas orders and joins those itself, and does not call Execute.
 	Journal *wal.JournalWrite
-	// Throttle may be set by the host for a flush that is not urgent, which then waits for YieldTime in all.
+	// MayYield is set for a write of the segments on a node that no commit waits for.
+	MayYield bool
+	// Throttle may be set by the host for a write of the segments, which then waits for YieldTime in all.
 	Throttle  wal.Throttle
 	YieldTime time.Duration
 
@@ -125,6 +116,8 @@ type diskState struct {
 	isFlushBlocked bool
 	// storedAt is when the segments last had all durable log, or began to get it.
 	storedAt time.Time
+	// writtenEnd is the end of the log when the last write of the segments began.
+	writtenEnd ids.Position
 	// queue holds the discards and repairs that wait for it.
 	queue []*DiskRequest
 
@@ -137,8 +130,6 @@ type diskState struct {
 	yieldingUntil time.Time
 
 	storedIdentity Identity
-	// ledgerRequest is the latest wire.Ledger.StoreRequest, and storedLedger the one in storedIdentity.
-	ledgerRequest, storedLedger wire.Stamp
 	// roleEpoch is the last epoch for which isRoleChange was true.
 	roleEpoch ids.Epoch
 	// identityStartedAt is zero unless the identity is being stored, and identityRetryAt unless that failed.
@@ -155,20 +146,17 @@ func (n *Node) startDiskRequest(request *DiskRequest) {
 // newIdentityRequest only retries after a failure. A node with a full disk must
 // still follow the epoch that frees its log.
 func (n *Node) newIdentityRequest() *DiskRequest {
-	identity, ledgerRequest := n.identity, n.disk.ledgerRequest
+	identity := n.identity
 	return &DiskRequest{
-		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole() || ledgerRequest != n.disk.storedLedger,
-		run: func(disk *Disk) error { return StoreIdentity(disk.FS, disk.Directory, identity) },
+		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole(),
+		run: func(disk *Disk) error { return disk.Identities.StoreIdentity(disk.Log.GetID(), identity) },
 		complete: func(now time.Time, err error) {
-			if n.disk.ledgerRequest != n.disk.storedLedger {
-				n.follower.acknowledge()
-			}
 			if n.disk.identityStartedAt = (time.Time{}); err != nil {
 				n.logger.Error("cannot store the configuration", "error", err)
 				n.disk.identityRetryAt = now.Add(identityRetryDelay)
 				return
 			}
-			n.disk.storedIdentity, n.disk.storedLedger, n.disk.identityRetryAt = identity, ledgerRequest, time.Time{}
+			n.disk.storedIdentity, n.disk.identityRetryAt = identity, time.Time{}
 		},
 	}
 }

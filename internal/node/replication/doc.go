@@ -36,16 +36,16 @@
 //	logcheck.go                compare a standby's log with the primary's
 //	primary.go, standby.go     a term, and its view of each standby
 //	refusal.go                 when and why appends are not sequenced
-//	commitset.go, fitness.go   run package commitset, and replace a synchronous standby
+//	commitset.go               run package commitset, and replace a synchronous standby
 //	succession.go              prepare the node that would lead next
 //	barrier.go                 confirm the term for a linearizable answer
-//	producers.go, replay.go    the deduplication table
-//	routing.go, relay.go       feed a site through one of its standbys
-//	compression.go             limit what shipping to another site costs
+//	replay.go, logkind.go      run packages dedup and logkind
+//	routing.go, relay.go       run package routing, and feed other standbys on its orders
+//	credit.go                  stop a link that is too far ahead of its peer's flushes
 //	bandwidth.go               ask for bandwidth, and report the commit links' delay
 //	maintenance.go             joins, resyncs and switchovers
-//	accounts.go, holds.go      run package retention, and end the claims that must end
-//	retention.go, backfill.go  report and release log, and fetch what is missing
-//	repair.go                  replace damaged batches of recent log
-//	read.go, freshness.go      what may be read, and how stale it is
+//	history.go                 run package history: report, keep and release log
+//	damage.go                  judge damage to the log
+//	fetch.go, catchup.go       run package backfill, and offer it the log of peers
+//	read.go                    describe the node to package readview
 package replication

@@ -3,23 +3,29 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
-// Log that a commit waits for goes to the journal, one write at a time, and to the segments
-// later and in large pieces. Any other log, and any that the journal refuses, is flushed to the segments at once.
+// Log that a commit waits for goes to the journal, one write at a time. Any that the journal refuses
+// is flushed to the segments at once. They get all other log behind its arrival.
 const (
+	// That is written at each writeBehindBytes, and synced at each lazyFlushBytes or lazyFlushInterval.
+	writeBehindBytes  = 256 << 10
+	lazyFlushBytes    = 8 << 20
+	lazyFlushInterval = 200 * time.Millisecond
 	// flushRetryDelay follows a flush that found the disk full.
 	flushRetryDelay = 100 * time.Millisecond
 	// maxStoreFlushes bounds, in flush times beyond lazyFlushInterval, how long the journal runs ahead of a DiskStore.
 	maxStoreFlushes = 4
 	// A flush is bulk if it has over bulkBytes that arrived at over bulkBytesPerSecond. Writing it twice would cost
 	// more than the journal saves. One that is large because the disk is slow needs the journal's single sync most.
-	bulkBytes          = 512 << 10
+	bulkBytes          = 1 << 20
 	bulkBytesPerSecond = 128 << 20
 )
 
@@ -70,10 +76,17 @@ func (n *Node) startWrite(now time.Time, request *DiskRequest) {
 	n.startDiskRequest(request)
 }
 
-// startSegmentWrite stores all appended log in the segments.
-func (n *Node) startSegmentWrite(now time.Time, request *DiskRequest) {
-	request.run = func(disk *Disk) error { return disk.Log.FlushThrottled(request.Throttle) }
-	n.disk.storedAt = now
+// startSegmentWrite passes all appended log to write, which is a method of wal.Log.
+func (n *Node) startSegmentWrite(now time.Time, request *DiskRequest, write func(*wal.Log, wal.Throttle) error) {
+	d, complete := &n.disk, request.complete
+	request.MayYield, d.writtenEnd = !n.IsAwaited(), n.log.GetState().End.Position
+	request.run = func(disk *Disk) error { return write(disk.Log, request.Throttle) }
+	request.complete = func(now time.Time, err error) {
+		if duration := now.Sub(d.writeStartedAt); request.YieldTime > duration/2 {
+			d.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
+		}
+		complete(now, err)
+	}
 	n.startWrite(now, request)
 }
 
@@ -101,30 +114,45 @@ func (n *Node) startFlush(now time.Time) {
 		d.isFlushRequested, d.isFlushBlocked = true, true
 		return
 	}
-	d.flushStartedAt = now
-	request := &DiskRequest{Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes}
-	request.complete = func(now time.Time, err error) {
-		duration := now.Sub(d.writeStartedAt)
-		if request.YieldTime > duration/2 {
-			d.yieldingUntil = now.Add(rateMeterInterval + 2*duration)
-		}
-		n.finishFlush(now, duration, err)
-	}
-	n.startSegmentWrite(now, request)
+	d.flushStartedAt, d.storedAt = now, now
+	n.startSegmentWrite(now, &DiskRequest{
+		Kind: DiskFlush, IsUrgent: n.IsAwaited(), ByteCount: unflushedBytes,
+		complete: func(now time.Time, err error) { n.finishFlush(now, now.Sub(d.writeStartedAt), err) },
+	}, (*wal.Log).FlushThrottled)
 }
 
-// startStore moves the journal's log to the segments, as lazily as a standby that no write waits for flushes.
+// startStore does the writes of the segments that nothing has requested.
 func (n *Node) startStore(now time.Time) {
 	d := &n.disk
 	if d.write != nil {
 		return
 	}
 	state := n.log.GetState()
-	if byteCount := measureDistance(state.Stored.Position, state.Durable.Position); byteCount == 0 {
+	journaledBytes := measureDistance(state.Stored.Position, state.Durable.Position)
+	if journaledBytes == 0 {
 		d.storedAt = now
-	} else if byteCount >= lazyFlushBytes || now.Sub(d.storedAt) >= lazyFlushInterval || state.Stored.Position <= state.LastCheckpoint.Position {
-		n.startSegmentWrite(now, &DiskRequest{Kind: DiskStore, ByteCount: byteCount, complete: n.finishWrite})
 	}
+	d.writtenEnd = min(max(d.writtenEnd, state.Stored.Position), state.End.Position) // The log may have been replaced.
+	switch unwrittenBytes := measureDistance(d.writtenEnd, state.End.Position); {
+	case journaledBytes > 0 && (journaledBytes >= lazyFlushBytes || now.Sub(d.storedAt) >= lazyFlushInterval || state.Stored.Position <= state.LastCheckpoint.Position):
+		d.storedAt = now
+		n.startSegmentWrite(now, &DiskRequest{Kind: DiskStore, ByteCount: unwrittenBytes, complete: n.finishWrite}, (*wal.Log).FlushThrottled)
+	case n.isWriteBehindDue(state.End.Position):
+		stored := state.Stored
+		n.startSegmentWrite(now, &DiskRequest{Kind: DiskStore, ByteCount: unwrittenBytes, complete: func(now time.Time, err error) {
+			if err != nil || n.log.GetState().Stored != stored { // Otherwise there is nothing to acknowledge.
+				n.finishWrite(now, err)
+			}
+		}}, (*wal.Log).WriteBehind)
+	}
+}
+
+// isWriteBehindDue staggers the members, which all get the same log at the same time. On a
+// shared disk their writes would otherwise queue together before a commit's.
+func (n *Node) isWriteBehindDue(end ids.Position) bool {
+	interval := ids.Position(min(writeBehindBytes, n.creditBytes/8))
+	phase := interval * ids.Position(bits.Reverse8(uint8(n.identity.Member))) >> 8 // Consecutive IDs end up far apart.
+	return (n.disk.writtenEnd+phase)/interval < (end+phase)/interval
 }
 
 func (n *Node) finishFlush(now time.Time, duration time.Duration, err error) {
@@ -145,6 +173,9 @@ func (n *Node) finishWrite(now time.Time, err error) {
 		n.primary.scheduleShipping(now)
 	} else {
 		n.follower.acknowledgeFlush()
+		if n.follower.offer.To > 0 {
+			n.reviewCatchUp(now)
+		}
 	}
 }
 
@@ -182,5 +213,5 @@ func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
 // stop yielding to other users of the disk.
 func (n *Node) IsFlushAwaited() bool {
 	d := &n.disk
-	return d.write != nil && (len(d.queue) > 0 || d.isFlushBlocked || d.write.Kind == DiskFlush && n.IsAwaited())
+	return d.write != nil && d.write.MayYield && (len(d.queue) > 0 || n.IsAwaited())
 }

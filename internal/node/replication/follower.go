@@ -5,16 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/readview"
+	"github.com/epochlog/epochlog/internal/node/routing"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 const (
-	// A standby that no write waits for flushes once it has lazyFlushBytes, or
-	// after lazyFlushInterval.
-	lazyFlushBytes    = 1 << 20
-	lazyFlushInterval = 200 * time.Millisecond
 	// keepaliveInterval is the longest silence of a standby, to within a tick,
 	// even while a large frame is still arriving.
 	keepaliveInterval = 200 * time.Millisecond
@@ -32,7 +30,7 @@ type follower struct {
 	// primary led that term.
 	primary ids.MemberID
 	// isDiscarding is true while a disk request removes the log from discardedFrom.
-	// pending is the latest Attach, which waits for that.
+	// pending is the latest Attach, which waits for that, or for the witnesses to confirm the node.
 	isDiscarding  bool
 	discardedFrom ids.Point
 	pending       pendingAttach
@@ -41,8 +39,8 @@ type follower struct {
 	echoedAt time.Time
 	// arrivingBytes is how much of an incomplete frame has arrived.
 	arrivingBytes int64
-	// attachStamp is the primary's stamp when it opened link, and sentHolding the last report on it.
-	attachStamp wire.Stamp
+	// offer is the last that arrived on link, and sentHolding the last report on it.
+	offer       wire.Offer
 	sentHolding *wire.Holding
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
@@ -54,9 +52,10 @@ type follower struct {
 	primarySaved ids.Point
 	// catchUpTarget is the first saved position heard since reads were stopped.
 	catchUpTarget ids.Position
-	freshness     freshness
+	freshness     readview.Freshness
 	keepalive     timer
 	lazyFlush     timer
+	ackPath       routing.AckPath
 	relayState
 	successionState
 }
@@ -79,12 +78,15 @@ func (f *follower) handleMessage(now time.Time, link *Link, message wire.Message
 	case isRelayAttach && isNew:
 		f.handleRelayAttach(now, link, relayAttach)
 	case isDirectory && link == f.link:
-		f.node.backfill.directory = directory
+		f.offer = directory.Offer
+		f.node.keeper.SetDirectory(directory)
+		f.node.reviewCatchUp(now)
 		f.node.maintainHistory(now)
 	case isLedger && link == f.link:
-		f.handleLedger(now, ledger)
+		f.node.keeper.SetLedger(ledger)
 	case isArchiveOrder && link == f.link:
-		f.node.handleArchiveOrder(now, archiveOrder)
+		f.node.archive.HandleOrder(archiveOrder)
+		f.node.runArchiveJobs(now)
 	case isOrder && link == f.link:
 		f.handleRelayOrder(order)
 	default:
@@ -104,8 +106,10 @@ func (f *follower) handleShip(now time.Time, ship *wire.Ship) {
 			return
 		}
 	}
-	f.echo, f.urgent, f.primaryFirst, node.limits = ship.Stamp, ship.Urgent, ship.First, ship.Limits
+	node.keeper.SetLimits(ship.Limits)
+	f.echo, f.urgent, f.primaryFirst = ship.Stamp, ship.Urgent, ship.First
 	f.echoedAt, f.arrivingBytes = now, 0
+	f.observeContention(now, ship)
 	state := node.log.GetState()
 	if ship.Saved.Position > 0 {
 		f.learnSaved(ship, state.End)
@@ -140,7 +144,7 @@ func (f *follower) learnSaved(ship *wire.Ship, end ids.Point) {
 	node := f.node
 	f.primarySaved = ship.Saved
 	node.raiseSaved(findEarliestPoint(ship.Saved, end))
-	f.freshness.observe(ship.Saved.Position, node.getStampTime(ship.FreshAt), node.saved.Position)
+	f.freshness.Observe(ship.Saved.Position, node.getStampTime(ship.FreshAt), node.saved.Position)
 	if f.catchUpTarget == 0 {
 		f.catchUpTarget = ship.Saved.Position
 	}
@@ -155,18 +159,18 @@ func (f *follower) acknowledge() {
 	}
 }
 
-func (f *follower) makeAck(now time.Time) *wire.Ack {
+func (f *follower) makeAck(now time.Time) wire.Ack {
 	node := f.node
 	f.keepalive.firedAt = now
 	state := node.log.GetState()
-	return &wire.Ack{
+	return wire.Ack{
 		Stamp:     node.getStamp(now),
 		Echo:      f.echo,
 		First:     state.First,
 		Received:  state.End,
 		Durable:   state.Durable,
 		FreeBytes: node.log.GetFreeBytes(),
-		Staleness: f.freshness.getStaleness(now),
+		Staleness: f.freshness.GetStaleness(now),
 		Impaired:  node.isDamaged() || node.getWriteDuration(now) > slowFlushThreshold,
 
 		EchoDelay:       now.Sub(f.echoedAt),
@@ -174,14 +178,13 @@ func (f *follower) makeAck(now time.Time) *wire.Ack {
 		ArrivingBytes:   f.arrivingBytes,
 		RelayAssignment: f.assignment,
 		IsYieldingDisk:  now.Before(node.disk.yieldingUntil),
-		StoredLedger:    node.getStoredLedger(),
 	}
 }
 
 // isDormant is false wherever there is a relay, since the primary then times a standby's silence closely.
 func (f *follower) isDormant() bool {
 	node := f.node
-	return node.backfill.isComplete && f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
+	return node.backfill.IsComplete && f.savedRate.bytesPerSecond == 0 && f.savedRate.position == node.saved.Position &&
 		node.getUnflushedBytes() == 0 && !node.getPolicy().SiteRelay && f.source == nil && len(f.targets) == 0
 }
 

@@ -1,12 +1,16 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"sync"
 	"syscall"
 
+	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -14,8 +18,8 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger.
-	IdentityFormatVersion = 2
+	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, and version 2 no baseline.
+	IdentityFormatVersion = 3
 
 	identityFileName = "node.json"
 )
@@ -27,16 +31,35 @@ type Identity struct {
 	Name          string                  `json:"name"`
 	Member        ids.MemberID            `json:"member,omitempty"`
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
-	Retention     *StoredRetention        `json:"retention,omitempty"`
+	Retention     *history.Stored         `json:"retention,omitempty"`
+}
+
+// identityDocument is the identity of ids.DefaultLog, and those of the directory's other logs.
+type identityDocument struct {
+	Identity
+	Logs map[ids.LogID]Identity `json:"logs,omitempty"`
+}
+
+// IdentityFile stores the identities of all replicas of a host. It is safe for concurrent use.
+type IdentityFile struct {
+	fs   vfs.FS
+	path string
+	// writeMutex serializes the writes, and guards storedCount.
+	writeMutex sync.Mutex
+	// mutex guards document and changeCount.
+	mutex                    sync.Mutex
+	document                 identityDocument
+	changeCount, storedCount uint64
 }
 
 // LoadIdentity reads the identity of directory, and claims an unclaimed one.
 // It refuses a directory of another cluster or node, and a log of another cluster.
-func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string) (Identity, error) {
-	var identity Identity
-	readError := vfs.ReadDocument(fileSystem, filepath.Join(directory, identityFileName), IdentityFormatVersion, &identity)
+func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, name string) (*IdentityFile, error) {
+	file := &IdentityFile{fs: fileSystem, path: filepath.Join(directory, identityFileName)}
+	identity := &file.document
+	readError := vfs.ReadDocument(fileSystem, file.path, IdentityFormatVersion, identity)
 	if readError == nil && (identity.Cluster != cluster || identity.Name != name) {
-		return Identity{}, fmt.Errorf("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s",
+		return nil, fmt.Errorf("data directory %s belongs to node %s of cluster %s, not to node %s of cluster %s",
 			directory, identity.Name, identity.Cluster, name, cluster)
 	}
 	isClaimed, err := wal.CheckOwner(fileSystem, directory, cluster)
@@ -45,8 +68,7 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 	switch {
 	case err != nil:
 	case isLost:
-		identity = Identity{Cluster: cluster, Name: name}
-		err = StoreIdentity(fileSystem, directory, identity)
+		err = file.StoreIdentity(ids.DefaultLog, Identity{Cluster: cluster, Name: name})
 	case readError == nil:
 		err = fileSystem.SyncDirectory(directory) // A killed process may have left its rename unsynced.
 	default:
@@ -57,12 +79,46 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 			err = nil // The next start claims the log.
 		}
 	}
-	return identity, err
+	return file, err
 }
 
-// StoreIdentity durably replaces the identity of directory.
-func StoreIdentity(fileSystem vfs.FS, directory string, identity Identity) error {
-	return vfs.WriteDocument(fileSystem, filepath.Join(directory, identityFileName), IdentityFormatVersion, identity)
+// GetIdentity returns the last identity of log, or that of a new replica.
+func (f *IdentityFile) GetIdentity(log ids.LogID) Identity {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if log == ids.DefaultLog {
+		return f.document.Identity
+	}
+	return cmp.Or(f.document.Logs[log], Identity{Cluster: f.document.Cluster, Name: f.document.Name})
+}
+
+// StoreIdentity durably replaces the identity of log. Concurrent calls share a write.
+func (f *IdentityFile) StoreIdentity(log ids.LogID, identity Identity) error {
+	f.mutex.Lock()
+	switch {
+	case log == ids.DefaultLog:
+		f.document.Identity = identity
+	case f.document.Logs == nil:
+		f.document.Logs = map[ids.LogID]Identity{log: identity}
+	default:
+		f.document.Logs[log] = identity
+	}
+	f.changeCount++
+	f.mutex.Unlock()
+
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.mutex.Lock()
+	document, changeCount := identityDocument{f.document.Identity, maps.Clone(f.document.Logs)}, f.changeCount
+	f.mutex.Unlock()
+	if changeCount == f.storedCount {
+		return nil
+	}
+	err := vfs.WriteDocument(f.fs, f.path, IdentityFormatVersion, document)
+	if err == nil {
+		f.storedCount = changeCount
+	}
+	return err
 }
 
 func (i *Identity) getEpoch() ids.Epoch {

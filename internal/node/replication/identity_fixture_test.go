@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -14,10 +15,11 @@ func TestIdentityFixtureLoads(t *testing.T) {
 	if err := os.CopyFS(directory, os.DirFS("testdata/v1")); err != nil {
 		t.Fatal(err)
 	}
-	identity, err := LoadIdentity(vfs.OS, directory, "fixture", "main-2")
+	file, err := LoadIdentity(vfs.OS, directory, "fixture", "main-2")
 	if err != nil {
 		t.Fatal(err)
 	}
+	identity := file.GetIdentity(ids.DefaultLog)
 	configuration := identity.Configuration
 	actual := []any{int(identity.Member), int(configuration.Epoch), configuration.Members[1].Address, len(configuration.Witnesses), configuration.Policy.History.Bytes}
 	if expected := []any{2, 1, "main-2:7400", 1, int64(1 << 30)}; !reflect.DeepEqual(actual, expected) {

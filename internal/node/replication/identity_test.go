@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -41,4 +42,20 @@ func TestOneUnreadableIdentityFileIsReplaced(t *testing.T) {
 	require.NoError(t, errors.Join(memory.MarkUnreadable(paths[0], 0), memory.MarkUnreadable(paths[1], 0)))
 	_, err = LoadIdentity(memory, "/", "own", "main-1")
 	require.ErrorIs(t, err, syscall.EIO)
+}
+
+func TestIdentityFileKeepsEachLogsIdentity(t *testing.T) {
+	memory := vfs.NewMemory(0)
+	file, err := LoadIdentity(memory, "/", "own", "main-1")
+	require.NoError(t, err)
+	memberIDs := []ids.MemberID{5, 6, 7, 0} // The last log stores nothing.
+	for log, member := range memberIDs[:3] {
+		require.NoError(t, file.StoreIdentity(ids.LogID(log), Identity{Cluster: "own", Name: "main-1", Member: member}))
+	}
+	memory.Crash()
+	file, err = LoadIdentity(memory, "/", "own", "main-1")
+	require.NoError(t, err)
+	for log, member := range memberIDs {
+		require.Equal(t, "identity", file.GetIdentity(ids.LogID(log)), Identity{Cluster: "own", Name: "main-1", Member: member})
+	}
 }

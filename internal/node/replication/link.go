@@ -3,6 +3,8 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/routing"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -25,8 +27,7 @@ type Link struct {
 	// isWritable is true while the link is connected and the host has none of its frames.
 	isWritable bool
 	// isWoken is true while the link is in wokenLinks.
-	isWoken         bool
-	isServingRepair bool
+	isWoken bool
 	// queue holds the messages other than Ship and Ack.
 	queue []wire.Message
 	// due is true if a Ship or an Ack must be sent even without new log.
@@ -35,8 +36,13 @@ type Link struct {
 	cursor ids.Position
 	// compressFrom is the cursor's value from which compression is tried again.
 	compressFrom ids.Position
-	grantState
-	creditState
+	// frame is with the host unless isWritable.
+	frame Frame
+	// ack is the message of frame, if that is an Ack.
+	ack   wire.Ack
+	grant routing.Grant
+	// Window gets its Credit from the host, when that dials the link.
+	Window traffic.Window
 }
 
 func (l *Link) send(message wire.Message) {
@@ -57,9 +63,13 @@ func (l *Link) wake() {
 	}
 }
 
+// IsClosed reports whether the link is, or was, in Ready.Closes.
+func (l *Link) IsClosed() bool { return l.isClosed }
+
 func (l *Link) close() {
 	if !l.isClosed {
 		l.isClosed = true
+		l.Window.SetUsed(0)
 		l.node.ready.Closes = append(l.node.ready.Closes, l)
 	}
 }
@@ -70,8 +80,7 @@ func (n *Node) dialMember(member *topology.Member) *Link {
 	return link
 }
 
-// Accept returns the link of a connection that the node peerName dialed. It is no
-// event, and any goroutine may call it.
+// Accept returns the link of a connection that the node peerName dialed.
 func (n *Node) Accept(peerName string, connection any) *Link {
 	return &Link{Peer: wire.Endpoint{Name: peerName}, Connection: connection, node: n, isWritable: true}
 }
@@ -90,21 +99,16 @@ func (n *Node) HandleMessage(now time.Time, link *Link, message wire.Message) {
 	}
 	attached := link == n.follower.link || (link.standby != nil && link.standby.attached)
 	// A change of configuration closes the established links of a removed member.
-	if !attached && link != n.follower.source && !n.isMemberPeer(link.Peer.Name, false) {
+	if !attached && link != n.follower.source && !n.peers.IsMember(link.Peer.Name, false) {
 		n.handleNonMemberMessage(now, link, message)
 		return
+	}
+	if _, isShip := message.(*wire.Ship); !isShip && n.follower.urgent {
+		n.HandleArrival(link, n.follower.arrivingBytes+1) // On a slow link, a batch may have waited behind it.
 	}
 	switch message := message.(type) {
 	case *wire.Announce:
 		n.learnConfiguration(now, message.Configuration)
-	case *wire.RepairRequest:
-		if attached {
-			n.serveRepair(link, message)
-		}
-	case *wire.RepairData:
-		if attached {
-			n.applyRepair(message)
-		}
 	default:
 		switch {
 		case link.standby != nil:

@@ -1,18 +1,9 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
-)
-
-const (
-	// switchoverNotice is how long clients get to connect to the next primary
-	// while this one still takes their writes.
-	switchoverNotice = time.Second
-	// switchoverTimeout is how long an unfit target is waited for.
-	switchoverTimeout = 30 * time.Second
 )
 
 // runMaintenance does the work that can wait for maintenanceInterval.
@@ -29,13 +20,13 @@ func (p *primary) runMaintenance(now time.Time) {
 // set, that the primary should propose. It is derived afresh each time, so a
 // lost or superseded proposal needs no bookkeeping.
 func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
-	if p.pendingLogKind != topology.LogKindUnknown {
-		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.pendingLogKind}, true
+	if p.kindGuard.GetPendingKind() != topology.LogKindUnknown {
+		return topology.Change{Kind: topology.KindSetLogKind, LogKind: p.kindGuard.GetPendingKind()}, true
 	}
 	if change, found := p.findArchiveConfirmation(now); found {
 		return change, true
 	}
-	if change, found := p.findRetentionChange(now); found {
+	if change, found := p.planner.FindChange(p.describeHistory(now)); found {
 		return change, true
 	}
 	if change, found := p.findSwitchoverChange(now); found {
@@ -43,8 +34,8 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 	}
 	for _, s := range p.standbys {
 		if s.attached && s.member.State == topology.StateNeedsResync {
-			if change, found := p.findRejoinChange(now, s); found {
-				return change, true
+			if p.mayRejoin(now, s) {
+				return topology.Change{Kind: topology.KindRejoin, Name: s.member.Name, Reason: "its link is faster than the write rate"}, true
 			}
 		} else if s.attached && s.member.State == topology.StateJoining && p.hasCopiedLog(s) {
 			s.isFinishProposed = true
@@ -57,42 +48,16 @@ func (p *primary) findMaintenanceChange(now time.Time) (topology.Change, bool) {
 // hasCopiedLog does not wait for the term's start marker to be saved, because
 // the joining standby may be the only one that can complete the commit set.
 func (p *primary) hasCopiedLog(s *standby) bool {
-	if p.node.saved.Position <= p.node.log.GetState().First.Position {
-		return !s.hasLogGap // No log is known to be saved, so none is shipped to it.
+	if p.node.saved.Position <= max(p.node.log.GetState().First.Position, s.start.Position) {
+		return !s.hasLogGap // None of the log that it needs is known to be saved, so none is shipped to it.
 	}
 	return p.isCaughtUp(s) && s.ack.Durable != s.ack.First
 }
 
-// findSwitchoverChange hands the term over when an operator asked for that or
-// retired this node. Writes go on meanwhile: the successor fences this process
-// just as in a failover.
 func (p *primary) findSwitchoverChange(now time.Time) (topology.Change, bool) {
-	if p.switchoverSince.IsZero() {
-		return topology.Change{}, false
-	}
-	configuration := p.node.GetConfiguration()
-	target := p.findSuccessor(now)
-	waited := now.Sub(p.switchoverSince)
-	switch {
-	case target != nil && p.checkReplication(now) == nil && waited >= switchoverNotice:
-		return topology.Change{Kind: topology.KindSwitchover, Successor: target.process}, true
-	case configuration.SwitchoverTarget != 0 && waited >= switchoverTimeout:
-		return topology.Change{Kind: topology.KindCancelSwitchover, Reason: "the target did not become a healthy synchronous standby"}, true
-	}
-	return topology.Change{}, false
-}
-
-// findSuccessor returns the synchronous standby to hand over to, or nil.
-func (p *primary) findSuccessor(now time.Time) *standby {
-	configuration := p.node.GetConfiguration()
-	index := slices.IndexFunc(configuration.CommitSet[1:], func(process topology.Process) bool {
+	return p.switchover.FindChange(now, p.node.GetConfiguration(), func(process topology.Process) bool {
 		s := p.findStandby(process.Member)
-		isRequested := configuration.SwitchoverTarget == 0 || configuration.SwitchoverTarget == process.Member
 		stopsWrites := s.isFull() && p.refusal == nil
-		return isRequested && s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && !s.member.Retiring
+		return s.isServing(now, process) && !s.ack.Impaired && !stopsWrites && p.checkReplication(now) == nil
 	})
-	if index < 0 {
-		return nil
-	}
-	return p.findStandby(configuration.CommitSet[1+index].Member)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -22,16 +23,19 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	if n.identity.Configuration = next; n.isRoleChange(previous, next) {
 		n.disk.roleEpoch = next.Epoch
 	}
+	n.peers.SetConfiguration(next)
 	n.location = wire.NewLocation(next)
-	n.resetArchive(previous, next)
+	n.archive = n.archive.Reconfigure(previous, next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
 		n.requireCatchUp() // What this node knows as saved may have been given up.
-		n.forgetLedger(now)
-		defer func() { n.follower.freshness = freshness{} }() // After a step-down, which sets it.
+		n.keeper.DropPositions()
+		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.
-	n.storeRetention(now) // In the same write as the epoch, so no disk of the commit set has a ledger from before it entered that.
+	n.reviewLinkedNeeds(now)
+	// In the same write as the epoch, so no disk has a ledger from before an override.
+	n.identity.Retention = n.keeper.TakeSnapshot(new(n.describeReplica(now)))
 	return true
 }
 
@@ -65,7 +69,7 @@ func (n *Node) assumeRole(now time.Time) {
 func (n *Node) adoptMembership() {
 	wasMember := n.member != nil
 	n.member = nil
-	if !n.confirmed || n.halted {
+	if !n.peers.IsConfirmed() || n.halted {
 		n.stopBackfill()
 		return
 	}
@@ -105,8 +109,8 @@ func (n *Node) predatesOverride() bool {
 // isRemoved reports whether the newest known configuration excludes this node.
 func (n *Node) isRemoved() bool {
 	configuration := n.GetConfiguration()
-	if n.confirmed || configuration == nil {
-		return n.confirmed && n.member == nil
+	if n.peers.IsConfirmed() || configuration == nil {
+		return n.peers.IsConfirmed() && n.member == nil
 	}
 	return configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
 }

@@ -5,6 +5,10 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/archiver"
+	"github.com/epochlog/epochlog/internal/node/authority"
+	"github.com/epochlog/epochlog/internal/node/backfill"
+	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -38,25 +42,23 @@ type Options struct {
 	SavedPointInterval time.Duration
 	// StripeBytes is the history that one Transfer asks for, unless a segment is longer.
 	StripeBytes int64
-	// CreditBytes is the log that a standby is sent ahead of its flushes, to within a frame. 0 means DefaultCreditBytes.
+	// CreditBytes is the limit of the peers' traffic.Credit, within which a standby must flush. 0 means DefaultCreditBytes.
 	CreditBytes int64
-	Logger      *slog.Logger
+	// DiskID is equal for the nodes that share a disk, or empty.
+	DiskID string
+	Logger *slog.Logger
 }
 
 // Node is one process of a data node. It is not safe for concurrent use.
 type Node struct {
 	self   wire.Endpoint
 	boot   ids.BootID
-	seeds  []wire.Endpoint
+	peers  *authority.Peers
 	log    Log
 	logger *slog.Logger
 
 	identity Identity
-	// startEpoch is the newest epoch that the disk knew at start-up.
-	startEpoch ids.Epoch
-	// confirmed is set by the first linearizable read from the witnesses.
-	confirmed bool
-	halted    bool
+	halted   bool
 	// member is this node's entry in the configuration. It is nil until the
 	// node is confirmed, and whenever it is not a member.
 	member   *topology.Member
@@ -72,11 +74,13 @@ type Node struct {
 	ready       Ready
 	wokenLinks  []*Link
 	creditBytes int64
+	diskID      string
 
 	// saved is the end of the prefix of the local log that is known to be saved.
-	saved ids.Point
-	retentionState
-	archive *archiveState
+	saved             ids.Point
+	keeper            *history.Keeper
+	archive           *archiver.Worker
+	sentArchiveReport sentState[wire.ArchiveReport]
 	// caughtUp is true once saved has reached what was saved at start-up.
 	caughtUp bool
 	// generation counts the times that saved log was discarded.
@@ -88,14 +92,7 @@ type Node struct {
 	resumedAt          time.Time
 	savedPointInterval time.Duration
 	maintenance        timer
-	poll               timer
 	receiverCount      int
-	pollCount          int
-	// isolation is for how long the node has polled without contact with the cluster.
-	isolation time.Duration
-	// witnessContacts holds, by name, when each witness last said that it could commit a proposal.
-	witnessContacts map[string]time.Time
-	repairs         repairState
 }
 
 // NewNode returns a node that serves nothing until the witnesses confirm it.
@@ -103,25 +100,29 @@ func NewNode(options Options, now time.Time) *Node {
 	node := &Node{
 		self:               options.Self,
 		boot:               options.Boot,
-		seeds:              options.Witnesses,
+		peers:              authority.NewPeers(options.Witnesses, options.Identity.Configuration),
 		log:                options.Log,
 		disk:               diskState{storedIdentity: options.Identity, savedStorage: timer{now}},
 		savedPointInterval: options.SavedPointInterval,
 		creditBytes:        cmp.Or(options.CreditBytes, DefaultCreditBytes),
+		diskID:             options.DiskID,
 		logger:             options.Logger,
 		identity:           options.Identity,
 		saved:              options.Log.GetSaved(),
 		startedAt:          now,
 		tickedAt:           now,
-		witnessContacts:    map[string]time.Time{},
 	}
-	node.follower.node, node.archive = node, new(archiveState)
-	node.backfill = backfillState{stripeBytes: options.StripeBytes, failures: map[ids.MemberID]sourceFailure{}}
-	node.loadRetention(now)
+	node.follower.node, node.archive = node, archiver.NewWorker(options.Logger)
+	node.backfill = backfillState{stripeBytes: options.StripeBytes}
+	node.backfill.fetcher.ReportFailure = func(source *backfill.Source, err error) {
+		node.logger.Warn("a copy of log failed", "source", source.Name, "error", err)
+	}
+	replica := node.describeReplica(now)
+	node.keeper = history.NewKeeper(&replica, node.log, node.identity.Retention)
+	node.identity.Retention = node.keeper.TakeSnapshot(&replica)
 	node.stopBackfill()
 	if configuration := node.GetConfiguration(); configuration != nil {
-		node.startEpoch = configuration.Epoch
-		node.resetArchive(nil, configuration)
+		node.archive = node.archive.Reconfigure(nil, configuration)
 		node.location = wire.NewLocation(configuration)
 	}
 	return node
@@ -139,14 +140,14 @@ func (n *Node) Tick(now time.Time) {
 	n.recordSavedPoint(now)
 	if n.member != nil && !n.follower.isDiscarding && n.maintenance.fire(now, maintenanceInterval) {
 		if n.primary != nil {
-			n.primary.leadArchive(now)
+			n.primary.sendArchiveOrders(now)
 		}
 		if n.halted {
 			return
 		}
-		n.tendArchive(now)
+		n.runArchiveJobs(now)
 		n.maintainHistory(now)
-		n.requestRepair(now)
+		n.reviewLinkedNeeds(now)
 		if n.primary != nil {
 			n.primary.runMaintenance(now)
 		}
@@ -159,7 +160,7 @@ func (n *Node) GetTickInterval() time.Duration {
 	switch f := &n.follower; {
 	case n.primary != nil && n.primary.isIdle():
 		return IdleTickInterval
-	case n.primary != nil, !n.confirmed:
+	case n.primary != nil, !n.peers.IsConfirmed():
 		return TickInterval
 	case f.isDormant():
 		return dormantTickInterval

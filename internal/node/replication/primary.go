@@ -6,6 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/archiver"
+	"github.com/epochlog/epochlog/internal/node/commitset"
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/logkind"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -22,32 +27,24 @@ type primary struct {
 	commitState
 	swapState
 	refusalState
-	planState
-	archive archiveLead
+	planner *history.Planner
+	archive *archiver.Coordinator
 	// slowWriteStarts holds when the last two slow local writes began, newest first.
 	slowWriteStarts [2]time.Time
-	// failedMember led the previous term, so a replacement for it does not wait until it attaches.
-	failedMember ids.MemberID
+	// isRestart is true unless the term follows a running commit set. silentMember led that, and is not waited for.
+	isRestart    bool
+	silentMember ids.MemberID
 
-	// relays holds the relay of each site that has one.
-	relays    map[string]*standby
-	shortages map[string]*siteShortage
-	// period numbers the latest shipInterval with newly saved log, and savedAtPeriod is the saved
-	// position when that was first seen.
-	period        int64
-	savedAtPeriod ids.Position
+	routingState
 
 	// copyStart is the result of findCopyStart after the last release of log.
 	copyStart ids.Point
 
 	writeRate rateMeter
 	// sealedAt is the time of the latest batch.
-	sealedAt time.Time
-	// pendingLogKind, if known, is the kind that this primary enforces and proposes.
-	pendingLogKind topology.LogKind
-	isClassifying  bool
-	// switchoverSince is when the pending switchover request was first seen.
-	switchoverSince time.Time
+	sealedAt   time.Time
+	kindGuard  logkind.Guard
+	switchover commitset.Switchover
 }
 
 // startTerm makes this process the primary. It keeps its whole log, because any
@@ -61,18 +58,14 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 		return
 	}
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
-	p := &primary{node: n, term: term, startedAt: now, sequencer: sequencer, relays: map[string]*standby{}, shortages: map[string]*siteShortage{}}
+	p := &primary{node: n, term: term, startedAt: now, sequencer: sequencer}
 	p.copyStart = n.log.GetState().First
 	p.markerEnd = sequencer.end.Position
-	p.preferLocalUntil = now.Add(recoveryGrace)
-	if wasAwaited {
-		p.preferLocalUntil = now.Add(failoverGrace)
-	}
-	if wasAwaited && now.Sub(n.follower.echoedAt) > failoverGrace { // After a switchover it is running, and about to attach.
-		p.failedMember = n.follower.primary
+	p.planner = history.NewPlanner(now, n.keeper, p.markerEnd, linkTimeout)
+	if p.isRestart = !wasAwaited; now.Sub(n.follower.echoedAt) > 2*heartbeatInterval {
+		p.silentMember = n.follower.primary
 	}
 	n.primary = p
-	p.inheritOwed(now)
 	n.requestFlush()
 	p.handleConfiguration(now)
 	closeLinks(&n.follower.idleLinks)
@@ -83,11 +76,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 func (p *primary) handleConfiguration(now time.Time) {
 	configuration := p.node.GetConfiguration()
 	p.proposal = nil // It was for an earlier epoch, so it has committed or never will.
-	if configuration.SwitchoverTarget == 0 && !p.node.member.Retiring {
-		p.switchoverSince = time.Time{}
-	} else if p.switchoverSince.IsZero() {
-		p.switchoverSince = now
-	}
+	p.switchover.ObserveConfiguration(now, configuration)
 	p.reviewLogKind()
 	p.updateStandbys(now, configuration)
 	p.updatePlan(now)
@@ -131,7 +120,7 @@ func (p *primary) stepDown() {
 			s.link.close()
 		}
 	}
-	p.node.follower.freshness = freshness{freshAt: p.getFreshTime()}
+	p.node.follower.freshness = readview.NewFreshness(p.getFreshTime())
 	p.node.follower.urgent = false
 	refusal := p.node.newNotPrimaryError()
 	p.refuseDeferred(refusal)
@@ -141,23 +130,21 @@ func (p *primary) stepDown() {
 func (p *primary) tick(now time.Time) {
 	p.writeRate.observe(now, p.sequencer.end.Position)
 	p.discountSharedStall(now)
-	p.reviewRelays(now)
+	p.reviewRoutes(now)
 	for _, s := range p.standbys {
 		s.maintainLink(now)
 		s.receiveRate.observe(now, s.ack.Received.Position)
-		p.reviewThrottle(now, s)
 	}
-	p.chooseNextCandidate(now)
 	p.scheduleShipping(now)
 	p.reviewCommitSet(now)
-	p.expireBarriers(now)
+	p.barriers.RefuseExpired(now, p.node.self.Name, p.term)
 }
 
 // isIdle reports whether there is nothing to save, ship, confirm or change.
 func (p *primary) isIdle() bool {
 	saved := p.node.saved
 	return saved == p.sequencer.end && p.writeRate.bytesPerSecond == 0 && p.sequencer.isBatchEmpty() &&
-		p.refusal == nil && p.proposal == nil && len(p.barriers) == 0 && p.switchoverSince.IsZero() &&
+		p.refusal == nil && p.proposal == nil && p.barriers.IsEmpty() && !p.switchover.IsPending() &&
 		!slices.ContainsFunc(p.standbys, func(s *standby) bool {
 			return s.attached && s.isShippable() && (s.ack.Received.Position < saved.Position || s.announcedSaved < saved.Position)
 		})

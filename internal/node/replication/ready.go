@@ -3,7 +3,6 @@ package replication
 import (
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -24,9 +23,11 @@ type Ready struct {
 	// BandwidthRequests are reported by HandleGrant, unless their link is closed.
 	BandwidthRequests []*BandwidthRequest
 	// NetworkSignals are the commit links' delays, for the host's network scheduler.
-	NetworkSignals []traffic.Signal
-	// Transfers are reported by HandleSegment and HandleTransferEnd.
-	Transfers []*Transfer
+	NetworkSignals []NetworkSignal
+	// HasPeerCommits is set if the commits of another member are using this host's disk.
+	HasPeerCommits bool
+	// Transfers are reported by HandlePiece and HandleTransferEnd.
+	Transfers []Transfer
 	// Controls may be lost.
 	Controls []Control
 	Results  []Result
@@ -85,6 +86,7 @@ func (r *Ready) add(other *Ready) {
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
 	r.HasLocationChange = r.HasLocationChange || other.HasLocationChange
+	r.HasPeerCommits = r.HasPeerCommits || other.HasPeerCommits
 	if r.Halt == nil {
 		r.Halt = other.Halt
 	}

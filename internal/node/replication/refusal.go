@@ -23,8 +23,8 @@ type refusalState struct {
 	blockedSince time.Time
 	// maySequence is true without a refusal, and also while isFinishingFailover.
 	maySequence bool
-	// hasSentProposal is true from the event after that of a failover's proposal.
-	hasSentProposal bool
+	// hasSentMarker is true from the event after that in which isFinishingFailover became true.
+	hasSentMarker bool
 	// deferred holds the appends that wait for the block to end.
 	deferred []Request
 }
@@ -35,15 +35,15 @@ func (p *primary) updateRefusal(now time.Time) {
 	previous := p.refusal
 	p.refusal = p.findRefusal(now)
 	isEarly := p.isFinishingFailover(now)
-	if isEarly && !p.hasSentProposal {
-		// The proposal leaves when this event ends, and sequencing the backlog takes milliseconds.
+	if isEarly && !p.hasSentMarker {
+		// The candidate is sent the start marker when this event ends, and sequencing the backlog takes milliseconds.
 		p.node.startNextEvent(func(now time.Time) {
-			if p.hasSentProposal = true; p == p.node.primary {
+			if p.hasSentMarker = true; p == p.node.primary {
 				p.updateRefusal(now)
 			}
 		})
 	}
-	p.maySequence = p.refusal == nil || isEarly && p.hasSentProposal
+	p.maySequence = p.refusal == nil || isEarly && p.hasSentMarker
 	switch {
 	case p.refusal == nil && previous != nil:
 		p.node.logger.Info("accepting writes", "blocked_for", now.Sub(p.blockedSince))
@@ -62,11 +62,11 @@ func (p *primary) updateRefusal(now time.Time) {
 	}
 }
 
-// isFinishingFailover reports whether a new primary lacks only the witnesses' answer to its
-// first commit set. They have just appointed it, so appends are replicated meanwhile, and
-// are saved as soon as the answer arrives. If none does, they wait like any append in flight.
+// isFinishingFailover reports whether a new primary has the standbys for its first commit set. The
+// witnesses have just appointed it, so appends are replicated while that set is prepared and proposed,
+// and are saved as soon as it is committed. If it never is, they wait like any append in flight.
 func (p *primary) isFinishingFailover(now time.Time) bool {
-	return p.proposal != nil && p.failedMember != 0 && !p.isSavedKnown() && now.Sub(p.startedAt) < maxEarlySequencing &&
+	return !p.isRestart && !p.isSavedKnown() && now.Sub(p.startedAt) < maxEarlySequencing &&
 		p.checkSpace() == nil && p.checkLoading() == nil &&
 		!slices.ContainsFunc(p.selected, func(process topology.Process) bool { return !p.findStandby(process.Member).isServing(now, process) })
 }
@@ -95,7 +95,7 @@ func (p *primary) checkReplication(now time.Time) *wire.Error {
 
 // checkLoading returns a refusal until the primary has read what it needs from its own log.
 func (p *primary) checkLoading() *wire.Error {
-	if p.isClassifying {
+	if p.kindGuard.IsClassifying() {
 		return wire.NewError(wire.CodeUnavailable, "the primary is reading its first record, to learn the kind of its log")
 	}
 	if p.sequencer.producers == nil {

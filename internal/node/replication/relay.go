@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// relayState is a standby's part in relaying; routing.go has the primary's.
+// relayState is a standby's part in relaying; package routing has the primary's.
 //
 // A relay link exists only while both of its ends are attached to the primary
 // of one term. Both logs are then prefixes of that primary's, and only grow.
@@ -41,7 +42,7 @@ func (f *follower) handleRelayOrder(order *wire.RelayOrder) {
 		return
 	}
 	target := &relayTarget{member: member.ID, link: f.node.dialMember(member)}
-	target.link.target, target.link.cursor = target, order.Start
+	target.link.target = target
 	target.link.send(&wire.RelayAttach{Term: f.term, RelayOrder: *order})
 	f.targets = append(f.targets, target)
 }
@@ -75,19 +76,17 @@ func (t *relayTarget) handleMessage(message wire.Message) {
 		t.link.close()
 		return
 	}
-	t.attached, t.link.cursor = true, max(t.link.cursor, attached.Ack.Received.Position)
+	t.attached, t.link.cursor = true, attached.Ack.Received.Position
 	t.link.openCredit(&attached.Ack)
 	t.link.wake()
 }
 
-func (t *relayTarget) takeShip(now time.Time, saved ids.Point) *Frame {
-	if !t.attached || !t.link.hasCredit() {
-		return nil
+func (t *relayTarget) fillShip(now time.Time, saved ids.Point) bool {
+	frame := &t.link.frame
+	if t.attached && t.link.Window.Allows(t.link.cursor) {
+		frame.GrantedBytes, frame.Ship.Saved, frame.Limit = t.link.takeGrant(now, saved.Position, traffic.ClassStandby), saved, saved.Position
 	}
-	if grantedBytes := t.link.takeGrant(now, saved.Position); grantedBytes > 0 {
-		return &Frame{GrantedBytes: grantedBytes, ship: wire.Ship{Saved: saved}, limit: saved.Position}
-	}
-	return nil
+	return frame.GrantedBytes > 0
 }
 
 func (f *follower) wakeTargets() {
@@ -100,16 +99,15 @@ func (f *follower) wakeTargets() {
 
 func (f *follower) handleRelayAttach(now time.Time, link *Link, attach *wire.RelayAttach) {
 	node := f.node
-	// An order from before the current link may start an empty log at another checkpoint than the primary does.
-	hasStaleStart := node.log.GetState().End.Position == 0 && attach.Assignment < f.attachStamp
-	if f.link == nil || attach.Term != f.term || attach.Target != f.member || hasStaleStart ||
+	// Only the primary knows where an empty log starts.
+	if f.link == nil || attach.Term != f.term || attach.Target != f.member || node.log.GetState().End.Position == 0 ||
 		(f.source != nil && attach.Assignment <= f.assignment) || node.GetConfiguration().FindMemberByName(link.Peer.Name) == nil {
 		link.close()
 		return
 	}
 	f.closeSource()
 	f.source, f.assignment = link, attach.Assignment
-	link.send(&wire.Attached{Process: node.getProcess(), Ack: *f.makeAck(now)})
+	link.send(&wire.Attached{Process: node.getProcess(), Ack: f.makeAck(now)})
 	node.logger.Info("fed by a relay", "relay", link.Peer.Name)
 }
 

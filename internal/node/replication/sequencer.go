@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/dedup"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
@@ -19,8 +20,6 @@ const (
 	minTailBytes = 16 << 10
 	// maxRetainedBatchBytes is the largest buffer that is kept for the next batch.
 	maxRetainedBatchBytes = 8 << 20
-	// maxCheckpointBytes bounds the deduplication state in a checkpoint.
-	maxCheckpointBytes = 16 << 20
 	// minSegmentCheckpointRatio extends a small segment, so that checkpoints
 	// take at most a fifth of the log.
 	minSegmentCheckpointRatio = 4
@@ -31,7 +30,7 @@ type sequencer struct {
 	log  Log
 	term ids.Term
 	// producers is nil until the primary has replayed the last segment.
-	producers *producerTable
+	producers *dedup.Table
 	// open is the batch being filled: room for the header, then entries.
 	open            []byte
 	openRecordCount int
@@ -61,7 +60,7 @@ func startSequencer(now time.Time, log Log, term ids.Term) (*sequencer, error) {
 		segmentStart: state.LastCheckpoint.Position,
 	}
 	if state.End.Position == 0 {
-		s.producers = newProducerTable()
+		s.producers = dedup.NewTable()
 		if err := s.writeCheckpoint(now); err != nil {
 			return nil, err
 		}
@@ -75,7 +74,7 @@ func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offse
 // add puts entry into the open batch. If that is then full, it may alias the
 // payload, and must be sealed at once.
 func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Checksum) {
-	s.producers.add(entry, s.getNextOffset(), now.Unix())
+	s.producers.Add(entry, s.getNextOffset(), now.Unix())
 	s.openRecordCount += entry.RecordCount
 	if len(entry.Payload) >= minTailBytes {
 		s.open, s.tail, s.tailChecksum = entry.AppendPrefix(s.open), entry.Payload, checksum
@@ -101,15 +100,7 @@ func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
 }
 
 func (s *sequencer) writeCheckpoint(now time.Time) error {
-	table := s.producers
-	table.expireIdle(now)
-	for {
-		checkpoint := record.Checkpoint{Terms: s.log.GetState().Terms, ExpiredBefore: table.expiredBefore, Producers: table.producers}
-		if s.open = checkpoint.AppendTo(s.open[:record.HeaderSize]); len(s.open) <= maxCheckpointBytes {
-			break
-		}
-		table.keepMostRecent(len(table.producers) / 2)
-	}
+	s.open = s.producers.AppendCheckpoint(now, s.open[:record.HeaderSize], s.log.GetState().Terms)
 	s.checkpointBytes = int64(len(s.open))
 	err := s.writeBatch(now, record.KindCheckpoint)
 	s.segmentStart = s.end.Position

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/node/dedup"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/wal"
@@ -62,5 +63,34 @@ func TestWritersChecksumCoversALargePayloadInItsBatch(t *testing.T) {
 		require.Equal(t, "failure of Verify", batch.Verify() != nil, isDamaged)
 		require.Equal(t, "ErrCorrupt from Flush", errors.Is(stored.Flush(), record.ErrCorrupt), isDamaged)
 		require.Equal(t, "durability of the batch", stored.GetState().Durable == batch.End(), !isDamaged)
+	}
+}
+
+func TestReplayInStepsRebuildsThePrimarysTable(t *testing.T) {
+	s := startTestSequencer(t)
+	var replay dedup.Replay
+	for _, producerCount := range []int{500, 100, 900} {
+		addProducers(t, s, producerCount)
+		require.NoError(t, s.writeCheckpoint(time.Now().Add(24*time.Hour))) // Expires them all.
+		addProducers(t, s, producerCount/2)
+		require.NoError(t, s.writeCheckpoint(time.Now()))
+		addProducers(t, s, producerCount/4)
+		require.NoError(t, replay.Advance(s.log.(*wal.Log)))
+		require.Equal(t, "table", replay.GetTable(), s.producers)
+	}
+}
+
+func TestCheckpointsTakeABoundedShareOfSmallSegments(t *testing.T) {
+	s := startTestSequencer(t)
+	addProducers(t, s, 1000)
+	entry := record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(make([]byte, 1<<10))}
+	const appendCount = 1000
+	for range appendCount {
+		s.add(time.Now(), &entry, entry.Payload.ComputeChecksum())
+		require.NoError(t, s.seal(time.Now(), 1<<10))
+	}
+	checkpointBytes := int64(len(s.log.(*wal.Log).ListSegments())-2) * s.checkpointBytes // The first is empty, and the last not yet followed by its log.
+	if checkpointBytes == 0 || checkpointBytes > int64(s.end.Position)/5 {
+		t.Errorf("checkpoints take %d of %d bytes, expected at most a fifth", checkpointBytes, s.end.Position)
 	}
 }

@@ -5,7 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/node/commitset"
+	"github.com/epochlog/epochlog/internal/node/history"
+	"github.com/epochlog/epochlog/internal/node/routing"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -14,11 +18,11 @@ const (
 	// linkTimeout is the silence after which a link is dialed anew. A healed
 	// partition would otherwise wait out TCP's retransmission backoff.
 	linkTimeout = 3 * time.Second
-	// The delay before a redial doubles up to maxRedialDelay, and is reset by a
-	// link that lasted for stableLinkAge.
-	maxRedialDelay = 320 * time.Millisecond
-	stableLinkAge  = time.Second
+	// A link that lasted for stableLinkAge resets redialBackoff.
+	stableLinkAge = time.Second
 )
+
+var redialBackoff = backoff.Policy{Min: TickInterval, Max: 320 * time.Millisecond}
 
 // standby is the primary's view of one other member.
 type standby struct {
@@ -42,8 +46,6 @@ type standby struct {
 	ackedAt time.Time
 	// hasLogGap is true if its log ends before the primary's begins.
 	hasLogGap bool
-	// stateChangedAt is when the member's state last changed.
-	stateChangedAt time.Time
 
 	// isWarm is true while it is timed as if writes waited for it.
 	isAwaited, isWarm bool
@@ -55,21 +57,25 @@ type standby struct {
 	receiveRate          rateMeter
 	estimate             commitset.Member
 	logCheckState
-	accountState
-	// feeder is the peer from which it catches up, or nil.
-	feeder *standby
-	archivePeer
-	rejoinState
+	historyState
+	// isFinishProposed is true if it may have become active in the next epoch.
+	isFinishProposed bool
+	catchUp          catchUpState
+	archiveReport    wire.ArchiveReport
+	sentArchiveOrder sentState[wire.ArchiveOrder]
+	rejoin           history.Rejoin
 	shippingState
-	routeState
-	queueState
-	throttleState
+	diskID string
+	// offeredStart is that of the last Attach. The standby's detached log may extend up to it.
+	offeredStart ids.Point
+	// route is valid after getRoute.
+	route routing.Standby
+	path  routing.Path
 }
 
 func newStandby(now time.Time, node *Node, member *topology.Member) *standby {
 	s := &standby{node: node, member: member, ack: wire.Ack{Staleness: wire.UnknownStaleness}}
-	s.accountState = node.primary.inheritAccount(member)
-	s.deferLinkTest(now, minRejoinDelay)
+	s.rejoin.Reset(now, node.saved.Position, topology.StateActive, topology.StateActive)
 	s.maintainLink(now)
 	return s
 }
@@ -78,8 +84,7 @@ func (s *standby) handleConfiguration(now time.Time, member *topology.Member) {
 	previous := s.member
 	s.member, s.isFinishProposed = member, false
 	if member.State != previous.State {
-		s.resetRejoin(now, previous.State)
-		s.stateChangedAt = now
+		s.rejoin.Reset(now, s.node.saved.Position, previous.State, member.State)
 	}
 	if member.State == topology.StateJoining && previous.State != topology.StateJoining {
 		s.disconnect(now, errors.New("the copy of the log starts"))
@@ -101,16 +106,16 @@ func (s *standby) maintainLink(now time.Time) {
 	if s.link, s.setupRoundTrips = s.node.follower.takeIdleLink(s.member), 1; s.link == nil {
 		s.link, s.setupRoundTrips = s.node.dialMember(s.member), 3 // Connecting, the TLS handshake and Attach.
 	}
-	s.link.standby = s
+	s.link.standby, s.offeredStart = s, s.node.primary.findStart()
 	s.link.send(&wire.Attach{
 		Configuration: s.node.GetConfiguration(),
 		Standby:       s.member.ID,
 		Stamp:         s.node.getStamp(now),
 		Terms:         s.node.log.GetState().Terms,
 		First:         s.node.primary.copyStart,
-		Start:         s.node.primary.findStart(),
-		IsRestart:     s.isRestartDue,
-		Ages:          s.node.ages.encode(now),
+		Start:         s.offeredStart,
+		SkipLimit:     s.node.primary.findSkipLimit(now, s),
+		Ages:          s.node.keeper.EncodeAges(now),
 		Mismatch:      s.getProvenMismatch(),
 	})
 }
@@ -127,28 +132,26 @@ func (s *standby) disconnect(now time.Time, cause error) {
 	}
 	s.link.close()
 	s.link, s.attached = nil, false
-	s.cancelLinkTest()
+	s.rejoin.CancelTest()
 	s.redialAt = now.Add(s.redialDelay)
-	s.redialDelay = min(max(2*s.redialDelay, TickInterval), maxRedialDelay)
+	s.redialDelay = redialBackoff.GetNextDelay(s.redialDelay)
 }
 
 func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 	first := s.node.primary.copyStart.Position
 	s.attached, s.process, s.ack = true, attached.Process, attached.Ack
-	s.ackedAt, s.progressedAt = now, now
+	s.ackedAt, s.progressedAt, s.diskID = now, now, attached.DiskID
 	s.roundTrip = now.Sub(s.dialedAt) / time.Duration(s.setupRoundTrips)
 	s.linkDelay, s.isWarm = s.roundTrip, false
 	isJoining, start := s.member.State == topology.StateJoining, s.node.primary.findStart()
-	if s.relayLink != nil {
-		s.cancelRelayOrder() // It may name another start.
+	if start.Position < s.offeredStart.Position {
+		start = s.offeredStart // A primary that knows of no saved log has backfilled since.
 	}
-	s.feeder, s.accountState = nil, accountState{holding: &attached.Holding, unpinnedAt: s.unpinnedAt, archiveID: s.archiveID, isFinishProposed: s.isFinishProposed}
-	if s.ack.Received.Position == 0 {
+	s.catchUp = catchUpState{shippingPeriod: s.catchUp.shippingPeriod, shipUntil: s.catchUp.shipUntil}
+	if s.historyState = (historyState{holding: &attached.Holding}); s.ack.Received.Position == 0 {
 		s.start = start
 	}
-	if isJoining || s.ack.Received.Position == 0 {
-		s.missingFrom = s.node.saved.Position // It is not at fault for what it lacks at first.
-	}
+	s.node.primary.planner.HandleAttached(new(s.node.describeReplica(now)), new(s.describeHistory()), attached.Ages)
 	s.link.cursor = s.getEnd()
 	s.link.openCredit(&s.ack)
 	s.hasLogGap = s.link.cursor < first
@@ -163,7 +166,7 @@ func (s *standby) handleAttached(now time.Time, attached *wire.Attached) {
 // restartLogIfDue closes the link of a standby that detaches its log at the next Attach. One
 // with a full disk keeps its link, on which it learns what it may release.
 func (s *standby) restartLogIfDue(now time.Time) {
-	if !s.isFull() && (s.isRestartDue || s.hasLogGap && s.member.State != topology.StateNeedsResync) {
+	if s.attached && !s.isFull() && (s.isRestartDue || s.hasLogGap && s.member.State != topology.StateNeedsResync && s.getEnd() < s.node.primary.findSkipLimit(now, s)) {
 		s.disconnect(now, errors.New("its log is to start again at the newest checkpoint"))
 	}
 }
@@ -185,19 +188,14 @@ func (s *standby) handleAck(now time.Time, ack *wire.Ack) {
 	s.ack, s.ackedAt = *ack, now
 	s.link.extendCredit(ack.Durable.Position)
 	s.node.primary.selector.RecordFlush(now, &s.estimate, ack.Durable.Position)
-	if wasFull {
+	if wasFull || s.hasLogGap {
 		s.restartLogIfDue(now)
 	}
 }
 
 func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 	wasAwaited := s.isAwaited
-	if s.isAwaited = isAwaited; !s.isCandidate() {
-		s.ledgerRequest = 0
-	} else if s.attached && s.ledgerRequest == 0 {
-		s.requestLedgerStorage(now)
-	}
-	if isAwaited && !wasAwaited && s.attached {
+	if s.isAwaited = isAwaited; isAwaited && !wasAwaited && s.attached {
 		s.progressedAt = now
 		s.sendLedger()
 		s.link.markDue()
@@ -211,9 +209,6 @@ func (s *standby) isCandidate() bool {
 
 // isFedAtOnce reports whether s is sent each batch as it is sealed.
 func (s *standby) isFedAtOnce() bool { return s.isAwaited || s.isWarm }
-
-// isInCommitSet is about the member, whichever of its processes the commit set names.
-func (s *standby) isInCommitSet() bool { return s.node.GetConfiguration().IsInCommitSet(s.member.ID) }
 
 // measureStall returns how long the standby has made no progress while this
 // process was itself running, and not stalled with it.

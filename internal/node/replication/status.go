@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/protocol/ids"
-	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/node/readview"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -17,27 +16,30 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		Name:        n.self.Name,
 		Report:      n.getReport(now),
 		Removed:     n.isRemoved(),
-		Readable:    view.refusal == nil,
-		FirstOffset: view.storedFirst,
+		Readable:    view.Refusal == nil,
+		FirstOffset: view.GetStoredFirst(),
 		Backfill:    n.getBackfillStatus(),
 		Detached:    n.log.ListDetached(),
 		Durable:     n.log.GetState().Durable,
 		Lag:         view.Lag,
 		FreeBytes:   n.log.GetFreeBytes(),
 
-		HasDamagedHistory: n.hasDamagedHistory() || n.hasDetachedDamage(),
+		HasDamagedHistory: (n.hasDamagedHistory() || n.hasDetachedDamage()) && !n.keeper.IsAllDamageAbandoned(new(n.describeReplica(now))),
 	}
 	status.Report.Epoch = n.getStoredEpoch() // So that no operator sees it fall after a restart.
-	if view.refusal != nil {
-		status.Reason = view.refusal.Message
+	if view.Refusal != nil {
+		status.Reason = view.Refusal.Message
 	}
 	if configuration := n.GetConfiguration(); configuration != nil {
 		status.Term = configuration.Term
 		if configuration.Policy.Archive.URL != "" {
-			status.Archive, status.ArchiveExtent = new(n.archive.report), n.archive.order.Extent
+			status.Archive, status.ArchiveExtent = new(n.archive.GetReport()), n.archive.GetExtent()
+		}
+		if !status.Removed && n.identity.Member != 0 {
+			status.Copy = n.describeCopy(&view)
 		}
 		if n.member != nil {
-			status.Role, status.Copy = configuration.GetRole(n.member), n.describeCopy(now)
+			status.Role = configuration.GetRole(n.member)
 		}
 	}
 	if n.primary != nil {
@@ -54,12 +56,6 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		Archive:             p.getArchiveStatus(now),
 		Bottleneck:          p.selector.FindBottleneck(now),
 	}
-	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
-		status.ArchiveCopy = new(p.plan.DescribeCopy(archive, p.node.getEpoch()))
-	}
-	if status.SavedKnown {
-		status.Unavailable, status.Lost = p.plan.Unavailable.Subtract(p.plan.Lost), p.plan.Lost
-	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message
 	} else if !status.SavedKnown {
@@ -72,32 +68,24 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 		}
 		// An empty standby, or one not heard from in this term, lacks at most the retained log.
 		received := cmp.Or(s.ack.Received, p.node.log.GetState().First)
-		assignment := p.plan.Find(s.member.ID)
 		status.Standbys = append(status.Standbys, wire.StandbyStatus{
 			Name:                  s.member.Name,
 			Member:                s.member.ID,
 			Connected:             s.attached,
-			Relay:                 s.getRelayName(),
-			Throttle:              s.throttle,
+			Relay:                 s.getRoute().GetRelayName(),
+			Throttle:              s.getRoute().GetThrottle(),
 			InWaitSet:             s.isAwaited,
 			First:                 s.ack.First,
 			Durable:               s.ack.Durable,
-			Lag:                   measureLag(received, p.node.saved, staleness),
-			HeldBytes:             p.getHeldBytes(s),
+			Lag:                   readview.MeasureLag(received, p.node.saved, staleness),
 			ReceiveBytesPerSecond: s.receiveRate.bytesPerSecond,
 			RoundTrip:             s.roundTrip,
 			IsWarm:                s.isWarm,
 			FlushTime:             s.ack.FlushTime,
 			RemainingProbation:    s.estimate.GetRemainingProbation(now),
-			Copy:                  p.plan.DescribeCopy(assignment, p.node.getEpoch()),
-			IsHeldInArchive:       assignment.IsInArchive && assignment.End < p.getPolicyStart(),
-			RejoinObstacle:        s.rejoinObstacle,
+			RejoinObstacle:        s.rejoin.GetBlockedReason(),
 		})
 	}
+	p.planner.FillStatus(p.describeHistory(now), status)
 	return status
-}
-
-func measureLag(local, saved ids.Point, staleness time.Duration) wire.Lag {
-	local = findEarliestPoint(local, saved)
-	return wire.Lag{Records: uint64(saved.Offset - local.Offset), Bytes: uint64(saved.Position - local.Position), Staleness: staleness}
 }

@@ -3,8 +3,7 @@ package traffic
 import "time"
 
 const (
-	// A link's delay counts as a queue from minLinkTolerance plus its lowest delay over linkToleranceDivisor.
-	minLinkTolerance     = 250 * time.Microsecond
+	// A link's delay counts as a queue from quantumTime plus its lowest delay over linkToleranceDivisor.
 	linkToleranceDivisor = 8
 	// A lasting rise of that delay becomes the baseline after one to two linkWindows.
 	linkWindow = time.Second
@@ -34,6 +33,7 @@ type Baseline struct {
 	lowest time.Duration
 	// checkedAt is when the window's minimum was last compared with lowest.
 	checkedAt time.Time
+	transit   recentMinimum
 }
 
 // Signal is what one delay sample says about a queue.
@@ -55,7 +55,7 @@ func (b *Baseline) Observe(now time.Time, delay, serviceTime time.Duration) Sign
 	}
 	isShrinking := delay < b.recent.current
 	baseline := b.recent.observe(now, delay, linkWindow)
-	tolerance := minLinkTolerance + b.lowest/linkToleranceDivisor // With baseline, a standing queue would compound.
+	tolerance := quantumTime + b.lowest/linkToleranceDivisor // With baseline, a standing queue would compound.
 	signal := Signal{Duration: delay + serviceTime}
 	if delay-baseline > tolerance+serviceTime/2 {
 		signal.QueueDelay = delay - baseline
@@ -66,4 +66,19 @@ func (b *Baseline) Observe(now time.Time, delay, serviceTime time.Duration) Sign
 		}
 	}
 	return signal
+}
+
+// ExcludeReturnPath takes the peer's own queue out of signal. transit is the arrival on the peer's clock
+// less the departure on ours. Their offset cancels out, and their drift is negligible within a window.
+func (b *Baseline) ExcludeReturnPath(now time.Time, signal Signal, transit time.Duration) Signal {
+	return signal.LimitTo(transit - b.transit.observe(now, transit, linkWindow))
+}
+
+// LimitTo returns the signal, given another measurement by which the queue is at most maxDelay.
+func (s Signal) LimitTo(maxDelay time.Duration) Signal {
+	if maxDelay <= quantumTime {
+		maxDelay = 0
+	}
+	s.QueueDelay = min(s.QueueDelay, maxDelay)
+	return s
 }

@@ -9,7 +9,9 @@
 //   - It grants while the predicted queue is short. A commit that passes sooner shortens it.
 //   - A delay that the prediction does not explain pauses the lower classes. If it then shrinks
 //     it was their queue, and the capacity falls. Otherwise it is jitter, and is tolerated.
+//   - A device on which most commits queue is full, and is then used a little below its rate.
 //
 // Scheduler and Baseline are deterministic state machines, which the simulator runs.
-// Limiter gives a Scheduler its lock and timer. See journal/traffic-classes.md.
+// Limiter gives a Scheduler its lock and timer. DiskThrottle cuts reads and writes into short
+// operations, and Credit is the flow control of a peer. See journal/traffic-classes.md.
 package traffic

@@ -10,6 +10,15 @@ import (
 // MaxUngrantedBytes is the size up to which a message, such as a heartbeat, needs no grant.
 const MaxUngrantedBytes = 256
 
+// SelectFirstPiece returns how much of a frame may be sent under a grant, which is 0 for a commit. The
+// rest needs further grants. A batch can exceed its grant, but a small excess is not worth another system call.
+func SelectFirstPiece(frameBytes, grantedBytes int) int {
+	if grantedBytes > 0 && frameBytes > 2*grantedBytes+MaxUngrantedBytes {
+		return grantedBytes
+	}
+	return frameBytes
+}
+
 // Limiter runs a Scheduler on the real clock. It is safe for concurrent use.
 type Limiter struct {
 	mutex     sync.Mutex
@@ -22,13 +31,12 @@ type Limiter struct {
 // Limiters holds a host's two limiters.
 type Limiters struct {
 	Network, Disk *Limiter
-	// The lock of Disk guards the baselines.
-	flushes, writes *diskBaselines
+	meters        *diskMeters
 }
 
 // NewLimiters returns the limiters of one host.
 func NewLimiters() Limiters {
-	return Limiters{newLimiter(Network), newLimiter(Disk), new(diskBaselines), new(diskBaselines)}
+	return Limiters{newLimiter(Network), newLimiter(Disk), new(diskMeters)}
 }
 
 func newLimiter(profile *Profile) *Limiter {
@@ -58,18 +66,37 @@ func (l *Limiter) update(change func(now time.Time)) {
 	}
 }
 
+// Submit never blocks. request.OnGrant runs on any goroutine, and must not block either.
+func (l *Limiter) Submit(request *Request) {
+	l.update(func(now time.Time) { l.scheduler.Submit(now, request) })
+}
+
+// Cancel is Scheduler.Cancel. OnGrant may still run for a grant that preceded it.
+func (l *Limiter) Cancel(request *Request) { l.update(func(time.Time) { l.scheduler.Cancel(request) }) }
+
 // AcquireUpTo blocks until class may use some of maxBytes, and returns how many. It fails
 // only if ctx ends.
 func (l *Limiter) AcquireUpTo(ctx context.Context, class Class, maxBytes int) (int, error) {
+	request := &Request{Class: class, ByteCount: maxBytes}
+	if err := l.await(ctx, request); err != nil {
+		return 0, err
+	}
+	return request.ByteCount, nil
+}
+
+func (l *Limiter) await(ctx context.Context, request *Request) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	granted := make(chan struct{})
-	request := &Request{Class: class, ByteCount: maxBytes, OnGrant: func() { close(granted) }}
-	l.update(func(now time.Time) { l.scheduler.Submit(now, request) })
+	request.OnGrant = func() { close(granted) }
+	l.Submit(request)
 	select {
 	case <-granted:
-		return request.ByteCount, nil
+		return nil
 	case <-ctx.Done():
-		l.update(func(time.Time) { l.scheduler.Cancel(request) })
-		return 0, ctx.Err()
+		l.Cancel(request)
+		return ctx.Err()
 	}
 }
 
@@ -98,11 +125,14 @@ func (l *Limiter) ObserveCommit(signal Signal) {
 	l.update(func(now time.Time) { l.scheduler.ObserveCommit(now, signal) })
 }
 
-// HasCommits is Scheduler.HasCommits.
-func (l *Limiter) HasCommits() bool {
+// ObservePeerCommit is Scheduler.ObservePeerCommit.
+func (l *Limiter) ObservePeerCommit() { l.update(l.scheduler.ObservePeerCommit) }
+
+// IsContended is Scheduler.IsContended.
+func (l *Limiter) IsContended() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.scheduler.HasCommits(time.Now())
+	return l.scheduler.IsContended(time.Now())
 }
 
 // GetUsage is Scheduler.GetUsage.

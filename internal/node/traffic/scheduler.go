@@ -6,13 +6,14 @@ import (
 )
 
 const (
-	// The rate is not limited on a device that no commit has used for commitTimeout.
-	commitTimeout = 2 * time.Second
+	// CommitTimeout is how long after its last commit a device is still scheduled for them.
+	CommitTimeout = 2 * time.Second
 
-	// targetDelay is the queue that the lower classes may keep. A grant has half of it.
+	// targetDelay is the queue that the lower classes may keep. One grant takes quantumTime.
 	targetDelay = 500 * time.Microsecond
+	quantumTime = targetDelay / 2
 	// They may add the age of the latest confirmed commit over probeDivisor. That finds unused
-	// capacity, however slow or rare the samples are.
+	// capacity, however slow or rare the samples are. minInterval keeps a gap in them from allowing a burst.
 	probeDivisor = 3
 	// An unexplained delay pauses them for pauseFactor times its peak, since commits go on
 	// filling the queue. A sample without one ends the pause.
@@ -30,6 +31,8 @@ type Request struct {
 	Class Class
 	// ByteCount is what the caller would use. The grant may lower it to the quantum.
 	ByteCount int
+	// IsExclusive is for one short operation, which is granted whole. No other grant follows until FinishOperation.
+	IsExclusive bool
 	// OnGrant is for the caller of TakeGrant.
 	OnGrant func()
 }
@@ -40,14 +43,19 @@ type Scheduler struct {
 	queues  [ClassCount]classQueue
 	// virtualTime is the start tag of the last grant, as in start-time fair queueing.
 	virtualTime int64
+	// waitTime is the total time in which some request has waited, as of the last grant.
+	waitTime time.Duration
 
-	committedAt, grantedAt time.Time
-	capacity               capacity
-	backlog                backlog
-	jitterMeter            jitterMeter
+	committedAt, peerCommittedAt, grantedAt time.Time
+	capacity                                capacity
+	backlog                                 backlog
+	headroom                                headroom
+	jitterMeter                             jitterMeter
 	// pausedUntil is set by an unexplained delay, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
-	stalls                    stallLimit
+	// busyUntil is in the future during an exclusive operation, and restUntil during the rest after it.
+	busyUntil, restUntil time.Time
+	stalls               stallLimit
 }
 
 // classQueue holds the requests of one class, in order of arrival.
@@ -105,7 +113,7 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 	if next == nil {
 		return nil, time.Time{}
 	}
-	freeAt := s.getFreeTime(now)
+	freeAt := findLatest(s.getFreeTime(now), findLatest(s.busyUntil, s.restUntil))
 	openAt := findLatest(freeAt, findLatest(s.pausedUntil, s.drainedUntil))
 	for index := range s.queues {
 		if queue := &s.queues[index]; len(queue.requests) == 0 && queue.startTag < next.startTag {
@@ -131,20 +139,26 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 
 // getFreeTime returns when the predicted queue is short enough for a grant.
 func (s *Scheduler) getFreeTime(now time.Time) time.Time {
-	if !s.HasCommits(now) {
+	if !s.hasCommits(now) {
 		return s.stalls.freeAt
 	}
 	freeAt := s.backlog.emptyAt.Add(-targetDelay)
 	// The age includes that commit's queue, which must lower the allowance and not raise it.
 	queue := max(0, s.backlog.confirmedEmptyAt.Sub(s.backlog.confirmed.at))
-	return freeAt.Add(-max(0, freeAt.Sub(s.backlog.confirmed.at)-2*queue) / (probeDivisor + 1))
+	allowance := min(max(0, freeAt.Sub(s.backlog.confirmed.at)-2*queue)/(probeDivisor+1), minInterval)
+	if now.Sub(s.capacity.lateAt) < linkWindow && s.jitterMeter.jitter < minInterval { // The device was full a moment ago.
+		allowance /= 2
+	}
+	return findLatest(s.headroom.getFreeTime(now), freeAt.Add(-allowance))
 }
 
 func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	request := queue.requests[0]
 	queue.requests = slices.Delete(queue.requests, 0, 1)
 	queue.expectedUntil = time.Time{}
-	if quantum := s.getQuantum(now); request.ByteCount > quantum {
+	if request.IsExclusive {
+		s.busyUntil = now.Add(maxStarvation) // An operation that hangs or fails stops the others no longer.
+	} else if quantum := s.getQuantum(now); request.ByteCount > quantum {
 		if request.ByteCount = quantum; now.After(queue.servedAt) {
 			queue.expectedUntil = now.Add(anticipation)
 		}
@@ -153,6 +167,7 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 	queue.startTag = min(queue.startTag, s.virtualTime) + int64(request.ByteCount)*classes[0].weight/classes[request.Class].weight
 	queue.usage.GrantedBytes += int64(request.ByteCount)
 	queue.usage.WaitTime += now.Sub(queue.servedAt)
+	s.waitTime += now.Sub(findLatest(queue.servedAt, s.grantedAt))
 	queue.servedAt, s.grantedAt = now, now
 	s.Charge(now, request.ByteCount)
 	return request
@@ -160,23 +175,41 @@ func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
 
 func (s *Scheduler) getQuantum(now time.Time) int {
 	switch {
-	case s.HasCommits(now):
-	case now.Sub(s.pausedUntil) < commitTimeout: // Another process is using the device.
+	case s.hasCommits(now):
+	case s.IsContended(now), now.Sub(s.pausedUntil) < CommitTimeout: // Another process is using the device.
 		return s.profile.minQuantumBytes
 	default:
 		return s.profile.maxQuantumBytes
 	}
-	byteCount := int(s.capacity.bytesPerSecond * targetDelay.Seconds() / 2)
+	byteCount := int(s.capacity.bytesPerSecond * quantumTime.Seconds())
 	return min(max(byteCount, s.profile.minQuantumBytes), s.profile.maxQuantumBytes)
 }
 
-// HasCommits reports whether a commit of this host has used the device lately.
-func (s *Scheduler) HasCommits(now time.Time) bool { return now.Sub(s.committedAt) < commitTimeout }
+// FinishOperation ends an exclusive grant. A host does not see the delay of a peer's commits,
+// so beside those it leaves the device alone for most of the time. Timers are late, so it may catch up on that a little.
+func (s *Scheduler) FinishOperation(now time.Time, byteCount int) {
+	if s.busyUntil.After(now) && !s.hasCommits(now) {
+		s.restUntil = advanceFreeTime(s.restUntil, now, byteCount, maxSharedBytesPerSecond)
+	}
+	s.busyUntil = time.Time{}
+}
+
+// ObservePeerCommit notes that another member's commits use the device.
+func (s *Scheduler) ObservePeerCommit(now time.Time) { s.peerCommittedAt = now }
+
+// IsContended reports whether a commit of this host or of a peer has used the device lately.
+func (s *Scheduler) IsContended(now time.Time) bool {
+	return s.hasCommits(now) || now.Sub(s.peerCommittedAt) < CommitTimeout
+}
+
+// hasCommits reports whether a commit of this host has used the device lately.
+func (s *Scheduler) hasCommits(now time.Time) bool { return now.Sub(s.committedAt) < CommitTimeout }
 
 // Charge counts bytes that were used without a grant. A negative byteCount returns an unused part of one.
 func (s *Scheduler) Charge(now time.Time, byteCount int) {
-	if s.HasCommits(now) {
+	if s.hasCommits(now) {
 		s.backlog.add(now, byteCount, &s.capacity)
+		s.headroom.charge(now, byteCount)
 	} else {
 		s.stalls.charge(now, byteCount)
 	}
@@ -194,8 +227,10 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 		return
 	}
 	unexplained := s.backlog.confirm(startedAt, signal.QueueDelay, max(0, s.jitterMeter.jitter-minInterval), &s.capacity)
-	isLate := s.jitterMeter.observe(now, startedAt, unexplained) && now.Sub(s.grantedAt) < commitTimeout
-	s.capacity.observe(delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}, s.jitterMeter.jitter)
+	isLate := s.jitterMeter.observe(now, startedAt, unexplained) && now.Sub(s.grantedAt) < CommitTimeout
+	latest := delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}
+	s.capacity.observe(latest, s.jitterMeter.jitter)
+	s.headroom.observe(now, latest, s.waitTime, s.jitterMeter.jitter)
 	s.backlog.predict(&s.capacity)
 	if s.pausedUntil = now; isLate {
 		s.pausedUntil = getPauseEnd(now, s.capacity.lateDelay)

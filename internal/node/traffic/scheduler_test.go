@@ -23,8 +23,10 @@ type interfaceModel struct {
 	bytesPerSecond float64
 	// peerDelay is the part of a commit's round trip that is outside the queue.
 	peerDelay, commitInterval time.Duration
-	commitBytes               int
-	committedAt               time.Time
+	// burst is how much of the queue a shaper hides.
+	burst       time.Duration
+	commitBytes int
+	committedAt time.Time
 	// inFlight holds the times at which unacknowledged commits were sent, and are acknowledged.
 	inFlight [][2]time.Time
 }
@@ -51,8 +53,9 @@ func (m *interfaceModel) runFor(duration time.Duration) (maxDelay time.Duration,
 		if m.now.Sub(m.committedAt) >= m.commitInterval {
 			m.enqueue(m.commitBytes)
 			m.Charge(m.now, m.commitBytes)
-			m.committedAt, m.inFlight = m.now, append(m.inFlight, [2]time.Time{m.now, m.emptyAt.Add(m.peerDelay)})
-			maxDelay = max(maxDelay, m.emptyAt.Sub(m.now))
+			delay := max(0, m.emptyAt.Sub(m.now)-m.burst)
+			m.committedAt, m.inFlight = m.now, append(m.inFlight, [2]time.Time{m.now, m.now.Add(delay + m.peerDelay)})
+			maxDelay = max(maxDelay, delay)
 		}
 		for ; len(m.inFlight) > 0 && !m.now.Before(m.inFlight[0][1]); m.inFlight = m.inFlight[1:] {
 			m.ObserveCommit(m.now, m.baseline.Observe(m.now, m.now.Sub(m.inFlight[0][0]), 0))

@@ -35,7 +35,7 @@ func (l *stallLimit) charge(now time.Time, byteCount int) {
 		*l = stallLimit{stalledAt: now, bytesPerSecond: math.Inf(1)}
 	}
 	l.byteCount += byteCount
-	l.freeAt = findLatest(l.freeAt, now.Add(-targetDelay)).Add(time.Duration(float64(byteCount) / l.getBytesPerSecond(now) * float64(time.Second)))
+	l.freeAt = advanceFreeTime(l.freeAt, now, byteCount, l.getBytesPerSecond(now))
 }
 
 func (l *stallLimit) getBytesPerSecond(now time.Time) float64 {

@@ -15,6 +15,8 @@ import (
 // Backfill is the progress of a member that is current but not complete.
 type Backfill struct {
 	RemainingBytes int64 `json:"remaining_bytes"`
+	// MissingBytes also has what has arrived and is not part of its log yet.
+	MissingBytes int64 `json:"missing_bytes"`
 	// CopiedBytes counts since the member's process started.
 	CopiedBytes    int64 `json:"copied_bytes"`
 	BytesPerSecond int64 `json:"bytes_per_second"`
@@ -28,12 +30,13 @@ type Backfill struct {
 // setHistory runs once the primary's view of the member is set.
 func (m *MemberStatus) setHistory(node *wire.NodeStatus) {
 	m.Current = m.Connected && m.Readable && m.Role != topology.RoleNeedsResync
+	m.CatchUpSources = node.Backfill.CatchUpSources
 	for _, stored := range node.Detached {
 		m.Detached = append(m.Detached, topology.OffsetRange{First: stored.First.Offset, End: stored.End.Offset})
 	}
 	if own := &node.Backfill; !own.IsComplete && (len(own.Missing) > 0 || own.Obstacle != "") {
 		m.Backfill = &Backfill{
-			RemainingBytes: own.RemainingBytes, CopiedBytes: own.CopiedBytes, BytesPerSecond: own.BytesPerSecond,
+			RemainingBytes: own.RemainingBytes, MissingBytes: own.Missing.CountBytes(), CopiedBytes: own.CopiedBytes, BytesPerSecond: own.BytesPerSecond,
 			Sources: append([]string{}, own.Sources...), Obstacle: own.Obstacle,
 		}
 		if own.BytesPerSecond > 0 {
@@ -120,12 +123,19 @@ const lossFindingAge = 24 * time.Hour
 
 func (l *findingList) diagnoseLosses(status *Status) {
 	advice := "a restore that needs them fails, so take a new base backup"
-	for _, loss := range status.History.Losses {
-		if offsets := topology.FormatRanges(loss.Ranges); loss.Epoch == 0 {
-			l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", offsets, advice)
-		} else if status.Time.Sub(loss.Time) < lossFindingAge {
-			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s", offsets, loss.Epoch, loss.Cause, advice)
+	var restored ids.RangeSet
+	for _, held := range status.listCopies(topology.ArchiveHolder) {
+		if !held.IsSilent {
+			restored = restored.Union(held.GetSavedRanges())
 		}
+	}
+	for _, loss := range status.Configuration.Losses {
+		if lost := topology.ListOffsetRanges(loss.Ranges.Subtract(restored)); len(lost) > 0 && status.Time.Sub(loss.Time) < lossFindingAge {
+			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s", topology.FormatRanges(lost), loss.Epoch, loss.Cause, advice)
+		}
+	}
+	if status.primary != nil && len(status.primary.Primary.Lost) > 0 {
+		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
 	}
 	if unavailable := status.History.Unavailable; len(unavailable) > 0 {
 		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window covers; start the members that are down, and repair the archive",

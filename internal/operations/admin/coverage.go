@@ -15,7 +15,7 @@ func (s *Status) listCopies(subject ids.MemberID) []topology.Copy {
 	for index := range s.Members {
 		member := &s.Members[index]
 		switch node, view := member.node, s.findStandbyView(member.ID); {
-		case node != nil && node.Copy.Member == member.ID:
+		case node != nil && node.Copy.Member == member.ID && (node.Copy.Epoch != 0 || view == nil):
 			// What it has may have been given up by an override, or have damage after its last finished segment.
 			if !node.Report.Damaged && node.Report.LastTerm >= s.Configuration.ForcedTerm || member.ID == subject {
 				copies = append(copies, node.Copy)

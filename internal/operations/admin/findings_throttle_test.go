@@ -22,3 +22,15 @@ func TestStandbysThatAreHeldBackShareOneFinding(t *testing.T) {
 	expectContains(t, finding.Message, "cannot carry every copy")
 	expectEqual(t, "command", "epochlog policy set automatic_relay true", finding.Command)
 }
+
+func TestNoStandbyIsRetiredForACopyThatItsRelaySends(t *testing.T) {
+	cluster := newFakeCluster(t)
+	for name, relay := range map[string]string{"east-1": "", "east-2": "east-1"} {
+		view := cluster.getView(name)
+		view.Throttle, view.Relay, view.Lag.Bytes, view.HeldBytes, view.ReceiveBytesPerSecond = wire.ThrottleNetwork, relay, units.GiB, units.GiB, 10*units.MiB
+	}
+	status := cluster.getStatus()
+	finding := requireFinding(t, status.Findings, "held_back")
+	expectContains(t, finding.Message, "is "+units.FormatBytes(*status.WriteBytesPerSecond-10*units.MiB)+"/s of log short")
+	expectEqual(t, "command", "", finding.Command)
+}

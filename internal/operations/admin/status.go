@@ -92,8 +92,10 @@ type MemberStatus struct {
 	// Connected is true if the member is the primary or receives log from it.
 	Connected bool `json:"connected"`
 	// Relay names the standby through which the member gets the log, if any.
-	Relay    string `json:"relay,omitempty"`
-	Readable bool   `json:"readable"`
+	Relay string `json:"relay,omitempty"`
+	// CatchUpSources names the peers from which it fetches the log while it is far behind.
+	CatchUpSources []string `json:"catch_up_sources,omitempty"`
+	Readable       bool     `json:"readable"`
 	// Current is true if the member follows the end of the log. Complete is true if it also has
 	// the history that its windows cover. Backfill is set while it copies that.
 	Current  bool      `json:"current"`

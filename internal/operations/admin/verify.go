@@ -69,6 +69,8 @@ type VerifyReport struct {
 	Complete    bool            `json:"complete"`
 	Replicas    []ReplicaReport `json:"replicas"`
 	Differences []Difference    `json:"differences"`
+	// Lost holds the damage in log that is recorded as lost. It counts as a gap, since nothing can repair it.
+	Lost []Difference `json:"lost,omitempty"`
 	// Archive is for the result of VerifyArchive.
 	Archive *ArchiveVerification `json:"archive,omitempty"`
 }
@@ -134,7 +136,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 			return nil, err
 		}
 		if !markConflicts(compared, boundaries) {
-			return compareReplicas(replicas, boundaries), nil
+			return compareReplicas(replicas, boundaries, status.Configuration.GetAbandonedRanges()), nil
 		}
 		for _, target := range compared {
 			target.digests = nil
@@ -290,13 +292,21 @@ func (r *replica) findDigest(boundaryIndex int) *Digest {
 	return nil
 }
 
-func compareReplicas(replicas []*replica, boundaries []ids.Point) *VerifyReport {
+func compareReplicas(replicas []*replica, boundaries []ids.Point, lost ids.RangeSet) *VerifyReport {
 	report := &VerifyReport{Complete: true, Differences: []Difference{}}
 	// lastDifference finds the entry to extend: a chained checksum that differs
 	// once differs in every later range.
 	lastDifference := map[string]int{}
 	for index := range len(boundaries) - 1 {
 		for _, difference := range compareRange(replicas, index, boundaries[index], boundaries[index+1]) {
+			isIntact := func(other *replica) bool {
+				digest := other.findDigest(index)
+				return digest != nil && !digest.Released && digest.Damage == ""
+			}
+			if _, isLost := lost.Find(difference.To.Position - 1); isLost && !slices.ContainsFunc(replicas, isIntact) {
+				report.Lost = append(report.Lost, difference)
+				continue
+			}
 			if last, found := lastDifference[difference.Name]; found && report.Differences[last].To == difference.From {
 				report.Differences[last].To = difference.To
 				continue

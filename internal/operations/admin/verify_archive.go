@@ -15,6 +15,8 @@ const (
 	PathArchiveCheck = "/v1/archive/check"
 	// ArchiveCheckDuration sets the granularity of progress.
 	ArchiveCheckDuration = 2 * time.Second
+	// maxArchiveCheckers is how many nodes must fail before the fault is taken for the store's.
+	maxArchiveCheckers = 2
 )
 
 // ArchiveVerification is the result of rereading the whole archive through one node.
@@ -36,6 +38,7 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 	if view := status.getArchiveView(); view != nil && view.Extent != nil {
 		expected = *view.Extent
 	}
+	failureCount := 0
 	// The asynchronous standbys come last in a status, and no commit waits for them.
 	for _, member := range slices.Backward(status.Members) {
 		if member.node == nil || !member.Readable || member.node.Archive == nil || member.node.Archive.ID != status.Configuration.Archive.ID || member.node.Report.LastTerm != status.Term {
@@ -52,6 +55,8 @@ func (c *Client) VerifyArchive(ctx context.Context, reportProgress func(next, fi
 		}
 		if result.IsFinished {
 			result.compareExtent(&expected)
+			break
+		} else if failureCount++; failureCount == maxArchiveCheckers {
 			break
 		}
 	}

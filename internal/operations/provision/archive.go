@@ -38,6 +38,7 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
 	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(snapshot.First, snapshot.Last.Start.Offset)
+	genesis.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
 }
 

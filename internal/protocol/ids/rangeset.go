@@ -19,7 +19,11 @@ type RangeSet []Range
 // its position has, so a merged range takes the lowest offset, and hides no record of another.
 func NewRangeSet(ranges ...Range) (set RangeSet) {
 	byFirst := func(left, right Range) int { return cmp.Compare(left.First.Position, right.First.Position) }
-	for _, next := range slices.SortedStableFunc(slices.Values(ranges), byFirst) {
+	if !slices.IsSortedFunc(ranges, byFirst) {
+		ranges = slices.Clone(ranges)
+		slices.SortStableFunc(ranges, byFirst)
+	}
+	for _, next := range ranges {
 		switch last := len(set) - 1; {
 		case next.First.Position >= next.End.Position:
 		case last < 0 || set[last].End.Position < next.First.Position:

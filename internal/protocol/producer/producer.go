@@ -227,7 +227,7 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 	case wire.CodeNotPrimary, wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeDiskFull, wire.CodeRemoved, wire.CodeOutOfOrder:
 		isRetryable = true
 	case wire.CodeExpired:
-		p.savedOffset = max(p.savedOffset, result.Offset)
+		p.savedOffset = result.Offset // It is lower after an override that has appointed the same process again.
 		isRetryable = !answered.mayBeStored
 	case wire.CodeConflict:
 		answered.mayBeStored = answered.mayBeStored && result.Offset <= answered.expectedOffset

@@ -76,6 +76,17 @@ func TestNotBeforeIsFixedOnceTheRequestMayBeStored(t *testing.T) {
 	}
 }
 
+func TestNotBeforeFollowsALogThatAnOverrideShortened(t *testing.T) {
+	p := newConnectedProducer()
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")
+	first, _ := p.Next()
+	p.HandleResult(wire.AppendResult{Sequence: first.Sequence, Code: wire.CodeExpired, Offset: 3})
+	p.Resume()
+	if second, _ := p.Next(); second.NotBefore != 3 {
+		t.Fatalf("NotBefore is %d, expected 3", second.NotBefore)
+	}
+}
+
 func TestQueuedAppendsShareARequest(t *testing.T) {
 	p, pipeline, canceled := newConnectedProducer(), &Stream{Ordered: true}, new(Stream)
 	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")

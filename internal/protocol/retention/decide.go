@@ -27,15 +27,17 @@ const (
 type Holder struct {
 	wire.Account
 	Contact Contact
+	// IsNew is true for an Unknown member that is known not to have been sent any log.
+	IsNew bool
 	// HasNoHold is true for a member that may start at any checkpoint.
 	HasNoHold bool
 	// IsOverLimit is true for a reachable member whose hold costs the nodes too much. Any other
 	// is still being shipped its hold, so that is not left to the archive.
 	IsOverLimit bool
-	// Pending is log that it has in cold storage, is copying, or has yet to verify. That counts as no copy, but is not lost.
-	Pending ids.RangeSet
 	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
 	Damaged ids.RangeSet
+	// Unusable is the part of Damaged that it cannot repair, although a holder has it.
+	Unusable ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
 	Holes ids.RangeSet
 }
@@ -43,11 +45,12 @@ type Holder struct {
 // Input is all that Decide depends on.
 type Input struct {
 	Configuration *topology.Configuration
-	Locate        Locator
+	// Locate errs on the early side, and LocateLate on the late one: no primary has released log after its result.
+	Locate, LocateLate Locator
 	// Holders has every member, and the archive if there is one. The primary's log has no end.
 	Holders []Holder
-	// Owed is that of the previous Plan.
-	Owed ids.RangeSet
+	// Observed is that of the previous Plan of this term, and any other log that is known to have existed since the windows were set.
+	Observed ids.RangeSet
 }
 
 // Assignment is the result for one holder.
@@ -75,9 +78,13 @@ type Plan struct {
 	// SharedFrom starts the holds that every node fetches, so that any new primary can supply every member.
 	SharedFrom ids.Position
 	// Owed is the log that has existed while a window covered it, less the recorded losses.
-	Owed ids.RangeSet
+	// Observed is the part that this term has seen, and the rest is owed by the baseline.
+	Owed, Observed ids.RangeSet
+	// IsBaselineCurrent is true if the configuration says of all Owed that it is owed. If IsBaselineDue, the primary should propose Absent.
+	IsBaselineCurrent, IsBaselineDue bool
+	Absent                           ids.RangeSet
 	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
-	// Both have the log after the account of a silent member that needs a resync, since it may have more.
+	// Both have what a member that needs a resync may have got since its account.
 	Unavailable, Lost ids.RangeSet
 }
 
@@ -118,11 +125,17 @@ type decision struct {
 
 // locate raises the position of a trim that precedes the primary's log to that of another holder's.
 func (d *decision) locate(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
-	start := d.Locate(window, trimOffset)
+	return d.raiseToTrim(d.Locate(window, trimOffset), trimOffset)
+}
+
+func (d *decision) raiseToTrim(start ids.Point, trimOffset ids.Offset) ids.Point {
 	for _, holder := range d.Holders {
 		for _, stored := range holder.Has {
 			if stored.First.Offset <= trimOffset {
 				start.Position = max(start.Position, stored.First.Position)
+			}
+			if holder.Member == topology.ArchiveHolder && stored.End.Offset <= trimOffset { // The trim is in a hole. A member's log may end inside a segment.
+				start.Position = max(start.Position, stored.End.Position)
 			}
 		}
 	}
@@ -161,38 +174,81 @@ func (d *decision) findWindows() {
 	}
 }
 
+// listBaselineWindows returns the windows that are owed all but the baseline's absent log.
+func (d *decision) listBaselineWindows() (windows Claim) {
+	for _, window := range d.Configuration.Baseline.Windows {
+		if offset := d.Configuration.GetStartOffset(window.Scope); window.Scope != topology.ScopeArchive || d.hasStartedArchive() {
+			windows = append(windows, d.raiseToTrim(d.LocateLate(window.HistoryWindow, offset), offset))
+		}
+	}
+	return windows
+}
+
+// hasStartedArchive is false until it is known where the archive starts.
+func (d *decision) hasStartedArchive() bool {
+	return d.archive != nil && d.Configuration.Archive.ID != ""
+}
+
 func (d *decision) findOwed() {
-	var confirmed, silent, later, possible ids.RangeSet
+	var confirmed, silent, later, unknown ids.RangeSet
 	isExhaustive := true
 	for _, holder := range d.Holders {
 		member := d.Configuration.FindMember(holder.Member)
 		switch silent = silent.Union(holder.Pending); holder.Contact {
 		case Confirmed:
 			confirmed = confirmed.Union(holder.Has)
-		case Reachable:
 		case Silent:
 			silent = silent.Union(holder.Has)
-			later = later.Union(ids.NewSuffix(ids.Point{Position: holder.End})) // Its account may be older than its log.
-		case Unknown:
-			// A new member or a new archive starts empty.
-			if archive := &d.Configuration.Archive; member == nil && (archive.ID != "" || len(archive.Ancestors) > 0) || member != nil && member.State != topology.StateJoining {
-				possible = everything
-			}
+		case Unknown, Reachable:
+		}
+		end := ids.Point{Position: holder.End, Offset: holder.Has.Subtract(ids.NewSuffix(ids.Point{Position: holder.End})).GetEnd().Offset}
+		if suffix := ids.NewSuffix(end); holder.Contact == Unknown && d.mayHaveLog(&holder) {
+			unknown = unknown.Union(suffix)
+		} else if holder.Contact == Silent || holder.Contact == Reachable && isAbandoned(member) {
+			later = later.Union(suffix)
 		}
 		// A member that needs a resync is sent no log, so nobody waits for a newer account.
 		isExhaustive = isExhaustive && (holder.Contact >= Reachable || holder.Contact == Silent && isAbandoned(member))
 	}
 	windows := d.Windows
-	if d.archive != nil && d.Configuration.Archive.ID != "" { // Until then, it is not known where the archive starts.
+	if d.hasStartedArchive() {
 		windows = slices.Concat(windows, d.archive.Windows)
 	}
-	absent := windows.Select(d.Input.Owed.Subtract(d.Available).Subtract(d.Configuration.GetLostRanges()))
-	d.Plan.Owed = windows.Select(d.Input.Owed.Intersect(d.Available).Union(confirmed)).Union(absent)
+	baseline, recorded := &d.Configuration.Baseline, d.Configuration.GetLostRanges()
+	// Each selection follows its subtraction, since a window's start is no bound for the records of a range that it begins.
+	lacked := everything.Subtract(d.Available).Subtract(recorded)
+	selectObserved := func(set ids.RangeSet) ids.RangeSet { return windows.Select(set.Intersect(d.Input.Observed)) }
+	selectInherited := func(set ids.RangeSet) ids.RangeSet {
+		return windows.Select(d.listBaselineWindows().Select(set.Subtract(baseline.Absent)))
+	}
+	absent := selectObserved(lacked).Union(selectInherited(lacked))
+	d.Plan.Observed = selectObserved(d.Available).Union(windows.Select(confirmed)).Union(selectObserved(lacked))
+	d.Owed = d.Plan.Observed.Union(selectInherited(d.Available)).Union(absent)
 	if isExhaustive {
 		d.Lost = windows.Select(absent.Subtract(silent)).SelectRecords()
 	}
-	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(later.Subtract(d.Configuration.GetLostRanges())).Union(silent).Union(possible).Subtract(d.Available)).SelectRecords()
+	possible := later.Subtract(recorded).Union(unknown).Union(silent)
+	for index := range d.Assignments {
+		if a := &d.Assignments[index]; a.Contact < Confirmed && isAbandoned(d.Configuration.FindMember(a.Member)) {
+			possible = possible.Union(a.Windows.Select(absent)) // It may have copied that since its account.
+		}
+	}
+	d.Unavailable = d.Windows.Select(absent.Subtract(d.Lost).Union(possible).Subtract(d.Available)).SelectRecords()
 	d.existing = d.Available.Union(silent).Union(absent)
+
+	d.IsBaselineCurrent = d.Configuration.HasCompleteBaseline() && len(d.Owed.Intersect(baseline.Absent)) == 0
+	// A report that is about to add to the owed log would cost another epoch.
+	if d.IsBaselineDue = !d.IsBaselineCurrent && len(windows.Select(d.Available.Subtract(d.Owed))) == 0; d.IsBaselineDue {
+		d.Absent = everything.Subtract(d.Owed).Subtract(confirmed)
+	}
+}
+
+// mayHaveLog is false for an Unknown holder that is new, and so empty.
+func (d *decision) mayHaveLog(holder *Holder) bool {
+	if archive := &d.Configuration.Archive; holder.Member == topology.ArchiveHolder {
+		return archive.ID != "" || len(archive.Ancestors) > 0
+	}
+	return !holder.IsNew
 }
 
 func isAbandoned(member *topology.Member) bool {
@@ -203,7 +259,7 @@ func (d *decision) findMissing() {
 	d.SharedFrom = ids.UnboundedPoint.Position
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
-		member, lacked := d.Configuration.FindMember(a.Member), d.existing.Subtract(a.Has)
+		member, lacked := d.Configuration.FindMember(a.Member), d.existing.Subtract(a.Has).Subtract(a.Unusable)
 		var hold ids.RangeSet
 		if !a.HasNoHold {
 			hold = lacked.Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
@@ -245,13 +301,19 @@ func (d *decision) findMissing() {
 // one limit for all would let the backfill of a long window stop every short one.
 func (d *decision) findKept() {
 	var held ids.RangeSet
+	unrecorded := everything
+	if d.Configuration.HasCompleteBaseline() {
+		unrecorded = d.Configuration.Baseline.Absent
+	}
 	claimedFrom, holdsFrom := d.Windows.GetStart().Position, ids.UnboundedPoint.Position
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
 		if !a.HasNoHold {
 			holdsFrom = min(holdsFrom, a.Held.SelectFrom(ids.Point{Position: a.End}).GetFirst().Position)
 		}
-		if held = held.Union(a.Held); a != d.archive && !a.HasNoHold && !isAbandoned(d.Configuration.FindMember(a.Member)) {
+		if held = held.Union(a.Held); isAbandoned(d.Configuration.FindMember(a.Member)) {
+			held = held.Union(a.Missing.Intersect(unrecorded)) // Its loss would otherwise leave no trace.
+		} else if a != d.archive && !a.HasNoHold {
 			claimedFrom = min(claimedFrom, a.End)
 		}
 	}

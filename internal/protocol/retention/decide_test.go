@@ -42,16 +42,22 @@ func locateWindow(window topology.HistoryWindow, trimOffset ids.Offset) ids.Poin
 func drawInput() *Input {
 	configuration := &topology.Configuration{Policy: topology.Policy{History: drawWindow()}, TrimOffset: rand.N[ids.Offset](logEnd / 2)}
 	configuration.Losses = []topology.Loss{{Ranges: drawRanges()}}
-	input := &Input{Configuration: configuration, Locate: locateWindow, Owed: drawRanges()}
+	configuration.Baseline.Absent = drawRanges()
+	if rand.N(2) == 0 {
+		configuration.Baseline.Windows = []topology.ScopedWindow{{HistoryWindow: configuration.Policy.History, Scope: topology.ScopeTrimmed}}
+	}
+	input := &Input{Configuration: configuration, Locate: locateWindow, LocateLate: locateWindow, Observed: drawRanges()}
 	states := []topology.State{topology.StateActive, topology.StateActive, topology.StateJoining, topology.StateNeedsResync}
 	for id := range ids.MemberID(2 + rand.N(4)) {
 		holder := Holder{Account: wire.Account{Member: id}, Contact: rand.N(Confirmed + 1), HasNoHold: id > 1 && rand.N(5) == 0, IsOverLimit: rand.N(3) == 0}
 		if holder.Contact != Unknown {
 			holder.Has = drawRanges()
 			holder.End = holder.Has.GetEnd().Position
+		} else if id != topology.ArchiveHolder {
+			holder.End, holder.IsNew = rand.N[ids.Position](logEnd), rand.N(2) == 0
 		}
 		if rand.N(4) == 0 {
-			holder.Pending, holder.Damaged = drawRanges(), drawRanges()
+			holder.Pending, holder.Damaged, holder.Unusable = drawRanges(), drawRanges(), drawRanges()
 		}
 		if id == topology.ArchiveHolder || rand.N(2) == 0 {
 			holder.Archive = "archive"
@@ -112,8 +118,14 @@ func (o oracle) isStored(minContact, maxContact Contact) bool {
 	})
 }
 
+func (o oracle) wasOwed() bool {
+	c := o.Configuration
+	isInBaseline := len(c.Baseline.Windows) > 0 && o.position >= locateWindow(c.Policy.History, c.TrimOffset).Position && !o.isIn(c.Baseline.Absent)
+	return o.hasHolder(o.isInWindow) && (isInBaseline || o.isIn(o.Observed))
+}
+
 func (o oracle) isAbsent() bool {
-	return o.isIn(o.Owed) && o.hasHolder(o.isInWindow) && !o.isStored(Reachable, Confirmed) && !o.isIn(o.Configuration.GetLostRanges())
+	return o.wasOwed() && !o.isStored(Reachable, Confirmed) && !o.isIn(o.Configuration.GetLostRanges())
 }
 
 func (o oracle) isLost() bool {
@@ -125,8 +137,9 @@ func (o oracle) isLost() bool {
 func (o oracle) isUnavailable() bool {
 	mayHave := func(h Holder) bool {
 		member := o.Configuration.FindMember(h.Member)
-		return h.Contact == Unknown && (member == nil || member.State != topology.StateJoining) ||
-			h.Contact == Silent && o.position >= h.End && !o.isIn(o.Configuration.GetLostRanges())
+		isOutdated := h.Contact == Silent || h.Contact == Reachable && isAbandoned(member)
+		return o.position >= h.End && (h.Contact == Unknown && !h.IsNew || isOutdated && !o.isIn(o.Configuration.GetLostRanges())) ||
+			h.Contact < Confirmed && isAbandoned(member) && o.isInWindow(h) && o.isAbsent()
 	}
 	return o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isInWindow(h) }) && !o.isStored(Reachable, Confirmed) &&
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
@@ -135,7 +148,7 @@ func (o oracle) isUnavailable() bool {
 func (o oracle) isMissing(h Holder) bool {
 	member := o.Configuration.FindMember(h.Member)
 	isOutdated := member != nil && h.Epoch < member.WindowsEpoch
-	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) || o.isInWindow(h) && isOutdated) && (o.isStored(Silent, Confirmed) || o.isAbsent())
+	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && !o.isIn(h.Unusable) || o.isInWindow(h) && isOutdated) && (o.isStored(Silent, Confirmed) || o.isAbsent())
 }
 
 func (o oracle) isHeld(h Holder) bool {
@@ -143,7 +156,7 @@ func (o oracle) isHeld(h Holder) bool {
 		return a.Member == topology.ArchiveHolder && a.Contact >= Reachable && o.isIn(a.Has) &&
 			h.Member != topology.ArchiveHolder && a.Epoch >= o.Configuration.FindMember(h.Member).WindowsEpoch
 	})
-	isShipped := o.isInHold(h) && !o.isIn(h.Has) && h.Contact >= Reachable && !h.IsOverLimit
+	isShipped := o.isInHold(h) && !o.isIn(h.Has) && !o.isIn(h.Unusable) && h.Contact >= Reachable && !h.IsOverLimit
 	return o.isMissing(h) && !isAbandoned(o.Configuration.FindMember(h.Member)) && (!isArchived || h.Archive == "" || isShipped)
 }
 
@@ -151,13 +164,20 @@ func (o oracle) findMismatch(plan *Plan) string {
 	results := map[string][2]bool{
 		"lost":        {o.isIn(plan.Lost), o.isLost()},
 		"unavailable": {o.isIn(plan.Unavailable), o.isUnavailable()},
-		"owed":        {o.isIn(plan.Owed), o.isAbsent() || o.hasHolder(o.isInWindow) && (o.isStored(Confirmed, Confirmed) || o.isIn(o.Owed) && o.isStored(Reachable, Confirmed))},
+		"owed":        {o.isIn(plan.Owed), o.isAbsent() || o.hasHolder(o.isInWindow) && o.isStored(Confirmed, Confirmed) || o.wasOwed() && o.isStored(Reachable, Confirmed)},
 	}
+	results["observed"] = [2]bool{o.isIn(plan.Observed), o.isIn(plan.Owed) && (o.isIn(o.Observed) || o.isStored(Confirmed, Confirmed))}
+	if plan.IsBaselineDue {
+		results["absent"] = [2]bool{o.isIn(plan.Absent), !o.isIn(plan.Owed) && !o.isStored(Confirmed, Confirmed)}
+	}
+	isUnrecorded := !o.Configuration.HasCompleteBaseline() || o.isIn(o.Configuration.Baseline.Absent)
 	for index, h := range o.Holders {
 		a := &plan.Assignments[index]
 		results[fmt.Sprint("missing from ", h.Member)] = [2]bool{o.isIn(a.Missing), o.isMissing(h)}
 		results[fmt.Sprint("held for ", h.Member)] = [2]bool{o.isIn(a.Held), o.isHeld(h)}
-		isNeeded := o.hasHolder(o.isHeld)
+		isNeeded := o.hasHolder(o.isHeld) || isUnrecorded && o.hasHolder(func(other Holder) bool {
+			return isAbandoned(o.Configuration.FindMember(other.Member)) && o.isMissing(other)
+		})
 		if h.Member == topology.ArchiveHolder {
 			isNeeded = o.hasHolder(o.isInWindow)
 		}

@@ -26,6 +26,8 @@ type Cluster struct {
 	witnessQueryTime time.Time
 	// answeredLinkCount is the number of open links on which a node has answered.
 	answeredLinkCount atomic.Int64
+	// progressTime is about when a primary last resolved a request of any Session, or nil.
+	progressTime atomic.Pointer[time.Time]
 	// spareCount is the number of Sessions that may hold a spare link.
 	spareCount     atomic.Int64
 	extraLinkCount atomic.Int64
@@ -53,6 +55,13 @@ func (c *Cluster) GetView() *View { return c.view.Load() }
 
 // CountExtraLinks returns the number of links that count against ExtraLinkLimit.
 func (c *Cluster) CountExtraLinks() int64 { return c.extraLinkCount.Load() }
+
+// recordProgress rarely writes, since every result of every Session calls it.
+func (c *Cluster) recordProgress(now time.Time) {
+	if last := c.progressTime.Load(); last == nil || now.Sub(*last) > linkRetryDelay {
+		c.progressTime.Store(new(now))
+	}
+}
 
 // learnLocation adopts location if it is from a newer epoch.
 func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {

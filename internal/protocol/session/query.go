@@ -134,7 +134,7 @@ func (s *Session) HandleBounds(l *Link, bounds wire.Bounds, refusal error) error
 	if refusal == nil || IsRejection(refusal) {
 		s.queries.completeUpTo(QueryBounds, lastNumber, bounds, refusal)
 	} else {
-		s.queries.boundsRetryTime = now.Add(minRedialDelay)
+		s.queries.boundsRetryTime = now.Add(redialBackoff.Min)
 	}
 	if l == s.active && HasCode(refusal, wire.CodeNotPrimary, wire.CodeRemoved) {
 		s.deactivateLink()

@@ -3,16 +3,14 @@ package session
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-const (
-	// gatherDelay is the silence after which new appends gather in one request.
-	gatherDelay = 100 * time.Millisecond
+// gatherDelay is the silence after which new appends gather in one request.
+const gatherDelay = 100 * time.Millisecond
 
-	minResendDelay = 5 * time.Millisecond
-	maxResendDelay = 200 * time.Millisecond
-)
+var resendBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
 
 // HasRequest reports whether NextRequest may return a request for l.
 func (s *Session) HasRequest(l *Link) bool { return l == s.active && s.Producer.HasNext() }
@@ -75,13 +73,14 @@ func (s *Session) HandleResult(l *Link, result wire.AppendResult) {
 
 func (s *Session) recordProgress(now time.Time) {
 	s.search.recordProgress(now)
+	s.cluster.recordProgress(now)
 	s.search.silenceTimeout, s.resendTime, s.resendDelay = minSilenceTimeout, time.Time{}, 0
 }
 
 // scheduleResend backs off from the previous resend, not from now: the time
 // for which the primary held a request counts as backoff.
 func (s *Session) scheduleResend(now time.Time, cause error) {
-	s.resendDelay = min(max(2*s.resendDelay, minResendDelay), maxResendDelay)
+	s.resendDelay = resendBackoff.GetNextDelay(s.resendDelay)
 	if s.resendTime = s.resendTime.Add(s.addJitter(s.resendDelay)); s.resendTime.Before(now) {
 		s.resendTime = now
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -15,10 +16,9 @@ const (
 	switchoverSpread = 800 * time.Millisecond
 	// maxWatchers bounds the nodes at which a Session waits for the next term.
 	maxWatchers = 3
-
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = time.Second
 )
+
+var redialBackoff = backoff.Policy{Min: 50 * time.Millisecond, Max: time.Second}
 
 // search is a Session's state for finding the primary and its successor.
 //
@@ -60,7 +60,7 @@ func (s *Session) recordFailure(name string, now time.Time, err error, isRejecti
 	if s.search.failures == nil {
 		s.search.failures = make(map[string]failure)
 	}
-	delay := min(max(2*s.search.failures[name].redialDelay, minRedialDelay), maxRedialDelay)
+	delay := redialBackoff.GetNextDelay(s.search.failures[name].redialDelay)
 	s.search.failures[name] = failure{err: err, isRejection: isRejection, redialDelay: delay, redialTime: now.Add(s.addJitter(delay))}
 	s.search.lastErr = err
 }
@@ -69,32 +69,36 @@ func (s *search) recordProgress(now time.Time) { s.progressTime, s.awaitsProgres
 
 // getWatcherCount returns the number of nodes at which to wait for a new term.
 // It grows while the stall lasts, since a watcher may itself be cut off.
-func (s *Session) getWatcherCount(now time.Time, view *View) int {
-	search := &s.search
-	if s.hasDemand() && (s.active == nil || s.hasPassed(now, search.progressTime.Add(s.getStallTimeout(view)))) {
+func (s *Session) getWatcherCount(now time.Time, view *View) (watcherCount int, isStalled bool) {
+	search, progressTime := &s.search, s.search.progressTime
+	// A primary that answers other Sessions is only busy, and thousands of handshakes would make that worse.
+	if shared := s.cluster.progressTime.Load(); s.active != nil && shared != nil && shared.After(progressTime) {
+		progressTime = *shared
+	}
+	if s.hasDemand() && (s.active == nil || s.hasPassed(now, progressTime.Add(s.getStallTimeout(view)))) {
 		period := 2 * view.getFailureTimeout()
-		if s.armTimer(now.Add(period)); s.hasPassed(now, search.progressTime.Add(period)) {
+		if s.armTimer(now.Add(period)); s.hasPassed(now, progressTime.Add(period)) {
 			s.askWitness(now)
 		}
-		return min(1+int(now.Sub(search.progressTime)/period), maxWatchers)
+		return min(1+int(now.Sub(progressTime)/period), maxWatchers), true
 	}
 	if s.active == nil || view.SwitchoverTarget == "" {
 		search.switchoverTime = time.Time{}
-		return 0
+		return 0, false
 	}
 	if search.switchoverTime.IsZero() {
 		search.switchoverTime = now.Add(s.getJitterShare(switchoverSpread))
 	}
 	if s.hasPassed(now, search.switchoverTime) {
-		return 1
+		return 1, false
 	}
-	return 0
+	return 0, false
 }
 
 // extendSearch goes through the candidates until watcherCount of them, besides
 // the primary, are answering. It dials one at a time, and passes over a silent
 // one without abandoning it, so that an overloaded node's work is not wasted.
-func (s *Session) extendSearch(now time.Time, view *View, watcherCount int) {
+func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isStalled bool) {
 	// A removed node may still answer at the address that its name used to have.
 	s.closeLinks(func(l *Link) bool {
 		endpoint, isKnown := view.FindEndpoint(l.Endpoint.Name)
@@ -108,14 +112,17 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int) {
 			return
 		}
 	}
+	// A switchover is reported by its target, and each further answer would delay that.
+	isWatched := func(endpoint wire.Endpoint) bool { return isStalled || endpoint.Name == view.SwitchoverTarget }
 	for _, l := range s.links {
-		if l != s.active {
+		if l != s.active && isWatched(l.Endpoint) {
 			s.requestNextTerm(l, now)
 		}
 	}
 	for _, candidate := range view.Candidates {
 		existing := s.findLink(candidate.Name)
 		switch {
+		case !isWatched(candidate):
 		case existing == nil:
 			if !s.hasPassed(now, s.search.failures[candidate.Name].redialTime) {
 				continue

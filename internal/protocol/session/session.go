@@ -157,9 +157,9 @@ func (s *Session) reconcile(now time.Time) {
 	}
 	s.advanceQueries(now, view)
 	s.expireLinks(now)
-	if watcherCount := s.getWatcherCount(now, view); watcherCount > 0 {
+	if watcherCount, isStalled := s.getWatcherCount(now, view); watcherCount > 0 {
 		s.search.lastSearchTime = now
-		s.extendSearch(now, view, watcherCount)
+		s.extendSearch(now, view, watcherCount, isStalled)
 	} else {
 		s.maintainLinks(now, view)
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -16,13 +17,18 @@ type fixture struct {
 	now, deadline time.Time
 	opened        []*Link
 	boundsCount   int
+	// watched holds the names of the nodes that were asked for the next term.
+	watched []string
 }
 
 func (f *fixture) ReadClock() time.Time        { return f.now }
 func (f *fixture) SetTimer(deadline time.Time) { f.deadline = deadline }
 func (f *fixture) OpenLink(link *Link)         { f.opened = append(f.opened, link) }
 
-func (f *fixture) SendMessage(_ *Link, message wire.Message) {
+func (f *fixture) SendMessage(link *Link, message wire.Message) {
+	if locate, isLocate := message.(*wire.Locate); isLocate && locate.MinTerm > 0 {
+		f.watched = append(f.watched, link.Endpoint.Name)
+	}
 	if _, isBounds := message.(*wire.GetBounds); isBounds {
 		f.boundsCount++
 	}
@@ -80,7 +86,7 @@ func TestOnlySilenceCountsTowardATimeout(t *testing.T) {
 		f.HandleKeepalive(link)
 	}
 	require.Equal(t, "dials during the upload", len(f.opened), 1)
-	f.advanceClock(minSilenceTimeout + maxRedialDelay)
+	f.advanceClock(minSilenceTimeout + redialBackoff.Max)
 	require.Equal(t, "dials after the silence", len(f.opened), 2)
 }
 
@@ -105,4 +111,40 @@ func TestBoundsQueriesShareOnlyARequestThatFollowsThem(t *testing.T) {
 		require.Equal(t, "error", f.HandleBounds(link, wire.Bounds{SavedOffset: savedOffset}, nil), nil)
 	}
 	require.Equal(t, "requests, and queries for each answer", [3]int{f.boundsCount, answerCounts[1], answerCounts[2]}, [3]int{2, 1, 999})
+}
+
+// addStandbys announces the members second and third on link, which leads.
+func (f *fixture) addStandbys(link *Link, epoch ids.Epoch, switchoverTarget string) {
+	f.HandleLocation(link, &wire.Location{
+		Epoch: epoch, Term: 1, IsPrimary: link == f.opened[0], MaxRecordBytes: 1 << 20, SwitchoverTarget: switchoverTarget,
+		Members: []wire.MemberLocation{{Endpoint: testEndpoint}, {Endpoint: wire.Endpoint{Name: "second"}}, {Endpoint: wire.Endpoint{Name: "third"}}},
+	})
+}
+
+func TestPrimaryThatAnswersOtherSessionsIsNotSuspected(t *testing.T) {
+	f := newFixture(t)
+	f.addStandbys(f.sendAppend(t), 2, "")
+	for range 30 {
+		f.advanceClock(100 * time.Millisecond)
+		f.cluster.recordProgress(f.now)
+	}
+	require.Equal(t, "dials while others are answered", len(f.opened), 1)
+	f.advanceClock(f.cluster.GetView().getFailureTimeout() * 3 / 4)
+	require.Equal(t, "dials once none is", len(f.opened), 2)
+}
+
+func TestOnlyTheTargetOfASwitchoverIsWatched(t *testing.T) {
+	f := newFixture(t)
+	primary := f.sendAppend(t)
+	f.Cancel(nil, errors.New("the caller has left"))
+	for index, target := range []string{"second", "third"} {
+		f.watched = nil
+		f.addStandbys(primary, ids.Epoch(index+2), target)
+		f.advanceClock(switchoverSpread)
+		f.HandleConnected(f.opened[index+1])
+		for _, link := range f.opened[1:] {
+			f.addStandbys(link, ids.Epoch(index+2), target)
+		}
+		require.Equal(t, "watched nodes", f.watched, []string{target})
+	}
 }

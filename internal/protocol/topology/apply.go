@@ -67,6 +67,7 @@ var rules = map[Kind]rule{
 	KindDropArchiveHold:  {OriginPrimary, skipArchive},
 	KindFinishRemoval:    {OriginPrimary, finishRemoval},
 	KindRecordLoss:       {OriginPrimary, recordLoss},
+	KindSetBaseline:      {OriginPrimary, setBaseline},
 	KindSwitchover:       {OriginPrimary, appointSuccessor},
 	KindCancelSwitchover: {OriginPrimary, cancelSwitchover},
 
@@ -93,6 +94,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	}
 	next.Epoch++
 	next.markChangedWindows(current)
+	next.carryBaseline(current, change.Kind)
 	return next, nil
 }
 

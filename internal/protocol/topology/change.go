@@ -68,6 +68,8 @@ const (
 	KindFinishRemoval Kind = "finish_removal"
 	// KindRecordLoss records that no holder has Lost.
 	KindRecordLoss Kind = "record_loss"
+	// KindSetBaseline makes every window owed all log that it covers, other than Absent.
+	KindSetBaseline Kind = "set_baseline"
 	// KindSwitchover starts a new term under Successor.
 	KindSwitchover Kind = "switchover"
 	// KindCancelSwitchover clears a switchover target that is not healthy.
@@ -135,6 +137,7 @@ type Change struct {
 	Value      string         `json:"value,omitempty"`
 	Offset     ids.Offset     `json:"offset,omitempty"`
 	Lost       ids.RangeSet   `json:"lost,omitempty"`
+	Absent     ids.RangeSet   `json:"absent,omitempty"`
 	Retained   []ids.MemberID `json:"retained,omitempty"`
 	Until      time.Time      `json:"until,omitzero"`
 	Revocation Revocation     `json:"revocation,omitzero"`

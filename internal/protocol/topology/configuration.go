@@ -33,6 +33,8 @@ type Configuration struct {
 	ForcedTrimOffset ids.Offset `json:"forced_trim_offset,omitempty"`
 	// Losses holds the latest losses of history, oldest first. It is never modified.
 	Losses []Loss `json:"losses,omitempty"`
+	// Baseline says which log is lost if no holder has it. Its slices are never modified.
+	Baseline Baseline `json:"baseline,omitzero"`
 	// SwitchoverTarget is the member to which an operator asked the primary to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`

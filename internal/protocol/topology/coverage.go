@@ -26,7 +26,7 @@ type Copy struct {
 	// PolicyStart starts the policy's window, and OwnStart the member's own if it has one.
 	PolicyStart ids.Point `json:"policy_start,omitzero"`
 	OwnStart    ids.Point `json:"own_start,omitzero"`
-	// LatestPolicyStart is PolicyStart if all of its log is saved already.
+	// LatestPolicyStart is an upper bound for the start of the log that the policy's window keeps.
 	LatestPolicyStart ids.Point `json:"latest_policy_start,omitzero"`
 	// Held is the log that it keeps because another holder is missing that.
 	Held ids.RangeSet `json:"held,omitempty"`
@@ -50,10 +50,7 @@ func (w HistoryWindow) Includes(other HistoryWindow) bool {
 // GetTrimOffset returns the offset before which member discards log whatever its
 // windows say. A window of its own, in bytes or age, outlasts an ordinary trim.
 func (c *Configuration) GetTrimOffset(member *Member) ids.Offset {
-	if member.History == nil || member.History.UntilTrim {
-		return c.TrimOffset
-	}
-	return c.ForcedTrimOffset
+	return c.GetStartOffset(member.getScope())
 }
 
 // keepsWindow reports whether a member whose own window is own covers window.
@@ -67,15 +64,9 @@ func (c *Configuration) keepsWindow(own, window *HistoryWindow) bool {
 	return !isTrimmed && c.Policy.History.Includes(*window) || own != nil && own.Includes(*window) && (!isTrimmed || !own.UntilTrim)
 }
 
-// ListHistoryWindows returns the policy's window and the members' own, each once.
-func (c *Configuration) ListHistoryWindows() []HistoryWindow {
-	windows := []HistoryWindow{c.Policy.History}
-	for _, member := range c.Members {
-		if member.History != nil && !slices.Contains(windows, *member.History) {
-			windows = append(windows, *member.History)
-		}
-	}
-	return windows
+// GetWindowsEpoch returns the latest WindowsEpoch of any member.
+func (c *Configuration) GetWindowsEpoch() ids.Epoch {
+	return slices.MaxFunc(c.Members, func(left, right Member) int { return cmp.Compare(left.WindowsEpoch, right.WindowsEpoch) }).WindowsEpoch
 }
 
 // markChangedWindows sets WindowsEpoch in c, which follows previous.
@@ -109,6 +100,8 @@ type assessment struct {
 	// so two changes cannot each rely on the member that the other removes.
 	holders []Copy
 	covered ids.RangeSet
+	// reachable is the log of any reachable holder, from which the subject may be copying.
+	reachable ids.RangeSet
 	// policyStart and ownStart are the best bounds that any report gives for the subject's windows.
 	policyStart, ownStart ids.Point
 	// latestPolicyStart is the opposite bound, which only a process of the commit set knows. Any other measures from too early an end.
@@ -122,15 +115,40 @@ func raisePoint(point *ids.Point, bound ids.Point) {
 	*point = ids.Point{Position: max(point.Position, bound.Position), Offset: max(point.Offset, bound.Offset)}
 }
 
-// assessCopies assumes that a subject without a report has everything.
+// selectOwnWindows returns the part of set that the own window of a member other than excluded may cover.
+func (c *Configuration) selectOwnWindows(set ids.RangeSet, excluded ids.MemberID, copies []Copy) (covered ids.RangeSet) {
+	for _, member := range c.Members {
+		if member.History == nil || member.ID == excluded || member.Retiring || member.State == StateNeedsResync {
+			continue
+		}
+		start := ids.Point{Offset: c.GetTrimOffset(&member)}
+		if own := findElement(copies, func(entry Copy) bool { return entry.Member == member.ID && entry.Epoch == c.Epoch }); own != nil {
+			start = own.OwnStart
+		}
+		covered = covered.Union(set.SelectFrom(start))
+	}
+	return covered
+}
+
+// newUnknownCopy assumes that a holder without a report has everything.
+func newUnknownCopy(holder ids.MemberID) Copy {
+	return Copy{Member: holder, Ranges: ids.NewSuffix(ids.Point{}), IsSilent: true}
+}
+
 func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assessment {
-	a := assessment{subject: Copy{Member: subject, Ranges: ids.NewSuffix(ids.Point{}), IsSilent: true}, ownStart: ids.UnboundedPoint}
+	a := assessment{subject: newUnknownCopy(subject), ownStart: ids.UnboundedPoint}
 	if own := findElement(copies, func(entry Copy) bool { return entry.Member == subject }); own != nil {
 		a.subject = *own
 	}
-	if a.subject.Epoch == c.Epoch {
+	if a.subject.IsSilent && subject != ArchiveHolder { // It may have flushed more since its last report.
+		a.subject.Ranges = a.subject.Ranges.Union(ids.NewSuffix(a.subject.Saved))
+	}
+	switch {
+	case a.subject.Epoch == c.Epoch:
 		a.policyStart = a.subject.PolicyStart
-	} else if !a.subject.IsSilent {
+	case a.subject.IsSilent:
+		a.subject.Held = a.subject.Held.Union(c.selectOwnWindows(a.subject.Ranges, subject, copies))
+	default:
 		a.subject.Held = a.subject.Ranges
 	}
 	var window *HistoryWindow
@@ -147,6 +165,9 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		if entry.IsCurrent && entry.Epoch == c.Epoch {
 			a.latestPolicyStart = cmp.Or(a.latestPolicyStart, new(ids.Point))
 			raisePoint(a.latestPolicyStart, entry.LatestPolicyStart)
+		}
+		if !entry.IsSilent {
+			a.reachable = a.reachable.Union(entry.Ranges)
 		}
 		if entry.Member == subject || entry.Epoch != c.Epoch || entry.IsSilent || entry.Member != ArchiveHolder && (member == nil || member.Retiring) {
 			continue
@@ -181,10 +202,11 @@ func (a *assessment) findLastCopies() ids.RangeSet {
 }
 
 // countCopies returns the fewest copies, up to maxCount, that other members have of any
-// record which the subject has of the policy's window.
+// record of the policy's window which the subject has, or may have got since its report.
 func (a *assessment) countCopies(maxCount int) int {
+	window := a.subject.Ranges.Union(a.reachable).SelectFrom(a.policyStart)
 	// uncopied[index] is the log that has at most index copies.
-	uncopied := slices.Repeat([]ids.RangeSet{a.subject.Ranges.SelectFrom(a.policyStart)}, maxCount)
+	uncopied := slices.Repeat([]ids.RangeSet{window}, maxCount)
 	for _, holder := range a.holders {
 		for index := maxCount - 1; index >= 0 && holder.Member != ArchiveHolder; index-- {
 			if uncopied[index] = uncopied[index].Subtract(holder.GetSavedRanges()); index > 0 {
@@ -210,7 +232,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 		return c.FindHistoryLoss(change), new(c.assessCopies(subject, copies)).countCopies(c.Policy.SyncStandbys + 1)
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
-		copies = append(slices.Clip(copies), c.assessCopies(subject, nil).subject)
+		copies = append(slices.Clip(copies), newUnknownCopy(subject))
 	}
 	evidence := slices.Clone(copies)
 	expectedLoss, expectedCount := summarize(evidence)
@@ -254,7 +276,8 @@ func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int)
 		return false
 	}
 	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)
-	return a.subject.IsSilent || a.countCopies(expectedCount) == expectedCount
+	// By a report of an earlier epoch, it may have copied anything since.
+	return a.subject.IsSilent || a.subject.Epoch == c.Epoch && a.countCopies(expectedCount) == expectedCount
 }
 
 // parseMemberHistory returns nil for "default".

@@ -82,6 +82,7 @@ func TestChangesKeepTheLastCopy(t *testing.T) {
 		{"unreachable subject", remove, []Copy{primary}, "offsets 0 to 899"},
 		{"unreachable subject with a complete peer", remove, []Copy{primary, makeComplete(100)}, ""},
 		{"report from before the window grew", remove, []Copy{primary, {Member: 5, Ranges: makeRanges(0, 50), OwnStart: makePoint(50)}}, "offsets 0 to 49"},
+		{"subject that died before it reported any log", remove, []Copy{primary, {Member: 5, Epoch: 1, Saved: makePoint(800), IsSilent: true}}, "offsets 800 to 899"},
 		{"no evidence", remove, nil, "offsets 0 to the end"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -174,9 +175,27 @@ func TestRemovalKeepsTheLastCopyOfHeldLog(t *testing.T) {
 		"no report":                       {nil, "0 to the end"},
 	} {
 		current := newHistoryConfiguration(t)
+		current.Members[3].History, current.Members[4].History = nil, nil
 		change := Change{Kind: KindRemoveStandby, Name: current.Members[1].Name}
 		if change.Copies = current.SelectEvidence(change, test.reports); formatLoss(current, change) != test.expected {
 			t.Errorf("%s: the removal loses %q, expected %q", name, formatLoss(current, change), test.expected)
+		}
+	}
+}
+
+// Without the primary's view of the subject, nobody says what it keeps for others.
+func TestSilentMemberMayHaveWhatTheWindowOfAnotherLacks(t *testing.T) {
+	current, synchronous := newHistoryConfiguration(t), makeCopy(1, 900, 1000)
+	current.Members[3].History = nil
+	makeLongCopy := func(first ids.Offset) Copy {
+		return editCopy(makeCopy(5, first, 1000), func(c *Copy) { c.OwnStart = makePoint(100) })
+	}
+	for expected, copies := range map[string][]Copy{
+		"0 to 899": {synchronous}, "100 to 599": {synchronous, makeLongCopy(600)}, "": {synchronous, makeLongCopy(100)},
+	} {
+		change := Change{Kind: KindRemoveStandby, Name: current.Members[1].Name}
+		if change.Copies = current.SelectEvidence(change, copies); formatLoss(current, change) != expected {
+			t.Errorf("the removal loses %q, expected %q", formatLoss(current, change), expected)
 		}
 	}
 }
@@ -209,7 +228,7 @@ func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
 		"silent":     {[]Copy{complete, backfilling}, true},
 	} {
 		current := newHistoryConfiguration(t)
-		current.FindMember(4).History = nil
+		current.FindMember(4).History, current.FindMember(5).History = nil, nil
 		change := Change{Kind: KindRemoveStandby, Name: current.FindMember(4).Name}
 		change.Copies = current.SelectEvidence(change, test.reports)
 		if next, err := Apply(current, change); err != nil || (next.FindMember(4) == nil) != test.isRemoved {

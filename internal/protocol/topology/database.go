@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 )
 
 // MaxDatabaseHosts bounds Database.Hosts, and maxAcceptedNames Database.AcceptedNames.
@@ -12,7 +13,7 @@ const MaxDatabaseHosts, maxAcceptedNames = 16, 64
 var (
 	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
 	// roleNamePattern excludes the "=" and ":" of a connection string, and so a misplaced password.
-	roleNamePattern  = regexp.MustCompile(`^[\pL\pN_.@$-]{1,63}$`)
+	roleNamePattern  = regexp.MustCompile(`^[\pL\pN_.@$-]+$`)
 	exceptionPattern = regexp.MustCompile(`^(database|role|standby):.{1,127}$`)
 	sslModes         = []string{"disable", "allow", "prefer", "require", "verify-ca", "verify-full"}
 )
@@ -38,7 +39,7 @@ func (d *Database) Validate() error {
 	switch {
 	case len(d.Hosts) == 0 || len(d.Hosts) > MaxDatabaseHosts:
 		return Refuse("the database has %d hosts, expected 1 to %d", len(d.Hosts), MaxDatabaseHosts)
-	case !roleNamePattern.MatchString(d.User) || !roleNamePattern.MatchString(d.ApplicationName):
+	case !isRoleName(d.User) || !isRoleName(d.ApplicationName):
 		return Refuse("user and application_name must each have 1 to 63 letters, digits or characters of _.@$-")
 	case !slices.Contains(sslModes, d.SSLMode):
 		return Refuse("sslmode must be one of %v", sslModes)
@@ -82,3 +83,9 @@ func setDatabase(c *Configuration, change Change) error {
 
 // HasDatabase reports whether the log holds a database's WAL, or is about to.
 func (c *Configuration) HasDatabase() bool { return c.LogKind == LogKindPostgres || c.Database != nil }
+
+// isRoleName checks the length apart, because a counted repetition of \pL adds 10 ms to the start of every command.
+func isRoleName(name string) bool {
+	const maxLength = 63
+	return roleNamePattern.MatchString(name) && utf8.RuneCountInString(name) <= maxLength
+}

@@ -26,6 +26,7 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 			return nil, err
 		}
 	}
+	genesis.Baseline.Windows = genesis.listWindows()
 	primary := genesis.Members[0]
 	genesis.CommitSet = []Process{{Member: primary.ID}}
 	for _, local := range []bool{true, false} {

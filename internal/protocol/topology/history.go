@@ -85,6 +85,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return "other members have the log of " + change.Name
 	case KindRecordLoss:
 		return "recorded the loss of " + FormatRanges(ListOffsetRanges(change.Lost))
+	case KindSetBaseline:
+		return "recorded which log the history windows must keep"
 	case KindFinishJoin:
 		return change.Name + " finished joining"
 	case KindDropHold:

@@ -13,7 +13,7 @@ import (
 // UnboundedOffset is the end of a range that extends to the end of the log.
 const UnboundedOffset = ids.UnboundedOffset
 
-// MaxLosses bounds Configuration.Losses. An older loss is already subtracted from what the holders owe.
+// MaxLosses bounds Configuration.Losses. An older loss becomes part of Baseline.Absent.
 const MaxLosses = 32
 
 // OffsetRange is the records from First up to, but not including, End.
@@ -57,9 +57,16 @@ func (c *Configuration) GetLostRanges() (lost ids.RangeSet) {
 	return lost
 }
 
+// GetAbandonedRanges returns the log that no window is owed any more, although it may cover it.
+func (c *Configuration) GetAbandonedRanges() ids.RangeSet {
+	return c.GetLostRanges().Union(c.Baseline.Absent)
+}
+
 func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string) {
 	c.Losses = append(slices.Clip(c.Losses), Loss{ranges, c.Epoch + 1, change.Time, cause})
-	c.Losses = c.Losses[max(0, len(c.Losses)-MaxLosses):]
+	if len(c.Losses) > MaxLosses {
+		c.Baseline.Absent, c.Losses = c.Baseline.Absent.Union(c.Losses[0].Ranges), c.Losses[1:]
+	}
 }
 
 func recordLoss(c *Configuration, change Change) error {

@@ -5,13 +5,28 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// Fetch opens a connection of ServiceHistory. Only a member may send it. It is answered by the
-// SegmentData of each segment that ends after From and by To, newest first, and then by ReadEnd.
+// Priority is what a member fetches log for, least urgent first.
+type Priority uint8
+
+// Backfill moves whole segments of saved log, and the others move batches.
+const (
+	PriorityBackfill Priority = iota
+	PriorityCatchUp
+	PriorityRepair
+	PriorityCount
+)
+
+// Fetch is a request on a connection of ServiceHistory. Only a member may send it. It is answered by
+// SegmentData and then by ReadEnd, after which the connection takes another. A backfill gets each segment that
+// ends after From and by To, newest first. Any other gets the batches that start from From and before To, in order.
 type Fetch struct {
-	Log    ids.LogID    `json:"log,omitempty"`
-	Member ids.MemberID `json:"member"`
-	From   ids.Position `json:"from"`
-	To     ids.Position `json:"to"`
+	Log      ids.LogID    `json:"log,omitempty"`
+	Member   ids.MemberID `json:"member"`
+	From     ids.Position `json:"from"`
+	To       ids.Position `json:"to"`
+	Priority Priority     `json:"priority,omitempty"`
+	// Term is the one that a source of batches must lead, or be attached in.
+	Term ids.Term `json:"term,omitempty"`
 	// IsCompressed allows compressed answers.
 	IsCompressed bool `json:"is_compressed,omitempty"`
 	// Read, if set, asks for a read stream instead, on behalf of the member's client.
@@ -21,7 +36,7 @@ type Fetch struct {
 // AppendFrame implements Message.
 func (f *Fetch) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeFetch, f) }
 
-// SegmentData carries the next batches of a segment.
+// SegmentData carries the next batches of an answer. Only a backfill uses Previous and IsLast.
 type SegmentData struct {
 	Log ids.LogID
 	// Previous is the start of the preceding segment.
@@ -46,7 +61,7 @@ func ParseSegmentData(body []byte) (SegmentData, error) {
 	fields, batches, err := splitBinaryBody("segment data", body, segmentDataFixedBytes)
 	data := SegmentData{Log: ids.LogID(fields.ReadUint64()), Previous: ids.Position(fields.ReadUint64()), IsLast: fields.ReadUint64() != 0, Batches: batches}
 	if err == nil && fields.ReadUint64() != 0 {
-		data.Batches, err = decompressBatches(batches)
+		data.Batches, err = decompressBatches(nil, batches)
 	}
 	return data, err
 }
@@ -67,6 +82,8 @@ type BackfillStatus struct {
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	// Sources names the members that it is copying from.
 	Sources []string `json:"sources,omitempty"`
+	// CatchUpSources names the members from which it fetches the log after its end.
+	CatchUpSources []string `json:"catch_up_sources,omitempty"`
 	// Obstacle says why an incomplete node is not copying. IsStuck is true unless it only waits for a peer.
 	Obstacle string `json:"obstacle,omitempty"`
 	IsStuck  bool   `json:"stuck,omitempty"`

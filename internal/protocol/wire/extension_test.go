@@ -39,11 +39,11 @@ func TestOptionalFrameIsSkippedWhateverTheReadersLimit(t *testing.T) {
 
 func TestLinkMessageForAnUnknownLogIsRefused(t *testing.T) {
 	for _, message := range []Message{
-		&Attach{Log: 7}, &Attached{Ack: Ack{Log: 7}}, &Ship{Log: 7}, &Ack{Log: 7}, &RepairRequest{Log: 7}, &RepairData{Log: 7},
+		&Attach{Log: 7}, &Attached{Ack: Ack{Log: 7}}, &Ship{Log: 7}, &Ack{Log: 7},
 		&RelayOrder{Log: 7}, &RelayAttach{RelayOrder: RelayOrder{Log: 7}},
 	} {
 		frame := message.AppendFrame(nil)
-		_, err := ParseLinkMessage(Type(frame[FrameHeaderSize-1]), frame[FrameHeaderSize:])
+		_, err := new(LinkDecoder).Parse(Type(frame[FrameHeaderSize-1]), frame[FrameHeaderSize:])
 		if refusal, found := errors.AsType[*Error](err); !found || refusal.Code != CodeUnknownLog || refusal.Log != 7 {
 			t.Errorf("error for %T is %v, expected code %s for log 7", message, err, CodeUnknownLog)
 		}

@@ -53,8 +53,8 @@ const (
 	TypeShip
 	TypeAck
 	TypeAnnounce
-	TypeRepairRequest
-	TypeRepairData
+	_ // Two types are retired.
+	_
 	TypeCompressedShip // A Ship whose batches are compressed.
 	TypeRelayOrder
 	TypeRelayAttach
@@ -73,6 +73,9 @@ const (
 	TypeArchiveOrder
 	TypeArchiveReport
 	TypeDirectory
+
+	TypeLinkSelect
+	TypeLinkClose // No body. It ends the selected link.
 )
 
 // FirstOptionalType starts the range of frame types that a peer may ignore. An unknown type

@@ -13,8 +13,13 @@ type Account struct {
 	Member ids.MemberID `json:"member"`
 	Name   string       `json:"name,omitempty"`
 	Has    ids.RangeSet `json:"has,omitempty"`
-	// Epoch is the one that it knew then.
-	Epoch ids.Epoch `json:"epoch,omitempty"`
+	// Pending is log that it may have: in cold storage, on its way, or not verified. That counts as no copy, but is not lost.
+	Pending ids.RangeSet `json:"pending,omitempty"`
+	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
+	Epoch      ids.Epoch `json:"epoch,omitempty"`
+	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
+	// IsUnknown is true for a new member that has not reported. It has been sent no log before End.
+	IsUnknown bool `json:"unknown,omitempty"`
 	// End starts its hold. An empty log has the position at which it is about to start.
 	End ids.Position `json:"end"`
 	// Archive is the archive that the holder is, or has shown that it can read.
@@ -24,16 +29,13 @@ type Account struct {
 // Ledger is all that one primary must pass to the next. It is immutable. An old one only keeps
 // more log, and without one no log is released until every holder has reported.
 type Ledger struct {
-	Log      ids.LogID    `json:"log,omitempty"`
-	Accounts []Account    `json:"accounts,omitempty"`
-	Owed     ids.RangeSet `json:"owed,omitempty"`
-	// Windows holds the members' windows for which Owed was computed, each once.
-	Windows []topology.HistoryWindow `json:"windows,omitempty"`
-	// Saved and SavedOffset end the saved log at that time.
-	Saved       ids.Position `json:"saved_position"`
-	SavedOffset ids.Offset   `json:"saved_offset,omitempty"`
-	// StoreRequest, unless 0, asks the standby to store the ledger at once, and then to return this in Ack.StoredLedger.
-	StoreRequest Stamp `json:"store_request,omitempty"`
+	Log      ids.LogID `json:"log,omitempty"`
+	Accounts []Account `json:"accounts,omitempty"`
+	// Destroyed is log of earlier accounts that went with a disk or a member. It is listed until the baseline says whether that is a loss.
+	Destroyed ids.RangeSet `json:"destroyed,omitempty"`
+	// Epoch and Saved are the primary's at that time.
+	Epoch ids.Epoch    `json:"epoch,omitempty"`
+	Saved ids.Position `json:"saved_position"`
 }
 
 // AppendFrame implements Message.
@@ -51,13 +53,25 @@ func (l *Ledger) FindAccount(name string) *Account {
 	return nil
 }
 
+// CountReports returns the number of holders that have reported. l may be nil.
+func (l *Ledger) CountReports() (reportCount int) {
+	if l != nil {
+		for index := range l.Accounts {
+			if !l.Accounts[index].IsUnknown {
+				reportCount++
+			}
+		}
+	}
+	return reportCount
+}
+
 // IsCloseTo reports whether later differs from l only in ends that have advanced by less than maxBytes.
 func (l *Ledger) IsCloseTo(later *Ledger, maxBytes int64) bool {
 	if l == nil || later == nil {
 		return l == later
 	}
 	isClose := func(from, to ids.Position) bool { return from <= to && int64(to-from) < maxBytes }
-	return isClose(l.Saved, later.Saved) && slices.EqualFunc(l.Accounts, later.Accounts, func(left, right Account) bool {
+	return l.Epoch == later.Epoch && isClose(l.Saved, later.Saved) && slices.Equal(l.Destroyed, later.Destroyed) && slices.EqualFunc(l.Accounts, later.Accounts, func(left, right Account) bool {
 		return left.Member == right.Member && left.Epoch == right.Epoch && left.Archive == right.Archive && isClose(left.End, right.End) &&
 			slices.EqualFunc(left.Has, right.Has, func(left, right ids.Range) bool {
 				return left.First == right.First && isClose(left.End.Position, right.End.Position)

@@ -9,8 +9,6 @@ type RelayOrder struct {
 	Target ids.MemberID `json:"target"`
 	// Assignment is the primary's stamp when it gave the order, or 0 to stop.
 	Assignment Stamp `json:"assignment"`
-	// Start is where Target's log starts, if that is empty.
-	Start ids.Position `json:"start,omitempty"`
 }
 
 // AppendFrame implements Message.

@@ -26,8 +26,8 @@ type Attach struct {
 	First ids.Point          `json:"first"`
 	// Start is the newest saved checkpoint. An empty log starts there or later.
 	Start ids.Point `json:"start"`
-	// IsRestart tells a joining standby that is far behind to detach its log, and so start there too.
-	IsRestart bool `json:"is_restart,omitempty"`
+	// SkipLimit tells a standby whose log ends before it to detach that log, and so start there too.
+	SkipLimit ids.Position `json:"skip_limit"`
 	// Ages lets the standby expire the log that it copies as the primary would.
 	Ages []LogAge `json:"ages,omitempty"`
 	// Mismatch, if it is still the end of the standby's log, makes it quarantine that log.
@@ -49,8 +49,12 @@ type Attached struct {
 	Process topology.Process `json:"process"`
 	Ack     Ack              `json:"ack"`
 	Holding Holding          `json:"holding,omitzero"`
+	// Ages may be newer than those that a restarted primary had stored.
+	Ages []LogAge `json:"ages,omitempty"`
 	// LastChecksum is that of the batch that ends at Ack.Received.
 	LastChecksum record.Checksum `json:"last_checksum"`
+	// DiskID is equal for the members that share a disk, or empty.
+	DiskID string `json:"disk_id,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -72,16 +76,20 @@ type Ship struct {
 	FreshAt Stamp
 	// IsLinkTest is true if Batches only measures the link, and must not be stored.
 	IsLinkTest bool
-	Batches    []byte
+	// Echo is the stamp of the standby's last Ack, which arrived EchoDelay before Stamp.
+	Echo      Stamp
+	EchoDelay time.Duration
+	// IsDiskShared is true while commits of other members use the standby's disk.
+	IsDiskShared bool
+	Batches      []byte
 }
 
 // ShipPrefixBytes is the size of a Ship frame before its batches, as this build encodes it.
 const ShipPrefixBytes = FrameHeaderSize + shipFixedBytes
 
 const (
-	shipFixedBytes       = 1 + 12*8
-	ackFixedBytes        = 1 + 18*8
-	repairDataFixedBytes = 1 + 8
+	shipFixedBytes = 1 + 15*8
+	ackFixedBytes  = 1 + 17*8
 )
 
 // AppendFrame implements Message.
@@ -98,15 +106,16 @@ func (s *Ship) appendPrefix(buffer []byte, frameType Type, dataBytes int) []byte
 	return appendFields(appendBinaryHeader(buffer, frameType, shipFixedBytes, dataBytes, s.Log),
 		uint64(s.Stamp), encodeFlag(s.Urgent), uint64(s.Limits.Epoch), uint64(s.Limits.KeepFrom), uint64(s.Limits.PolicyFrom), uint64(s.Limits.OwnFrom),
 		uint64(s.First),
-		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest))
+		uint64(s.Saved.Position), uint64(s.Saved.Offset), uint64(s.FreshAt), encodeFlag(s.IsLinkTest),
+		uint64(s.Echo), uint64(s.EchoDelay), encodeFlag(s.IsDiskShared))
 }
 
-func parseShip(body []byte, isCompressed bool) (*Ship, error) {
+func (d *LinkDecoder) parseShip(body []byte, isCompressed bool) (*Ship, error) {
 	fields, batches, err := splitBinaryBody("ship", body, shipFixedBytes)
 	if err != nil {
 		return nil, err
 	}
-	ship := &Ship{
+	d.ship = Ship{
 		Log:    ids.LogID(fields.ReadUint64()),
 		Stamp:  Stamp(fields.ReadUint64()),
 		Urgent: fields.ReadUint64() != 0,
@@ -114,18 +123,22 @@ func parseShip(body []byte, isCompressed bool) (*Ship, error) {
 			Epoch: ids.Epoch(fields.ReadUint64()), KeepFrom: ids.Position(fields.ReadUint64()),
 			PolicyFrom: ids.Position(fields.ReadUint64()), OwnFrom: ids.Position(fields.ReadUint64()),
 		},
-		First:      ids.Position(fields.ReadUint64()),
-		Saved:      fields.ReadPoint(),
-		FreshAt:    Stamp(fields.ReadUint64()),
-		IsLinkTest: fields.ReadUint64() != 0,
-		Batches:    batches,
+		First:        ids.Position(fields.ReadUint64()),
+		Saved:        fields.ReadPoint(),
+		FreshAt:      Stamp(fields.ReadUint64()),
+		IsLinkTest:   fields.ReadUint64() != 0,
+		Echo:         Stamp(fields.ReadUint64()),
+		EchoDelay:    time.Duration(fields.ReadUint64()),
+		IsDiskShared: fields.ReadUint64() != 0,
+		Batches:      batches,
 	}
 	if isCompressed {
-		if ship.Batches, err = decompressBatches(ship.Batches); err != nil {
+		if d.decompressed, err = decompressBatches(d.decompressed, batches); err != nil {
 			return nil, err
 		}
+		d.ship.Batches = d.decompressed
 	}
-	return ship, verifyBatches(ship.Batches)
+	return &d.ship, verifyBatches(d.ship.Batches)
 }
 
 // Ack is a standby's progress.
@@ -153,8 +166,6 @@ type Ack struct {
 	IsYieldingDisk bool `json:"is_yielding_disk,omitempty"`
 	// ArrivingBytes is how much has arrived of a frame that is not complete yet.
 	ArrivingBytes int64 `json:"arriving_bytes,omitempty"`
-	// StoredLedger is the last Ledger.StoreRequest that its disk has completed or refused.
-	StoredLedger Stamp `json:"stored_ledger,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -165,12 +176,12 @@ func (a *Ack) AppendFrame(buffer []byte) []byte {
 		uint64(a.Received.Position), uint64(a.Received.Offset),
 		uint64(a.Durable.Position), uint64(a.Durable.Offset),
 		uint64(a.FreeBytes), uint64(a.Staleness), encodeFlag(a.Impaired), uint64(a.RelayAssignment),
-		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk), uint64(a.StoredLedger))
+		uint64(a.EchoDelay), uint64(a.FlushTime), uint64(a.ArrivingBytes), encodeFlag(a.IsYieldingDisk))
 }
 
-func parseAck(body []byte) (*Ack, error) {
+func (d *LinkDecoder) parseAck(body []byte) (*Ack, error) {
 	fields, _, err := splitBinaryBody("ack", body, ackFixedBytes)
-	return &Ack{
+	d.ack = Ack{
 		Log:       ids.LogID(fields.ReadUint64()),
 		Stamp:     Stamp(fields.ReadUint64()),
 		Echo:      Stamp(fields.ReadUint64()),
@@ -186,45 +197,21 @@ func parseAck(body []byte) (*Ack, error) {
 		FlushTime:       time.Duration(fields.ReadUint64()),
 		ArrivingBytes:   int64(fields.ReadUint64()),
 		IsYieldingDisk:  fields.ReadUint64() != 0,
-		StoredLedger:    Stamp(fields.ReadUint64()),
-	}, err
-}
-
-// RepairRequest asks the other end of a link for its copy of a damaged range.
-type RepairRequest struct {
-	Log  ids.LogID    `json:"log,omitempty"`
-	From ids.Position `json:"from"`
-	To   ids.Position `json:"to"`
-}
-
-// AppendFrame implements Message.
-func (r *RepairRequest) AppendFrame(buffer []byte) []byte {
-	return appendJSONFrame(buffer, TypeRepairRequest, r)
-}
-
-// RepairData answers RepairRequest with the first batches of the range.
-type RepairData struct {
-	Log     ids.LogID
-	Batches []byte
-}
-
-// AppendFrame implements Message.
-func (r *RepairData) AppendFrame(buffer []byte) []byte {
-	return append(appendBinaryHeader(buffer, TypeRepairData, repairDataFixedBytes, len(r.Batches), r.Log), r.Batches...)
-}
-
-func parseRepairData(body []byte) (*RepairData, error) {
-	fields, batches, err := splitBinaryBody("repair data", body, repairDataFixedBytes)
-	if err != nil {
-		return nil, err
 	}
-	return &RepairData{Log: ids.LogID(fields.ReadUint64()), Batches: batches}, verifyBatches(batches)
+	return &d.ack, err
 }
 
-// ParseLinkMessage decodes a frame of a replication link. It refuses an unknown log,
-// and verifies the checksums of the batches. The message may alias body.
-func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
-	message, err := decodeLinkMessage(frameType, body)
+// LinkDecoder reuses the memory of the messages that every commit needs.
+type LinkDecoder struct {
+	ship         Ship
+	ack          Ack
+	decompressed []byte
+}
+
+// Parse decodes a frame of a replication link. It refuses an unknown log,
+// and verifies the checksums of the batches. The message may alias body, and is valid until the next call.
+func (d *LinkDecoder) Parse(frameType Type, body []byte) (Message, error) {
+	message, err := d.decode(frameType, body)
 	if err != nil {
 		return nil, err
 	}
@@ -236,20 +223,18 @@ func ParseLinkMessage(frameType Type, body []byte) (Message, error) {
 	return message, nil
 }
 
-func (a *Attach) getLog() ids.LogID        { return a.Log }
-func (a *Attached) getLog() ids.LogID      { return a.Ack.Log }
-func (s *Ship) getLog() ids.LogID          { return s.Log }
-func (a *Ack) getLog() ids.LogID           { return a.Log }
-func (r *RepairRequest) getLog() ids.LogID { return r.Log }
-func (r *RepairData) getLog() ids.LogID    { return r.Log }
-func (r *RelayOrder) getLog() ids.LogID    { return r.Log }
+func (a *Attach) getLog() ids.LogID     { return a.Log }
+func (a *Attached) getLog() ids.LogID   { return a.Ack.Log }
+func (s *Ship) getLog() ids.LogID       { return s.Log }
+func (a *Ack) getLog() ids.LogID        { return a.Log }
+func (r *RelayOrder) getLog() ids.LogID { return r.Log }
 
-func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
+func (d *LinkDecoder) decode(frameType Type, body []byte) (Message, error) {
 	switch frameType {
 	case TypeShip, TypeCompressedShip:
-		return parseShip(body, frameType == TypeCompressedShip)
+		return d.parseShip(body, frameType == TypeCompressedShip)
 	case TypeAck:
-		return parseAck(body)
+		return d.parseAck(body)
 	case TypeAttach:
 		return ParseJSON[Attach](body)
 	case TypeAttached:
@@ -270,10 +255,6 @@ func decodeLinkMessage(frameType Type, body []byte) (Message, error) {
 		return ParseJSON[RelayOrder](body)
 	case TypeRelayAttach:
 		return ParseJSON[RelayAttach](body)
-	case TypeRepairRequest:
-		return ParseJSON[RepairRequest](body)
-	case TypeRepairData:
-		return parseRepairData(body)
 	default:
 		return nil, NewError(CodeMalformed, "frame type %d is not valid on a replication link", frameType)
 	}

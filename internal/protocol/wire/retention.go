@@ -10,11 +10,19 @@ import (
 type Holding struct {
 	Log   ids.LogID `json:"log,omitempty"`
 	Epoch ids.Epoch `json:"epoch"`
+	// EmptyEpoch is the last in which it had no log. Between two reports with the same, it has only released log.
+	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
+	// First starts its oldest segment, intact or not.
+	First ids.Position `json:"first,omitempty"`
 	// Ranges holds the intact and saved segments that a peer can copy.
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
 	// Tail starts the log after them, which ends where its acknowledgements say.
 	Tail ids.Point `json:"tail,omitzero"`
-	// Pending is log that it may have by its next report: it is copying that, or reading it again after a restart.
+	// IsTailDamaged is true while that log awaits a repair, and so counts as no copy.
+	IsTailDamaged bool `json:"is_tail_damaged,omitempty"`
+	// Unusable is log that a holder offers of a segment which is damaged here. Only a whole segment replaces one.
+	Unusable ids.RangeSet `json:"unusable,omitempty"`
+	// Pending is log that it may have by its next report: it is copying or flushing that, or reading it again after a restart.
 	Pending ids.RangeSet `json:"pending,omitempty"`
 	// Backfill is the range that it is copying, or is ready to.
 	Backfill ids.Range `json:"backfill,omitzero"`
@@ -47,6 +55,22 @@ type Directory struct {
 	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
 	// Absent is the log that no holder has, or that only a silent one has and no window covers.
 	Absent ids.RangeSet `json:"absent,omitempty"`
+	Offer  Offer        `json:"offer,omitzero"`
+}
+
+// Offer lists the peers from which a standby that is behind or impaired may fetch batches.
+type Offer struct {
+	// The standby fetches the saved log up to To. If its own is empty, that starts at From.
+	From ids.Position `json:"from,omitempty"`
+	To   ids.Position `json:"to,omitempty"`
+	Logs []MemberLog  `json:"logs,omitempty"`
+}
+
+// MemberLog is the contiguous log of an attached member. It may have damage.
+type MemberLog struct {
+	Member ids.MemberID `json:"member"`
+	From   ids.Position `json:"from"`
+	To     ids.Position `json:"to"`
 }
 
 // AppendFrame implements Message.
@@ -69,6 +93,8 @@ type Limits struct {
 // LogAge says that the log before Position has been saved for at least Age.
 type LogAge struct {
 	Position ids.Position `json:"position"`
+	// Offset is that at Position, or 0.
+	Offset ids.Offset `json:"offset,omitempty"`
 	// Term wrote the batch that ends at Position.
 	Term ids.Term      `json:"term"`
 	Age  time.Duration `json:"age_ns"`

@@ -48,7 +48,7 @@ func parseMessage(frameType Type, body []byte) (Message, error) {
 	case TypeReadRequest:
 		return ParseJSON[ReadRequest](body)
 	default:
-		return decodeLinkMessage(frameType, body)
+		return new(LinkDecoder).decode(frameType, body)
 	}
 }
 
@@ -67,18 +67,16 @@ func listSampleMessages() []Message {
 	configuration := &topology.Configuration{Cluster: "CLUSTER", Epoch: 3, Term: 2, CommitSet: []topology.Process{process}}
 	ack := Ack{
 		Stamp: 1, Echo: 2, First: ids.Point{Position: 3, Offset: 4}, Received: ids.Point{Position: 5, Offset: 6},
-		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11, StoredLedger: 12,
+		Durable: ids.Point{Position: 7, Offset: 8}, FreeBytes: -9, Staleness: 10, Impaired: true, RelayAssignment: 11,
 	}
 	return []Message{
 		&Append{Log: 9, Checksum: 6, Producer: ids.ProducerID{1, 15: 2}, Sequence: 3, UnresolvedCount: 4, NotBefore: 5, ExpectedOffset: AnyOffset, Payload: []byte("\x01a")},
 		&AppendResult{Log: 9, Producer: ids.ProducerID{3, 15: 4}, Sequence: 1, Code: CodeConflict, Offset: 2, Message: "no"},
 		&ReadData{From: 1, To: 2, SavedOffset: 3, Lag: Lag{Records: 4, Bytes: 5, Staleness: 6}, Batches: makeBatch()},
-		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Batches: makeBatch()},
+		&Ship{Stamp: 2, Urgent: true, Limits: Limits{Epoch: 7, KeepFrom: 3, PolicyFrom: 8, OwnFrom: 9}, Saved: ids.Point{Position: 4, Offset: 5}, FreshAt: -6, IsLinkTest: true, Echo: 10, EchoDelay: 11, IsDiskShared: true, Batches: makeBatch()},
 		&ack,
 		&CloseProducer{Log: 9, Producer: ids.ProducerID{1, 15: 2}},
 		&GetBounds{Log: 9},
-		&RepairData{Batches: makeBatch()},
-		&RepairRequest{From: 1, To: 1<<63 + 1},
 		&Hello{Protocol: ProtocolVersion, Cluster: "CLUSTER", Service: ServiceControl, Address: "[::1]:7400"},
 		&Error{Code: CodeForbidden, Message: "<refused> \"é\""},
 		&Control{Probe: &Probe{Nonce: Nonce{Boot: "BOOT", Count: 1}}},
@@ -202,7 +200,7 @@ func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 }
 
 func TestShortBodiesAreMalformed(t *testing.T) {
-	for _, message := range []Message{&Append{}, &AppendResult{}, &ReadData{}, &Ship{}, &Ack{}, &CloseProducer{}, &RepairData{}, &Hello{}, &Attach{}} {
+	for _, message := range []Message{&Append{}, &AppendResult{}, &ReadData{}, &Ship{}, &Ack{}, &CloseProducer{}, &Hello{}, &Attach{}} {
 		frame := message.AppendFrame(nil)
 		for length := FrameHeaderSize; length < len(frame); length++ {
 			_, err := parseFrame(frame[:length])
@@ -215,7 +213,7 @@ func TestEveryBitFlipInShippedLogIsDetected(t *testing.T) {
 	for bit := range 8 * len(makeBatch()) {
 		damaged := makeBatch()
 		damaged[bit/8] ^= 1 << (bit % 8)
-		for _, message := range []Message{&Ship{Batches: damaged}, &RepairData{Batches: damaged}} {
+		for _, message := range []Message{&Ship{Batches: damaged}} {
 			_, err := parseFrame(message.AppendFrame(nil))
 			requireMalformed(t, err)
 		}

@@ -2,8 +2,11 @@ package archive
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // Access is what a host lends to the disk requests of a replica that use the archive.
@@ -13,6 +16,29 @@ type Access struct {
 	OpenStore func(url string) (Store, error)
 	// Source is the replica's log, read at the archive's share of the disk.
 	Source Source
+	// ReadClock is for Task.ReadClock, and GenerateID for a new Identity.
+	ReadClock  func() time.Time
+	GenerateID func() string
 	// Budget bounds the memory of the host's reads of the archive. It may be nil.
 	Budget *semaphore.Weighted
+}
+
+// Open returns the archive of configuration. known, which may be nil, is an earlier result. A new identity is created only
+// until the cluster has agreed on one. After that, a store without it is another machine's directory, or an unmounted volume.
+// isNewest says that no later configuration exists.
+func (a *Access) Open(configuration *topology.Configuration, known *Archive, isNewest bool) (*Archive, error) {
+	store, err := a.OpenStore(configuration.Policy.Archive.URL)
+	if err != nil {
+		return nil, err
+	}
+	agreed := &configuration.Archive
+	if agreed.ID != "" {
+		return Reopen(a.Lifetime, store, Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, known)
+	}
+	if !isNewest {
+		if err := CheckUnused(a.Lifetime, store, configuration.Cluster); err != nil {
+			return nil, err
+		}
+	}
+	return Create(a.Lifetime, store, Identity{ID: topology.ArchiveID(a.GenerateID()), Cluster: configuration.Cluster, Ancestors: agreed.Ancestors})
 }

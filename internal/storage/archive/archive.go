@@ -14,7 +14,6 @@ package archive
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"path"
@@ -77,9 +76,10 @@ func Open(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, er
 	return a, nil
 }
 
-// Create is Open, but first writes an identity if there is none. It then writes that a
+// Create is Open, but first writes identity if there is none. It then writes that a
 // second time, and so refuses a store that ignores the condition.
-func Create(ctx context.Context, store Store, cluster ids.ClusterID, ancestors []topology.Ancestor) (*Archive, error) {
+func Create(ctx context.Context, store Store, identity Identity) (*Archive, error) {
+	cluster := identity.Cluster
 	if directory, isDirectory := store.(*fileStore); isDirectory {
 		if err := directory.createRoot(); err != nil {
 			return nil, err
@@ -87,7 +87,6 @@ func Create(ctx context.Context, store Store, cluster ids.ClusterID, ancestors [
 	}
 	a, err := Open(ctx, store, cluster)
 	if errors.Is(err, ErrNotFound) {
-		identity := Identity{ID: topology.ArchiveID(rand.Text()), Cluster: cluster, Ancestors: ancestors}
 		if err = ignoreExisting(writeDocument(ctx, store, getIdentityKey(cluster), identity)); err == nil {
 			a, err = Open(ctx, store, cluster)
 		}

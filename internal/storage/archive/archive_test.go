@@ -12,11 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
-	"github.com/epochlog/epochlog/internal/lab/s3test"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -34,7 +32,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, store Store) *fixture {
-	a, err := Create(t.Context(), store, "cluster", nil)
+	a, err := Create(t.Context(), store, Identity{ID: "id", Cluster: "cluster"})
 	require.NoError(t, err)
 	f := &fixture{t: t, archive: a, term: 1, log: openLog(t), task: Task{Now: time.Unix(1e6, 0)}}
 	f.appendCheckpoint()
@@ -73,7 +71,7 @@ func (f *fixture) appendSegments(segmentCount, recordCount, recordBytes int) {
 
 func (f *fixture) advance(uploader *Uploader) error {
 	state := f.log.GetState()
-	f.task.AuditInterval = time.Second
+	f.task.AuditInterval, f.task.ReadClock = time.Second, func() time.Time { return f.task.Now }
 	require.NoError(f.t, f.log.Flush())
 	f.task.Branch, f.task.Saved = Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, state.End.Position
 	for uploader.HasWork(f.log, &f.task) {
@@ -330,7 +328,7 @@ func TestContinuationIgnoresAnAncestorThatGoesOn(t *testing.T) {
 	require.NoError(t, err)
 
 	child := &fixture{t: t, term: continuation.Term, log: openLog(t)}
-	child.archive, err = Create(t.Context(), store, "child", continuation.Ancestors)
+	child.archive, err = Create(t.Context(), store, Identity{ID: "id", Cluster: "child", Ancestors: continuation.Ancestors})
 	require.NoError(t, errors.Join(err, child.log.Append(continuation.Batches)))
 	parent.term = child.term
 	for _, f := range []*fixture{parent, child} {
@@ -342,55 +340,6 @@ func TestContinuationIgnoresAnAncestorThatGoesOn(t *testing.T) {
 	child.requireRead(child.getArchivedLog(), 4, 10)
 	_, err = ReadSnapshot(t.Context(), store, "")
 	require.ErrorContains(t, err, "choose one")
-}
-
-// BenchmarkTransfer uploads 512 MiB from memory, and reads it back. "raw" is the store's own
-// bandwidth: 16 parallel reads of 4 MiB, without a lookup or a check.
-func BenchmarkTransfer(b *testing.B) {
-	const segmentCount, recordCount, recordBytes = 8, 1024, 64 << 10
-	for name, open := range map[string]func(*testing.B) Store{
-		"file": func(b *testing.B) Store { return openTestFileStore(b) },
-		"s3":   func(b *testing.B) Store { return openTestS3Store(b, s3test.Start(b).DirectEndpoint) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			f := newFixture(b, open(b))
-			f.appendSegments(segmentCount, recordCount, recordBytes)
-			measure := func(unit string, run func()) {
-				startedAt := time.Now()
-				run()
-				b.ReportMetric(segmentCount*recordCount*recordBytes/1e6/time.Since(startedAt).Seconds(), unit)
-			}
-			measure("upload-MB/s", func() { f.upload(new(Uploader)) })
-			f.requireRead(f.getArchivedLog(), 0, segmentCount*recordCount)
-			measure("raw-MB/s", func() { f.readRaw(16) })
-			measure("read-MB/s", func() {
-				reader := f.getArchivedLog().NewReader(b.Context(), 0, segmentCount*recordCount, nil)
-				defer reader.Close()
-				var err error
-				for err == nil {
-					_, err = reader.Next()
-				}
-				require.ErrorIs(b, err, io.EOF)
-			})
-		})
-	}
-}
-
-func (f *fixture) readRaw(workerCount int) {
-	segments := f.listSegments()
-	var workers errgroup.Group
-	for worker := range workerCount {
-		workers.Go(func() (err error) {
-			buffer := make([]byte, maxChunkBytes)
-			for _, segment := range segments {
-				for offset := int64(worker) * maxChunkBytes; offset < segment.GetBytes() && err == nil; offset += int64(workerCount) * maxChunkBytes {
-					_, err = f.archive.store.Read(f.t.Context(), segment.Key, offset, buffer)
-				}
-			}
-			return err
-		})
-	}
-	require.NoError(f.t, workers.Wait())
 }
 
 func TestVersion1FixtureIsRead(t *testing.T) {

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
@@ -63,6 +65,10 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 		}
 	}
 	u.audit.auditedAt, u.blocked, u.unfinished = task.Now, nil, nil
+	// The nodes must hold lost log at once, since its upload may take long or fail.
+	if reported := cmp.Or(u.GetExtent(), u.known); reported != nil && len(reported.Ranges.Subtract(u.getReadable()).Intersect(u.getClaimed())) > 0 {
+		u.publishExtent(source, task)
+	}
 	return nil
 }
 
@@ -204,7 +210,7 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		if err := u.checkSuspect(ctx, l, source, suspect); err != nil {
 			return err
 		}
-		checks[suspect] = suspectCheck{task.Now, min(max(2*checks[suspect].delay, task.AuditInterval), maxRecheckDelay)}
+		checks[suspect] = suspectCheck{task.Now, backoff.Policy{Min: task.AuditInterval, Max: maxRecheckDelay}.GetNextDelay(checks[suspect].delay)}
 		if u.failures[suspect] == nil {
 			u.clearSuspect(ctx, l, suspect)
 		}

@@ -27,8 +27,11 @@ func (l *Log) SendSegments(ctx context.Context, request *wire.Fetch, budget *sem
 			return err
 		}
 		if segment.End.Position > request.To {
-			end = min(end, segment.Start.Position) // A stripe may end inside a segment.
+			end = min(end, segment.GetServedRange().First.Position) // A stripe may end inside a segment.
 			break
+		}
+		if last := len(segments) - 1; last > 0 && segments[last].Start == segment.Start {
+			segments = segments[:last] // A member takes a segment in one piece.
 		}
 		if segments = append(segments, segment); segment.End.Position <= request.From {
 			segments = segments[1:]
@@ -60,7 +63,7 @@ func (l *Log) sendSegment(ctx context.Context, segment *Segment, data wire.Segme
 	}
 	reader := newSegmentReader(ctx, l.archive, x, budget)
 	defer reader.Close()
-	reader.windowBytes = maxWindowBytes / 4 // A node fetches four stripes at once.
+	reader.windowBytes = maxWindowBytes / 8 // A node fetches four stripes at once.
 	for !data.IsLast {
 		if data.Batches, err = reader.Next(); err != nil {
 			return l.handleReadFailure(ctx, segment, err)

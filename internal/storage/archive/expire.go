@@ -7,14 +7,11 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
-const (
-	// maxPassDeletions keeps expiry from delaying uploads for long.
-	maxPassDeletions  = 4 * maxPassSegments
-	maxExpiryInterval = time.Minute
-)
+// maxPassDeletions keeps expiry from delaying uploads for long.
+const maxPassDeletions = 4 * maxPassSegments
 
 func (u *Uploader) isExpiryDue(task *Task) bool {
-	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt).Abs() >= min(task.MaxAge/8, maxExpiryInterval)
+	return task.MaxAge > 0 && u.last != nil && task.Now.Sub(u.expiredAt).Abs() >= min(task.MaxAge/8, task.AuditInterval)
 }
 
 // expireSegments never fails, since a store that refuses deletions must still get uploads.
@@ -48,7 +45,11 @@ func (u *Uploader) advanceExpiry(ctx context.Context, l *Log, task *Task) (hasMo
 
 // isExpired spares the last segment, from which a cluster is restored.
 func (u *Uploader) isExpired(segment *Segment, task *Task) bool {
-	return task.Now.Sub(time.Unix(0, segment.UnixNano)) > task.MaxAge && segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
+	return task.exceedsMaxAge(segment) && segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
+}
+
+func (t *Task) exceedsMaxAge(segment *Segment) bool {
+	return t.Now.Sub(time.Unix(0, segment.UnixNano)) > t.MaxAge
 }
 
 // findExpiredEnd requires that log is old by two clocks: the cluster's, and the store's as of the last
@@ -63,7 +64,12 @@ func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end 
 	}
 	end = u.start.expired
 	count := 0
+	// Log that nobody has or claims needs no second clock. The record of its expiry may have been lost.
+	unclaimed := task.Absent.Subtract(ids.NewSuffix(ids.Point{Position: task.KeepFrom}).Subtract(task.Unowed))
 	for segment, err := range l.listAfter(ctx, end) {
+		if hole := ids.NewRangeSet(ids.Range{First: end, End: segment.Start}); len(hole) > 0 && len(hole.Subtract(unclaimed)) == 0 && task.exceedsMaxAge(&segment) {
+			end = segment.Start
+		}
 		if count++; err != nil || !u.isExpired(&segment, task) || count > auditSegmentCount {
 			return end, err
 		}

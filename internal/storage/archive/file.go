@@ -48,8 +48,9 @@ type fileUpload struct {
 	ctx   context.Context //nolint:containedctx // It is the lifetime of the upload.
 	store *fileStore
 	key   string
-	// file is nil after a failure, which err then holds, and after Abort.
+	// file is nil if it could not be created, and after Abort. err is the first failure.
 	file          *os.File
+	isClosed      bool
 	output        io.Writer
 	unsyncedBytes int
 	err           error
@@ -145,12 +146,17 @@ func (u *fileUpload) Write(data []byte) (byteCount int, err error) {
 	return byteCount, classifyFileError(u.err)
 }
 
+func (u *fileUpload) Flush() error {
+	if u.err == nil && !u.isClosed {
+		u.isClosed, u.err = true, errors.Join(u.file.Sync(), u.file.Close())
+	}
+	return classifyFileError(u.err)
+}
+
 func (u *fileUpload) Commit() error {
 	defer u.Abort()
 	target := u.store.getPath(u.key)
-	if u.err == nil {
-		u.err = u.file.Sync()
-	}
+	_ = u.Flush() // It sets err.
 	group, err := u.store.checkRoot()
 	if u.err = cmp.Or(err, u.err); u.err == nil {
 		u.err = u.store.createDirectory(path.Dir(u.key), group)
@@ -216,10 +222,14 @@ func (s *fileStore) List(ctx context.Context, directory, after string, limit int
 			return fmt.Errorf("list %s: %w", s.root, err)
 		case key == directory:
 			return nil
-		case entry.IsDir() && (key+"/" < after && !strings.HasPrefix(after, key+"/") || !ownDirectoryPattern.MatchString(entry.Name())):
-			return fs.SkipDir
-		case entry.IsDir() || key <= after:
-			return nil
+		}
+		var next error
+		if entry.IsDir() && (key+"/" < after && !strings.HasPrefix(after, key+"/") || !ownDirectoryPattern.MatchString(entry.Name())) {
+			next = fs.SkipDir
+		}
+		// A directory with a segment's name occupies that key.
+		if key <= after || entry.IsDir() && !segmentNamePattern.MatchString(entry.Name()) {
+			return next
 		}
 		info, err := entry.Info()
 		if errors.Is(err, fs.ErrNotExist) {
@@ -227,10 +237,10 @@ func (s *fileStore) List(ctx context.Context, directory, after string, limit int
 		} else if err != nil {
 			return err
 		}
-		if entries = append(entries, Entry{Key: key, StoredAt: info.ModTime()}); len(entries) == limit {
+		if entries = append(entries, Entry{Key: key, ByteCount: info.Size(), StoredAt: info.ModTime()}); len(entries) == limit {
 			return fs.SkipAll
 		}
-		return nil
+		return next
 	})
 	_, rootError := s.checkRoot()
 	return entries, cmp.Or(rootError, err)

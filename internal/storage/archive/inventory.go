@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,32 +14,43 @@ const suspectNameFormat = "%016x-%016x-%016x-%016x.json"
 
 // inventory is which log a store has. Its size grows with the holes, not with the objects.
 type inventory struct {
-	// listed has every object. inherited and cold are parts of it.
-	listed, inherited, cold ids.RangeSet
+	// listed has every object. The others are parts of it.
+	listed, inherited, cold, wrongSize ids.RangeSet
 	// last is the last object, or nil.
 	last *Segment
 	// failures holds the error of each suspect that did not pass its check.
 	failures map[ids.Range]error
+	// servedRanges holds, by its whole range, each object whose start another one replaces.
+	servedRanges map[ids.Range]ids.Range
 }
 
 // refresh replaces what is known from the segment boundary from on with a listing of up to
 // maxCount segments. It returns the end of that part, which is unbounded at the archive's end.
 func (v *inventory) refresh(ctx context.Context, l *Log, from ids.Point, maxCount int) (end ids.Point, err error) {
 	var found inventory
-	end = ids.UnboundedPoint
+	end, servedRanges := ids.UnboundedPoint, map[ids.Range]ids.Range{}
 	for segment, err := range l.listAfter(ctx, from) {
 		if err != nil {
 			return from, err
 		}
-		found.add(l, &segment)
+		if found.add(l, &segment); segment.GetServedRange() != segment.GetRange() {
+			servedRanges[segment.GetRange()] = segment.GetServedRange()
+		}
 		if maxCount--; maxCount == 0 {
 			end = segment.End
 			break
 		}
 	}
 	covered := ids.NewRangeSet(ids.Range{First: from, End: end})
-	v.listed, v.inherited, v.cold = v.listed.Subtract(covered).Union(found.listed), v.inherited.Subtract(covered).Union(found.inherited), v.cold.Subtract(covered).Union(found.cold)
-	if found.last != nil && found.last.End == v.listed.GetEnd() {
+	replace := func(known, listed ids.RangeSet) ids.RangeSet { return known.Subtract(covered).Union(listed) }
+	v.listed, v.inherited = replace(v.listed, found.listed), replace(v.inherited, found.inherited)
+	v.cold, v.wrongSize = replace(v.cold, found.cold), replace(v.wrongSize, found.wrongSize)
+	for whole, served := range v.servedRanges {
+		if whole.End.Position <= from.Position || whole.End.Position > end.Position {
+			servedRanges[whole] = served
+		}
+	}
+	if v.servedRanges = servedRanges; found.last != nil && found.last.End == v.listed.GetEnd() {
 		v.last = found.last
 	} else if v.last != nil && v.last.End != v.listed.GetEnd() {
 		v.last, err = l.FindLast(ctx)
@@ -48,27 +60,30 @@ func (v *inventory) refresh(ctx context.Context, l *Log, from ids.Point, maxCoun
 
 // add takes a segment that is the preferred copy of its range.
 func (v *inventory) add(l *Log, segment *Segment) {
-	added := ids.RangeSet{segment.GetRange()}
+	added := ids.RangeSet{segment.GetServedRange()}
+	delete(v.servedRanges, segment.GetRange())
 	addIf := func(set ids.RangeSet, isMember bool) ids.RangeSet {
 		if isMember {
 			return set.Union(added)
 		}
 		return set.Subtract(added)
 	}
-	v.listed, v.inherited, v.cold = v.listed.Union(added), addIf(v.inherited, l.isInherited(segment)), addIf(v.cold, segment.IsCold)
+	v.listed, v.inherited = v.listed.Union(added), addIf(v.inherited, l.isInherited(segment))
+	v.cold, v.wrongSize = addIf(v.cold, segment.IsCold), addIf(v.wrongSize, segment.HasWrongSize)
 	if v.last == nil || segment.End.Position >= v.last.End.Position {
 		v.last = segment
 	}
 }
 
-// getUnreadable returns the listed log whose objects fail with kind, ErrDamaged or ErrCold.
-func (v *inventory) getUnreadable(kind error) (unreadable ids.RangeSet) {
-	if errors.Is(kind, ErrCold) {
+// getUnreadable returns the listed log whose objects are cold, if kind is ErrCold, and otherwise that of those with any other fault.
+func (v *inventory) getUnreadable(kind error) ids.RangeSet {
+	unreadable, isCold := v.wrongSize, errors.Is(kind, ErrCold)
+	if isCold {
 		unreadable = v.cold
 	}
 	for suspect, err := range v.failures {
-		if errors.Is(err, kind) {
-			unreadable = unreadable.Union(ids.RangeSet{suspect})
+		if errors.Is(err, ErrCold) == isCold {
+			unreadable = unreadable.Union(ids.RangeSet{cmp.Or(v.servedRanges[suspect], suspect)})
 		}
 	}
 	return unreadable.Intersect(v.listed)
@@ -78,7 +93,7 @@ func (v *inventory) getReadable() ids.RangeSet {
 	return v.listed.Subtract(v.getUnreadable(ErrDamaged)).Subtract(v.getUnreadable(ErrCold))
 }
 
-// checkSuspect lists the store around a range again, and rereads the object that has its start. local may be nil.
+// checkSuspect lists the store around a range again, and rereads its object. local may be nil.
 func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, suspect ids.Range) error {
 	before, _, err := l.searchSegments(ctx, func(s *Segment) bool { return s.End.Offset >= suspect.First.Offset })
 	if err != nil {
@@ -91,7 +106,7 @@ func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, susp
 	if _, err := v.refresh(ctx, l, from, firstPageEntries); err != nil {
 		return err
 	}
-	found, err := l.findAfter(ctx, suspect.First)
+	found, err := l.findAfter(ctx, cmp.Or(v.servedRanges[suspect], suspect).First)
 	if err == nil && found != nil && found.GetRange() == suspect {
 		_, err = l.verifyAgainstLocal(ctx, found, local)
 	}

@@ -83,10 +83,10 @@ func (l *Log) listSegments(ctx context.Context, minEnd ids.Offset, after ids.Pos
 	var merged iter.Seq2[Segment, error] = func(func(Segment, error) bool) {}
 	for _, owner := range l.listOwners() {
 		if owner.End.Offset >= minEnd && owner.End.Position > after {
-			merged = mergeSegments(l.listOwnedSegments(ctx, owner, minEnd, after), merged)
+			merged = mergeSegments(l.listOwnedSegments(ctx, owner, minEnd), merged)
 		}
 	}
-	return l.skipSuperseded(merged)
+	return l.skipSuperseded(merged, after)
 }
 
 // mayBeExtended reports whether the branch may lack the checkpoint after s: that was lost, or an override has forked there.
@@ -94,34 +94,43 @@ func (l *Log) mayBeExtended(s *Segment) bool {
 	return s.IsOpen || l.terms.FindTermBefore(s.End.Position+1) != s.Term
 }
 
-// skipSuperseded omits each object that the next one extends. Only one that may be extended makes it look ahead.
-func (l *Log) skipSuperseded(segments iter.Seq2[Segment, error]) iter.Seq2[Segment, error] {
+// skipSuperseded resolves the objects that have the same start, and omits those that end by after.
+// Only one that may be extended makes it look ahead.
+func (l *Log) skipSuperseded(segments iter.Seq2[Segment, error], after ids.Position) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		var deferred *Segment
+		var group []Segment
+		flush := func() bool {
+			var replacedEnd ids.Point
+			for _, segment := range group {
+				if segment.ReplacedEnd, replacedEnd = replacedEnd, segment.End; segment.End.Position > after && !yield(segment, nil) {
+					return false
+				}
+			}
+			group = nil
+			return true
+		}
 		for segment, err := range segments {
 			if err != nil {
 				yield(segment, err)
 				return
 			}
-			if deferred != nil && deferred.Start != segment.Start && !yield(*deferred, nil) {
+			if len(group) > 0 && group[0].Start != segment.Start && !flush() {
 				return
 			}
-			if deferred = nil; l.mayBeExtended(&segment) {
-				deferred = &segment
-			} else if !yield(segment, nil) {
+			// A shorter object stays only if it was stored because this one is unreadable.
+			group = append(slices.DeleteFunc(group, func(shorter Segment) bool { return shorter.CopyNumber <= segment.CopyNumber }), segment)
+			if !l.mayBeExtended(&segment) && !flush() {
 				return
 			}
 		}
-		if deferred != nil {
-			yield(*deferred, nil)
-		}
+		flush()
 	}
 }
 
-func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, minEnd ids.Offset, after ids.Position) iter.Seq2[Segment, error] {
+func (l *Log) listOwnedSegments(ctx context.Context, owner topology.Ancestor, minEnd ids.Offset) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
 		for segment, err := range l.listObjects(ctx, owner.Cluster, minEnd) {
-			isOwned := segment.End.Position > after && segment.End.Position <= owner.End.Position && l.isOnBranch(&segment)
+			isOwned := segment.End.Position <= owner.End.Position && l.isOnBranch(&segment)
 			if segment.End.Offset > owner.End.Offset || (err != nil || isOwned) && !yield(segment, err) {
 				return
 			}
@@ -166,7 +175,7 @@ func (l *Log) isInherited(segment *Segment) bool {
 // FindNext returns the first segment that ends after offset, or nil.
 func (l *Log) FindNext(ctx context.Context, offset ids.Offset) (*Segment, error) {
 	if cached := l.archive.findCachedIndex(func(s *Segment) bool {
-		return !l.mayBeExtended(s) && s.Start.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
+		return !l.mayBeExtended(s) && s.GetServedRange().First.Offset <= offset && offset < s.End.Offset && l.isOnBranch(s) && slices.ContainsFunc(l.listOwners(), func(owner topology.Ancestor) bool {
 			return s.End.Offset <= owner.End.Offset && s.Key == s.formatKey(getLogDirectory(owner.Cluster, l.id))
 		})
 	}); cached != nil {

@@ -50,6 +50,8 @@ func (s *MemoryStore) Create(_ context.Context, key string) Upload {
 	return &memoryUpload{store: s, key: key}
 }
 
+func (u *memoryUpload) Flush() error { return nil }
+
 func (u *memoryUpload) Abort() {}
 
 func (u *memoryUpload) Commit() error {
@@ -97,7 +99,7 @@ func (s *MemoryStore) List(ctx context.Context, directory, after string, limit i
 	noteProgress(ctx)
 	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
 		if key > after && strings.HasPrefix(key, strings.TrimPrefix(directory+"/", "/")) && len(entries) < limit {
-			entries = append(entries, Entry{Key: key, StoredAt: s.objects[key].storedAt})
+			entries = append(entries, Entry{Key: key, ByteCount: int64(len(s.objects[key].content)), StoredAt: s.objects[key].storedAt})
 		}
 	}
 	return entries, nil

@@ -17,13 +17,15 @@ import (
 
 const (
 	// A Reader asks for a quarter of its window in one request, up to maxChunkBytes.
-	maxChunkBytes  = 4 << 20
-	maxWindowBytes = 64 << 20
+	maxChunkBytes   = 2 << 20
+	maxReadRequests = 16
+	// The window exceeds the requests in progress, so the others go on while the oldest is slow.
+	maxWindowBytes = 4 * maxReadRequests * maxChunkBytes
 	// BudgetBytes is a size for a Reader's budget: it lets two read at full speed.
 	BudgetBytes = 2*maxWindowBytes + reservedBytes
 	// reservedBytes of a budget go only to the smallest requests of readers that have none, so that
 	// a new reader does not wait for others to use up their windows.
-	reservedBytes = 32 << 20
+	reservedBytes = maxWindowBytes / 4
 )
 
 // chunkBuffers holds buffers by the logarithm of their capacity.
@@ -53,6 +55,9 @@ type Reader struct {
 
 	queue                    []*chunk
 	queuedBytes, windowBytes int
+	// unsent holds the chunks of queue that wait for one of requestSlots, oldest first.
+	unsent       chan *chunk
+	requestSlots chan struct{}
 	// current is the last result of Next.
 	current *chunk
 	last    *chain
@@ -71,18 +76,23 @@ type chunk struct {
 // NewReader returns a Reader of the records from the offset from up to end. Readers that
 // share budget, which may be nil, take at most that many bytes. The caller must close it.
 func (l *Log) NewReader(ctx context.Context, from, end ids.Offset, budget *semaphore.Weighted) *Reader {
-	r := &Reader{archive: l.archive, log: l, budget: budget, next: from, end: end, windowBytes: indexInterval}
-	if r.ctx, r.cancel = context.WithCancel(ctx); budget == nil {
-		r.budget = semaphore.NewWeighted(BudgetBytes)
-	}
+	r := l.archive.newReader(ctx, budget)
+	r.log, r.next, r.end, r.windowBytes = l, from, end, indexInterval
 	return r
 }
 
 // newSegmentReader returns a Reader of all batches of one object, also of those after its last record.
 func newSegmentReader(ctx context.Context, a *Archive, x *segmentIndex, budget *semaphore.Weighted) *Reader {
+	r := a.newReader(ctx, budget)
+	r.index, r.end, r.windowBytes = x, ids.UnboundedOffset, maxWindowBytes
+	r.upcoming = func() (*segmentIndex, error) { return nil, io.EOF }
+	return r
+}
+
+func (a *Archive) newReader(ctx context.Context, budget *semaphore.Weighted) *Reader {
 	r := &Reader{
-		archive: a, budget: cmp.Or(budget, semaphore.NewWeighted(BudgetBytes)), index: x, end: ids.UnboundedOffset, windowBytes: maxWindowBytes,
-		upcoming: func() (*segmentIndex, error) { return nil, io.EOF },
+		archive: a, budget: cmp.Or(budget, semaphore.NewWeighted(BudgetBytes)),
+		unsent: make(chan *chunk, maxWindowBytes/indexInterval), requestSlots: make(chan struct{}, maxReadRequests),
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
@@ -118,7 +128,7 @@ func (r *Reader) Next() ([]byte, error) {
 
 // fillQueue waits for memory only with none in hand, so readers cannot deadlock.
 func (r *Reader) fillQueue() {
-	for r.failure == nil && r.queuedBytes < r.windowBytes {
+	for r.failure == nil && r.queuedBytes < r.windowBytes && len(r.queue) < cap(r.unsent) {
 		if r.next >= r.end {
 			r.failure = io.EOF
 			return
@@ -156,17 +166,25 @@ func (r *Reader) startChunk(start ids.Point, byteCount, sizeClass int) {
 	}
 	*c.buffer = (*c.buffer)[:byteCount]
 	r.queue, r.queuedBytes = append(r.queue, c), r.queuedBytes+byteCount
-	go func() {
-		defer close(c.done)
-		c.chain, c.err = r.archive.readBatches(r.ctx, c.segment, start, *c.buffer)
-	}()
+	r.unsent <- c
+	go r.fetchOldestChunk()
+}
+
+func (r *Reader) fetchOldestChunk() {
+	r.requestSlots <- struct{}{}
+	c := <-r.unsent
+	c.chain, c.err = r.archive.readBatches(r.ctx, c.segment, c.start, *c.buffer)
+	<-r.requestSlots
+	close(c.done)
 }
 
 func (r *Reader) releaseChunk(c *chunk) {
 	if c != nil {
 		<-c.done
 		r.budget.Release(int64(cap(*c.buffer)))
-		chunkBuffers[bits.Len(uint(cap(*c.buffer)-1))].Put(c.buffer)
+		if c.err == nil { // Otherwise the store may still write to it.
+			chunkBuffers[bits.Len(uint(cap(*c.buffer)-1))].Put(c.buffer)
+		}
 	}
 }
 
@@ -208,7 +226,10 @@ func (r *Reader) loadIndex(segment *Segment, offset ids.Offset, err error) (*seg
 		return nil, err
 	}
 	x, err := r.archive.loadIndex(r.ctx, *segment)
-	return x, r.log.handleReadFailure(r.ctx, segment, err)
+	if err != nil {
+		return nil, r.log.handleReadFailure(r.ctx, segment, err)
+	}
+	return x.selectServed(segment), nil
 }
 
 // Interrupt makes Next fail. Unlike the other methods, it may overlap a call.

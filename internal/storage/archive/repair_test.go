@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -67,6 +69,12 @@ var objectFaults = map[string]struct {
 }{
 	"deleted": {func(store *MemoryStore, key string) { delete(store.objects, key) }, func(e *wire.ArchiveExtent) ids.RangeSet { return e.Missing }},
 	"damaged": {func(store *MemoryStore, key string) { store.objects[key].content[70] ^= 1 }, func(e *wire.ArchiveExtent) ids.RangeSet { return e.Damaged }},
+	"truncated": {
+		func(store *MemoryStore, key string) {
+			store.objects[key] = memoryObject{content: store.objects[key].content[:20]}
+		},
+		func(e *wire.ArchiveExtent) ids.RangeSet { return e.Damaged },
+	},
 	"cold": {
 		func(store *MemoryStore, key string) {
 			store.objects[key] = memoryObject{content: store.objects[key].content, isCold: true}
@@ -161,6 +169,19 @@ func TestReleaseGivesUpOnlyEarlierLosses(t *testing.T) {
 	first, err := f.getArchivedLog().FindFirstClaimed(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, "first claimed offset", first, 0)
+}
+
+func TestVerifyTakesAReleasedDamagedObjectForAGap(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(10)
+	store.objects[f.listSegments()[1].Key].content[0] ^= 1
+	for _, expected := range [][2]int{{1, 0}, {0, 1}} {
+		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
+		require.NoError(t, err)
+		require.Equal(t, "problems and gaps", [2]int{len(check.Problems), len(check.Gaps)}, expected)
+		f.task.StartOffset = 12
+		f.audit(uploader)
+	}
 }
 
 func TestEverythingDeletedIsStoredAgain(t *testing.T) {
@@ -310,7 +331,7 @@ func (f *fixture) restore(store Store, cluster ids.ClusterID) *fixture {
 	continuation, err := snapshot.Continue(f.t.Context(), time.Unix(0, snapshot.Last.UnixNano))
 	require.NoError(f.t, err)
 	child := &fixture{t: f.t, term: continuation.Term, log: openLog(f.t)}
-	child.archive, err = Create(f.t.Context(), store, cluster, continuation.Ancestors)
+	child.archive, err = Create(f.t.Context(), store, Identity{ID: "id", Cluster: cluster, Ancestors: continuation.Ancestors})
 	require.NoError(f.t, errors.Join(err, child.log.Append(continuation.Batches)))
 	return child
 }
@@ -493,4 +514,143 @@ func TestOverrideThatForksAtTheEndOfAnObject(t *testing.T) {
 	f.requireRead(f.getArchivedLog(), 10, 16)
 	f.requireRead(f.getArchivedLog(), 0, 16)
 	require.Equal(t, "the extended segment", []ids.Offset{f.listSegments()[5].Start.Offset, f.listSegments()[5].End.Offset}, []ids.Offset{10, 14})
+}
+
+// A node has only the start of the segment whose object is unreadable, and no holder has its rest.
+func TestStartOfAnUnreadableObjectIsStoredAgain(t *testing.T) {
+	for name, fault := range objectFaults {
+		t.Run(name, func(t *testing.T) {
+			f, store, uploader := newArchivedFixture(t)
+			whole, segments := f.log, f.listSegments()
+			batches, err := whole.Read(nil, 0, whole.GetState().End.Position, 1<<20)
+			require.NoError(t, err)
+			lost := ids.Range{End: segments[1].End}
+			for batch := range record.CheckedBatches(batches) {
+				if batch.End().Offset == 3 {
+					lost.First = batch.End()
+				}
+			}
+			partial := openLog(t)
+			require.NoError(t, errors.Join(partial.Append(batches[:lost.First.Position]), partial.Detach(), partial.Append(batches[segments[4].Start.Position:])))
+			original := slices.Clone(store.objects[segments[1].Key].content)
+			fault.apply(store, segments[1].Key)
+			require.Equal(t, "whether the read fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
+			f.log, f.task.Absent = partial, ids.RangeSet{lost}
+			requireSent := func(to ids.Position, expected ...ids.Position) {
+				t.Helper()
+				var ends []ids.Position
+				require.NoError(t, f.getArchivedLog().SendSegments(t.Context(), &wire.Fetch{To: to}, nil, func(data *wire.SegmentData) error {
+					first, err := record.ParseHeader(data.Batches)
+					ends = append(ends, first.Start.Position+ids.Position(len(data.Batches)))
+					return err
+				}))
+				require.Equal(t, "ends of the sent segments", ends, expected)
+			}
+			for _, next := range []*Uploader{uploader, NewUploader(nil)} {
+				f.task.Now = f.task.Now.Add(maxRecheckDelay)
+				f.audit(next)
+				requireOffsets(t, "the archive", next.GetExtent().Ranges, 0, 3, 4, 12)
+				requireOffsets(t, name+" log", fault.getSet(next.GetExtent()), 3, 4)
+				f.requireRead(f.getArchivedLog(), 0, 3)
+				if name != "damaged" { // That fault is in the start, so the two objects together have every batch.
+					require.Equal(t, "whether a read of the rest fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 4)), true)
+				}
+				requireSent(lost.First.Position, lost.First.Position, segments[0].End.Position)
+			}
+
+			f.log, store.objects[segments[1].Key] = whole, memoryObject{content: original}
+			f.requireRead(f.getArchivedLog(), 0, 12)
+			requireSent(lost.End.Position, lost.End.Position, segments[0].End.Position)
+			f.task.Now, f.task.Absent = f.task.Now.Add(maxRecheckDelay), nil
+			f.audit(uploader)
+			requireOffsets(t, "the archive with the restored object", uploader.GetExtent().Ranges, 0, 12)
+
+			objectFaults["damaged"].apply(store, f.listSegments()[1].Key)
+			require.Equal(t, "whether a read of the shorter object fails", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), true)
+			f.audit(uploader)
+			f.requireRead(f.getArchivedLog(), 0, 12)
+			require.Equal(t, "segments after a whole one was stored", len(f.listSegments()), 6)
+		})
+	}
+}
+
+func TestListingFindsAKeyWithoutItsObject(t *testing.T) {
+	for name, replace := range map[string]func(path string) error{
+		"empty file":    func(path string) error { return os.WriteFile(path, nil, 0o600) },
+		"longer file":   func(path string) error { return os.WriteFile(path, make([]byte, 4096), 0o600) },
+		"directory":     func(path string) error { return os.Mkdir(path, 0o700) },
+		"dangling link": func(path string) error { return os.Symlink("missing", path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, uploader := &fileStore{root: t.TempDir()}, new(Uploader)
+			f := newFixture(t, store)
+			f.appendSegments(3, 2, 10)
+			f.upload(uploader)
+			for _, segment := range f.listSegments()[1:] {
+				require.NoError(t, errors.Join(os.Remove(store.getPath(segment.Key)), replace(store.getPath(segment.Key))))
+			}
+			f.audit(NewUploader(nil))
+			f.requireRead(f.getArchivedLog(), 0, 6)
+		})
+	}
+}
+
+func TestDeniedReadIsDamageOnlyIfTheIdentityIsReadable(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	denied := ""
+	store.Intercept = func(operation, key string) error {
+		if operation == "read" && strings.HasPrefix(key, denied) {
+			return fs.ErrPermission
+		}
+		return nil
+	}
+	require.Equal(t, "whether a denial of all reads is an object's fault", isUnreadable(readAll(t, f.getArchivedLog(), 0, 12)), false)
+	denied = f.listSegments()[2].Key
+	require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 12), ErrDamaged)
+	f.audit(uploader)
+	f.requireRead(f.getArchivedLog(), 0, 12)
+}
+
+func TestLossIsReportedAlthoughItsRepairFails(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	delete(store.objects, f.listSegments()[2].Key)
+	store.Intercept = func(operation, _ string) error {
+		if operation == "commit" {
+			return ErrFull
+		}
+		return nil
+	}
+	f.task.Now = f.task.Now.Add(time.Second)
+	for _, next := range []*Uploader{NewUploader(uploader.GetExtent()), uploader} {
+		require.ErrorIs(t, f.advance(next), ErrFull)
+		requireOffsets(t, "missing log", next.GetExtent().Missing, 4, 6)
+	}
+}
+
+func TestLostRecordOfAnExpiryLeavesNoMissingLog(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(8)
+	first := f.listSegments()[0]
+	delete(store.objects, first.Key)
+	f.task.MaxAge, f.task.KeepFrom = time.Second, 1<<60
+	f.audit(uploader)
+	requireOffsets(t, "missing log while a node may have it", uploader.GetExtent().Missing, 0, 2)
+	f.task.Absent = ids.RangeSet{first.GetRange()}
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
+	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 2, 12)
+}
+
+func TestLostRecordOfAnExpiryUnderALongerWindow(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(8)
+	first := f.listSegments()[0]
+	delete(store.objects, first.Key)
+	f.task.MaxAge, f.task.KeepFrom, f.task.Absent = time.Second, 0, ids.RangeSet{first.GetRange()}
+	f.audit(uploader)
+	requireOffsets(t, "missing log that the window is owed", uploader.GetExtent().Missing, 0, 2)
+	f.task.Unowed = f.task.Absent
+	f.audit(uploader)
+	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
+	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 2, 12)
 }

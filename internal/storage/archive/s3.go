@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -28,7 +30,7 @@ const (
 	// The library retries throttling, server errors and lost connections, with jittered backoff.
 	maxRequestAttempts = 4
 	maxRequestBackoff  = 2 * time.Second
-	maxIdleConnections = 64
+	maxIdleConnections = 4 * maxReadRequests
 )
 
 // s3Transport is shared by every store, so that opening one again reuses its connections.
@@ -146,6 +148,8 @@ func classifyS3Error(key string, err error) error {
 		return fmt.Errorf("%w: %s", ErrExists, key)
 	case status == http.StatusInsufficientStorage || strings.Contains(code, "QuotaExceeded"):
 		return fmt.Errorf("%w: %w", ErrFull, err)
+	case status == http.StatusForbidden:
+		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	default:
 		return err
 	}
@@ -196,6 +200,7 @@ func (s *s3Store) List(ctx context.Context, directory, after string, limit int) 
 	input := &s3.ListObjectsV2Input{
 		Bucket: s.bucket, Prefix: new(s.prefix + strings.TrimPrefix(directory+"/", "/")), MaxKeys: new(int32(limit)),
 		OptionalObjectAttributes: []types.OptionalObjectAttributes{types.OptionalObjectAttributesRestoreStatus},
+		EncodingType:             types.EncodingTypeUrl, // Otherwise one foreign key with a control character makes the page invalid XML.
 	}
 	if after != "" {
 		input.StartAfter = new(s.prefix + after)
@@ -205,13 +210,20 @@ func (s *s3Store) List(ctx context.Context, directory, after string, limit int) 
 		if err != nil {
 			return nil, classifyS3Error(directory, err)
 		}
+		// The library takes a 200 without a listing for an empty one, which would report every object as lost.
+		if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+			return nil, fmt.Errorf("the store's listing of %s has neither an end nor a continuation token", directory)
+		}
 		for _, object := range page.Contents {
-			key := strings.TrimPrefix(aws.ToString(object.Key), s.prefix)
-			if key <= after {
+			key := aws.ToString(object.Key)
+			if decoded, err := url.QueryUnescape(key); err == nil && page.EncodingType == types.EncodingTypeUrl {
+				key = decoded
+			}
+			if key = strings.TrimPrefix(key, s.prefix); key <= after {
 				return nil, fmt.Errorf("the store listed %s after %s, expected ascending keys", key, after)
 			}
 			if after = key; !strings.HasSuffix(key, "/") {
-				entries = append(entries, Entry{Key: key, StoredAt: aws.ToTime(object.LastModified), IsCold: isCold(&object)})
+				entries = append(entries, Entry{Key: key, ByteCount: aws.ToInt64(object.Size), StoredAt: aws.ToTime(object.LastModified), IsCold: isCold(&object)})
 			}
 		}
 	}

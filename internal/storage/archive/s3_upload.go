@@ -3,8 +3,9 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/md5" //nolint:gosec // See formatDigest.
+	"crypto/md5" //nolint:gosec // See takeDigest.
 	"encoding/base64"
+	"hash"
 	"sync"
 	"time"
 
@@ -30,8 +31,11 @@ type s3Upload struct {
 	key   string
 	ctx   context.Context //nolint:containedctx // It is the lifetime of the upload.
 	// uploadID is set from the first part until the upload has ended.
-	uploadID    *string
-	buffer      *bytes.Buffer
+	uploadID *string
+	// buffer holds the next part. It is nil after Flush.
+	buffer *bytes.Buffer
+	// digest follows buffer in Write, so an upload takes about one core at a time. Parts that were hashed in parallel delayed commits.
+	digest      hash.Hash
 	parts       []*types.CompletedPart
 	senders     *errgroup.Group
 	partContext context.Context //nolint:containedctx // The first failed part ends it.
@@ -39,16 +43,22 @@ type s3Upload struct {
 }
 
 func (s *s3Store) Create(ctx context.Context, key string) Upload {
-	u := &s3Upload{store: s, key: key, buffer: new(bytes.Buffer)}
+	u := &s3Upload{store: s, key: key, buffer: takePartBuffer(), digest: md5.New()} //nolint:gosec // It detects damage, not forgery.
 	u.ctx, u.cancel = context.WithCancel(ctx)
 	u.senders, u.partContext = errgroup.WithContext(u.ctx)
 	return u
 }
 
-// formatDigest returns a Content-MD5, the one checksum that every S3 server compares.
-func formatDigest(data []byte) *string {
-	digest := md5.Sum(data) //nolint:gosec // It detects damage, not forgery.
-	return new(base64.StdEncoding.EncodeToString(digest[:]))
+func takePartBuffer() *bytes.Buffer {
+	buffer := partBuffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	return buffer
+}
+
+// takeDigest returns the Content-MD5 of buffer, the one checksum that every S3 server compares.
+func (u *s3Upload) takeDigest() *string {
+	defer u.digest.Reset()
+	return new(base64.StdEncoding.EncodeToString(u.digest.Sum(nil)))
 }
 
 func (u *s3Upload) getKey() *string { return new(u.store.prefix + u.key) }
@@ -62,6 +72,7 @@ func (u *s3Upload) Write(data []byte) (int, error) {
 		}
 		byteCount := min(len(rest), partBytes-u.buffer.Len())
 		u.buffer.Write(rest[:byteCount])
+		u.digest.Write(rest[:byteCount])
 		rest = rest[byteCount:]
 	}
 	return len(data), nil
@@ -82,14 +93,13 @@ func (u *s3Upload) startPart() error {
 	case <-u.partContext.Done():
 		return context.Cause(u.partContext)
 	}
-	buffer, uploadID, part := u.buffer, u.uploadID, &types.CompletedPart{PartNumber: new(int32(len(u.parts) + 1))}
-	u.parts, u.buffer = append(u.parts, part), partBuffers.Get().(*bytes.Buffer)
-	u.buffer.Reset()
+	buffer, digest, uploadID, part := u.buffer, u.takeDigest(), u.uploadID, &types.CompletedPart{PartNumber: new(int32(len(u.parts) + 1))}
+	u.parts, u.buffer = append(u.parts, part), takePartBuffer()
 	u.senders.Go(func() error {
 		defer func() { <-s.partSlots }()
 		response, err := s.client.UploadPart(u.partContext, &s3.UploadPartInput{
 			Bucket: s.bucket, Key: u.getKey(), UploadId: uploadID, PartNumber: part.PartNumber,
-			Body: bytes.NewReader(buffer.Bytes()), ContentMD5: formatDigest(buffer.Bytes()),
+			Body: bytes.NewReader(buffer.Bytes()), ContentMD5: digest,
 		})
 		if err == nil { // After a failure, the transport may still be reading the buffer.
 			part.ETag = response.ETag
@@ -100,30 +110,39 @@ func (u *s3Upload) startPart() error {
 	return nil
 }
 
+func (u *s3Upload) Flush() error {
+	if u.buffer != nil {
+		if err := u.startPart(); err != nil {
+			return classifyS3Error(u.key, err)
+		}
+		partBuffers.Put(u.buffer)
+		u.buffer = nil
+	}
+	return classifyS3Error(u.key, u.senders.Wait())
+}
+
 func (u *s3Upload) Commit() error {
 	defer u.Abort()
 	s := u.store
 	if u.uploadID == nil {
 		_, err := s.client.PutObject(u.ctx, &s3.PutObjectInput{
 			Bucket: s.bucket, Key: u.getKey(), IfNoneMatch: new("*"),
-			Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: formatDigest(u.buffer.Bytes()),
+			Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: u.takeDigest(),
 		})
+		if err == nil {
+			partBuffers.Put(u.buffer)
+		}
 		return classifyS3Error(u.key, err)
 	}
-	err := u.startPart()
-	if err == nil {
-		partBuffers.Put(u.buffer)
-		err = u.senders.Wait()
-	}
-	if err != nil {
-		return classifyS3Error(u.key, err)
+	if err := u.Flush(); err != nil {
+		return err
 	}
 	completed := new(types.CompletedMultipartUpload)
 	for _, part := range u.parts {
 		completed.Parts = append(completed.Parts, *part)
 	}
 	// The library also finds an error in the body of a 200.
-	_, err = s.client.CompleteMultipartUpload(u.ctx, &s3.CompleteMultipartUploadInput{
+	_, err := s.client.CompleteMultipartUpload(u.ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: s.bucket, Key: u.getKey(), UploadId: u.uploadID, MultipartUpload: completed, IfNoneMatch: new("*"),
 	})
 	if err == nil {

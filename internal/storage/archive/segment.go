@@ -48,8 +48,12 @@ type Segment struct {
 	IsOpen bool
 	// CopyNumber is above that of each unreadable object that this one replaces.
 	CopyNumber int
-	StoredAt   time.Time
-	IsCold     bool
+	// ReplacedEnd is the end of a shorter and newer object with the same Start, which serves the log before it.
+	ReplacedEnd ids.Point
+	StoredAt    time.Time
+	IsCold      bool
+	// HasWrongSize is true if the listing alone shows that the object is damaged.
+	HasWrongSize bool
 }
 
 // GetBytes returns the length of the segment's batches.
@@ -57,6 +61,14 @@ func (s *Segment) GetBytes() int64 { return int64(s.End.Position - s.Start.Posit
 
 // GetRange returns the log that the segment holds.
 func (s *Segment) GetRange() ids.Range { return ids.Range{First: s.Start, End: s.End} }
+
+// GetServedRange returns the part of GetRange that no other object replaces.
+func (s *Segment) GetServedRange() ids.Range {
+	if s.ReplacedEnd.Position > s.Start.Position {
+		return ids.Range{First: s.ReplacedEnd, End: s.End}
+	}
+	return s.GetRange()
+}
 
 // formatSegmentPrefix returns what the keys of the segments that end at endOffset start with.
 // Below the first level, a directory has at most 4,096 entries of a branch, so a lookup is
@@ -96,7 +108,13 @@ func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
 	if err != nil || s.formatKey(logDirectory) != entry.Key || s.GetBytes() <= 0 || s.GetBytes() > maxSegmentBytes {
 		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
 	}
+	indexBytes := entry.ByteCount - s.GetBytes()
+	s.HasWrongSize = indexBytes < envelope.HeaderSize+indexEntryBytes || indexBytes > s.getMaxIndexBytes()
 	return s, nil
+}
+
+func (s *Segment) getMaxIndexBytes() int64 {
+	return envelope.HeaderSize + indexEntryBytes*(s.GetBytes()/indexInterval+1)
 }
 
 // indexEntry is the start and the time of a batch.
@@ -118,6 +136,16 @@ func (x *segmentIndex) add(header record.Header) {
 	}
 }
 
+// selectServed returns the index of the log that segment, a listing of the same object, serves.
+func (x *segmentIndex) selectServed(segment *Segment) *segmentIndex {
+	first := segment.GetServedRange().First
+	if first == x.Start {
+		return x
+	}
+	next := slices.IndexFunc(x.entries, func(entry indexEntry) bool { return entry.Position > first.Position })
+	return &segmentIndex{*segment, slices.Concat([]indexEntry{{first, x.entries[next-1].unixNano}}, x.entries[next:])}
+}
+
 func (x *segmentIndex) encode() []byte {
 	var body []byte
 	for _, entry := range x.entries {
@@ -128,10 +156,21 @@ func (x *segmentIndex) encode() []byte {
 	return envelope.Append(nil, FormatVersion, body)
 }
 
+// readObject is Store.Read, except that an object which the store refuses to read, while it serves the identity, is damaged.
+func (a *Archive) readObject(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	byteCount, err := a.store.Read(ctx, key, offset, buffer)
+	if isReadRefusal(err) {
+		if _, identityError := Open(ctx, a.store, a.Cluster); identityError == nil {
+			err = fmt.Errorf("%w %s: %w", ErrDamaged, key, err)
+		}
+	}
+	return byteCount, err
+}
+
 // readIndex reads the index of a segment from the store.
 func (a *Archive) readIndex(ctx context.Context, segment Segment) (*segmentIndex, error) {
-	buffer := make([]byte, envelope.HeaderSize+indexEntryBytes*(segment.GetBytes()/indexInterval+1))
-	byteCount, err := a.store.Read(ctx, segment.Key, segment.GetBytes(), buffer)
+	buffer := make([]byte, segment.getMaxIndexBytes())
+	byteCount, err := a.readObject(ctx, segment.Key, segment.GetBytes(), buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +234,7 @@ type chain struct {
 
 // readBatches fills buffer with the batches of segment that begin at start, and verifies them.
 func (a *Archive) readBatches(ctx context.Context, segment *Segment, start ids.Point, buffer []byte) (chain, error) {
-	byteCount, err := a.store.Read(ctx, segment.Key, int64(start.Position-segment.Start.Position), buffer)
+	byteCount, err := a.readObject(ctx, segment.Key, int64(start.Position-segment.Start.Position), buffer)
 	if err != nil {
 		return chain{}, err
 	}

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"net/url"
 	"path"
 	"strings"
-	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -44,6 +45,7 @@ type Store interface {
 	// Create starts an object, which stays invisible until Commit.
 	Create(ctx context.Context, key string) Upload
 	// Read fills buffer from the byte at offset. It returns less only at the object's end.
+	// After an error, it may still write to buffer.
 	Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error)
 	// List returns, in order, the keys that are under directory, which may be empty, and sort
 	// after the key after. It returns fewer than limit only if there are no more.
@@ -60,6 +62,8 @@ type Store interface {
 type Upload interface {
 	// Write may return before the store has the data.
 	io.Writer
+	// Flush waits until the store has all data, and frees the upload's memory. No Write may follow.
+	Flush() error
 	// Commit durably creates the object, or returns ErrExists and changes nothing.
 	Commit() error
 	// Abort has no effect after Commit.
@@ -68,7 +72,8 @@ type Upload interface {
 
 // Entry is one result of List.
 type Entry struct {
-	Key string
+	Key       string
+	ByteCount int64
 	// StoredAt is by the store's clock.
 	StoredAt time.Time
 	// IsCold is true if a read would give ErrCold. Not every such object is listed so.
@@ -80,6 +85,8 @@ type StoreOptions struct {
 	// SettingsPath names a file with the Settings of an s3:// URL. If it is empty or
 	// does not exist, they come from the environment.
 	SettingsPath string
+	// Timeout, if positive, bounds the time for which a Read or List waits for the next byte.
+	Timeout time.Duration
 	// LimitFile and LimitNetwork, if set, wrap what is written to a file on a device, or sent to a server.
 	LimitFile    func(ctx context.Context, device uint64, output io.Writer) io.Writer
 	LimitNetwork func(context.Context, io.Reader) io.Reader
@@ -94,10 +101,16 @@ func OpenStore(location string, options StoreOptions) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if parsed.Scheme == "file" {
-		return &fileStore{root: parsed.Path, limit: options.LimitFile}, nil
+	var store Store = &fileStore{root: parsed.Path, limit: options.LimitFile}
+	if parsed.Scheme != "file" {
+		if store, err = openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options); err != nil {
+			return nil, err
+		}
 	}
-	return openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options)
+	if options.Timeout > 0 {
+		store = timeoutStore{store, options.Timeout}
+	}
+	return store, nil
 }
 
 func createObject(ctx context.Context, store Store, key string, content []byte) error {
@@ -154,11 +167,21 @@ func listDocuments(ctx context.Context, store Store, directory, format string) i
 
 type progressKey struct{}
 
+// observeProgress returns a context in which noteProgress calls observe.
+func observeProgress(ctx context.Context, observe func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, observe)
+}
+
 // noteProgress is for a Store to call whenever bytes have moved, so that a slow store is not taken for a hung one.
 func noteProgress(ctx context.Context) {
-	if count, isSet := ctx.Value(progressKey{}).(*atomic.Uint64); isSet {
-		count.Add(1)
+	if observe, isSet := ctx.Value(progressKey{}).(func()); isSet {
+		observe()
 	}
+}
+
+// isReadRefusal reports a failure that a retry does not change, and that may concern one object or all.
+func isReadRefusal(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EISDIR)
 }
 
 // isUnreadable reports a failure of one object, as opposed to one of the store.

@@ -79,6 +79,18 @@ var storeChecks = map[string]func(*testing.T, Store){
 		_, err = store.Read(t.Context(), "a/b", 0, make([]byte, 1))
 		require.ErrorIs(t, err, ErrNotFound)
 	},
+	"a flushed upload is invisible until its commit": func(t *testing.T, store Store) {
+		for _, size := range objectSizes {
+			key, content := fmt.Sprint("a/", size), makeContent(size)
+			upload := store.Create(t.Context(), key)
+			_, err := upload.Write(content)
+			require.NoError(t, errors.Join(err, upload.Flush()))
+			_, err = store.Read(t.Context(), key, 0, make([]byte, 1))
+			require.ErrorIs(t, err, ErrNotFound)
+			require.NoError(t, upload.Commit())
+			requireObject(t, store, key, content)
+		}
+	},
 	"a read ends with the object": func(t *testing.T, store Store) {
 		require.NoError(t, createObject(t.Context(), store, "a", []byte("0123456789")))
 		for offset, expected := range map[int64]string{0: "0123", 8: "89", 10: "", 20: ""} {
@@ -220,7 +232,7 @@ func TestS3Store(t *testing.T) {
 			server.ServeHTTP(writer, request)
 		}
 	}, func(t *testing.T, store Store) {
-		_, err := Create(t.Context(), store, "cluster", nil)
+		_, err := Create(t.Context(), store, Identity{ID: "id", Cluster: "cluster"})
 		require.ErrorContains(t, err, "needs conditional writes")
 	})
 	runWithFault("an interrupted download is resumed", func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
@@ -235,6 +247,33 @@ func TestS3Store(t *testing.T) {
 		require.Equal(t, "which objects are cold", [4]bool{entries[0].IsCold, entries[1].IsCold, entries[2].IsCold, entries[3].IsCold}, [4]bool{false, true, true, false})
 		_, err = store.Read(t.Context(), "a/1", 0, make([]byte, 1))
 		require.ErrorIs(t, err, ErrCold)
+	})
+	for name, body := range map[string]string{"no body": "", "other XML": "<html></html>", "no token": "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
+		runWithFault("a listing with "+name+" is not empty", func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			fmt.Fprint(writer, body)
+		}, func(t *testing.T, store Store) {
+			_, err := store.List(t.Context(), "a", "", 10)
+			require.ErrorContains(t, err, "neither an end")
+		})
+	}
+	runWithFault("a key with a control character is listed", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		query, key := request.URL.Query(), "&#x1; +"
+		if query.Get("encoding-type") == "url" {
+			key = "%01+%2B"
+		}
+		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>false</IsTruncated><EncodingType>%s</EncodingType><Contents><Key>%s%s</Key></Contents></ListBucketResult>",
+			query.Get("encoding-type"), query.Get("prefix"), key)
+	}, func(t *testing.T, store Store) {
+		entries, err := store.List(t.Context(), "a", "", 10)
+		require.NoError(t, err)
+		require.Equal(t, "key", entries[0].Key, "a/\x01 +")
+	})
+	runWithFault("a prefix that needs encoding is listed", nil, func(t *testing.T, store Store) {
+		const directory = "a b+c%41é"
+		require.NoError(t, createObject(t.Context(), store, directory+"/d", []byte("x")))
+		entries, err := store.List(t.Context(), directory, "", 10)
+		require.NoError(t, err)
+		require.Equal(t, "key", entries[0].Key, directory+"/d")
 	})
 	var redirectedCount atomic.Int64
 	runWithFault("a redirect is not followed", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
@@ -259,7 +298,7 @@ func answerAsColdStorage(writer http.ResponseWriter, request *http.Request, _ ht
 	if request.Header.Get("X-Amz-Optional-Object-Attributes") != "RestoreStatus" {
 		restored = ""
 	}
-	fmt.Fprint(writer, "<ListBucketResult>")
+	fmt.Fprint(writer, "<ListBucketResult><IsTruncated>false</IsTruncated>")
 	for index, rest := range []string{"GLACIER_IR</StorageClass>", "GLACIER</StorageClass>", "DEEP_ARCHIVE</StorageClass>", "GLACIER</StorageClass>" + restored} {
 		fmt.Fprintf(writer, "<Contents><Key>%s%d</Key><StorageClass>%s</Contents>", request.URL.Query().Get("prefix"), index, rest)
 	}
@@ -370,7 +409,7 @@ func TestMissingOrReplacedDirectoryIsNotUsed(t *testing.T) {
 		return store
 	}
 	root := filepath.Join(t.TempDir(), "archive")
-	_, err := Create(t.Context(), open(root+"/mistyped"), "cluster", nil)
+	_, err := Create(t.Context(), open(root+"/mistyped"), Identity{ID: "id", Cluster: "cluster"})
 	require.ErrorContains(t, err, root+" does not exist")
 
 	f, uploader := newFixture(t, open(root)), new(Uploader)

@@ -15,8 +15,6 @@ const (
 	maxPassSegments = 8
 	// maxDamagedCopies bounds the objects that a store which damages every one gets of a segment.
 	maxDamagedCopies = 3
-	// ReadBytes is the most that an Uploader asks of its Source at once.
-	ReadBytes = 256 << 10
 )
 
 var (
@@ -60,14 +58,25 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 	committed := make(chan error, 1)
 	committed <- nil
 	previous, listed, damaged := u.last, u.listed, u.getUnreadable(ErrDamaged)
-	for _, bounds := range u.listUploads(source, task) {
+	send := func(bounds ids.Range) (*pendingSegment, error) {
+		if staged := u.staging.claimSegment(bounds); staged != nil {
+			return staged, nil
+		}
 		segment, err := l.describeSegment(ctx, source, bounds, task.Absent)
 		if _, isListed := listed.Find(bounds.First.Position); err == nil && isListed {
 			err = l.chooseCopyNumber(ctx, segment, damaged)
 		}
-		var upload Upload
-		if err == nil {
-			upload, err = u.writeSegment(ctx, l, source, previous, segment)
+		if err != nil {
+			return nil, err
+		}
+		return u.sendSegment(ctx, l, u.staging.newTimedSource(source, task), segment)
+	}
+	u.staging.abortSegments(listed.GetEnd().Position) // Another node has stored them, or they were given up.
+	for _, bounds := range u.listUploads(source, task) {
+		pending, err := send(bounds)
+		if err == nil && previous != nil && previous.End == pending.Start && previous.Checksum != pending.previousChecksum {
+			pending.upload.Abort()
+			err = fmt.Errorf("the local batch at offset %d does not continue the archive", pending.Start.Offset)
 		}
 		if errors.Is(err, errBlocked) {
 			if _, hasSuccessor := task.listLocalRanges(source).Find(bounds.End.Position); hasSuccessor {
@@ -83,14 +92,14 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 		go func() {
 			err := <-predecessor
 			if err == nil {
-				err = u.commitSegment(ctx, l, segment, upload)
+				err = u.commitSegment(ctx, l, &pending.Segment, pending.upload)
 			}
-			if upload.Abort(); err == nil {
+			if pending.upload.Abort(); err == nil {
 				u.publishExtent(source, task)
 			}
 			result <- err
 		}()
-		previous, committed = segment, result
+		previous, committed = &pending.Segment, result
 	}
 	return <-committed
 }
@@ -113,7 +122,7 @@ func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Ran
 			return l.describeOpenSegment(source, bounds)
 		}
 		buffer = make([]byte, record.HeaderSize)
-		if _, err := l.archive.store.Read(ctx, next.Key, 0, buffer); isUnreadable(err) {
+		if _, err := l.archive.readObject(ctx, next.Key, 0, buffer); isUnreadable(err) {
 			return l.describeOpenSegment(source, bounds)
 		} else if err != nil {
 			return nil, err
@@ -132,7 +141,7 @@ func (l *Log) describeOpenSegment(source Source, bounds ids.Range) (*Segment, er
 	var buffer []byte
 	for segment.End.Position < bounds.End.Position {
 		var err error
-		if buffer, err = source.Read(buffer[:0], segment.End.Position, bounds.End.Position, ReadBytes); err != nil || len(buffer) == 0 {
+		if buffer, err = source.Read(buffer[:0], segment.End.Position, bounds.End.Position, indexInterval); err != nil || len(buffer) == 0 {
 			return nil, errBlocked
 		}
 		for batch := range record.CheckedBatches(buffer) {
@@ -145,33 +154,45 @@ func (l *Log) describeOpenSegment(source Source, bounds ids.Range) (*Segment, er
 	return segment, nil
 }
 
-// chooseCopyNumber makes segment the newest copy, since no object is overwritten.
+// chooseCopyNumber makes segment supersede, or replace the start of, each object that starts with it, since none is overwritten.
 func (l *Log) chooseCopyNumber(ctx context.Context, segment *Segment, damaged ids.RangeSet) error {
-	stored, err := l.findAfter(ctx, segment.Start)
-	if err == nil && stored != nil && stored.Start == segment.Start && stored.End.Position > segment.End.Position {
-		return errBlocked // That object would supersede this one.
+	for stored, err := range l.listAfter(ctx, segment.Start) {
+		if err != nil {
+			return err
+		} else if stored.Start != segment.Start {
+			break
+		}
+		if stored.End == segment.End && l.isInherited(&stored) {
+			continue // Any object of this cluster is preferred.
+		} else if stored.End == segment.End {
+			segment.UnixNano, segment.IsOpen = stored.UnixNano, stored.IsOpen // Copies sort by number only if their names agree.
+		}
+		if stored.End.Position >= segment.End.Position {
+			stored.CopyNumber++
+		}
+		segment.CopyNumber = max(segment.CopyNumber, stored.CopyNumber)
 	}
-	if err != nil || stored == nil || stored.End != segment.End || l.isInherited(stored) {
-		return err
-	}
-	segment.UnixNano, segment.IsOpen = stored.UnixNano, stored.IsOpen // Copies sort by number only if their names agree.
-	_, isDamaged := damaged.Find(segment.Start.Position)
-	if segment.CopyNumber = stored.CopyNumber + 1; segment.CopyNumber > maxCopyNumber || isDamaged && segment.CopyNumber > maxDamagedCopies {
+	if _, isDamaged := damaged.Find(segment.Start.Position); segment.CopyNumber > maxCopyNumber || isDamaged && segment.CopyNumber > maxDamagedCopies {
 		return errBlocked
 	}
 	return nil
 }
 
-func (u *Uploader) writeSegment(ctx context.Context, l *Log, source Source, previous, segment *Segment) (Upload, error) {
-	if segment.Key = segment.formatKey(l.getDirectory()); previous != nil && previous.End != segment.Start {
-		previous = nil
-	}
+// pendingSegment has been written to upload, which awaits its commit.
+type pendingSegment struct {
+	verifiedSegment
+	upload Upload
+}
+
+func (u *Uploader) sendSegment(ctx context.Context, l *Log, source Source, segment *Segment) (*pendingSegment, error) {
+	segment.Key = segment.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, segment.Key)
-	if err := (&segmentIndex{Segment: *segment}).copyBatches(source, previous, stoppableWriter{upload, u}); err != nil {
+	previous, err := (&segmentIndex{Segment: *segment}).copyBatches(source, stoppableWriter{upload, u})
+	if err != nil {
 		upload.Abort()
 		return nil, err
 	}
-	return upload, nil
+	return &pendingSegment{verifiedSegment{*segment, previous}, upload}, nil
 }
 
 type stoppableWriter struct {
@@ -186,35 +207,36 @@ func (w stoppableWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (x *segmentIndex) copyBatches(source Source, previous *Segment, output io.Writer) (err error) {
-	buffer := make([]byte, 0, ReadBytes)
+// copyBatches returns the checksum that the first batch follows.
+func (x *segmentIndex) copyBatches(source Source, output io.Writer) (previous record.Checksum, err error) {
+	buffer := make([]byte, 0, indexInterval)
 	copied := chain{end: x.Start}
-	if previous != nil {
-		copied.last = previous.Checksum
-	}
 	for copied.end.Position < x.End.Position {
-		if buffer, err = source.Read(buffer[:0], copied.end.Position, x.End.Position, ReadBytes); err != nil {
-			return err
+		if buffer, err = source.Read(buffer[:0], copied.end.Position, x.End.Position, indexInterval); err != nil {
+			return 0, err
 		}
 		if len(buffer) == 0 {
 			break
 		}
 		for batch, err := range record.Batches(buffer) {
-			if err != nil || batch.Verify() != nil || batch.PreviousChecksum != copied.last && (previous != nil || copied.end != x.Start) {
-				return fmt.Errorf("the local batch at offset %d does not continue the archive", copied.end.Offset)
+			if copied.end == x.Start {
+				copied.previous, copied.last = batch.PreviousChecksum, batch.PreviousChecksum
+			}
+			if err != nil || batch.Verify() != nil || batch.PreviousChecksum != copied.last {
+				return 0, fmt.Errorf("the local batch at offset %d does not continue the log before it", copied.end.Offset)
 			}
 			x.add(batch.Header)
 			copied.end, copied.last = batch.End(), batch.Checksum
 		}
 		if _, err := output.Write(buffer); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if copied.end != x.End || copied.last != x.Checksum {
-		return fmt.Errorf("the local log was replaced before offset %d", x.End.Offset)
+		return 0, fmt.Errorf("the local log was replaced before offset %d", x.End.Offset)
 	}
 	_, err = output.Write(x.encode())
-	return err
+	return copied.previous, err
 }
 
 // commitSegment counts an existing object only if all of it verifies: its name has the
@@ -237,7 +259,10 @@ func (u *Uploader) commitSegment(ctx context.Context, l *Log, segment *Segment, 
 	if u.add(l, segment); u.failures[segment.GetRange()] != nil {
 		u.clearSuspect(ctx, l, segment.GetRange())
 	}
-	return nil
+	if segment.IsOpen { // It may replace the start of a longer object.
+		_, err = u.refresh(ctx, l, segment.Start, firstPageEntries)
+	}
+	return err
 }
 
 // listCopies returns the log of the archive's window that only an ancestor's prefix has.
@@ -266,7 +291,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 	}
 	for _, original := range originals {
 		if err := u.copySegment(ctx, l, &original); isUnreadable(err) {
-			u.blocked = u.blocked.Union(ids.RangeSet{original.GetRange()})
+			u.blocked = u.blocked.Union(ids.RangeSet{original.GetServedRange()})
 			_ = l.handleReadFailure(ctx, &original, err) // The next audit checks the suspect.
 		} else if err != nil {
 			return err
@@ -277,7 +302,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 
 func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment) error {
 	x := &segmentIndex{Segment: *original}
-	x.CopyNumber = 0
+	x.CopyNumber, x.ReplacedEnd = 0, ids.Point{}
 	x.Key = x.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, x.Key)
 	defer upload.Abort()

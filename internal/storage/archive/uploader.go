@@ -14,6 +14,7 @@ import (
 type SegmentFinder interface {
 	ListIntactRanges(limit ids.Position) []ids.Range
 	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
+	IsCached(position ids.Position) bool
 }
 
 // Source is the local log.
@@ -31,6 +32,8 @@ type Task struct {
 	Saved ids.Position
 	// Absent is saved log that no holder can supply, so the log before it is as complete as it gets.
 	Absent ids.RangeSet
+	// Unowed is log that was released before the windows that now cover it were set.
+	Unowed ids.RangeSet
 	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
 	StartOffset ids.Offset
 	// ForcedTerm is the last term that an override began, or 0.
@@ -41,6 +44,8 @@ type Task struct {
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
 	Now           time.Time
+	// ReadClock times the reads of the source.
+	ReadClock func() time.Time
 }
 
 // listLocalRanges returns the finished segments that source has intact. Until the checkpoint after
@@ -50,10 +55,12 @@ func (t *Task) listLocalRanges(source SegmentFinder) ids.RangeSet {
 }
 
 // Uploader keeps one branch of one log in the store: it adds new segments, stores again whatever
-// is lost, and expires old ones. GetExtent, GetProgress and Stop may overlap a call of Advance.
+// is lost, and expires old ones. Every method but HasWork may overlap a call of Advance.
 type Uploader struct {
 	inventory
 	audit auditState
+	// known is the extent of an earlier uploader, or nil.
+	known *wire.ArchiveExtent
 	// start and gaps are the archive's claim. They are valid once isSurveyed, which any error clears.
 	start      start
 	gaps       []Gap
@@ -67,6 +74,7 @@ type Uploader struct {
 	expiredAt           time.Time
 	expiryError         error
 
+	staging   staging
 	extent    atomic.Pointer[wire.ArchiveExtent]
 	progress  atomic.Uint64
 	isStopped atomic.Bool
@@ -74,23 +82,30 @@ type Uploader struct {
 
 // NewUploader returns an Uploader that reports the old log of known, which may be nil, until it has listed that itself.
 func NewUploader(known *wire.ArchiveExtent) *Uploader {
-	u := new(Uploader)
+	u := &Uploader{known: known}
 	if known != nil {
 		u.listed, u.inherited, u.cold = known.GetListed(), known.Inherited, known.Cold
 		u.start.expired, u.start.releasedOffset = known.Expired, known.ReleasedOffset
-		u.audit.isComplete, u.audit.isStartKnown = !known.IsPartial, true
+		u.audit.isComplete, u.audit.isStartKnown, u.staging.claimedEnd = !known.IsPartial, true, known.End.Position
 	}
 	return u
 }
 
-// GetExtent returns nil until the store has taken a segment, or needed none. It returns the same pointer while nothing changes.
+// GetExtent returns nil until the store has taken a segment, needed none, or lost one. It returns the same pointer while nothing changes.
 func (u *Uploader) GetExtent() *wire.ArchiveExtent { return u.extent.Load() }
 
 // Stop makes uploads fail from now on, so that they do not race those of the next uploader.
-func (u *Uploader) Stop() { u.isStopped.Store(true) }
+func (u *Uploader) Stop() {
+	u.isStopped.Store(true)
+	u.staging.abortSegments(ids.UnboundedPoint.Position)
+}
 
 // GetProgress returns a number that grows while the store answers.
 func (u *Uploader) GetProgress() uint64 { return u.progress.Load() }
+
+func (u *Uploader) observeProgress(ctx context.Context) context.Context {
+	return observeProgress(ctx, func() { u.progress.Add(1) })
+}
 
 // HasWork reports whether Advance is due.
 func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
@@ -101,7 +116,7 @@ func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
 // Advance does a bounded part of each kind of work.
 func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task *Task) (err error) {
 	defer func() { u.isSurveyed = err == nil }()
-	ctx = context.WithValue(ctx, progressKey{}, &u.progress)
+	ctx = u.observeProgress(ctx)
 	l := a.GetLog(task.Log, task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited} {
 		if err := step(ctx, l, source, task); err != nil {

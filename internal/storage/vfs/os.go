@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,9 +42,18 @@ func (osFS) Open(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file, getID: sync.OnceValues(func() (fileID, error) {
+	if mode&Exclusive != 0 {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
+			return nil, errors.Join(newPathError("lock", path, err), file.Close())
+		}
+	}
+	opened := &osFile{File: file, getID: sync.OnceValues(func() (fileID, error) {
 		return readFileID(int(file.Fd()), "")
-	})}, nil
+	})}
+	if mode&ReadWrite != 0 {
+		_, _ = opened.getID() // CheckPath needs the result after Close, and reports any error.
+	}
+	return opened, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -128,18 +138,24 @@ type osFile struct {
 	getID func() (fileID, error)
 }
 
-// fileID is unique among the files that exist or are open.
+// fileID is unique among the files that exist or are open. A new file may reuse the inode of a
+// closed and deleted one, and then differs in birthTime, if the file system stores that.
 type fileID struct {
 	deviceMajor, deviceMinor uint32
 	inode                    uint64
+	birthTime                unix.StatxTimestamp
 }
 
-// readFileID asks for no timestamp. Since Linux 6.13, reading one makes the
-// next write update the inode.
+// readFileID asks for no time of change. Since Linux 6.13, reading one makes the
+// next write update the inode. Each commit calls it, and unix.Statx would allocate.
 func readFileID(descriptor int, path string) (fileID, error) {
 	var status unix.Statx_t
-	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_INO, &status)
-	return fileID{status.Dev_major, status.Dev_minor, status.Ino}, err
+	name := append(append(make([]byte, 0, 256), path...), 0)
+	_, _, errno := unix.Syscall6(unix.SYS_STATX, uintptr(descriptor), uintptr(unsafe.Pointer(&name[0])), unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, uintptr(unsafe.Pointer(&status)), 0)
+	if errno != 0 {
+		return fileID{}, errno
+	}
+	return fileID{status.Dev_major, status.Dev_minor, status.Ino, status.Btime}, nil
 }
 
 func (f *osFile) CheckPath(path string) error {

@@ -42,6 +42,9 @@ const (
 	// Direct bypasses the page cache. Offsets and lengths must be multiples of
 	// the block size, and buffers must come from AllocateAligned.
 	Direct
+	// Exclusive makes Open wait until no other Exclusive file of that inode is open. A write
+	// from a WriteQueue keeps its file open, even after the end of the process that submitted it.
+	Exclusive
 )
 
 // FS is a file system. It is safe for concurrent use. Errors match
@@ -82,6 +85,7 @@ type File interface {
 	DropCache() error
 	// CheckPath returns ErrDetached unless path leads to this file. Writes and
 	// syncs of a deleted file succeed, so only this shows that they are lost.
+	// A ReadWrite file answers it after Close too.
 	CheckPath(path string) error
 }
 

@@ -122,3 +122,21 @@ func TestWrappedFileIsNotBypassed(t *testing.T) {
 	require.Equal(t, "the wrapper is usable", isUsable, false)
 	require.NoError(t, file.Close())
 }
+
+func TestExclusiveOpenWaitsForTheWriteOfAClosedFile(t *testing.T) {
+	queue, data := newTestQueue(t), fillAligned(32<<20, 1)
+	require.NoError(t, WriteFileAtomic(OS, queue.path, make([]byte, len(data)))) // A write that extends a file is synchronous.
+	file, err := OS.Open(queue.path, ReadWrite|Direct|Exclusive)
+	require.NoError(t, err)
+	descriptor, _ := GetDescriptor(file)
+	queue.Prepare(descriptor, data, 0)
+	require.NoError(t, queue.Submit())
+	require.NoError(t, file.Close())
+	reopened, err := OS.Open(queue.path, ReadWrite|Direct|Exclusive)
+	require.NoError(t, err)
+	last := AllocateAligned(MaxBlockSize)
+	require.NoError(t, ReadPadded(reopened, last, int64(len(data)-len(last))))
+	require.Equal(t, "the last byte", last[len(last)-1], 1)
+	require.NoError(t, reopened.Close())
+	require.NoError(t, queue.Close())
+}

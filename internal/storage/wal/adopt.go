@@ -80,7 +80,9 @@ func (l *Log) replaceSegment(replacement *Import) error {
 	if err != nil || !isDamaged {
 		return err
 	}
-	if end.Position > owner.end.Position || !run.isDetached && owner.end.Position >= run.Stored.Position ||
+	// A shorter one is a whole segment only if the file after it is missing.
+	isPartial := end != owner.end && owner.end != run.End && run.findExtent(owner.end.Position).previousPosition == start.Position
+	if isPartial || end.Position > owner.end.Position || !run.isDetached && owner.end.Position >= run.Stored.Position ||
 		view.Terms.FindTermBefore(end.Position) != replacement.chain.Terms.LastTerm() {
 		return fmt.Errorf("%w: %+v is no finished segment of the log", ErrDiscontinuous, replacement.GetRange())
 	}

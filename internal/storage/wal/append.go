@@ -64,7 +64,7 @@ func (l *Log) AppendSplit(head, tail []byte) error {
 
 // storeAppended copies parts, which lead to state, into the cache.
 func (l *Log) storeAppended(state State, parts ...[]byte) {
-	l.space.appendableBytes -= int64(state.End.Position - l.cache.end)
+	l.store.appendedBytes.Add(int64(state.End.Position - l.cache.end))
 	l.cache.append(parts...)
 	l.cache.evict(state.Stored.Position)
 	l.state = state

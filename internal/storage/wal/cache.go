@@ -85,6 +85,8 @@ type cache struct {
 	cacheView
 	capacity  ids.Position
 	published atomic.Pointer[cacheView]
+	// extraBytes is set by ExtendCache, without the mutex.
+	extraBytes atomic.Int64
 }
 
 func (c *cache) publish() { c.published.Store(new(c.cacheView)) }
@@ -106,8 +108,8 @@ func (c *cache) append(parts ...[]byte) {
 
 // evict drops what exceeds the capacity, but nothing at or after durable.
 func (c *cache) evict(durable ids.Position) {
-	if c.end-c.start > c.capacity {
-		c.dropBefore(min(durable, c.end-c.capacity))
+	if capacity := c.capacity + min(ids.Position(c.extraBytes.Load()), 2*c.capacity); c.end-c.start > capacity {
+		c.dropBefore(min(durable, c.end-capacity))
 	}
 }
 
@@ -143,6 +145,38 @@ func (c *cache) replace(next cacheView, dropped []*chunk) {
 		released.release()
 	}
 }
+
+// divideCache gives the logs that are not suspended equal capacities. The others keep what those
+// leave unused. It requires the store's mutex.
+func (s *Store) divideCache() {
+	var active, suspended []*Log
+	for _, l := range s.logs {
+		if l.isSuspended.Load() {
+			suspended = append(suspended, l)
+		} else {
+			active = append(active, l)
+		}
+	}
+	unusedBytes := s.cacheBytes
+	for _, l := range active {
+		unusedBytes -= l.resizeCache(s.cacheBytes / ids.Position(len(active)))
+	}
+	for _, l := range suspended {
+		unusedBytes -= l.resizeCache(unusedBytes)
+	}
+}
+
+// resizeCache returns how much of capacity is in use.
+func (l *Log) resizeCache(capacity ids.Position) ids.Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cache.capacity = capacity
+	l.cache.evict(l.state.Stored.Position)
+	return min(capacity, l.cache.end-l.cache.start)
+}
+
+// ExtendCache lets the cache exceed its share of Options.CacheBytes by byteCount, up to three times that share. It replaces the last call.
+func (l *Log) ExtendCache(byteCount int64) { l.cache.extraBytes.Store(byteCount) }
 
 // IsCached reports whether a read at position would now need no disk.
 func (l *Log) IsCached(position ids.Position) bool { return position >= l.cache.published.Load().start }

@@ -27,6 +27,8 @@ type workload struct {
 	quarantined []record.Batch
 	// beforeSync, if set, runs once, inside the call that syncs next.
 	beforeSync func()
+	// second, if set, is another log of the same store.
+	second *workload
 }
 
 func (w *workload) write(batches []byte) error {
@@ -94,7 +96,10 @@ func (w *workload) reseed() error {
 }
 
 // scripts are the sequences of steps that every crash test runs.
-var scripts = map[string]func(*workload) []func() error{"flushes": (*workload).listFlushSteps, "journal": (*workload).listJournalSteps}
+var scripts = map[string]func(*workload) []func() error{
+	"flushes": (*workload).listFlushSteps, "journal": (*workload).listJournalSteps, "write-behind": (*workload).listWriteBehindSteps,
+	"two logs": (*workload).listTwoLogSteps,
+}
 
 func (w *workload) listFlushSteps() []func() error {
 	recordSaved := func() error { return w.RecordSaved(w.getEnd()) }
@@ -117,6 +122,13 @@ func (w *workload) listFlushSteps() []func() error {
 // recoverAndCheck opens a disk image, and returns the history that it holds.
 func (w *workload) recoverAndCheck(t require.Test, image *vfs.Memory) (*Log, *history) {
 	log := openLog(t, image)
+	if w.second != nil && w.second.Log != nil {
+		w.second.checkRecovered(t, image, openSecondLog(t, log))
+	}
+	return log, w.checkRecovered(t, image, log)
+}
+
+func (w *workload) checkRecovered(t require.Test, image *vfs.Memory, log *Log) *history {
 	state, recovered := log.GetState(), w.clone()
 	if state.End.Position < w.required || state.First.Position > w.releaseLimit {
 		t.Fatalf("recovered %+v, expected at least positions %d to %d", state, w.releaseLimit, w.required)
@@ -128,16 +140,15 @@ func (w *workload) recoverAndCheck(t require.Test, image *vfs.Memory) (*Log, *hi
 	if saved := log.GetSaved(); saved.Position > state.End.Position {
 		t.Fatalf("the manifest %+v is after the end %+v", saved, state.End)
 	}
-	w.checkQuarantined(t, image, recovered)
-	return log, recovered
+	w.checkQuarantined(t, image, log.getQuarantinePath(""), recovered)
+	return recovered
 }
 
-func (w *workload) checkQuarantined(t require.Test, image *vfs.Memory, recovered *history) {
+func (w *workload) checkQuarantined(t require.Test, image *vfs.Memory, root string, recovered *history) {
 	kept := map[record.Checksum]bool{}
 	for _, batch := range recovered.batches {
 		kept[batch.Checksum] = true
 	}
-	root := filepath.Join(testDirectory, quarantineDirectoryName)
 	names, _ := image.List(root)
 	for _, name := range names {
 		// A crash may leave an empty directory, which Inspect refuses.

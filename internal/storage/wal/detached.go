@@ -245,7 +245,7 @@ func (l *Log) releaseDetached(before ids.Position) {
 				size = estimateFileBytes(run.segments, index)
 			}
 			l.space.addUnused(unusedFile{segment: released, size: size})
-			l.space.appendableBytes += size
+			l.space.maxAppendedBytes += size
 		}
 		if run.segments = run.segments[count:]; len(run.segments) > 0 {
 			l.forgetDamage(Range{0, run.segments[0].start.Position})

@@ -110,8 +110,8 @@ func (l *Log) recoverDoublewrite() (err error) {
 // openDoublewrite allocates the space for a patch of one block, so that a
 // truncation needs none.
 func (l *Log) openDoublewrite() error {
-	if l.doublewrite.file != nil {
-		return nil
+	if err := l.resumeFiles(); err != nil || l.doublewrite.file != nil {
+		return err
 	}
 	file, err := l.fs.Open(l.doublewrite.path, vfs.ReadWrite|vfs.Create|vfs.Direct)
 	if err != nil {

@@ -33,8 +33,8 @@ func updateFile(fileSystem vfs.FS, path string, update func(vfs.File) error) err
 
 // syncAndDropCache makes later reads of a file, if it exists, return only durable
 // bytes. After a failed sync the kernel keeps pages that it will never store.
-func (l *Log) syncAndDropCache(path string) error {
-	file, err := l.fs.Open(path, vfs.ReadOnly)
+func (s *settings) syncAndDropCache(path string) error {
+	file, err := s.fs.Open(path, vfs.ReadOnly)
 	if err != nil {
 		return ignoreError(err, fs.ErrNotExist)
 	}

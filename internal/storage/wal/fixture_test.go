@@ -70,7 +70,7 @@ func writeFixture(t *testing.T, directory string) {
 	content := fixtureContent{log.GetState(), listRecords(t, source.getBytes(4, 12)), quarantined}
 	require.NoError(t, vfs.WriteDocument(vfs.OS, filepath.Join(directory, "content.json"), 1, content))
 	require.NoError(t, os.Remove(log.space.spares[0].path))
-	require.NoError(t, log.lock.Close()) // Close would store the journal's log in the segments.
+	require.NoError(t, log.store.lock.Close()) // Close would store the journal's log in the segments.
 }
 
 // zeroPatchedRange leaves the doublewrite file with the only copy of its bytes.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -14,24 +15,70 @@ import (
 // returns it, and the process should exit.
 func (l *Log) Flush() error { return l.FlushThrottled(nil) }
 
-// Throttle schedules the writes of a flush that should yield to other users of the device.
+// Throttle schedules reads or writes that should yield to other users of the device.
 type Throttle interface {
-	// AcquireWrite blocks until the next write may start. It returns maxBytes, or a smaller
-	// size of several blocks.
-	AcquireWrite(maxBytes int) int
-	ObserveWrite(byteCount int, duration time.Duration)
+	// AcquireBytes blocks until the next operation may start. It returns maxBytes, or a smaller
+	// size of at least vfs.MaxBlockSize.
+	AcquireBytes(maxBytes int) int
+	ObserveOperation(byteCount int, duration time.Duration)
+}
+
+// runThrottled calls operate with each piece of data that throttle grants, and its offset in data. Each
+// but the last is a multiple of alignment. throttle may be nil.
+func runThrottled(throttle Throttle, data []byte, alignment int, operate func(piece []byte, offset int) error) (err error) {
+	if throttle == nil {
+		return operate(data, 0)
+	}
+	for offset := 0; offset < len(data) && err == nil; {
+		piece := data[offset:]
+		if byteCount := throttle.AcquireBytes(len(piece)); byteCount < len(piece) {
+			piece = piece[:byteCount-byteCount%alignment]
+		}
+		startedAt := time.Now()
+		err = operate(piece, offset)
+		throttle.ObserveOperation(len(piece), time.Since(startedAt))
+		offset += len(piece)
+	}
+	return err
 }
 
 // FlushThrottled is Flush. It takes the device's full bandwidth only if throttle is nil.
-func (l *Log) FlushThrottled(throttle Throttle) error {
+func (l *Log) FlushThrottled(throttle Throttle) error { return l.runWriter(throttle, l.flushLocked) }
+
+// WriteBehind writes the whole blocks that the next Flush would, but syncs them only at the end of a
+// segment. A device serves small writes as the log arrives with less delay to the journal than one
+// large write later. Its errors are those of Flush. See journal/commit-path.md.
+func (l *Log) WriteBehind(throttle Throttle) error { return l.runWriter(throttle, l.writeBehindLocked) }
+
+func (l *Log) runWriter(throttle Throttle, write func() error) error {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
-	if err := l.fenceStalePages(); err != nil {
+	if err := cmp.Or(l.resumeFiles(), l.fenceStalePages()); err != nil {
 		return err
 	}
 	l.throttle = throttle
 	defer func() { l.throttle = nil }()
-	return l.flushLocked()
+	return write()
+}
+
+func (l *Log) writeBehindLocked() error {
+	view, w := l.getSnapshot(), l.writer
+	if view.failure != nil || w == nil || w.start != view.LastCheckpoint {
+		return l.flushLocked()
+	}
+	end := view.End.Position - ids.Position(w.getFileOffset(view.End.Position)%l.blockSize)
+	if end <= max(w.end, w.writtenEnd) {
+		return nil
+	}
+	write, err := l.planWrite(w, end, nil)
+	if err == nil {
+		_, err = l.writeToSegment(write)
+	}
+	if err != nil {
+		return l.recordFailure(fmt.Errorf("write the log at position %d: %w", write.start, err))
+	}
+	w.writtenEnd = end
+	return nil
 }
 
 func (l *Log) flushLocked() error {
@@ -91,10 +138,7 @@ func (l *Log) flushSegment(target extent, isComplete bool) error {
 		trailer = l.encodeIndex(target.start, target.end)
 	}
 	if l.writer != nil && l.writer.segment == target.segment {
-		l.writer.hasIndex = false
-		err := l.writeDurably(l.writer, target.end.Position, trailer)
-		l.writer.hasIndex = isComplete && err == nil
-		return err
+		return l.writeDurably(l.writer, target.end.Position, trailer)
 	}
 	if l.writer != nil && !l.writer.hasIndex {
 		if err := l.writeDurably(l.writer, target.start.Position, l.encodeIndex(l.writer.start, target.start)); err != nil {
@@ -133,9 +177,7 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 		return err
 	}
 	l.allocateForBulk(file)
-	next := &segmentWriter{
-		segment: target.segment, path: l.getPath(target.segment), file: file, end: target.start.Position, hasIndex: trailer != nil,
-	}
+	next := &segmentWriter{segment: target.segment, path: l.getPath(target.segment), file: file, end: target.start.Position}
 	if err = l.writeDurably(next, target.end.Position, trailer); err == nil {
 		err = markNoSpace(l.fs.Rename(file.path, next.path))
 	}
@@ -179,7 +221,6 @@ func (l *Log) advanceStored(durable ids.Point) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	l.space.recordFlush(int64(durable.Position - l.state.Stored.Position))
 	if l.state.Stored = durable; durable.Position > l.state.Durable.Position {
 		l.state.Durable = durable
 	}

@@ -45,6 +45,9 @@ func (e extent) export() ExportedSegment {
 
 // Import receives one segment. It is not safe for concurrent use. It ends with Adopt or Discard.
 type Import struct {
+	// Throttle, if set, schedules the writes.
+	Throttle Throttle
+
 	log   *Log
 	terms record.TermHistory
 	path  string
@@ -135,7 +138,11 @@ func (i *Import) writeBlocks(data []byte, isLast bool) error {
 	if writeBytes == 0 {
 		return nil
 	}
-	if _, err := i.file.WriteAt(i.unwritten[:writeBytes], i.fileBytes); err != nil {
+	err := runThrottled(i.Throttle, i.unwritten[:writeBytes], int(blockSize), func(piece []byte, offset int) error {
+		_, err := i.file.WriteAt(piece, i.fileBytes+int64(offset))
+		return err
+	})
+	if err != nil {
 		return markNoSpace(err)
 	}
 	i.fileBytes += writeBytes

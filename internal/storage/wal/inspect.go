@@ -152,7 +152,8 @@ func (i *inspector) inspectSegments() error {
 
 // inspectJournal reports the log that the next start would add to the segments.
 func (i *inspector) inspectJournal() error {
-	content, err := readJournal(i.fs, i.directory, i.manifest.fence)
+	pages, _, err := readJournal(i.fs, i.directory)
+	content := selectContent(pages[ids.DefaultLog], i.manifest.fence)
 	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
 		i.state.replay(batch)
 		i.report.JournalBytes += int64(batch.Length)

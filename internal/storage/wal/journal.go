@@ -2,10 +2,12 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -13,24 +15,27 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// The journal is a redo log in front of the segments. It makes a little log durable with one
+// The journal is a redo log in front of the segments of a store's logs. It makes a little log durable with one
 // write to blocks that exist already and hold nothing else, and Flush later stores that log in
 // large pieces. It is a ring of pages, each of which describes itself, so that no record's bytes
 // are ever where recovery looks for a header:
 //
 //	envelope | log ID | generation | position | the log's bytes from position | zeros
 //
-// Its rules:
+// Each log has its own generations and fence. The rules:
 //
-//  1. A page is overwritten only once its bytes are in the segments.
+//  1. A page is overwritten only once its bytes are in the segments of its log. After a start, no
+//     page is until every log has stored what it replayed.
 //  2. Within a generation, a position always has the same byte. So each start and each truncation
 //     ends the generation, and the next begins only once the segments have all durable log.
 //  3. A truncation stores a fence in the manifest before it removes anything. So does a start that
 //     finds pages after the end of the log, which could otherwise chain to a batch that is appended again.
-//  4. Recovery takes only the newest generation, up to the fence, and only the batches that
+//  4. Recovery takes only a log's own newest generation, up to the fence, and only the batches that
 //     continue the segments' checksum chain without a gap.
+//  5. Writes reach the disk one at a time, in the order of their starts. A late one whose log a
+//     Flush has stored could otherwise overwrite the pages of another log.
 //
-// See journal/commit-path.md.
+// See journal/commit-path.md and journal/host-store.md.
 const (
 	journalName = "journal"
 	// newJournalName is the journal while it is being filled with zeros.
@@ -59,27 +64,44 @@ type journalFence struct {
 	limit      ids.Position
 }
 
-// journal is guarded by the log's mutex.
+// journal is the ring of a store.
 type journal struct {
-	// file is nil until Maintain has prepared it, which it does once isWanted.
-	file     vfs.File
-	path     string
-	size     int64
-	isWanted bool
-	// generation is the newest in the ring, and end the end of its log. Unless isOpen, it has ended.
-	generation journalGeneration
-	end        ids.Position
-	isOpen     bool
+	path string
+	// Maintain prepares file once isRequested, and then sets isReady.
+	isRequested, isReady atomic.Bool
+
+	// The store's mutex guards these fields. The first two do not change once isReady.
+	file vfs.File
+	size int64
+	// filledBytes is how many zeros prepareJournal has written.
+	filledBytes int64
+	// recoveredPages holds what the ring had at the start, for the logs that are not open.
+	recoveredPages map[ids.LogID][]journalPage
+
+	// The other fields belong to the caller of StartJournalWrite.
 	// live holds the writes that the segments may lack, oldest first. The next one starts at nextOffset.
-	live       []liveWrite
-	nextOffset int64
-	write      JournalWrite
+	live        []liveWrite
+	nextOffset  int64
+	freeBuffers [][]byte
 }
 
 type liveWrite struct {
-	offset int64
-	end    ids.Position
+	offset     int64
+	log        *Log
+	generation journalGeneration
+	end        ids.Position
 }
+
+// journalState is one log's part of the journal. The log's mutex guards it.
+type journalState struct {
+	// generation is the log's newest in the ring, and end the end of its log. Unless isOpen, it has ended.
+	generation journalGeneration
+	end        ids.Position
+	isOpen     bool
+	write      JournalWrite
+}
+
+var errJournalSync = errors.New("sync the journal")
 
 // JournalWrite is a write that makes the log durable: Data must be written to File at Offset,
 // and synced. Execute does that. A caller that does it in another way passes the result to Finish.
@@ -93,24 +115,21 @@ type JournalWrite struct {
 }
 
 // StartJournalWrite returns, without I/O, the write for all log that is not durable. It returns nil
-// if that is a job for Flush. Until the write is finished, the caller must not start another or
-// remove log. A Flush may run beside it.
+// if that is a job for Flush. Until the write is finished, the caller must not start another of this log or
+// remove log. A Flush may run beside it. In one store, no two calls of it, Join and Finish may run at once.
 func (l *Log) StartJournalWrite() *JournalWrite {
-	j, w := &l.journal, &l.journal.write
+	w := &l.journal.write
 	from, writeBytes := l.reserveJournalSpace()
 	if writeBytes == 0 || l.verifyUnflushed(from, w.end.Position) != nil {
 		return nil
 	}
-	if int64(cap(w.Data)) < writeBytes {
-		w.Data = allocateStaging(writeBytes)
-	}
-	w.Data = w.Data[:writeBytes]
+	w.Data = l.store.journal.takeBuffer(writeBytes)
 	for page := range slices.Chunk(w.Data, pageBytes) {
 		length := pageHeaderBytes + int(min(w.end.Position-from, pageBytes-pageHeaderBytes))
 		if l.copyFromCache(page[pageHeaderBytes:length], from) != nil {
 			return nil // A Flush has stored it meanwhile.
 		}
-		appendFields(page[:envelope.HeaderSize], uint64(ids.DefaultLog), uint64(j.generation), uint64(from))
+		appendFields(page[:envelope.HeaderSize], uint64(l.id), uint64(l.journal.generation), uint64(from))
 		envelope.Seal(page[:length], FormatVersion)
 		clear(page[length:])
 		from += ids.Position(length - pageHeaderBytes)
@@ -118,29 +137,63 @@ func (l *Log) StartJournalWrite() *JournalWrite {
 	return w
 }
 
+func (j *journal) takeBuffer(size int64) (buffer []byte) {
+	if count := len(j.freeBuffers); count > 0 {
+		buffer, j.freeBuffers = j.freeBuffers[count-1], j.freeBuffers[:count-1]
+	}
+	return resizeStaging(&buffer, size)
+}
+
+func (j *journal) releaseBuffer(buffer []byte) {
+	j.freeBuffers = append(j.freeBuffers, buffer[:cap(buffer)])
+}
+
+// Join extends Data by that of next, if next continues it in the ring. One write to the disk
+// then serves both logs, and its result must be passed to the Finish of each.
+func (w *JournalWrite) Join(next *JournalWrite) bool {
+	j, size := &w.log.store.journal, len(w.Data)+len(next.Data)
+	if next.Offset != w.Offset+int64(len(w.Data)) || size > maxJournalWriteBytes {
+		return false
+	}
+	if size > cap(w.Data) {
+		// The largest free buffer is taken, or in time each would grow to the size of a joined write.
+		slices.SortFunc(j.freeBuffers, func(left, right []byte) int { return cmp.Compare(len(left), len(right)) })
+		grown := j.takeBuffer(int64(size))[:len(w.Data)]
+		copy(grown, w.Data)
+		j.releaseBuffer(w.Data)
+		w.Data = grown
+	}
+	w.Data = append(w.Data, next.Data...)
+	return true
+}
+
 // reserveJournalSpace returns 0 bytes if the journal cannot take the log now.
 func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	j, state := &l.journal, &l.state
+	j, own, state := &l.store.journal, &l.journal, &l.state
 	const payloadBytes = pageBytes - pageHeaderBytes
 	byteCount := int64(state.End.Position - state.Durable.Position)
 	writeBytes = roundUp((byteCount+payloadBytes-1)/payloadBytes*pageBytes, l.blockSize)
 	if writeBytes > maxJournalWriteBytes || len(l.indexes) > maxJournaledSegments {
 		return 0, 0
 	}
-	// Pages are replayed only onto a segment, and the segments must have room for them.
-	if j.isWanted = true; j.file == nil || l.failure != nil || state.Stored == state.First || l.space.appendableBytes <= 0 {
+	if !j.isReady.Load() {
+		j.isRequested.Store(true)
 		return 0, 0
 	}
-	if !j.isOpen {
-		if state.Stored != state.Durable || j.end > state.Durable.Position {
+	// Pages are replayed only onto a segment, and the segments must have room for them.
+	if l.failure != nil || state.Stored == state.First || l.getFreeBytesLocked() <= 0 {
+		return 0, 0
+	}
+	if !own.isOpen {
+		if state.Stored != state.Durable || own.end > state.Durable.Position {
 			return 0, 0
 		}
-		j.generation, j.isOpen, j.live = j.generation+1, true, j.live[:0]
+		own.generation, own.isOpen = own.generation+1, true
 	}
 	storedCount := 0
-	for storedCount < len(j.live) && j.live[storedCount].end <= state.Stored.Position {
+	for storedCount < len(j.live) && j.live[storedCount].isStored(l) {
 		storedCount++
 	}
 	if storedCount > 0 {
@@ -150,9 +203,21 @@ func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 	if !isFound || writeBytes == 0 {
 		return 0, 0
 	}
-	j.live, j.nextOffset, j.end = append(j.live, liveWrite{offset, state.End.Position}), offset+writeBytes, state.End.Position
-	j.write = JournalWrite{File: j.file, Data: j.write.Data, Offset: offset, log: l, end: state.End}
+	own.end = state.End.Position
+	j.live, j.nextOffset = append(j.live, liveWrite{offset, l, own.generation, own.end}), offset+writeBytes
+	own.write = JournalWrite{File: j.file, Offset: offset, log: l, end: state.End}
 	return state.Durable.Position, writeBytes
+}
+
+// isStored reports whether the segments have all of the write that no fence voids. The caller
+// holds the mutex of locked. Nothing else holds the mutexes of two logs, so they need no order.
+func (w *liveWrite) isStored(locked *Log) bool {
+	l := w.log
+	if l != locked {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+	}
+	return w.generation < l.journal.generation || min(w.end, l.journal.end) <= l.state.Stored.Position
 }
 
 // findSpace leaves the end of the ring unused rather than split a write.
@@ -170,24 +235,30 @@ func (j *journal) findSpace(byteCount int64) (offset int64, isFound bool) {
 }
 
 // Execute does the write, and finishes it.
-func (w *JournalWrite) Execute() error {
+func (w *JournalWrite) Execute() error { return w.Finish(w.WriteAndSync()) }
+
+// WriteAndSync returns the argument for Finish. Any goroutine may call it.
+func (w *JournalWrite) WriteAndSync() error {
 	if _, err := w.File.WriteAt(w.Data, w.Offset); err != nil {
-		return w.Finish(err)
+		return err
 	}
 	if err := w.File.Sync(); err != nil {
-		return w.log.recordFailure(fmt.Errorf("sync the journal: %w", err))
+		return fmt.Errorf("%w: %w", errJournalSync, err)
 	}
-	return w.Finish(nil)
+	return nil
 }
 
 // Finish advances State.Durable unless err is set. Its errors are those of Flush. A full volume
 // is no final error, even from a write that includes its sync, because a retry writes every byte again.
 func (w *JournalWrite) Finish(err error) error {
-	l := w.log
-	if err != nil {
+	l, j := w.log, &w.log.store.journal
+	j.releaseBuffer(w.Data)
+	if w.Data = nil; errors.Is(err, errJournalSync) {
+		return l.recordFailure(err)
+	} else if err != nil {
 		return l.recordFailure(fmt.Errorf("write the journal: %w", markNoSpace(err)))
 	}
-	if err := cmp.Or(l.recordDetachment(w.File.CheckPath(l.journal.path)), l.checkWrittenFiles()); err != nil {
+	if err := cmp.Or(l.recordDetachment(w.File.CheckPath(j.path)), l.checkWrittenFiles()); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -242,83 +313,91 @@ func (l *Log) endJournal() journalFence {
 	return journalFence{generation: l.journal.generation}
 }
 
-// prepareJournal writes the next zeros of a new journal. It reports whether it did anything.
+// prepareJournal writes the next zeros of a new journal in the log's directory. It reports whether it did anything.
 func (l *Log) prepareJournal(*snapshot) (bool, error) {
-	l.mutex.Lock()
-	isDue := l.journal.isWanted && l.journal.file == nil
-	hasSpace := l.space.volumeFreeBytes+l.newJournalBytes-l.reserveBytes >= journalSpaceDivisor*l.journalBytes
-	l.mutex.Unlock()
-	if !isDue || !hasSpace {
+	j := &l.store.journal
+	if !j.isRequested.Load() || j.file != nil || l.getSpace().volumeFreeBytes+j.filledBytes-l.reserveBytes < journalSpaceDivisor*j.size {
 		return false, nil
 	}
-	path, size := filepath.Join(l.directory, newJournalName), roundUp(l.journalBytes, l.blockSize)
-	if end := min(size, l.newJournalBytes+maxFillBytes); end > l.newJournalBytes {
-		err := updateFile(l.fs, path, func(file vfs.File) error { return writeZeros(file, l.newJournalBytes, end) })
+	path, size := filepath.Join(l.directory, newJournalName), roundUp(j.size, l.blockSize)
+	if end := min(size, j.filledBytes+maxFillBytes); end > j.filledBytes {
+		err := updateFile(l.fs, path, func(file vfs.File) error { return writeZeros(file, j.filledBytes, end) })
 		if err == nil {
-			l.newJournalBytes = end
+			j.filledBytes = end
 		}
 		return true, err
 	}
-	l.newJournalBytes = 0
-	if err := l.fs.Rename(path, l.journal.path); err != nil {
+	j.filledBytes = 0
+	if err := l.fs.Rename(path, j.path); err != nil {
 		return true, markNoSpace(err)
 	}
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
 		return true, l.recordFailure(err)
 	}
-	return true, l.openJournal(size)
+	return true, l.store.openJournal(size)
 }
 
-func (l *Log) openJournal(size int64) error {
-	file, err := l.fs.Open(l.journal.path, vfs.ReadWrite|vfs.Direct)
+func (s *Store) openJournal(size int64) error {
+	file, err := s.fs.Open(s.journal.path, vfs.ReadWrite|vfs.Direct|vfs.Exclusive)
 	if err != nil {
 		return err
 	}
 	_ = file.DropCache() // Only advice: a direct write would first have to evict the cached pages.
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.journal.file, l.journal.size = file, size-size%l.blockSize
+	s.journal.file, s.journal.size = file, size-size%s.blockSize
+	s.journal.isReady.Store(true)
 	return nil
 }
 
-// journalContent is what recovery may take from a journal.
+// journalContent is what the recovery of one log may take from a journal.
 type journalContent struct {
-	fileBytes  int64
 	generation journalGeneration
+	end        ids.Position
 	// pages is in order of position.
 	pages []journalPage
 }
 
 type journalPage struct {
-	position ids.Position
-	data     []byte
+	generation journalGeneration
+	position   ids.Position
+	data       []byte
 }
 
 // readJournal skips torn and unreadable pages. It returns an empty result if there is no file.
-func readJournal(fileSystem vfs.FS, directory string, fence journalFence) (journalContent, error) {
+func readJournal(fileSystem vfs.FS, directory string) (pages map[ids.LogID][]journalPage, fileBytes int64, err error) {
 	data, err := vfs.SalvageFile(fileSystem, filepath.Join(directory, journalName))
 	if err = ignoreError(err, fs.ErrNotExist); err != nil {
-		return journalContent{}, fmt.Errorf("read the journal: %w", err)
+		return nil, 0, fmt.Errorf("read the journal: %w", err)
 	}
-	content := journalContent{fileBytes: int64(len(data)), generation: fence.generation}
+	pages = map[ids.LogID][]journalPage{}
 	for page := range slices.Chunk(data, pageBytes) {
 		body, err := envelope.Parse(page, FormatVersion)
 		input := record.NewDecoder(body)
 		log, generation, position := ids.LogID(input.ReadUint64()), journalGeneration(input.ReadUint64()), ids.Position(input.ReadUint64())
-		if err != nil || input.HasFailed() || log != ids.DefaultLog || generation < content.generation {
-			continue
+		if err == nil && !input.HasFailed() {
+			pages[log] = append(pages[log], journalPage{generation, position, input.GetRemainder()})
 		}
-		if generation > content.generation {
-			content.generation, content.pages = generation, nil
-		}
-		if logBytes := input.GetRemainder(); generation > fence.generation {
-			content.pages = append(content.pages, journalPage{position, logBytes})
-		} else if position < fence.limit {
-			content.pages = append(content.pages, journalPage{position, logBytes[:min(ids.Position(len(logBytes)), fence.limit-position)]})
+	}
+	return pages, int64(len(data)), nil
+}
+
+// selectContent returns the newest generation among the pages of one log, up to fence.
+func selectContent(pages []journalPage, fence journalFence) journalContent {
+	content := journalContent{generation: fence.generation}
+	for _, page := range pages {
+		content.generation = max(content.generation, page.generation)
+	}
+	limit := noLimit
+	if content.generation == fence.generation {
+		limit = fence.limit
+	}
+	for _, page := range pages {
+		if page.generation == content.generation && page.position < limit {
+			page.data = page.data[:min(page.getEnd(), limit)-page.position]
+			content.pages, content.end = append(content.pages, page), max(content.end, page.getEnd())
 		}
 	}
 	slices.SortFunc(content.pages, func(left, right journalPage) int { return cmp.Compare(left.position, right.position) })
-	return content, nil
+	return content
 }
 
 func (p journalPage) getEnd() ids.Position { return p.position + ids.Position(len(p.data)) }
@@ -342,20 +421,22 @@ func (c *journalContent) selectBatches(state State) []byte {
 	return data[:validBytes]
 }
 
-// loadJournal runs before anything can store a fence.
-func (l *Log) loadJournal() (journalContent, error) {
-	l.journal.path = filepath.Join(l.directory, journalName)
-	if err := l.syncAndDropCache(l.journal.path); err != nil {
-		return journalContent{}, err
+func (s *Store) loadJournal() error {
+	j := &s.journal
+	// The last write of a killed process may still be in progress.
+	if previous, err := s.fs.Open(j.path, vfs.ReadWrite|vfs.Exclusive); err == nil {
+		_ = previous.Close() // Nothing was written.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	content, err := readJournal(l.fs, l.directory, l.manifest.fence)
-	for _, page := range content.pages {
-		l.journal.end = max(l.journal.end, page.getEnd())
+	if err := s.syncAndDropCache(j.path); err != nil {
+		return err
 	}
-	if l.journal.generation = content.generation; err != nil || content.fileBytes == 0 {
-		return content, err
+	pages, fileBytes, err := readJournal(s.fs, s.directory)
+	if j.recoveredPages = pages; err != nil || fileBytes == 0 {
+		return err
 	}
-	return content, l.openJournal(content.fileBytes)
+	return s.openJournal(fileBytes)
 }
 
 // replayJournal runs once the segments are recovered. It needs no space: what the segments
@@ -367,6 +448,10 @@ func (l *Log) replayJournal(content *journalContent) error {
 	if err := l.Append(content.selectBatches(l.state)); err != nil {
 		return err
 	}
-	l.state.Durable = l.state.End
+	if l.state.Durable = l.state.End; l.state.Stored != l.state.End {
+		// The pages may be anywhere. A live write at nextOffset leaves no space in the ring.
+		j := &l.store.journal
+		j.live = append(j.live, liveWrite{j.nextOffset, l, l.journal.generation, l.state.End.Position})
+	}
 	return ignoreError(l.Flush(), ErrNoSpace)
 }

@@ -24,7 +24,7 @@ func createJournal(t require.Test, log *Log) {
 	t.Helper()
 	require.Equal(t, "write without a journal", log.StartJournalWrite(), nil)
 	maintainUntilIdle(t, log)
-	require.Equal(t, "the journal exists", log.journal.file != nil, true)
+	require.Equal(t, "the journal exists", log.store.journal.file != nil, true)
 }
 
 func journalBatches(log *Log, batches []byte) error {
@@ -190,7 +190,7 @@ func TestUnreadableOrFlippedJournalPageCostsOnlyTheLogFromThere(t *testing.T) {
 			for range 3 {
 				appendAndJournal(t, log.Log, log.addRecords(3000))
 			}
-			require.NoError(t, damage(log.memory, log.journal.path, int64(page)*pageBytes))
+			require.NoError(t, damage(log.memory, log.store.journal.path, int64(page)*pageBytes))
 			log.crashAndOpen(t)
 			log.batches = log.batches[:batchCount]
 			requireContent(t, log.Log, log.history)
@@ -207,7 +207,7 @@ func TestPageAfterATornOneDoesNotReturn(t *testing.T) {
 	t.Parallel()
 	for _, isFull := range []bool{false, true} {
 		log := newJournaledLog(t, 2)
-		require.NoError(t, log.memory.FlipBit(log.journal.path, 0))
+		require.NoError(t, log.memory.FlipBit(log.store.journal.path, 0))
 		if isFull {
 			log.memory.SetCopyOnWrite()
 			log.memory.SetCapacity(0)
@@ -246,7 +246,7 @@ func TestNewJournalStartsAfterTheFence(t *testing.T) {
 	t.Parallel()
 	log := newJournaledLog(t, 1)
 	log.batches = log.batches[:2]
-	require.NoError(t, errors.Join(log.Truncate(log.getEnd()), log.Close(), log.memory.Remove(log.journal.path)))
+	require.NoError(t, errors.Join(log.Truncate(log.getEnd()), log.Close(), log.memory.Remove(log.store.journal.path)))
 	log.Log = openLog(t, log.memory)
 	createJournal(t, log.Log)
 	appendAndJournal(t, log.Log, log.addRecords(100))
@@ -280,8 +280,8 @@ func TestJournalThatDoesNotContinueTheSegmentsIsNotReplayed(t *testing.T) {
 	createJournal(t, other.Log)
 	appendAndJournal(t, other.Log, other.addRecords(100))
 	require.Equal(t, "start of the other batch", other.batches[2].Start, log.getEnd())
-	data, err := vfs.ReadFile(other.memory, other.journal.path)
-	require.NoError(t, errors.Join(err, vfs.WriteFileAtomic(log.memory, log.journal.path, data)))
+	data, err := vfs.ReadFile(other.memory, other.store.journal.path)
+	require.NoError(t, errors.Join(err, vfs.WriteFileAtomic(log.memory, log.store.journal.path, data)))
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
 }
@@ -301,7 +301,7 @@ func TestIntactPageWithWrongContentIsNotReplayed(t *testing.T) {
 		"corrupt batch": encodePage(ids.DefaultLog, 1, expected.getEnd().Position, corrupt),
 	} {
 		t, image := labeledTest{t, name}, log.memory.Clone(0)
-		require.NoError(t, vfs.WriteFileAtomic(image, log.journal.path, page))
+		require.NoError(t, vfs.WriteFileAtomic(image, log.store.journal.path, page))
 		requireContent(t, openLog(t, image), expected)
 	}
 }
@@ -433,13 +433,13 @@ func TestJournalIsCreatedOnlyWhenUsedAndWithSpaceToSpare(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 1, 100)
 	maintainUntilIdle(t, log.Log)
-	require.Equal(t, "an unused journal exists", log.journal.file != nil, false)
-	log.journalBytes = 3 * maxFillBytes
-	requiredBytes := log.memory.GetUsedBytes() + log.reserveBytes + journalSpaceDivisor*log.journalBytes
+	require.Equal(t, "an unused journal exists", log.store.journal.file != nil, false)
+	log.store.journal.size = 3 * maxFillBytes
+	requiredBytes := log.memory.GetUsedBytes() + log.reserveBytes + journalSpaceDivisor*log.store.journal.size
 	log.memory.SetCapacity(requiredBytes - 1)
 	log.StartJournalWrite()
 	maintainUntilIdle(t, log.Log)
-	require.Equal(t, "the journal exists on a small volume", log.journal.file != nil, false)
+	require.Equal(t, "the journal exists on a small volume", log.store.journal.file != nil, false)
 	log.memory.SetCapacity(requiredBytes) // Its own zeros must not stop it.
 	createJournal(t, log.Log)
 }
@@ -456,7 +456,7 @@ func TestInspectCountsTheJournalApartFromTheSegments(t *testing.T) {
 func TestCloseLeavesNothingInTheJournalAlone(t *testing.T) {
 	t.Parallel()
 	log := newJournaledLog(t, 3)
-	require.NoError(t, errors.Join(log.Close(), log.memory.Remove(log.journal.path)))
+	require.NoError(t, errors.Join(log.Close(), log.memory.Remove(log.store.journal.path)))
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
 }
@@ -519,8 +519,8 @@ func TestJournalWriteFailsOnceTheStorageIsGone(t *testing.T) {
 	}
 	for name, detach := range map[string]func(*Log) error{
 		"data directory deleted": func(log *Log) error { return os.RemoveAll(log.dataDirectory) },
-		"journal deleted":        func(log *Log) error { return os.Remove(log.journal.path) },
-		"journal replaced":       func(log *Log) error { return replaceFile(log.journal.path) },
+		"journal deleted":        func(log *Log) error { return os.Remove(log.store.journal.path) },
+		"journal replaced":       func(log *Log) error { return replaceFile(log.store.journal.path) },
 		"segment deleted":        func(log *Log) error { return os.Remove(log.writer.path) },
 		"segment replaced":       func(log *Log) error { return replaceFile(log.writer.path) },
 		// It has the only copy of the batch to which the journal's next one chains.

@@ -1,5 +1,5 @@
-// Package wal stores the log of one data node: a directory of segment files,
-// and the most recent batches in memory. docs/formats.md describes the files.
+// Package wal stores the logs of one data node. Each is a directory of segment files,
+// and its most recent batches in memory. docs/formats.md describes the files.
 //
 // These invariants hold on disk at every moment:
 //
@@ -21,9 +21,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"path/filepath"
+	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -61,23 +61,6 @@ var (
 	ErrClosed = errors.New("log is closed")
 )
 
-// Options configures Open. A zero field selects its default.
-type Options struct {
-	// FS defaults to vfs.OS.
-	FS vfs.FS
-	// Directory is the node's data directory.
-	Directory string
-	// CacheBytes bounds the durable log that is kept in memory.
-	CacheBytes int64
-	// ReserveBytes is the space on the volume that GetFreeBytes excludes.
-	ReserveBytes int64
-	// JournalBytes is the size of a new journal.
-	JournalBytes int64
-	// RunTasks runs the writes of a large flush, and returns when all have returned. It
-	// may run them in any order, and should run them at once. The default runs them in turn.
-	RunTasks func(tasks []func())
-}
-
 // State describes a log at one moment. An empty log has the zero State.
 type State struct {
 	// Durable ends the log that survives a crash, and Stored the part of that which is in the segments.
@@ -93,14 +76,12 @@ type State struct {
 // Log is an open log. It is safe for concurrent use, starts no goroutine and
 // reads no clock. Its mutexes are acquired in the order of their declaration.
 type Log struct {
-	fs            vfs.FS
-	dataDirectory string
-	directory     string
-	reserveBytes  int64
-	journalBytes  int64
-	blockSize     int64
-	lock          io.Closer
-	runTasks      func(tasks []func())
+	settings
+	store     *Store
+	id        ids.LogID
+	directory string
+	// isSuspended is set while the log's files are closed.
+	isSuspended atomic.Bool
 	// throttle is that of the flush in progress, or nil. flushMutex guards it.
 	throttle Throttle
 
@@ -122,8 +103,6 @@ type Log struct {
 	manifestBytes int64
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
-	// newJournalBytes is how many zeros prepareJournal has written.
-	newJournalBytes int64
 
 	// A replacement of manifestFile holds manifestFileMutex and maintenanceMutex.
 	manifestFileMutex sync.RWMutex
@@ -138,7 +117,7 @@ type Log struct {
 	state   State
 	saved   ids.Point
 	cache   cache
-	journal journal
+	journal journalState
 	// unverifiedEnd is the end of the last batch from AppendSplit.
 	unverifiedEnd ids.Position
 	// segments is never modified in place, so a copy of it is a snapshot.
@@ -168,69 +147,28 @@ type Log struct {
 	failure    error
 }
 
-// Open locks the data directory and recovers its log, or creates an empty one.
-// All of the recovered log is durable.
-func Open(options Options) (*Log, error) {
-	log := &Log{
-		fs:            cmp.Or(options.FS, vfs.OS),
-		dataDirectory: options.Directory,
-		directory:     filepath.Join(options.Directory, logDirectoryName),
-		reserveBytes:  cmp.Or(options.ReserveBytes, DefaultReserveBytes),
-		journalBytes:  cmp.Or(options.JournalBytes, DefaultJournalBytes),
-		cache:         cache{capacity: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes))},
-	}
-	if log.runTasks = options.RunTasks; log.runTasks == nil {
-		log.runTasks = runInTurn
-	}
-	log.cache.publish()
-	if err := log.open(); err != nil {
-		return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
-	}
-	return log, nil
-}
+// GetID returns the log's ID in its store.
+func (l *Log) GetID() ids.LogID { return l.id }
 
-func (l *Log) open() (err error) {
-	if err := l.fs.MkdirAll(l.directory); err != nil {
-		return err
-	}
-	if l.lock, err = l.fs.Lock(filepath.Join(l.dataDirectory, lockName)); err != nil {
-		return err
-	}
-	if err := l.recoverLog(); err != nil {
-		l.pending, l.state.Durable = patch{}, l.state.Stored
-		return errors.Join(err, l.Close())
-	}
-	return nil
-}
-
-// Close releases the files and the lock. It flushes only if the segments lack log of the journal.
-func (l *Log) Close() (err error) {
-	if view := l.getSnapshot(); view.failure == nil && view.Stored != view.Durable {
-		err = ignoreError(l.Flush(), ErrNoSpace)
-	}
-	err = errors.Join(err, l.applyPendingIfIdle())
-	defer l.excludeWriters()()
+// closeFiles writes nothing, and makes every later write fail.
+func (l *Log) closeFiles() error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
 	l.mutex.Lock()
-	if errors.Is(l.failure, ErrClosed) {
-		l.mutex.Unlock()
-		return nil
-	}
 	l.failure = ErrClosed
 	l.cache.reset(l.state.End.Position)
 	l.mutex.Unlock()
-	for _, file := range []vfs.File{l.manifestFile, l.doublewrite.file, l.journal.file} {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	return errors.Join(err, l.replaceWriter(nil), l.discardSpares(), l.lock.Close())
+	return ignoreError(l.suspendFiles(), fs.ErrClosed) // A file stays closed if reopenFiles fails.
 }
 
 // excludeWriters waits for every call that changes files, and returns the
-// function that admits them again.
+// function that admits them again. Unless the log has failed, its files are open.
 func (l *Log) excludeWriters() (unlock func()) {
 	l.flushMutex.Lock()
 	l.maintenanceMutex.Lock()
+	_ = l.resumeFiles() // The caller finds the error in its snapshot.
 	return func() {
 		l.maintenanceMutex.Unlock()
 		l.flushMutex.Unlock()

@@ -88,7 +88,7 @@ func TestPacedReadJoinsDirectReadsAtAnyAlignment(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, 4, maxDirectReadBytes)
 	for index := 1; index < 4; index++ {
-		actual, err := log.ReadPaced(nil, log.getPoint(index).Position, noLimit, 0, record.MaxBatchBytes)
+		actual, err := log.ReadPaced(nil, log.getPoint(index).Position, noLimit, 0, record.MaxBatchBytes, fixedThrottle(100))
 		require.NoError(t, err)
 		require.Equal(t, "batch", actual, log.getBytes(index, index+1))
 	}
@@ -167,6 +167,16 @@ func TestCacheIsBoundedOnceDurable(t *testing.T) {
 	}
 }
 
+func TestExtendCacheAtMostTriplesIt(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 0, 0, 0)
+	for _, test := range []struct{ extraBytes, expectedFactor ids.Position }{{log.cache.capacity, 2}, {1 << 40, 3}, {0, 1}} {
+		log.ExtendCache(int64(test.extraBytes))
+		appendAndFlush(t, log.Log, log.addSegments(1, 10, chunkSize))
+		require.Equal(t, "cached bytes", log.cache.end-log.cache.start, test.expectedFactor*log.cache.capacity)
+	}
+}
+
 func TestGetStateDoesNotAllocate(t *testing.T) {
 	log := newSavedLog(t, 2)
 	require.Equal(t, "allocation count", testing.AllocsPerRun(100, func() { log.GetState() }), 0)
@@ -175,8 +185,8 @@ func TestGetStateDoesNotAllocate(t *testing.T) {
 // fixedThrottle grants that many bytes for each write.
 type fixedThrottle int
 
-func (f fixedThrottle) AcquireWrite(maxBytes int) int { return min(maxBytes, int(f)) }
-func (fixedThrottle) ObserveWrite(int, time.Duration) {}
+func (f fixedThrottle) AcquireBytes(maxBytes int) int     { return min(maxBytes, int(f)) }
+func (fixedThrottle) ObserveOperation(int, time.Duration) {}
 
 func TestThrottleLimitsTheWritesOfAFlush(t *testing.T) {
 	t.Parallel()

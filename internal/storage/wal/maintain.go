@@ -12,11 +12,33 @@ const recentSegmentCount = 4
 // it may attempt no flush that would tell it so.
 var ErrFailed = errors.New("the log has failed")
 
-// Maintain does one bounded step of background work: it recycles or deletes
-// released segments, refreshes the free space, and prepares the journal and the
-// next segment's file. It reports whether more work is waiting. A full volume is no error.
+// Maintain does one bounded step of background work for each log: it recycles or deletes
+// released segments, refreshes the free space, divides the cache, and prepares the journal and
+// the next segment's file. It reports whether more work is waiting. A full volume is no error.
 // ErrFailed is final, as an error of Flush is.
-func (l *Log) Maintain() (more bool, err error) {
+func (s *Store) Maintain() (more bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	run := func(logs []*Log, steps ...maintenanceStep) {
+		for _, l := range logs {
+			didWork, logError := l.runMaintenanceSteps(steps)
+			if more = more || didWork; err == nil || errors.Is(logError, ErrFailed) {
+				err = logError
+			}
+		}
+	}
+	run(s.logs, func(l *Log, _ *snapshot) (bool, error) { return false, l.checkDirectory() }, (*Log).reclaimFiles, (*Log).shrinkSegment)
+	// The journal is in the directory of the first log.
+	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace() }, (*Log).prepareJournal)
+	run(s.logs, (*Log).prepareSpare)
+	s.divideCache()
+	return more && err == nil, err
+}
+
+// maintenanceStep reports whether it did anything.
+type maintenanceStep func(*Log, *snapshot) (bool, error)
+
+func (l *Log) runMaintenanceSteps(steps []maintenanceStep) (more bool, err error) {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
 	defer func() {
@@ -28,12 +50,8 @@ func (l *Log) Maintain() (more bool, err error) {
 	if view.failure != nil {
 		return false, view.failure
 	}
-	if err := l.checkDirectory(); err != nil {
-		return false, err
-	}
-	refreshSpace := func(*snapshot) (bool, error) { return false, l.refreshSpace() }
-	for _, step := range []func(*snapshot) (bool, error){l.reclaimFiles, l.shrinkSegment, refreshSpace, l.prepareJournal, l.prepareSpare} {
-		didWork, err := step(&view)
+	for _, step := range steps {
+		didWork, err := step(l, &view)
 		if err != nil && !errors.Is(err, ErrNoSpace) {
 			return false, fmt.Errorf("maintain the log: %w", err)
 		}
@@ -58,8 +76,8 @@ func (s *snapshot) predictFileBytes() int64 {
 // log. It reports whether it did anything.
 func (l *Log) prepareSpare(view *snapshot) (bool, error) {
 	space, size := l.getSpace(), roundUp(view.predictFileBytes(), l.blockSize)
-	if space.volumeFreeBytes < l.reserveBytes {
-		return len(space.spares) > 0, l.discardSpares()
+	if space.volumeFreeBytes < l.reserveBytes && len(space.spares) > 0 {
+		return true, l.discardSpares()
 	}
 	if len(space.spares) > 0 || view.Stored == view.First || space.volumeFreeBytes-size < l.reserveBytes {
 		return false, nil

@@ -189,8 +189,8 @@ func (l *Log) recoverManifest() error {
 // never shrinks, so only a further range needs free space. After ErrNoSpace the file is unchanged.
 func (l *Log) growManifest(rangeCount int) error {
 	copyBytes, path := l.computeManifestBytes(rangeCount), filepath.Join(l.directory, manifestName)
-	if copyBytes <= l.manifestBytes {
-		return nil
+	if err := l.resumeFiles(); err != nil || copyBytes <= l.manifestBytes {
+		return err
 	}
 	l.manifestFileMutex.Lock()
 	defer l.manifestFileMutex.Unlock()
@@ -215,6 +215,9 @@ func (l *Log) growManifest(rangeCount int) error {
 // storeManifest syncs one copy before it writes the other, so that a crash tears
 // at most one, and a damaged copy never exposes an older manifest.
 func (l *Log) storeManifest(next manifest) error {
+	if err := l.resumeFiles(); err != nil {
+		return err
+	}
 	encoded := next.encode(l.manifestBytes)
 	for _, l.unsafeCopy = range [...]int64{l.unsafeCopy, 1 - l.unsafeCopy} {
 		_, err := l.manifestFile.WriteAt(encoded, l.unsafeCopy*l.manifestBytes)

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
@@ -17,6 +18,8 @@ type model struct {
 	// removed is the last truncated suffix. Appending part of it again must not
 	// resurrect the remainder.
 	removed []record.Batch
+	// writtenEnd is the end of the log at the last WriteBehind, up to which a restart may find it.
+	writtenEnd ids.Position
 }
 
 func (m *model) isEmpty() bool { return m.firstIndex == len(m.batches) }
@@ -41,7 +44,12 @@ func (m *model) appendBatches(t *rapid.T) {
 		}
 	}
 	require.NoError(t, m.Append(data))
-	switch rapid.IntRange(0, 3).Draw(t, "write") {
+	switch rapid.IntRange(0, 5).Draw(t, "write") {
+	case 4:
+		m.writeBehind(t)
+	case 5:
+		m.commit(t)
+		m.writeBehind(t)
 	case 1:
 		m.flush(t)
 	case 2, 3:
@@ -61,6 +69,11 @@ func (m *model) appendRemovedBatch(t *rapid.T) {
 func (m *model) flush(t *rapid.T) {
 	require.NoError(t, m.Flush())
 	require.Equal(t, "Durable", m.GetState().Durable, m.GetState().End)
+}
+
+func (m *model) writeBehind(t *rapid.T) {
+	require.NoError(t, m.WriteBehind(nil))
+	m.writtenEnd = m.GetState().End.Position
 }
 
 // commit uses the journal if that takes the log, sometimes with a Flush in the middle of its write.
@@ -90,6 +103,7 @@ func (m *model) cutHistory(index int) {
 	if index < len(m.batches) {
 		m.batches, m.removed = slices.Clip(m.batches[:index]), m.batches[index:]
 	}
+	m.writtenEnd = min(m.writtenEnd, m.getEnd().Position)
 }
 
 func (m *model) release(t *rapid.T) {
@@ -115,7 +129,7 @@ func (m *model) restart(t *rapid.T) {
 		m.cutHistory(m.firstIndex)
 		return
 	}
-	m.cutHistory(m.countBatchesBefore(before.Durable.Position))
+	m.cutHistory(m.countBatchesBefore(max(before.Durable.Position, min(m.writtenEnd, m.GetState().End.Position))))
 	// A release is durable only after Maintain.
 	m.firstIndex = min(m.firstIndex, m.countBatchesBefore(m.GetState().First.Position))
 }
@@ -134,9 +148,11 @@ func TestLogMatchesModel(t *testing.T) {
 			"append more":    m.appendBatches,
 			"append removed": m.appendRemovedBatch,
 			"flush":          m.flush,
+			"write behind":   m.writeBehind,
 			"commit":         m.commit,
 			"truncate":       m.truncate,
 			"release":        m.release,
+			"suspend":        func(t *rapid.T) { require.NoError(t, m.Suspend()) },
 			"restart":        m.restart,
 			"maintain":       func(t *rapid.T) { maintainUntilIdle(t, m.Log) },
 			"record saved":   func(t *rapid.T) { require.NoError(t, m.RecordSaved(m.getPoint(m.drawIndex(t)))) },

@@ -34,38 +34,27 @@ func runInTurn(tasks []func()) {
 }
 
 // segmentWrite is what one flush stores in a segment: prefix, the cached log
-// from the writer's end up to end, and trailer.
+// from start up to end, and trailer.
 type segmentWrite struct {
 	writer *segmentWriter
-	// prefix holds the bytes from a block boundary to the writer's end.
-	prefix  []byte
-	end     ids.Position
-	trailer []byte
+	// prefix holds the bytes from a block boundary to start.
+	prefix     []byte
+	start, end ids.Position
+	trailer    []byte
 	// mustStagePrefix is set if the doublewrite file lacks prefix, which is durable.
 	mustStagePrefix bool
 }
 
-// writeToSegment stores and syncs write. The writer advances only on success.
-func (l *Log) writeToSegment(write segmentWrite) (err error) {
-	w := write.writer
-	var partialBlock []byte
-	if l.throttle == nil && write.end-w.end > maxConcurrentWriteBytes {
-		partialBlock, err = l.writeConcurrently(write)
-	} else {
-		for piece, isLast := (Range{To: w.end}), false; !isLast && err == nil; isLast = piece.To == write.end {
-			piece = l.selectPiece(&write, piece.To, maxWriteBytes)
-			partialBlock, err = l.writePiece(&write, piece, &l.staging[0])
-		}
+// writeToSegment does not sync. It returns what writePiece does for the last piece.
+func (l *Log) writeToSegment(write segmentWrite) (partialBlock []byte, err error) {
+	if l.throttle == nil && write.end-write.start > maxConcurrentWriteBytes {
+		return l.writeConcurrently(write)
 	}
-	if err == nil {
-		err = w.file.Sync()
+	for piece, isLast := (Range{To: write.start}), false; !isLast && err == nil; isLast = piece.To == write.end {
+		piece = l.selectPiece(&write, piece.To, maxWriteBytes)
+		partialBlock, err = l.writePiece(&write, piece, &l.staging[0])
 	}
-	if err != nil {
-		return err
-	}
-	w.end, w.partialBlock = write.end, append(w.partialBlock[:0], partialBlock...)
-	l.setPending(patch{})
-	return nil
+	return partialBlock, err
 }
 
 // selectPiece returns the log from start that one write takes, once the throttle allows
@@ -74,17 +63,16 @@ func (l *Log) selectPiece(write *segmentWrite, start ids.Position, maxBytes int)
 	partialBytes := int(write.writer.getFileOffset(start) % l.blockSize)
 	byteCount := min(partialBytes+int(write.end-start), maxBytes)
 	if l.throttle != nil {
-		if grantedBytes := l.throttle.AcquireWrite(byteCount); grantedBytes < byteCount {
+		if grantedBytes := l.throttle.AcquireBytes(byteCount); grantedBytes < byteCount {
 			byteCount = grantedBytes - grantedBytes%int(l.blockSize)
 		}
 	}
 	return Range{start, start + ids.Position(byteCount-partialBytes)}
 }
 
-// writeConcurrently returns what writePiece does for the last piece.
 func (l *Log) writeConcurrently(write segmentWrite) (partialBlock []byte, err error) {
 	var pieces []Range
-	for start := write.writer.end; start < write.end; start = pieces[len(pieces)-1].To {
+	for start := write.start; start < write.end; start = pieces[len(pieces)-1].To {
 		pieces = append(pieces, l.selectPiece(&write, start, maxConcurrentWriteBytes))
 	}
 	tasks := make([]func(), min(len(pieces), maxConcurrentWrites))
@@ -114,7 +102,7 @@ func (l *Log) writeConcurrently(write segmentWrite) (partialBlock []byte, err er
 func (l *Log) writePiece(write *segmentWrite, piece Range, buffer *[]byte) (partialBlock []byte, err error) {
 	w := write.writer
 	var prefix, trailer []byte
-	if piece.From == w.end {
+	if piece.From == write.start {
 		// Only this piece overwrites durable bytes, so the others need not wait for their copy.
 		if prefix = write.prefix; write.mustStagePrefix {
 			if err := l.stageBytes(w.getTail()); err != nil {
@@ -132,7 +120,7 @@ func (l *Log) writePiece(write *segmentWrite, piece Range, buffer *[]byte) (part
 	}
 	clear(staging[length+copy(staging[length:], trailer):])
 	if l.throttle != nil {
-		defer func(startedAt time.Time) { l.throttle.ObserveWrite(len(staging), time.Since(startedAt)) }(time.Now())
+		defer func(startedAt time.Time) { l.throttle.ObserveOperation(len(staging), time.Since(startedAt)) }(time.Now())
 	}
 	return l.getPartialBlock(staging[:length]), w.file.write(staging, w.getFileOffset(piece.From)-int64(len(prefix)))
 }

@@ -51,7 +51,7 @@ func (l *Log) Quarantine(from ids.Point, label string) (directory string, err er
 }
 
 func (l *Log) getQuarantinePath(name string) string {
-	return filepath.Join(l.dataDirectory, quarantineDirectoryName, name)
+	return filepath.Join(l.dataDirectory, quarantineDirectoryName, formatSubdirectory(l.id), name)
 }
 
 // createQuarantine returns the name of a new directory, numbered after the others.

@@ -21,6 +21,7 @@ var (
 type readLimit struct {
 	maxBytes, maxBatchBytes int
 	isPaced                 bool
+	throttle                Throttle
 }
 
 func newReadLimit(maxBytes int) readLimit {
@@ -42,9 +43,9 @@ func (l *Log) ReadBounded(buffer []byte, from, to ids.Position, maxBytes, maxBat
 }
 
 // ReadPaced is ReadBounded for a caller that has time to wait for the disk. It
-// reads nothing ahead, which would queue megabytes before a flush.
-func (l *Log) ReadPaced(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int) ([]byte, error) {
-	return l.readRange(buffer, Range{from, to}, readLimit{maxBytes: maxBytes, maxBatchBytes: maxBatchBytes, isPaced: true})
+// reads nothing ahead, which would queue megabytes before a flush. throttle may be nil.
+func (l *Log) ReadPaced(buffer []byte, from, to ids.Position, maxBytes, maxBatchBytes int, throttle Throttle) ([]byte, error) {
+	return l.readRange(buffer, Range{from, to}, readLimit{maxBytes: maxBytes, maxBatchBytes: maxBatchBytes, isPaced: true, throttle: throttle})
 }
 
 func (l *Log) readRange(buffer []byte, span Range, limit readLimit) (result []byte, err error) {
@@ -93,7 +94,11 @@ func (l *Log) readBatches(view *snapshot, buffer []byte, span Range, limit readL
 	case span.From >= span.To:
 		return buffer, nil
 	case span.From < diskEnd && limit.isPaced:
-		return l.readFromDisk(view, buffer, span, limit, l.readSegmentDirectly)
+		return l.readFromDisk(view, buffer, span, limit, func(source segment, destination []byte, position ids.Position) error {
+			return runThrottled(limit.throttle, destination, 1, func(piece []byte, offset int) error {
+				return l.readSegmentDirectly(source, piece, position+ids.Position(offset))
+			})
+		})
 	case span.From < diskEnd:
 		return l.readFromDisk(view, buffer, span, limit, l.readSegment)
 	}

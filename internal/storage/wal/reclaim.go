@@ -14,9 +14,9 @@ const (
 	// Maintain, and released files come in bursts too. They get maxFastSpareCount.
 	fastFlushBytes    = 2 << 20
 	maxFastSpareCount = 6
-	// One step of Maintain deletes until it reaches either of these limits.
+	// MaxDeletedBytes and maxDeletedFiles end the deletions of one step of Maintain.
 	// Freeing blocks stalls the flushes of every file on the volume.
-	maxDeletedBytes = 8 << 20
+	MaxDeletedBytes = 2 << 20
 	maxDeletedFiles = 64
 )
 
@@ -27,7 +27,7 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 	if err := ignoreError(l.storeRetained(view), ErrNoSpace); err != nil {
 		return false, err
 	}
-	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < maxDeletedBytes; fileCount++ {
+	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < MaxDeletedBytes; fileCount++ {
 		if !l.selectDeletable() {
 			break
 		}
@@ -75,14 +75,14 @@ func (l *Log) selectDeletable() bool {
 	return index >= 0
 }
 
-// deleteFileEnd removes a small file, or maxDeletedBytes of a large one.
+// deleteFileEnd removes a small file, or MaxDeletedBytes of a large one.
 func (l *Log) deleteFileEnd(path string) (deletedBytes, remainingBytes int64, err error) {
 	file, err := l.fs.Open(path, vfs.ReadWrite)
 	if err != nil {
 		return 0, 0, err
 	}
 	size, err := file.GetSize()
-	if remainingBytes = max(0, size-maxDeletedBytes); err == nil && remainingBytes > 0 {
+	if remainingBytes = max(0, size-MaxDeletedBytes); err == nil && remainingBytes > 0 {
 		err = file.Truncate(remainingBytes)
 	} else if err == nil {
 		err = l.fs.Remove(path)

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -17,7 +16,7 @@ const noLimit = ids.Position(math.MaxUint64)
 // earlier segment only if it has found damage. Unless a truncation was in
 // progress, it needs no space: what it cannot write is left to the next flush.
 func (l *Log) recoverLog() (err error) {
-	if l.blockSize, err = l.fs.GetBlockSize(filepath.Join(l.dataDirectory, lockName)); err != nil {
+	if err := l.fs.MkdirAll(l.directory); err != nil {
 		return err
 	}
 	// A process that was killed may have left a rename visible but not durable.
@@ -27,10 +26,8 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.recoverManifest(); err != nil {
 		return err
 	}
-	journaled, err := l.loadJournal()
-	if err != nil {
-		return err
-	}
+	journaled := selectContent(l.store.journal.recoveredPages[l.id], l.manifest.fence)
+	l.journal.generation, l.journal.end = journaled.generation, journaled.end // Before anything can store a fence.
 	if err := l.recoverSegmentList(); err != nil {
 		return err
 	}
@@ -58,7 +55,7 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.checkFiles(); err != nil {
 		return err
 	}
-	if err := l.refreshSpace(); err != nil {
+	if err := l.store.refreshSpace(); err != nil {
 		return err
 	}
 	return l.replayJournal(&journaled)

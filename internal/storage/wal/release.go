@@ -30,7 +30,7 @@ func (l *Log) releaseSegments(count int, isRecyclable bool) {
 	for index, released := range l.segments[:count] {
 		size := estimateFileBytes(l.segments, index)
 		l.space.addUnused(unusedFile{segment: released, size: size, isRecyclable: isRecyclable})
-		l.space.appendableBytes += size
+		l.space.maxAppendedBytes += size
 	}
 	l.segments = l.segments[count:]
 }

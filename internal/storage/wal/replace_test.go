@@ -189,6 +189,24 @@ func TestReplacementMustFitItsNeighbors(t *testing.T) {
 	}
 }
 
+// A peer's detached range may end inside a segment.
+func TestStartOfASegmentDoesNotReplaceAllOfIt(t *testing.T) {
+	t.Parallel()
+	for _, index := range []int{2, 7} {
+		log := newLogWithTwoRanges(t)
+		require.NoError(t, log.memory.FlipBit(log.getSegmentPath(index), 8*int64(len(log.getBytes(index*batchesPerSegment, index*batchesPerSegment+2))+100)))
+		scrubWholeLog(t, log.Log)
+		partial, err := log.StartImport(log.getPoint((index-1)*batchesPerSegment).Position, nil)
+		require.NoError(t, err)
+		require.NoError(t, partial.Write(log.getBytes(index*batchesPerSegment, index*batchesPerSegment+2)))
+		_, err = partial.Finish()
+		require.NoError(t, err)
+		require.ErrorIs(t, log.Adopt([]*Import{partial}, true), ErrDiscontinuous)
+		require.NoError(t, log.adoptSegments(false, index))
+		requireContent(t, log.Log, log.history)
+	}
+}
+
 func TestLastSegmentIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	log := newLogWithTwoRanges(t)

@@ -32,13 +32,21 @@ func (l *Log) Seek(offset ids.Offset) (found ids.Point, err error) {
 
 // IsInsideBatch reports whether an intact batch starts before position and ends after it.
 func (l *Log) IsInsideBatch(position ids.Position) bool {
+	return l.FindBatchBoundary(position) != position
+}
+
+// FindBatchBoundary returns the end of the intact batch that holds the byte before position, or else position.
+func (l *Log) FindBatchBoundary(position ids.Position) ids.Position {
 	whole := l.getSnapshot()
 	view := whole.selectPosition(position)
 	if position <= view.First.Position || position >= view.End.Position {
-		return false
+		return position
 	}
 	_, end, err := l.findBatch(view, view.findExtent(position-1), func(point ids.Point) bool { return point.Position >= position })
-	return err == nil && end.Position != position
+	if err != nil {
+		return position
+	}
+	return end.Position
 }
 
 // findBatch returns the bounds of the first batch of owner whose end satisfies

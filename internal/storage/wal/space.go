@@ -20,10 +20,10 @@ type space struct {
 	// oversized holds the starts of complete segments with much unused space.
 	oversized []ids.Position
 	// volumeFreeBytes is the volume's free space at the last refresh, less
-	// what the unflushed log had yet to allocate.
+	// what the unflushed logs had yet to allocate.
 	volumeFreeBytes int64
-	// appendableBytes is the result of GetFreeBytes.
-	appendableBytes int64
+	// maxAppendedBytes is the value of Store.appendedBytes at which GetFreeBytes returns 0.
+	maxAppendedBytes int64
 	// meanFlushBytes is an exponential moving average.
 	meanFlushBytes int64
 }
@@ -45,7 +45,11 @@ func (s *space) addUnused(file unusedFile) {
 	s.unusedBytes += file.size
 }
 
-func (s *space) recordFlush(byteCount int64) { s.meanFlushBytes += (byteCount - s.meanFlushBytes) / 8 }
+func (l *Log) recordWrite(byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.space.meanFlushBytes += (byteCount - l.space.meanFlushBytes) / 8
+}
 
 // GetFreeBytes estimates, without I/O, how many more bytes can be appended
 // before the volume is down to its reserve. Spares and released files count as
@@ -53,7 +57,11 @@ func (s *space) recordFlush(byteCount int64) { s.meanFlushBytes += (byteCount - 
 func (l *Log) GetFreeBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.space.appendableBytes
+	return l.getFreeBytesLocked()
+}
+
+func (l *Log) getFreeBytesLocked() int64 {
+	return l.space.maxAppendedBytes - l.store.appendedBytes.Load()
 }
 
 func (l *Log) getSpace() space {
@@ -62,25 +70,45 @@ func (l *Log) getSpace() space {
 	return l.space
 }
 
-func (l *Log) refreshSpace() error {
-	// What Flush consumes during the call is counted twice rather than not at all.
-	durable := l.GetState().Stored.Position
-	volumeFreeBytes, err := l.fs.GetFreeBytes(l.directory)
+// refreshSpace requires the store's mutex.
+func (s *Store) refreshSpace() error {
+	// What Append and Flush consume during the call is counted twice rather than not at all.
+	stored, headroomBytes := make([]ids.Position, len(s.logs)), make([]int64, len(s.logs))
+	for index, l := range s.logs {
+		stored[index] = l.GetState().Stored.Position
+	}
+	volumeFreeBytes, err := s.fs.GetFreeBytes(s.directory)
 	if err != nil {
 		return err
 	}
+	appendedBytes, reclaimableBytes := s.appendedBytes.Load(), int64(0)
+	for index, l := range s.logs {
+		headroom, reclaimable := l.measureSpace(stored[index])
+		headroomBytes[index] = max(0, headroom) // No other log can use it.
+		volumeFreeBytes, reclaimableBytes = volumeFreeBytes+min(0, headroom), reclaimableBytes+reclaimable
+	}
+	for index, l := range s.logs {
+		l.mutex.Lock()
+		l.space.volumeFreeBytes = volumeFreeBytes
+		l.space.maxAppendedBytes = appendedBytes + volumeFreeBytes + headroomBytes[index] + reclaimableBytes - s.reserveBytes
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// measureSpace returns what the last segment's file has allocated beyond the log after stored, which
+// is negative if that log exceeds it, and the size of the spares and unused files.
+func (l *Log) measureSpace(stored ids.Position) (headroomBytes, reclaimableBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	headroomBytes := -int64(l.state.End.Position - max(durable, l.state.First.Position))
+	headroomBytes = min(0, int64(max(stored, l.state.First.Position))-int64(l.state.End.Position))
 	if l.writer != nil {
 		headroomBytes += max(0, l.writer.file.getUsedBytes()-max(0, l.writer.getFileOffset(l.state.Stored.Position)))
 	}
-	l.space.volumeFreeBytes = volumeFreeBytes + min(0, headroomBytes)
-	l.space.appendableBytes = volumeFreeBytes + headroomBytes + l.space.unusedBytes - l.reserveBytes
 	for _, spare := range l.space.spares {
-		l.space.appendableBytes += spare.getUsedBytes()
+		reclaimableBytes += spare.getUsedBytes()
 	}
-	return nil
+	return headroomBytes, reclaimableBytes + l.space.unusedBytes
 }
 
 func (l *Log) getSparePath(number int) string {
@@ -96,6 +124,9 @@ func (l *Log) reserveSparePath() string {
 
 // addSpare opens or creates the file at path as a spare, with at least minBytes allocated.
 func (l *Log) addSpare(path string, minBytes int64) error {
+	if err := l.resumeFiles(); err != nil {
+		return err
+	}
 	file, err := l.openWritable(path, vfs.Create)
 	if err != nil {
 		return err
@@ -121,6 +152,9 @@ func (l *Log) takeSpare() (*writableFile, error) {
 }
 
 func (l *Log) discardSpares() (err error) {
+	if err := l.resumeFiles(); err != nil {
+		return err
+	}
 	l.mutex.Lock()
 	spares := l.space.spares
 	l.space.spares = nil

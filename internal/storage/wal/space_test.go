@@ -135,13 +135,13 @@ func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
 
 func TestLargeFileIsDeletedInSteps(t *testing.T) {
 	t.Parallel()
-	log := newTestLog(t, 1, 3, maxDeletedBytes-1000)
+	log := newTestLog(t, 1, 3, MaxDeletedBytes-1000)
 	require.NoError(t, log.Truncate(log.getPoint(0)))
 	for range 3 {
 		usedBytes := log.memory.GetUsedBytes()
 		_, err := log.Maintain()
 		require.NoError(t, err)
-		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), maxDeletedBytes)
+		require.Equal(t, "deleted bytes", usedBytes-log.memory.GetUsedBytes(), MaxDeletedBytes)
 	}
 	require.Equal(t, "used bytes", log.memory.GetUsedBytes(), 4*blockSize) // The manifest and the doublewrite file.
 }

@@ -57,7 +57,8 @@ func TestLogOpensOnAFullCopyOnWriteVolume(t *testing.T) {
 		image := w.memory.Clone(uint64(callIndex))
 		image.Crash()
 		stored, _, err := readManifest(image, filepath.Join(testDirectory, logDirectoryName))
-		if isManifestLost(err) || stored.isTruncating {
+		second, _, _ := readManifest(image, filepath.Join(testDirectory, logDirectoryName, formatSubdirectory(secondLogID)))
+		if isManifestLost(err) || stored.isTruncating || second.isTruncating {
 			return // Creating a log and completing a truncation need space.
 		}
 		image.SetCopyOnWrite()

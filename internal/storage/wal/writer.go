@@ -93,6 +93,8 @@ type segmentWriter struct {
 	end ids.Position
 	// partialBlock holds the bytes from the last block boundary to end.
 	partialBlock []byte
+	// writtenEnd, if it is after end, is the block boundary up to which WriteBehind has written.
+	writtenEnd ids.Position
 	// attemptedEnd is beyond every batch that a write may have stored.
 	attemptedEnd ids.Position
 	// staleEnd, if it is after end, is the end of bytes that eraseStale must erase.
@@ -164,27 +166,45 @@ func (l *Log) replaceWriter(next *segmentWriter) error {
 // writeDurably stores the cached log from the writer's end up to end, followed
 // by trailer. The writer advances only on success. See doublewrite.go.
 func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) error {
-	if err := l.eraseStale(w); err != nil {
+	write, err := l.planWrite(w, end, trailer)
+	if err != nil {
 		return err
 	}
-	w.attemptedEnd = max(w.attemptedEnd, end)
-	tail := w.getTail()
-	if l.pending.segment == w.segment && l.pending.getEnd() == tail.getEnd() && l.pending.offset%l.blockSize == 0 && l.pending.data != nil {
-		return l.writeToSegment(segmentWrite{writer: w, prefix: l.pending.data, end: end, trailer: trailer})
-	}
-	if err := l.applyPending(); err != nil {
-		return err
-	}
-	if len(tail.data) == 0 {
-		return l.writeToSegment(segmentWrite{writer: w, end: end, trailer: trailer})
-	}
-	if trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) {
+	if write.mustStagePrefix && trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) {
 		// Without space for the doublewrite file to grow, the segment may have some.
 		if err := l.writeToDoublewrite(w, end); !errors.Is(err, ErrNoSpace) {
 			return err
 		}
 	}
-	return l.writeToSegment(segmentWrite{writer: w, prefix: tail.data, end: end, trailer: trailer, mustStagePrefix: true})
+	partialBlock, err := l.writeToSegment(write)
+	if err == nil {
+		err = w.file.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	w.end, w.partialBlock, w.hasIndex = end, append(w.partialBlock[:0], partialBlock...), trailer != nil
+	l.setPending(patch{})
+	return nil
+}
+
+// planWrite finds out where the segment's file must be continued, and with which durable bytes.
+func (l *Log) planWrite(w *segmentWriter, end ids.Position, trailer []byte) (segmentWrite, error) {
+	write := segmentWrite{writer: w, start: max(w.end, w.writtenEnd), end: end, trailer: trailer}
+	if err := l.eraseStale(w); err != nil {
+		return write, err
+	}
+	w.attemptedEnd, w.hasIndex = max(w.attemptedEnd, end), false
+	l.recordWrite(int64(end - write.start))
+	switch tail := w.getTail(); {
+	case write.start > w.end:
+	case l.pending.segment == w.segment && l.pending.getEnd() == tail.getEnd() && l.pending.offset%l.blockSize == 0 && l.pending.data != nil:
+		write.prefix = l.pending.data
+	default:
+		write.prefix, write.mustStagePrefix = tail.data, len(tail.data) > 0
+		return write, l.applyPending()
+	}
+	return write, nil
 }
 
 func (l *Log) writeToDoublewrite(w *segmentWriter, end ids.Position) error {

@@ -10,7 +10,7 @@ import { UNKNOWN, formatBytes, formatCount, formatSeconds, formatTimestamp } fro
  * @typedef {{name: string, site: string, address: string, reachable: boolean, detail?: string}} Process
  * @typedef {Process & {role: string, retiring: boolean, connected: boolean, lag_seconds: OptionalNumber, held_bytes: OptionalNumber,
  *   free_bytes: OptionalNumber, hold_seconds_left: OptionalNumber, throttle?: string, catch_up_seconds: OptionalNumber,
- *   current: boolean, backfill?: Backfill}} Member
+ *   catch_up_sources?: string[], current: boolean, backfill?: Backfill}} Member
  * @typedef {{remaining_bytes: number, seconds_left: OptionalNumber, sources: string[], obstacle?: string}} Backfill
  * @typedef {Process & {epoch: OptionalNumber, leader: boolean, learner: boolean, voting: boolean}} Witness
  * @typedef {{code: string, severity: string, message: string, command?: string}} Finding
@@ -114,7 +114,8 @@ function renderMember(member, colorClass, isRoleConfirmed) {
     member.detail ?? "",
     member.throttle ? `held back for commits: ${member.throttle.replace("_", " ")}` : "",
     member.hold_seconds_left == null ? "" : `needs a resync in ${formatSeconds(member.hold_seconds_left)}`,
-    member.role === "joining" && member.catch_up_seconds != null ? `catches up in ${formatSeconds(member.catch_up_seconds)}` : "",
+    member.catch_up_sources ? `fetches the log from ${member.catch_up_sources.join(", ")}` : "",
+    (member.role === "joining" || member.catch_up_sources) && member.catch_up_seconds != null ? `catches up in ${formatSeconds(member.catch_up_seconds)}` : "",
     member.backfill ? describeBackfill(member.backfill, member.current) : "",
   ].filter(Boolean);
   if (!notes.length) return [row];

@@ -1,0 +1,53 @@
+package archiver
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// Log is the part of the primary's wal.Log that a Coordinator reads.
+type Log interface {
+	GetState() wal.State
+	FindSegmentStart(position ids.Position) ids.Point
+	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
+}
+
+// segmentAge bounds the age of the oldest record of the log's last segment, by sampling the log's end.
+type segmentAge struct {
+	// The segment that starts at checkpoint had no record at emptyAt. That is zero if it had some at the first sample.
+	checkpoint          ids.Point
+	emptyAt, observedAt time.Time
+}
+
+func (a *segmentAge) observe(now time.Time, checkpoint ids.Point, end ids.Offset) {
+	if checkpoint.Offset == end {
+		a.emptyAt = now
+	} else if checkpoint != a.checkpoint {
+		a.emptyAt = a.observedAt
+	}
+	a.checkpoint, a.observedAt = checkpoint, now
+}
+
+// ObserveLastSegment takes that segment's start and end once in each period. It reports whether the
+// segment must be finished now, so that no record waits for longer than archive_interval.
+func (c *Coordinator) ObserveLastSegment(now time.Time, policy *topology.ArchivePolicy, checkpoint ids.Point, end ids.Offset, period time.Duration) (isDue bool) {
+	c.lastSegment.observe(now, checkpoint, end)
+	return now.Sub(c.lastSegment.emptyAt) >= max(1, policy.GetInterval()-2*period)
+}
+
+// MeasureBacklog returns the size and the age of the saved log from hold on. measureAge is that of history.Keeper.
+func (c *Coordinator) MeasureBacklog(now time.Time, cluster *Cluster, hold ids.Position, measureAge func(time.Time, ids.Position) time.Duration) (heldBytes int64, lag time.Duration) {
+	log, saved := cluster.Log, cluster.Saved
+	heldBytes = int64(saved.Position - min(saved.Position, max(hold, log.GetState().First.Position)))
+	start := log.FindSegmentStart(hold)
+	if start.Offset >= saved.Offset {
+		return heldBytes, 0
+	}
+	if next, isFinished := log.FindSegmentAfter(start.Position); isFinished || c.lastSegment.emptyAt.IsZero() {
+		return heldBytes, measureAge(now, max(next.Position, 1)-1)
+	}
+	return heldBytes, now.Sub(c.lastSegment.emptyAt)
+}

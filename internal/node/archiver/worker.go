@@ -1,0 +1,258 @@
+package archiver
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+)
+
+// maxStagingCount lets one segment be read while the previous one is on its way.
+const maxStagingCount = 2
+
+// Job is work that waits for the store. The host calls Run on any goroutine, and then Complete as an event of the Worker.
+type Job struct {
+	Run      func(*archive.Access) error
+	Complete func(now time.Time, err error)
+}
+
+// Local is the state of a Worker's node.
+type Local struct {
+	Configuration *topology.Configuration
+	Log           archive.SegmentFinder
+	// Saved and Absent are those of archive.Task.
+	Saved  ids.Position
+	Absent ids.RangeSet
+	// IsCurrentPrimary is true if Configuration is known to be the newest.
+	IsCurrentPrimary bool
+}
+
+// Worker proves that its node reaches the archive, and uploads while it is elected. It serves one generation of the archive.
+type Worker struct {
+	logger *slog.Logger
+	report wire.ArchiveReport
+	// order is the primary's latest, and terms its history.
+	order wire.ArchiveOrder
+	terms record.TermHistory
+	// handle is nil until the identity has been read, and uploader unless the node is elected.
+	handle   *archive.Archive
+	uploader *archive.Uploader
+	// segmentBytes is the policy's, as of the uploader's last task.
+	segmentBytes int64
+	// These count the jobs in progress, also those of a stopped uploader.
+	isChecking, isUploading         bool
+	stagingCount                    int
+	checkAt, uploadAt, readFailedAt time.Time
+}
+
+// NewWorker returns a Worker for a node that has no configuration yet.
+func NewWorker(logger *slog.Logger) *Worker { return &Worker{logger: logger} }
+
+// Reconfigure returns the Worker for next. previous may be nil.
+func (w *Worker) Reconfigure(previous, next *topology.Configuration) *Worker {
+	if previous != nil && previous.Term != next.Term {
+		w.Follow(nil)
+		if w.stopUploader(); previous.ForcedTerm != next.ForcedTerm {
+			w.order.Extent = nil // Its positions mean nothing after an override.
+		}
+	}
+	if w.report.Generation == next.Archive.Generation {
+		return w
+	}
+	w.stopUploader()
+	return &Worker{logger: w.logger, terms: w.terms, report: wire.ArchiveReport{Generation: next.Archive.Generation}}
+}
+
+// Follow takes the term history of the primary, and suspends uploads until its next order.
+func (w *Worker) Follow(terms record.TermHistory) { w.terms, w.order.Assignment = terms, 0 }
+
+// HandleOrder takes the primary's order. It holds without a link too, since what is saved stays saved.
+func (w *Worker) HandleOrder(order *wire.ArchiveOrder) {
+	if order.Generation == w.report.Generation {
+		if w.order = *order; order.Assignment != w.report.Assignment {
+			w.stopUploader()
+		}
+	}
+}
+
+func (w *Worker) stopUploader() {
+	if w.uploader != nil {
+		w.uploader.Stop()
+		w.uploader, w.segmentBytes = nil, 0
+	}
+}
+
+// HandleRead takes the result of a read of the archive.
+func (w *Worker) HandleRead(now time.Time, err error) {
+	w.report.Read, w.readFailedAt = describeFailure(err), now
+}
+
+// GetReport returns what the primary should know.
+func (w *Worker) GetReport() wire.ArchiveReport { return w.report }
+
+// GetExtent returns the last that the primary sent, or nil.
+func (w *Worker) GetExtent() *wire.ArchiveExtent { return w.order.Extent }
+
+// GetCacheBytes returns how much more log than usual the node should keep in memory, so that it uploads none from disk.
+func (w *Worker) GetCacheBytes() int64 { return maxStagingCount * w.segmentBytes }
+
+// getArchive returns nil unless the node has proved that its store is the archive of configuration.
+func (w *Worker) getArchive(configuration *topology.Configuration) *archive.Archive {
+	if w.handle == nil || w.handle.ID != configuration.Archive.ID {
+		return nil
+	}
+	return w.handle
+}
+
+// GetLog returns the primary's branch of getArchive, or nil.
+func (w *Worker) GetLog(configuration *topology.Configuration) *archive.Log {
+	if handle := w.getArchive(configuration); handle != nil && len(w.terms) > 0 {
+		return handle.GetLog(ids.DefaultLog, w.terms)
+	}
+	return nil
+}
+
+// View is what a node may read of the archive at one moment. Its zero value says that the cluster has none.
+type View struct {
+	// Log is nil if the cluster has no archive, or if Refusal says why the node cannot read it.
+	Log     *archive.Log
+	Refusal *wire.Error
+	// Extent is the last that the node heard of, or nil.
+	Extent *wire.ArchiveExtent
+	// TrimOffset hides the archived records before it.
+	TrimOffset ids.Offset
+}
+
+// GetView returns the branch that has terms. A node that is no confirmed member reads none.
+func (w *Worker) GetView(configuration *topology.Configuration, nodeName string, terms record.TermHistory, isMember bool) View {
+	if configuration.Policy.Archive.URL == "" {
+		return View{}
+	}
+	view := View{Extent: w.order.Extent, TrimOffset: configuration.ForcedTrimOffset}
+	if handle := w.getArchive(configuration); handle != nil && isMember && len(terms) > 0 {
+		view.Log = handle.GetLog(ids.DefaultLog, terms)
+	} else {
+		view.Refusal = wire.NewError(wire.CodeUnavailable, "%s has not reached the archive: %s", nodeName, cmp.Or(w.report.Access.Message, "it is trying"))
+	}
+	return view
+}
+
+// TakeJobs updates the report, and returns the work that is due. Call it periodically, and after each order and job.
+func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
+	configuration := local.Configuration
+	if now.Sub(w.readFailedAt) > 2*checkInterval { // By then the uploader reports a fault that lasts.
+		w.report.Read = wire.ArchiveFailure{}
+	}
+	isStale := w.handle != nil && configuration.Archive.ID != "" && w.handle.ID != configuration.Archive.ID
+	if !w.isChecking && (isStale || !now.Before(w.checkAt)) {
+		jobs = append(jobs, w.startCheck(local, isStale))
+	}
+	handle := w.getArchive(configuration)
+	canUpload := w.order.Assignment != 0 && handle != nil && len(w.terms) > 0 && configuration.LogKind != topology.LogKindUnknown
+	if canUpload && w.uploader == nil && !w.isUploading {
+		w.uploader, w.uploadAt = archive.NewUploader(w.order.Extent), time.Time{}
+		w.report.Assignment, w.report.Epoch, w.report.Upload = w.order.Assignment, 0, wire.ArchiveFailure{}
+	}
+	uploader := w.uploader
+	if uploader == nil {
+		return jobs
+	}
+	if w.report.Extent = uploader.GetExtent(); !canUpload || now.Before(w.uploadAt) {
+		return jobs
+	}
+	w.segmentBytes = configuration.Policy.SegmentBytes
+	if task := w.makeTask(now, local); !w.isUploading && uploader.HasWork(local.Log, task) {
+		w.isUploading = true
+		jobs = append(jobs, Job{
+			func(access *archive.Access) error {
+				task.ReadClock = access.ReadClock
+				return uploader.Advance(access.Lifetime, handle, access.Source, task)
+			},
+			func(now time.Time, err error) { w.finishUpload(now, uploader, configuration.Epoch, err) },
+		})
+	} else if w.isUploading && w.stagingCount < maxStagingCount && uploader.CanStage(local.Log, task) {
+		w.stagingCount++
+		jobs = append(jobs, Job{
+			func(access *archive.Access) error {
+				uploader.Stage(access.Lifetime, handle, access.Source, task)
+				return nil
+			},
+			func(time.Time, error) { w.stagingCount-- },
+		})
+	}
+	return jobs
+}
+
+func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
+	configuration := local.Configuration
+	task := &archive.Task{
+		Log: ids.DefaultLog, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
+		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
+		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
+	}
+	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
+		task.MaxAge = configuration.Policy.Archive.Age
+	}
+	return task
+}
+
+func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, epoch ids.Epoch, err error) {
+	if w.isUploading = false; uploader != w.uploader {
+		return
+	}
+	if w.report.Epoch, w.report.Extent, w.report.Upload = epoch, uploader.GetExtent(), describeFailure(err); err != nil {
+		w.logger.Warn("cannot extend the archive", "error", err)
+		w.uploadAt = now.Add(retryDelay)
+	}
+}
+
+func (w *Worker) startCheck(local *Local, isStale bool) Job {
+	w.isChecking = true
+	handle, configuration, isCurrentPrimary := w.handle, local.Configuration, local.IsCurrentPrimary
+	return Job{
+		func(access *archive.Access) (err error) {
+			handle, err = access.Open(configuration, handle, isCurrentPrimary)
+			return err
+		},
+		func(now time.Time, err error) {
+			failure := describeFailure(err)
+			if err != nil && failure.Fault != w.report.Access.Fault {
+				w.logger.Warn("cannot use the archive", "url", configuration.Policy.Archive.URL, "error", err)
+			}
+			if w.isChecking, w.report.Access, w.checkAt = false, failure, now.Add(retryDelay); w.uploader != nil {
+				w.report.Progress = w.uploader.GetProgress()
+			}
+			if err == nil {
+				w.handle, w.report.ID, w.checkAt = handle, handle.ID, now.Add(checkInterval)
+			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
+				w.handle, w.report.ID = nil, ""
+			}
+		},
+	}
+}
+
+func describeFailure(err error) wire.ArchiveFailure {
+	fault := wire.ArchiveUnreachable
+	switch {
+	case err == nil:
+		return wire.ArchiveFailure{}
+	case errors.Is(err, archive.ErrWrongStore), errors.Is(err, archive.ErrNoCredentials):
+		fault = wire.ArchiveNoAccess
+	case errors.Is(err, archive.ErrFull):
+		fault = wire.ArchiveFull
+	case errors.Is(err, archive.ErrDamaged):
+		fault = wire.ArchiveDamaged
+	case errors.Is(err, archive.ErrCold):
+		fault = wire.ArchiveCold
+	case errors.Is(err, archive.ErrNotFound):
+		fault = wire.ArchiveLogMissing
+	}
+	return wire.ArchiveFailure{Fault: fault, Message: fmt.Sprintf("%.*s", topology.MaxTextBytes, err)}
+}

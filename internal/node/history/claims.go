@@ -1,0 +1,198 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+const (
+	// diskPressureLead is how long before a disk would fill that a hold is dropped.
+	diskPressureLead = 2 * time.Second
+	// holderTimeout is for how long a member that has lost its link is expected back.
+	holderTimeout = 10 * time.Second
+)
+
+// FindChange returns the most urgent change by which the primary records or ends a claim: it sets
+// the baseline, drops a hold at a stated limit, lets a retiring member leave, or records a loss.
+func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
+	if p.plan.IsBaselineDue {
+		return topology.Change{Kind: topology.KindSetBaseline, Absent: p.plan.Absent}, true
+	}
+	if change, found := p.findArchiveGap(c); found {
+		return change, true
+	}
+	if s, reason := p.findExcessiveHold(c); s != nil {
+		return topology.Change{Kind: topology.KindDropHold, Name: s.Name, Reason: reason}, true
+	}
+	for _, s := range c.Standbys {
+		if s.Retiring && !c.Configuration.IsInCommitSet(s.ID) && p.MayLeave(c, s.Member, false) {
+			return topology.Change{Kind: topology.KindFinishRemoval, Name: s.Name}, true
+		}
+	}
+	// What a member with a window of its own loses keeps growing until it joins again.
+	isGrowing := slices.ContainsFunc(c.Standbys, func(s Standby) bool { return s.State == topology.StateNeedsResync && s.History != nil })
+	if lost := p.plan.Lost.Subtract(p.plan.Unavailable).SelectRecords(); len(lost) > 0 && c.IsSavedKnown && !isGrowing && c.Now.Sub(p.lossProposedAt) >= holderTimeout {
+		p.lossProposedAt = c.Now
+		return topology.Change{Kind: topology.KindRecordLoss, Lost: lost[:min(len(lost), topology.MaxLosses)], Reason: "a hold was dropped, or a disk or the archive lost it"}, true
+	}
+	return topology.Change{}, false
+}
+
+// findHoldStart returns the position from which the nodes keep all log for s, or an unbounded one.
+func (p *Planner) findHoldStart(s *Standby) ids.Position {
+	assignment := p.plan.Find(s.ID)
+	if assignment.HasNoHold || assignment.IsInArchive {
+		return ids.UnboundedPoint.Position
+	}
+	// The acknowledgement is newer than the plan.
+	from := max(assignment.End, s.Ack.Durable.Position, min(p.keeper.log.GetState().First.Position, p.plan.SharedFrom))
+	return assignment.Held.SelectFrom(ids.Point{Position: from}).GetFirst().Position
+}
+
+// measurePinnedBytes returns the most log that any member keeps outside its windows because member has yet to backfill it.
+func (p *Planner) measurePinnedBytes(member ids.MemberID) (pinnedBytes int64) {
+	assignment := p.plan.Find(member)
+	backfill := assignment.Held
+	if !assignment.HasNoHold {
+		backfill = backfill.Subtract(ids.NewSuffix(ids.Point{Position: assignment.End}))
+	}
+	for index := range p.plan.Assignments {
+		if other := &p.plan.Assignments[index]; len(backfill) > 0 && other != assignment && other.Member != topology.ArchiveHolder && other.Contact >= retention.Reachable {
+			pinned := ids.NewRangeSet(ids.Range{First: backfill.Intersect(other.Has).GetFirst(), End: other.Windows.GetStart()})
+			pinnedBytes = max(pinnedBytes, pinned.Intersect(other.Has).CountBytes())
+		}
+	}
+	return pinnedBytes
+}
+
+// exceedsMaxHold reports whether member, whose hold starts at from, is known to lack more than max_hold_bytes.
+func (p *Planner) exceedsMaxHold(c *Cluster, member ids.MemberID, from ids.Position) bool {
+	limit := c.Configuration.Policy.MaxHoldBytes
+	return limit > 0 && measureDistance(max(from, p.members[member].missingFrom), c.Saved.Position) > limit
+}
+
+// findExcessiveHold returns the standby whose claim should be dropped, and why. Time alone never
+// drops one, and a new primary first gives each member the time to report.
+func (p *Planner) findExcessiveHold(c *Cluster) (*Standby, string) {
+	isDroppable := func(s *Standby) bool {
+		return s != nil && s.State != topology.StateNeedsResync && !c.Configuration.IsInCommitSet(s.ID) && (s.Holding != nil || !c.Now.Before(p.reportDeadline))
+	}
+	limit := c.Configuration.Policy.MaxHoldBytes
+	for index := range c.Standbys {
+		s := &c.Standbys[index]
+		// A backfill is charged only with the log that was written while it lasted.
+		isBackfillLate := limit > 0 && min(p.measurePinnedBytes(s.ID), measureDistance(p.members[s.ID].unpinnedAt, c.Saved.Position)) > limit
+		if isDroppable(s) && (isBackfillLate || !s.IsCaughtUp && p.exceedsMaxHold(c, s.ID, p.findHoldStart(s))) {
+			return s, "its hold passed max_hold_bytes"
+		}
+	}
+	for index := range p.plan.Assignments {
+		if filling := &p.plan.Assignments[index]; p.isFilling(c, filling.Member) {
+			if s := p.findPinningStandby(c, filling, isDroppable); s != nil {
+				return s, "its hold would fill the disk of " + filling.Name
+			}
+		}
+	}
+	return nil, ""
+}
+
+// findPinningStandby returns the droppable one that keeps the oldest log on filling, if that could otherwise release a segment.
+func (p *Planner) findPinningStandby(c *Cluster, filling *retention.Assignment, isDroppable func(*Standby) bool) (pinning *Standby) {
+	limit, oldest := filling.Windows.GetStart().Position, ids.UnboundedPoint.Position
+	for index := range p.plan.Assignments {
+		holder := &p.plan.Assignments[index]
+		pin, s := holder.Held.Intersect(filling.Has).GetFirst().Position, c.findStandby(holder.Member)
+		if !isDroppable(s) || pin >= holder.End && s.IsCaughtUp {
+			limit = min(limit, pin)
+		} else if pin < oldest {
+			pinning, oldest = s, pin
+		}
+	}
+	if oldest >= min(limit, p.keeper.log.FindSegmentStart(limit).Position) {
+		return nil
+	}
+	return pinning
+}
+
+// isFilling reports whether a reachable member is about to run out of space.
+func (p *Planner) isFilling(c *Cluster, member ids.MemberID) bool {
+	minFreeBytes := c.Configuration.Policy.SegmentBytes + c.WriteBytesPerSecond*int64(diskPressureLead/time.Second)
+	if s := c.findStandby(member); s != nil {
+		return s.IsAttached && s.Ack.FreeBytes < minFreeBytes
+	}
+	return member == c.Member.ID && p.keeper.log.GetFreeBytes() < minFreeBytes
+}
+
+// findFillingMember returns one, other than holder, that is about to run out of space while it keeps the log from hold.
+func (p *Planner) findFillingMember(c *Cluster, holder ids.MemberID, hold ids.Position) *topology.Member {
+	if p.isFilling(c, c.Member.ID) {
+		return c.Member
+	}
+	for _, s := range c.Standbys {
+		if s.ID != holder && s.Ack.First.Position <= hold && p.isFilling(c, s.ID) {
+			return s.Member
+		}
+	}
+	return nil
+}
+
+// FindArchiveHold returns the position from which the nodes keep log for the archive.
+func (p *Planner) FindArchiveHold() ids.Position {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	if archive == nil {
+		return ids.UnboundedPoint.Position
+	}
+	return archive.Held.Intersect(p.plan.Available).GetFirst().Position
+}
+
+// findArchiveGap gives up the archive's claim, under archive_on_full = "gap".
+func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
+	hold, windowStart := p.FindArchiveHold(), p.keeper.log.FindSegmentStart(p.keeper.FindWindowStart(&c.Replica).Position)
+	filling := p.findFillingMember(c, topology.ArchiveHolder, hold)
+	if !c.Configuration.Policy.Archive.AllowsGap || filling == nil || hold >= windowStart.Position || windowStart.Offset <= c.Configuration.Archive.StartOffset {
+		return topology.Change{}, false
+	}
+	return topology.Change{Kind: topology.KindDropArchiveHold, Offset: windowStart.Offset, Reason: "the archive's hold would fill the disk of " + filling.Name}, true
+}
+
+// MayLeave reports whether the removal of the retiring member may complete. With assumesSwap, a standby that is caught
+// up counts as having the saved end, since a swap of the commit set sees to that. Whoever has just lost its link is expected back.
+func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
+	var copies []topology.Copy
+	holderCount := 0
+	for index := range p.plan.Assignments {
+		holder := &p.plan.Assignments[index]
+		described, s := p.plan.DescribeCopy(holder, c.getEpoch()), c.findStandby(holder.Member)
+		isExpected := s == nil || s.IsAttached || min(c.Now.Sub(s.AckedAt), c.Now.Sub(p.startedAt)) < holderTimeout
+		if other := c.Configuration.FindMember(holder.Member); other != nil && !other.Retiring && isExpected {
+			holderCount++
+		}
+		if described.Saved.Position > holder.Has.GetEnd().Position {
+			described.Saved.Offset = ids.UnboundedOffset // With a lower one, the log before an empty one would seem to hold no record.
+		}
+		if s != nil && assumesSwap {
+			described.IsCurrent = s.IsShippable && s.IsCaughtUp
+		} else if s != nil {
+			described.IsCurrent = s.IsAttached && s.Ack.Durable.Position >= c.Saved.Position
+		}
+		if holder.Member == member.ID {
+			described.IsSilent = !isExpected
+		}
+		copies = append(copies, described)
+	}
+	return c.Configuration.MayLeave(member, copies, holderCount)
+}
+
+// ListRetained returns the retiring members that a change of the commit set must not remove yet.
+func (p *Planner) ListRetained(c *Cluster) (retained []ids.MemberID) {
+	for _, s := range c.Standbys {
+		if s.Retiring && !p.MayLeave(c, s.Member, false) {
+			retained = append(retained, s.ID)
+		}
+	}
+	return retained
+}

@@ -1,0 +1,254 @@
+package history
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// Log is the part of a wal.Log that retention uses. No method waits for a disk.
+type Log interface {
+	GetState() wal.State
+	GetFreeBytes() int64
+	GetDamageAfter(position ids.Position) (from, to ids.Position, found bool)
+	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
+	FindSegmentStart(position ids.Position) ids.Point
+	FindReleaseLimit(offset ids.Offset) ids.Position
+	FindAgeLimit(cutoff time.Time) ids.Position
+	ListDetached() []ids.Range
+	ListSuspected() []ids.Range
+	ListIntactRanges(limit ids.Position) []ids.Range
+	Release(before ids.Position)
+}
+
+// Replica is the node at one moment.
+type Replica struct {
+	Now time.Time
+	// Configuration is nil until the node has heard of one, and Member unless it is a confirmed member.
+	Configuration *topology.Configuration
+	Member        *topology.Member
+	// Saved ends the part of the local log that is known to be saved.
+	Saved ids.Point
+}
+
+func (r *Replica) getEpoch() ids.Epoch {
+	if r.Configuration == nil {
+		return 0
+	}
+	return r.Configuration.Epoch
+}
+
+var everything = ids.NewSuffix(ids.Point{})
+
+// Keeper is a node's part in retention: it reports what it has, and releases what the primary allows.
+type Keeper struct {
+	log Log
+	// limits, ledger and directory are the latest from a primary, this node or another. The last two may be nil.
+	limits    wire.Limits
+	ledger    *wire.Ledger
+	directory *wire.Directory
+	// ages describes the local log, and primaryAges the log that has yet to arrive.
+	ages, primaryAges ageIndex
+	// windowFirst is the first offset of its windows, as of the last release of log.
+	windowFirst ids.Offset
+	// emptyEpoch and unusable are those of wire.Holding.
+	emptyEpoch ids.Epoch
+	unusable   ids.RangeSet
+	catalog    Catalog
+	stored     *Stored
+	storedAt   time.Time
+}
+
+// SetLimits takes those of a Ship.
+func (k *Keeper) SetLimits(limits wire.Limits) { k.limits = limits }
+
+// SetLedger takes the primary's.
+func (k *Keeper) SetLedger(ledger *wire.Ledger) { k.ledger = ledger }
+
+// GetLedger returns the latest, or nil.
+func (k *Keeper) GetLedger() *wire.Ledger { return k.ledger }
+
+// SetDirectory takes the primary's.
+func (k *Keeper) SetDirectory(directory *wire.Directory) { k.directory = directory }
+
+// GetDirectory returns the latest, or nil.
+func (k *Keeper) GetDirectory() *wire.Directory { return k.directory }
+
+// DropOrders is for a discard of the local log, to which the limits and the directory referred.
+func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
+
+// DropPositions is for an override, after which positions are used again.
+func (k *Keeper) DropPositions() {
+	k.DropOrders()
+	k.ledger, k.primaryAges = nil, nil
+}
+
+// ReleaseLog releases what neither the node's windows nor another holder needs.
+func (k *Keeper) ReleaseLog(r *Replica) {
+	start := k.FindWindowStart(r)
+	if k.windowFirst = start.Offset; k.limits.Epoch == r.getEpoch() { // A newer epoch may have a further claim.
+		k.log.Release(min(k.limits.KeepFrom, r.Saved.Position, start.Position))
+	}
+}
+
+// FindWindowStart returns where the node's windows start, by its own measure or by the
+// primary's, whichever is earlier. So a node never releases log that the primary counts on.
+func (k *Keeper) FindWindowStart(r *Replica) ids.Point {
+	return k.listWindows(r, func(own, primary ids.Position) ids.Position { return min(own, primary) }).GetStart()
+}
+
+// listExpectedWindows returns the log that the primary expects this node to have.
+func (k *Keeper) listExpectedWindows(r *Replica) retention.Claim {
+	return k.listWindows(r, func(_, primary ids.Position) ids.Position { return primary })
+}
+
+func (k *Keeper) listWindows(r *Replica, combine func(own, primary ids.Position) ids.Position) retention.Claim {
+	limits := []ids.Position{k.limits.PolicyFrom, k.limits.OwnFrom}
+	return retention.ListWindows(r.Configuration, r.Member, func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		position := k.measureWindow(r.Now, r.Saved.Position, window)
+		if k.limits.Epoch >= max(1, r.Member.WindowsEpoch) {
+			position = combine(position, limits[0])
+		}
+		limits = limits[1:]
+		return k.locateStart(r, position, trimOffset)
+	})
+}
+
+// newLocator measures windows at now, in a log that ends at end.
+func (k *Keeper) newLocator(r *Replica, now time.Time, end ids.Position) retention.Locator {
+	return func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		return k.locateStart(r, k.measureWindow(now, end, window), trimOffset)
+	}
+}
+
+// measureWindow returns a lower bound for the start of window in a log that ends at end.
+func (k *Keeper) measureWindow(now time.Time, end ids.Position, window topology.HistoryWindow) ids.Position {
+	switch {
+	case window.Bytes > 0:
+		return end - min(end, ids.Position(window.Bytes))
+	case window.Age > 0:
+		return k.ages.findLimit(now.Add(-window.Age))
+	default:
+		return 0
+	}
+}
+
+// locateStart returns the start of a window that begins at position, or else at trimOffset.
+func (k *Keeper) locateStart(r *Replica, position ids.Position, trimOffset ids.Offset) ids.Point {
+	if r.Configuration.LogKind == topology.LogKindUnknown {
+		return ids.Point{} // It may be WAL, to which no window applies.
+	}
+	// Any point up to position bounds the offset. Inside the local log only a segment's start
+	// is used, because a window keeps whole segments.
+	bound := k.log.FindSegmentStart(position)
+	if position < bound.Position {
+		bound = k.ages.findPoint(position)
+	}
+	if position >= r.Saved.Position {
+		bound.Offset = max(bound.Offset, r.Saved.Offset)
+	}
+	return ids.Point{Position: max(position, k.log.FindReleaseLimit(trimOffset)), Offset: max(bound.Offset, trimOffset)}
+}
+
+// DescribeHolding returns what the node reports of its log. The caller adds what it is copying.
+func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
+	state := k.log.GetState()
+	limit := min(r.Saved.Position, state.Stored.Position)
+	holding := &wire.Holding{
+		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
+		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
+	}
+	holding.First = state.First.Position
+	if detached := k.log.ListDetached(); len(detached) > 0 {
+		holding.First = detached[0].First.Position
+	}
+	_, _, holding.IsTailDamaged = k.log.GetDamageAfter(holding.Tail.Position)
+	// No hold protects what a member that needs a resync has yet to acknowledge.
+	if holding.IsTailDamaged || r.Member != nil && r.Member.State == topology.StateNeedsResync {
+		holding.Pending = holding.Pending.Union(ids.NewRangeSet(ids.Range{First: holding.Tail, End: state.End}))
+	}
+	return holding
+}
+
+func (k *Keeper) updateEmptyEpoch(r *Replica) ids.Epoch {
+	if k.log.GetState().End.Position == 0 && len(k.log.ListDetached()) == 0 {
+		k.emptyEpoch = r.getEpoch()
+	}
+	return k.emptyEpoch
+}
+
+// ListStored returns the intact segments, and the log after them up to end.
+func (k *Keeper) ListStored(r *Replica, end ids.Point) ids.RangeSet {
+	holding := k.DescribeHolding(r)
+	return holding.Ranges.Union(ids.NewRangeSet(ids.Range{First: holding.Tail, End: end}))
+}
+
+// IsAllDamageAbandoned reports whether the configuration has given up each damaged part of the finished segments.
+func (k *Keeper) IsAllDamageAbandoned(r *Replica) bool {
+	holding := k.DescribeHolding(r)
+	finished := ids.NewRangeSet(append(k.log.ListDetached(), ids.Range{First: k.log.GetState().First, End: holding.Tail})...)
+	return r.Configuration != nil && !holding.IsTailDamaged && len(finished.Subtract(holding.Ranges).Subtract(r.Configuration.GetAbandonedRanges())) == 0
+}
+
+// DescribeCopy returns this member's evidence for a change. A window in bytes is measured
+// from primarySaved, however far behind the node is. isStale says that even this may be old.
+func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale bool) topology.Copy {
+	state, end := k.log.GetState(), max(r.Saved.Position, primarySaved)
+	windows := retention.ListWindows(r.Configuration, r.Member, k.newLocator(r, r.Now, end))
+	described := topology.Copy{
+		Member: r.Member.ID, Epoch: r.getEpoch(), Ranges: k.ListStored(r, state.End), Saved: r.Saved,
+		PolicyStart: windows[0], OwnStart: windows[len(windows)-1],
+	}
+	if described.Held = described.Ranges; k.limits.Epoch == described.Epoch {
+		described.Held = described.Ranges.SelectFrom(ids.Point{Position: k.limits.KeepFrom})
+	}
+	end = max(end, state.End.Position) // Its last batches may be saved before it hears of that.
+	described.LatestPolicyStart = k.newLocator(r, r.Now, end)(r.Configuration.Policy.History, r.Configuration.TrimOffset)
+	if start := &described.LatestPolicyStart; *start != (ids.Point{}) && start.Position < state.First.Position {
+		*start = state.First // It knows of no earlier segment.
+	}
+	oldest := min(described.Ranges.GetFirst().Position, state.First.Position)
+	if described.Span = (topology.HistoryWindow{Bytes: measureDistance(oldest, end), Age: k.MeasureAge(r.Now, oldest)}); isStale {
+		described.Span.Bytes = int64(topology.UnboundedOffset)
+	}
+	return described
+}
+
+// Needs is what a node lacks, by the latest directory.
+type Needs struct {
+	// Missing is the log to copy, and Unavailable the rest of its windows, which no reachable holder has.
+	Missing, Unavailable ids.RangeSet
+	// IsComplete is true if the primary has said that nobody has what the node lacks of its windows.
+	// That the directory offers none of it proves nothing: it may predate a skip, a join or damage.
+	IsComplete bool
+}
+
+// UpdateNeeds requires a directory.
+func (k *Keeper) UpdateNeeds(r *Replica) Needs {
+	var offered ids.RangeSet
+	for _, source := range k.directory.Sources {
+		offered = offered.Union(source.Ranges)
+	}
+	windows, lacked := k.listExpectedWindows(r), everything.Subtract(k.ListStored(r, ids.UnboundedPoint))
+	k.unusable = nil
+	for _, part := range offered.Intersect(lacked) {
+		if segment, found := k.log.FindSegment(part.End.Position); found && segment.First.Position < part.End.Position {
+			k.unusable = k.unusable.Union(ids.NewRangeSet(part).Intersect(ids.NewRangeSet(segment)))
+		}
+	}
+	lacked = lacked.Subtract(k.unusable)
+	needs := Needs{
+		Missing:     append(windows, ids.Point{Position: k.directory.SharedFrom}).Select(offered.Intersect(lacked)),
+		Unavailable: windows.Select(k.directory.Unavailable.Intersect(lacked)).SelectRecords(),
+	}
+	needs.IsComplete = len(needs.Missing) == 0 && len(needs.Unavailable) == 0 && k.directory.Epoch >= r.Member.WindowsEpoch &&
+		len(windows.Select(lacked.Subtract(k.directory.Absent)).SelectRecords()) == 0
+	return needs
+}
+
+// measureDistance returns the bytes from one position to a later one, or 0.
+func measureDistance(from, to ids.Position) int64 { return int64(to - min(from, to)) }

@@ -1,0 +1,173 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// The tests' log has records of 10 bytes, in segments of 100 records.
+const segmentRecords = 100
+
+func makePoint(offset ids.Offset) ids.Point {
+	return ids.Point{Position: ids.Position(10 * offset), Offset: offset}
+}
+
+func makeRanges(bounds ...ids.Offset) (set ids.RangeSet) {
+	for pair := range slices.Chunk(bounds, 2) {
+		set = set.Union(ids.NewRangeSet(ids.Range{First: makePoint(pair[0]), End: makePoint(pair[1])}))
+	}
+	return set
+}
+
+// fakeLog stores the offsets from first to end. damaged holds whole segments.
+type fakeLog struct {
+	Log
+	first, end ids.Offset
+	damaged    ids.RangeSet
+}
+
+func (l *fakeLog) GetState() wal.State {
+	return wal.State{First: makePoint(l.first), Stored: makePoint(l.end), Durable: makePoint(l.end), End: makePoint(l.end)}
+}
+
+func (l *fakeLog) GetFreeBytes() int64        { return 1 << 40 }
+func (l *fakeLog) ListDetached() []ids.Range  { return nil }
+func (l *fakeLog) ListSuspected() []ids.Range { return nil }
+
+func (l *fakeLog) GetDamageAfter(position ids.Position) (from, to ids.Position, found bool) {
+	later := l.damaged.SelectFrom(ids.Point{Position: position})
+	return later.GetFirst().Position, later.GetEnd().Position, len(later) > 0
+}
+
+func (l *fakeLog) FindSegmentStart(position ids.Position) ids.Point {
+	return makePoint(max(l.first, min(l.end, ids.Offset(position/10))/segmentRecords*segmentRecords))
+}
+
+func (l *fakeLog) FindSegment(position ids.Position) (bounds ids.Range, isFound bool) {
+	start := l.FindSegmentStart(position)
+	return ids.Range{First: start, End: makePoint(start.Offset + segmentRecords)}, start.Position <= position && start.Offset+segmentRecords <= l.end
+}
+
+func (l *fakeLog) FindReleaseLimit(offset ids.Offset) ids.Position {
+	if offset < l.first {
+		return 0
+	}
+	return l.FindSegmentStart(makePoint(offset).Position).Position
+}
+
+func (l *fakeLog) ListIntactRanges(limit ids.Position) []ids.Range {
+	return makeRanges(l.first, l.FindSegmentStart(limit).Offset).Subtract(l.damaged)
+}
+
+func (l *fakeLog) Release(before ids.Position) { l.first = l.FindSegmentStart(before).Offset }
+
+// newReplica is n1 of three in epoch 5, with a window of 300 records that ends at offset 1050.
+func newReplica() *Replica {
+	configuration := &topology.Configuration{
+		Epoch: 5, Term: 5, LogKind: topology.LogKindRecords, CommitSet: []topology.Process{{Member: 1}},
+		Policy: topology.Policy{History: topology.HistoryWindow{Bytes: 3000}, SegmentBytes: 10 * segmentRecords},
+	}
+	configuration.Baseline.Windows = []topology.ScopedWindow{{HistoryWindow: configuration.Policy.History, Scope: topology.ScopeTrimmed}}
+	for index, name := range []string{"n1", "n2", "n3"} {
+		configuration.Members = append(configuration.Members, topology.Member{ID: ids.MemberID(index + 1), Name: name, State: topology.StateActive})
+	}
+	return &Replica{Now: time.Unix(1e9, 0), Configuration: configuration, Member: &configuration.Members[0], Saved: makePoint(1050)}
+}
+
+func newKeeper(r *Replica, log *fakeLog) *Keeper { return NewKeeper(r, log, &Stored{}) }
+
+func TestReleaseStopsAtTheEarliestClaim(t *testing.T) {
+	unbounded := ids.UnboundedPoint.Position
+	for name, test := range map[string]struct {
+		limits   wire.Limits
+		expected ids.Offset
+	}{
+		"own window":                 {wire.Limits{Epoch: 5, KeepFrom: unbounded, PolicyFrom: unbounded}, 700},
+		"primary's measure of it":    {wire.Limits{Epoch: 5, KeepFrom: unbounded, PolicyFrom: 6500}, 600},
+		"hold of another member":     {wire.Limits{Epoch: 5, KeepFrom: 2500, PolicyFrom: 7500}, 200},
+		"limits of an earlier epoch": {wire.Limits{Epoch: 4, KeepFrom: unbounded, PolicyFrom: 7500}, 0},
+	} {
+		r, log := newReplica(), &fakeLog{end: 1050}
+		k := newKeeper(r, log)
+		k.SetLimits(test.limits)
+		if k.ReleaseLog(r); log.first != test.expected {
+			t.Errorf("%s: the log starts at offset %d, expected %d", name, log.first, test.expected)
+		}
+	}
+}
+
+func TestNodeIsCompleteOnlyByThePrimarysWord(t *testing.T) {
+	offer := func(bounds ...ids.Offset) []wire.Source {
+		return []wire.Source{{Member: 2, Holding: wire.Holding{Ranges: makeRanges(bounds...)}}}
+	}
+	for name, test := range map[string]struct {
+		log               fakeLog
+		directory         wire.Directory
+		missing, unusable ids.RangeSet
+		isComplete        bool
+	}{
+		"whole window":            {log: fakeLog{first: 700}, isComplete: true},
+		"nothing is offered":      {log: fakeLog{first: 900}},
+		"the rest is absent":      {log: fakeLog{first: 900}, directory: wire.Directory{Absent: makeRanges(0, 900)}, isComplete: true},
+		"the rest is offered":     {log: fakeLog{first: 900}, directory: wire.Directory{Sources: offer(800, 900), Absent: makeRanges(0, 800)}, missing: makeRanges(800, 900)},
+		"damaged segment":         {log: fakeLog{first: 700, damaged: makeRanges(800, 900)}, directory: wire.Directory{Sources: offer(700, 900)}, missing: makeRanges(800, 900)},
+		"only its start survives": {fakeLog{first: 700, damaged: makeRanges(800, 900)}, wire.Directory{Sources: offer(700, 820), Absent: makeRanges(820, 900)}, nil, makeRanges(800, 820), true},
+	} {
+		r := newReplica()
+		test.log.end, test.directory.SharedFrom = 1050, ids.UnboundedPoint.Position
+		k := newKeeper(r, &test.log)
+		k.SetDirectory(&test.directory)
+		needs := k.UpdateNeeds(r)
+		if unusable := k.DescribeHolding(r).Unusable; !slices.Equal(needs.Missing, test.missing) || needs.IsComplete != test.isComplete || !slices.Equal(unusable, test.unusable) {
+			t.Errorf("%s: the needs are %+v, and %v is unusable", name, needs, unusable)
+		}
+	}
+}
+
+func TestCatalogCallsReleasedOnlyWhatNobodyClaims(t *testing.T) {
+	markers := ids.RangeSet{{First: ids.Point{Position: 8990, Offset: 900}, End: makePoint(900)}}
+	for name, test := range map[string]struct {
+		directory                  *wire.Directory
+		firstClaimed, firstOfReads ids.Offset
+	}{
+		"no directory":                 {nil, 500, 900},
+		"absent before the window":     {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 700)}, 700, 700},
+		"absent inside the window":     {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 800)}, 800, 800},
+		"absent markers are no gap":    {&wire.Directory{Epoch: 5, Absent: makeRanges(0, 800).Union(markers)}, 800, 800},
+		"directory of a former window": {&wire.Directory{Epoch: 3, Absent: makeRanges(0, 900)}, 500, 500},
+	} {
+		r := newReplica()
+		r.Member.WindowsEpoch = 4
+		k := NewKeeper(r, &fakeLog{first: 900, end: 1050}, &Stored{Ages: []wire.LogAge{{Position: 5000, Offset: 500}}})
+		k.SetDirectory(test.directory)
+		k.UpdateCatalog(r, nil)
+		c := k.GetCatalog(r)
+		if !c.IsReleased(test.firstClaimed-1) || c.IsReleased(test.firstClaimed) || c.GetReadableFirst() != test.firstOfReads {
+			t.Errorf("%s: claims start at offset %d, and reads at %d", name, c.GetOldestClaimed(), c.GetReadableFirst())
+		}
+	}
+}
+
+func TestOnlyAFirstReportIsStoredAtOnce(t *testing.T) {
+	r := newReplica()
+	k := newKeeper(r, &fakeLog{first: 700, end: 1050})
+	for _, step := range []struct {
+		account  wire.Account
+		expected bool
+	}{
+		{wire.Account{Member: 2, IsUnknown: true}, false},
+		{wire.Account{Member: 2, Has: makeRanges(200, 400)}, true},
+		{wire.Account{Member: 2, Has: makeRanges(300, 900)}, false},
+	} {
+		k.TakeSnapshot(r)
+		if k.SetLedger(&wire.Ledger{Accounts: []wire.Account{step.account}}); k.IsSnapshotDue(r) != step.expected {
+			t.Errorf("after the account %+v, IsSnapshotDue is %t, expected %t", step.account, !step.expected, step.expected)
+		}
+	}
+}

@@ -1,0 +1,297 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// Cluster is what the primary knows at one moment.
+type Cluster struct {
+	Replica
+	// IsSavedKnown is true once the term's start marker is saved.
+	IsSavedKnown bool
+	// Start is the checkpoint at which an empty log would start.
+	Start               ids.Point
+	WriteBytesPerSecond int64
+	// Standbys has every other member.
+	Standbys []Standby
+}
+
+// Standby is the primary's view of another member.
+type Standby struct {
+	*topology.Member
+	// Holding and Ack are its last reports in this term. Holding is nil before the first.
+	Holding *wire.Holding
+	Ack     *wire.Ack
+	AckedAt time.Time
+	// AnsweredUntil is the time before which Holding reflects every order.
+	AnsweredUntil time.Time
+	// Start is where its log starts if it attached with an empty one, and otherwise zero.
+	Start ids.Point
+	// IsShippable is true if the primary's log continues its own, and IsAwaited if writes wait for it.
+	IsAttached, IsShippable, IsCaughtUp, IsAwaited bool
+	// IsFinishProposed is true if it may have become active in the next epoch.
+	IsFinishProposed bool
+}
+
+func (c *Cluster) findStandby(member ids.MemberID) *Standby {
+	if index := slices.IndexFunc(c.Standbys, func(s Standby) bool { return s.ID == member }); index >= 0 {
+		return &c.Standbys[index]
+	}
+	return nil
+}
+
+// GetTail returns where its unfinished segments start. Its report may be from before an empty log was started.
+func (s *Standby) GetTail() ids.Point {
+	if s.Holding.Tail.Position < s.Ack.First.Position {
+		return s.Ack.First
+	}
+	return s.Holding.Tail
+}
+
+// Planner runs retention.Decide for one term.
+type Planner struct {
+	// keeper is the primary's own. Its ledger is the previous primary's until the first Update.
+	keeper *Keeper
+	// markerEnd ends the term's start marker. A member that has not reported by reportDeadline is taken for dead.
+	markerEnd      ids.Position
+	reportDeadline time.Time
+	plan           *retention.Plan
+	// destroyed is that of wire.Ledger.
+	destroyed      ids.RangeSet
+	members        map[ids.MemberID]*memberState
+	startedAt      time.Time
+	lossProposedAt time.Time
+}
+
+// memberState is what the planner remembers of a standby, beyond its reports.
+type memberState struct {
+	// missingFrom is the position from which it counts against max_hold_bytes.
+	missingFrom ids.Position
+	// unpinnedAt is the saved position at which no node last kept log for its backfill alone.
+	unpinnedAt ids.Position
+	// archiveID is the archive that it has read, in this term or an earlier one.
+	archiveID topology.ArchiveID
+	// isNew is true if it was added in this term.
+	isNew bool
+	// offers holds the log that it may have copied since its report, because it was told where that is.
+	offers []offer
+}
+
+type offer struct {
+	ranges ids.RangeSet
+	sentAt time.Time
+}
+
+// NewPlanner starts a term, in which a running member reports within reportTimeout.
+func NewPlanner(now time.Time, keeper *Keeper, markerEnd ids.Position, reportTimeout time.Duration) *Planner {
+	p := &Planner{keeper: keeper, markerEnd: markerEnd, startedAt: now, reportDeadline: now.Add(reportTimeout), plan: &retention.Plan{}}
+	if keeper.ledger != nil {
+		p.destroyed = keeper.ledger.Destroyed
+	}
+	return p
+}
+
+// GetPlan returns the result of the latest Update, or an empty plan.
+func (p *Planner) GetPlan() *retention.Plan { return p.plan }
+
+// HandleAttached takes the first report on a link, which s already has, and the standby's ages of the log.
+func (p *Planner) HandleAttached(r *Replica, s *Standby, ages []wire.LogAge) {
+	for _, sample := range decodeAges(r.Now, ages) {
+		p.keeper.ages.insert(sample) // Its log is a prefix of the primary's.
+	}
+	if account := p.keeper.ledger.FindAccount(s.Name); account != nil {
+		p.destroyed = p.destroyed.Union(findDestroyedLog(account, s))
+	}
+	if p.members[s.ID].missingFrom = 0; s.State == topology.StateJoining || s.Ack.Received.Position == 0 {
+		p.members[s.ID].missingFrom = r.Saved.Position // It is not at fault for what it lacks at first.
+	}
+}
+
+// findDestroyedLog returns what s had by its earlier account, and neither has nor can have released.
+func findDestroyedLog(earlier *wire.Account, s *Standby) ids.RangeSet {
+	holding := s.Holding
+	lacked := earlier.Has.Subtract(describeReport(holding, s.GetTail(), s.Ack.First, s.Ack.Received).Has)
+	if isEmpty := holding.First == 0 && len(holding.Ranges) == 0 && s.Ack.Received.Position == 0; !isEmpty && earlier.EmptyEpoch == holding.EmptyEpoch {
+		return lacked.Intersect(ids.NewSuffix(ids.Point{Position: holding.First})) // Log is released from the start only.
+	}
+	return lacked
+}
+
+// HandleArchiveReport ignores an outage, which says nothing about the member's access.
+func (p *Planner) HandleArchiveReport(member ids.MemberID, report *wire.ArchiveReport) {
+	if report.ID != "" || report.Access.Fault == wire.ArchiveNoAccess {
+		p.members[member].archiveID = report.ID
+	}
+}
+
+// Update makes a new plan and ledger, and gives the primary's keeper its part. It returns the order for each of
+// c.Standbys. own is the primary's report, and ownArchive the archive that it reads. archive is nil if there is none.
+func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.ArchiveID, archive *retention.Holder) []Order {
+	p.updateMembers(c)
+	self := describeReport(own, own.Tail, p.keeper.log.GetState().First, c.Saved)
+	self.Member, self.Name, self.Archive, self.Contact = c.Member.ID, c.Member.Name, ownArchive, retention.Confirmed
+	holders := []retention.Holder{self}
+	for index := range c.Standbys {
+		holders = append(holders, p.describeStandby(c, &c.Standbys[index]))
+	}
+	if archive != nil {
+		holders = append(holders, *archive)
+	}
+	ledger := &wire.Ledger{Epoch: c.getEpoch(), Saved: c.Saved.Position}
+	for _, holder := range holders {
+		if holder.Contact != retention.Unknown || holder.IsUnknown {
+			ledger.Accounts = append(ledger.Accounts, holder.Account)
+		}
+	}
+	later := c.Saved // The primary also has all later log.
+	if self.End > later.Position {
+		later = own.Tail
+	}
+	holders[0].Has = self.Has.Union(ids.NewSuffix(later))
+	p.plan = retention.Decide(&retention.Input{
+		Configuration: c.Configuration, Holders: holders, Observed: p.plan.Observed.Union(p.destroyed),
+		Locate:     p.keeper.newLocator(&c.Replica, c.Now, c.Saved.Position),
+		LocateLate: p.newLateLocator(c),
+	})
+	// After a restart, the holders may have more saved log than anyone knows to be saved.
+	if p.plan.Lost = p.plan.Lost.Subtract(ids.NewSuffix(c.Saved)); p.plan.IsBaselineCurrent {
+		p.destroyed = nil
+	}
+	ledger.Destroyed, p.keeper.ledger = p.destroyed, ledger
+	for id, state := range p.members {
+		if p.measurePinnedBytes(id) == 0 {
+			state.unpinnedAt = c.Saved.Position
+		}
+	}
+	return p.makeOrders(c, own)
+}
+
+// newLateLocator allows that an earlier primary's index of ages was more precise, and that this one's is from before a restart.
+func (p *Planner) newLateLocator(c *Cluster) retention.Locator {
+	locate := p.keeper.newLocator(&c.Replica, c.Now, max(c.Saved.Position, p.markerEnd))
+	return func(window topology.HistoryWindow, trimOffset ids.Offset) ids.Point {
+		if window.Age == 0 {
+			return locate(window, trimOffset)
+		}
+		if window.Age -= 2 * (window.Age/agePrecision + maxStoreInterval); window.Age <= 0 {
+			return ids.UnboundedPoint
+		}
+		return locate(window, trimOffset)
+	}
+}
+
+// updateMembers follows the configuration alone, so a removal cannot leave a claim behind.
+func (p *Planner) updateMembers(c *Cluster) {
+	ledger, members := p.keeper.ledger, map[ids.MemberID]*memberState{}
+	for _, s := range c.Standbys {
+		if members[s.ID] = p.members[s.ID]; members[s.ID] != nil {
+			continue
+		}
+		state := &memberState{missingFrom: p.markerEnd, unpinnedAt: max(p.markerEnd, c.Saved.Position)}
+		// A resync changes the ID, but neither the name nor the disk.
+		state.isNew = p.members != nil && !slices.ContainsFunc(p.plan.Assignments, func(a retention.Assignment) bool { return a.Name == s.Name && !a.IsNew })
+		if account := ledger.FindAccount(s.Name); account != nil && !account.IsUnknown {
+			// The log that was saved between the ledger and this term does not count as missing.
+			state.missingFrom -= min(state.missingFrom, ids.Position(measureDistance(account.End, ledger.Saved)))
+			state.archiveID = account.Archive
+		}
+		members[s.ID] = state
+	}
+	p.members = members
+	for _, tombstone := range c.Configuration.Tombstones {
+		if account := ledger.FindAccount(tombstone.Member.Name); account != nil && tombstone.Removed > c.Configuration.GetWindowsEpoch() {
+			p.destroyed = p.destroyed.Union(account.Has)
+		}
+	}
+}
+
+// describeReport returns the account of a log that starts at first, and is finished up to tail. After a restart,
+// end, up to which the primary knows it to be saved, may precede both.
+func describeReport(holding *wire.Holding, tail, first, end ids.Point) retention.Holder {
+	holder := retention.Holder{
+		Account: wire.Account{Epoch: holding.Epoch, EmptyEpoch: holding.EmptyEpoch, Has: holding.Ranges, Pending: holding.Pending, End: max(end.Position, tail.Position)},
+		Contact: retention.Silent, Unusable: holding.Unusable,
+		Damaged: ids.NewRangeSet(ids.Range{First: first, End: holding.Tail}).Subtract(holding.Ranges),
+	}
+	if !holding.IsTailDamaged {
+		holder.Has = holder.Has.Union(ids.NewRangeSet(ids.Range{First: tail, End: end}))
+	}
+	return holder
+}
+
+// describeStandby gives one that has not reported in this term the account of the last ledger.
+func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Holder) {
+	switch account := p.keeper.ledger.FindAccount(s.Name); {
+	case s.Holding != nil:
+		end := s.Ack.Durable
+		if end.Position > c.Saved.Position {
+			end = c.Saved
+		}
+		holder = describeReport(s.Holding, s.GetTail(), s.Ack.First, end)
+		holder.End = max(holder.End, s.Start.Position)
+	case p.members[s.ID].isNew:
+		holder.IsUnknown, holder.IsNew, holder.End = true, true, c.Start.Position
+	case account != nil:
+		if holder.Account = *account; !account.IsUnknown {
+			holder.Contact = retention.Silent
+		}
+		// A term is the epoch that began it. In an epoch that the ledger has missed, the member may have copied any log.
+		if p.keeper.ledger.Epoch+1 < ids.Epoch(c.Configuration.Term) {
+			holder.Pending = ids.NewRangeSet(ids.Range{End: ids.Point{Position: account.End, Offset: ids.UnboundedOffset}})
+		}
+	}
+	if s.IsAttached {
+		if holder.Contact = retention.Reachable; holder.Epoch == c.getEpoch() {
+			holder.Contact = retention.Confirmed
+		}
+		holder.IsOverLimit = !s.IsAwaited && !s.IsCaughtUp && (p.findFillingMember(c, s.ID, holder.End) != nil || p.exceedsMaxHold(c, s.ID, holder.End))
+	}
+	isCurrent := func(process topology.Process) bool { return process.Member == s.ID && process.Boot != "" }
+	if s.Holding == nil && !c.IsSavedKnown && slices.ContainsFunc(c.Configuration.CommitSet, isCurrent) {
+		// By the invariant of package replication, it has received all saved log since its account.
+		if holder.Contact != retention.Unknown {
+			holder.Has = extendRanges(&holder.Account, p.keeper.log.FindSegmentStart(holder.End), c.Saved)
+		}
+		holder.End = max(holder.End, c.Saved.Position)
+	}
+	state := p.members[s.ID]
+	state.offers = slices.DeleteFunc(state.offers, func(sent offer) bool { return sent.sentAt.Before(s.AnsweredUntil) })
+	for _, sent := range state.offers {
+		holder.Pending = holder.Pending.Union(sent.ranges)
+	}
+	holder.Member, holder.Name, holder.Archive = s.ID, s.Name, state.archiveID
+	holder.HasNoHold = s.State == topology.StateJoining && !s.IsAttached && !s.IsFinishProposed
+	return holder
+}
+
+// extendRanges returns account.Has with the log from account.End to saved. An empty log has no range that ends there, so the
+// offset is that of checkpoint, the primary's at account.End or else its first. A lower one would pass that position for the start of a window.
+func extendRanges(account *wire.Account, checkpoint, saved ids.Point) ids.RangeSet {
+	first := account.Has.GetEnd()
+	if first.Position < account.End {
+		first = ids.Point{Position: account.End, Offset: checkpoint.Offset}
+	}
+	return account.Has.Union(ids.NewRangeSet(ids.Range{First: first, End: saved}))
+}
+
+// FillStatus adds the account of history to status, whose standbys are those of c.
+func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
+	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
+		status.ArchiveCopy = new(p.plan.DescribeCopy(archive, c.getEpoch()))
+	}
+	if c.IsSavedKnown {
+		status.Unavailable, status.Lost = p.plan.Unavailable.Subtract(p.plan.Lost), p.plan.Lost
+	}
+	for index := range c.Standbys {
+		s, shown := &c.Standbys[index], &status.Standbys[index]
+		assignment := p.plan.Find(s.ID)
+		shown.Copy, shown.IsHeldInArchive = p.plan.DescribeCopy(assignment, c.getEpoch()), assignment.IsInArchive && assignment.End < assignment.Windows[0].Position
+		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), p.measurePinnedBytes(s.ID))
+	}
+}

@@ -1,0 +1,192 @@
+package links
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/network/transport"
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/node/traffic"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// maxQueuedCloses bounds the memory for a peer that opens links and reads nothing.
+const maxQueuedCloses = 4096
+
+var (
+	errUnused = errors.New("the connection's last link was closed")
+	errUnread = errors.New("the peer does not read the ends of its links")
+)
+
+// connection is either end of the connection between two hosts.
+type connection struct {
+	hub        *Hub
+	peer       wire.Endpoint
+	isAccepted bool
+	// lifetime ends with the cause. Any goroutine may call fail.
+	lifetime context.Context //nolint:containedctx // It is the connection's own.
+	fail     context.CancelCauseFunc
+	// conn and socket are set before the first frame, which at the dialing end follows isConnected.
+	conn        *transport.Conn
+	socket      *poller.Socket
+	isConnected bool
+	credit      traffic.Credit
+	// unansweredSince is when the first frame after the peer's last was sent, or zero.
+	unansweredSince time.Time
+
+	// channels holds the open links. The dialing end numbers them as they send their first frames, and nextSerial is the first unused.
+	channels   []*channel
+	nextSerial wire.LinkSerial
+	// queue holds the channels whose frames wait while sending has the connection.
+	queue   []*channel
+	sending *channel
+	sender
+	receiver
+	stripeState
+}
+
+// channel is one link's part of a connection.
+type channel struct {
+	connection *connection
+	replica    *Replica
+	link       *replication.Link
+	// id is valid once isNumbered.
+	id         wire.LinkSelect
+	isNumbered bool
+	// lifetime ends when the link is closed.
+	lifetime context.Context //nolint:containedctx // It is the link's own.
+	cancel   context.CancelFunc
+	// frame is being sent. After the link is closed, nil tells the peer of that.
+	frame *replication.Frame
+	// request is with the network's scheduler as grant.
+	request *replication.BandwidthRequest
+	grant   traffic.Request
+}
+
+func getChannel(link *replication.Link) *channel { return link.Connection.(*channel) }
+
+// newConnection may run on any goroutine.
+func (h *Hub) newConnection(peer wire.Endpoint) *connection {
+	c := &connection{hub: h, peer: peer, credit: traffic.Credit{LimitBytes: h.CreditBytes}}
+	lifetime, cancel := context.WithCancelCause(h.Lifetime)
+	c.lifetime, c.fail = lifetime, func(cause error) {
+		if lifetime.Err() == nil {
+			cancel(cause)
+			h.Post(c.finish)
+		}
+	}
+	return c
+}
+
+// dial runs on a goroutine of its own.
+func (c *connection) dial() {
+	conn, err := c.hub.Dialer.Dial(c.lifetime, c.peer, wire.ServiceReplication)
+	if err == nil {
+		err = c.startReading(conn)
+	}
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.hub.Post(func(time.Time) {
+		c.isConnected, c.unansweredSince = true, time.Time{}
+		for _, ch := range c.channels {
+			ch.replica.HandleConnected(ch.link)
+		}
+	})
+}
+
+// finish tells the replicas that the connection has failed.
+func (c *connection) finish(now time.Time) {
+	if c.hub.dialed[c.peer] == c {
+		delete(c.hub.dialed, c.peer)
+	}
+	for _, ch := range slices.Clone(c.channels) {
+		ch.fail(now, context.Cause(c.lifetime))
+	}
+}
+
+func (c *connection) addChannel(replica *Replica) *channel {
+	ch := &channel{connection: c, replica: replica, id: wire.LinkSelect{Log: replica.Log}}
+	ch.lifetime, ch.cancel = context.WithCancel(c.lifetime)
+	handleGrant := ch.handleNetworkGrant
+	ch.grant.OnGrant = func() { c.hub.Post(handleGrant) }
+	c.channels = append(c.channels, ch)
+	return ch
+}
+
+func (ch *channel) setLink(link *replication.Link) { ch.link, link.Connection = link, ch }
+
+// fail ends the link alone, and tells its replica.
+func (ch *channel) fail(now time.Time, cause error) {
+	ch.close()
+	ch.replica.HandleClosed(now, ch.link, cause)
+}
+
+func (ch *channel) close() {
+	c := ch.connection
+	index := slices.Index(c.channels, ch)
+	if index < 0 {
+		return
+	}
+	ch.cancel()
+	c.hub.Bandwidth.Network.Cancel(&ch.grant)
+	c.channels = slices.Delete(c.channels, index, index+1)
+	c.queue = slices.DeleteFunc(c.queue, func(queued *channel) bool { return queued == ch })
+	if c.receiving == ch {
+		c.receiving = nil
+	}
+	if len(c.channels) == 0 {
+		c.fail(errUnused)
+	} else if ch.isNumbered {
+		c.sendClose(ch.id)
+	}
+}
+
+func (c *connection) sendClose(id wire.LinkSelect) {
+	if len(c.queue) > len(c.channels)+maxQueuedCloses {
+		c.fail(errUnread)
+	}
+	c.submit(&channel{connection: c, id: id, isNumbered: true, lifetime: c.lifetime})
+}
+
+// submit sends ch.frame, or queues it ahead of all log that no write waits for.
+func (c *connection) submit(ch *channel) {
+	if ch.lifetime.Err() != nil {
+		return
+	}
+	if c.sending == nil {
+		c.startFrame(ch)
+		return
+	}
+	index := slices.IndexFunc(c.queue, (*channel).hasGrant)
+	if index < 0 || ch.hasGrant() {
+		index = len(c.queue)
+	}
+	c.queue = slices.Insert(c.queue, index, ch)
+}
+
+func (ch *channel) hasGrant() bool { return ch.frame != nil && ch.frame.GrantedBytes > 0 }
+
+// finishFrame runs when the sender has written a frame or failed to, and starts those that wait.
+func (c *connection) finishFrame(now time.Time) {
+	ch := c.sending
+	if c.sending = nil; c.sendError == nil {
+		ch.reportSent()
+	} else if ch.lifetime.Err() == nil {
+		ch.fail(now, c.sendError)
+	}
+	for c.sending == nil && len(c.queue) > 0 {
+		ch, c.queue = c.queue[0], c.queue[1:]
+		c.submit(ch)
+	}
+}
+
+func (ch *channel) reportSent() {
+	if ch.frame != nil {
+		ch.replica.HandleSent(ch.frame)
+	}
+}

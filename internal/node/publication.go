@@ -1,0 +1,67 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/readview"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// publication is what other goroutines know of the state machine. The view changes with each
+// commit, so it is copied to the heap only when a reader asks: garbage costs a collection, which stalls commits.
+type publication struct {
+	// viewMutex guards the writing of view, which the committer may read without it.
+	viewMutex sync.Mutex
+	view      readview.View
+	// sharedView is an immutable copy of view, or nil.
+	sharedView atomic.Pointer[readview.View]
+	role       atomic.Pointer[publishedRole]
+}
+
+// publishedRole is immutable.
+type publishedRole struct {
+	location      wire.Location
+	configuration *topology.Configuration
+	// getAnnouncement encodes location once for all sessions, whose clients then parse it once too.
+	getAnnouncement func() wire.Message
+}
+
+// publish stores the view first, so that a new location never has an older saved offset.
+func (r *Replica) publish(now time.Time, hasLocationChange bool) {
+	view := r.core.GetReadView(now)
+	r.viewMutex.Lock()
+	r.view = view
+	r.sharedView.Store(nil)
+	r.viewMutex.Unlock()
+	if hasLocationChange {
+		role := &publishedRole{location: r.core.GetLocation(), configuration: r.core.GetConfiguration()}
+		role.getAnnouncement = sync.OnceValue(func() wire.Message { return encodedFrame(role.location.AppendFrame(nil)) })
+		r.role.Store(role)
+	}
+}
+
+// GetReadView returns what the node may serve, as of its last event.
+func (p *publication) GetReadView() *readview.View {
+	if shared := p.sharedView.Load(); shared != nil {
+		return shared
+	}
+	shared := new(readview.View) // An allocation may have to help the collector, which must not hold up the committer.
+	p.viewMutex.Lock()
+	defer p.viewMutex.Unlock()
+	*shared = p.view
+	p.sharedView.Store(shared)
+	return shared
+}
+
+// GetLocation says where the primary is, as far as the node knows.
+func (p *publication) GetLocation() wire.Location {
+	location := p.role.Load().location
+	location.SavedOffset = p.GetReadView().Saved.Offset
+	return location
+}
+
+// GetConfiguration returns the newest configuration that the node knows, or nil.
+func (p *publication) GetConfiguration() *topology.Configuration { return p.role.Load().configuration }

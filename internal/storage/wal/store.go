@@ -1,0 +1,195 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// logDirectoryFormat names the subdirectory of each log but ids.DefaultLog.
+const logDirectoryFormat = "log-%d"
+
+// Options configures a Store. A zero field selects its default.
+type Options struct {
+	// FS defaults to vfs.OS.
+	FS vfs.FS
+	// Directory is the node's data directory.
+	Directory string
+	// CacheBytes bounds the durable log that all logs together keep in memory.
+	CacheBytes int64
+	// ReserveBytes is the space on the volume that GetFreeBytes excludes.
+	ReserveBytes int64
+	// JournalBytes is the size of a new journal.
+	JournalBytes int64
+	// RunTasks runs the writes of a large flush, and returns when all have returned. It
+	// may run them in any order, and should run them at once. The default runs them in turn.
+	RunTasks func(tasks []func())
+}
+
+// settings is equal in a store and its logs, and never changes.
+type settings struct {
+	fs            vfs.FS
+	dataDirectory string
+	reserveBytes  int64
+	blockSize     int64
+	runTasks      func(tasks []func())
+}
+
+// Store is a locked data directory: its logs, and the journal, cache capacity and free
+// space that they share. It is safe for concurrent use. See journal/host-store.md.
+type Store struct {
+	settings
+	directory  string
+	cacheBytes ids.Position
+	lock       io.Closer
+	journal    journal
+	// appendedBytes counts the appends of all logs.
+	appendedBytes atomic.Int64
+
+	// mutex serializes OpenLog, Maintain and Close, and is acquired before any mutex of a log.
+	mutex sync.Mutex
+	logs  []*Log
+}
+
+// OpenStore locks the data directory and recovers all its logs, of which ids.DefaultLog always
+// exists. All recovered log is durable.
+func OpenStore(options Options) (*Store, error) {
+	s := &Store{
+		settings: settings{
+			fs: cmp.Or(options.FS, vfs.OS), dataDirectory: options.Directory, reserveBytes: cmp.Or(options.ReserveBytes, DefaultReserveBytes),
+		},
+		directory:  filepath.Join(options.Directory, logDirectoryName),
+		cacheBytes: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
+	}
+	s.journal.path, s.journal.size = filepath.Join(s.directory, journalName), cmp.Or(options.JournalBytes, DefaultJournalBytes)
+	if s.runTasks = options.RunTasks; s.runTasks == nil {
+		s.runTasks = runInTurn
+	}
+	if err := s.open(); err != nil {
+		return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
+	}
+	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	if err := s.fs.MkdirAll(s.directory); err != nil {
+		return err
+	}
+	if s.lock, err = s.fs.Lock(filepath.Join(s.dataDirectory, lockName)); err != nil {
+		return err
+	}
+	if err := s.recoverLogs(); err != nil {
+		return errors.Join(err, s.Close())
+	}
+	return nil
+}
+
+// recoverLogs skips no log, because the journal would overwrite its pages.
+func (s *Store) recoverLogs() (err error) {
+	if s.blockSize, err = s.fs.GetBlockSize(filepath.Join(s.dataDirectory, lockName)); err != nil {
+		return err
+	}
+	if err := s.loadJournal(); err != nil {
+		return err
+	}
+	if _, err := s.OpenLog(ids.DefaultLog); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		var id ids.LogID
+		if _, scanError := fmt.Sscanf(name, logDirectoryFormat, &id); err == nil && scanError == nil && name == formatSubdirectory(id) {
+			err = s.recoverSubdirectory(id)
+		}
+	}
+	return err
+}
+
+// recoverSubdirectory skips a log whose creation was interrupted, because finishing that needs free space.
+func (s *Store) recoverSubdirectory(id ids.LogID) error {
+	names, err := s.fs.List(filepath.Join(s.directory, formatSubdirectory(id)))
+	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name != manifestName+".tmp" }) {
+		_, err = s.OpenLog(id)
+	}
+	return err
+}
+
+func formatSubdirectory(id ids.LogID) string {
+	if id == ids.DefaultLog {
+		return ""
+	}
+	return fmt.Sprintf(logDirectoryFormat, id)
+}
+
+// OpenLog returns the log with id, which it creates if the store has none.
+func (s *Store) OpenLog(id ids.LogID) (*Log, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lock == nil {
+		return nil, ErrClosed
+	}
+	if index := slices.IndexFunc(s.logs, func(l *Log) bool { return l.id == id }); index >= 0 {
+		return s.logs[index], nil
+	}
+	l := &Log{settings: s.settings, store: s, id: id, directory: filepath.Join(s.directory, formatSubdirectory(id))}
+	l.cache.capacity = s.cacheBytes
+	l.cache.publish()
+	s.logs = append(s.logs, l)
+	if err := l.recoverLog(); err != nil {
+		s.logs = s.logs[:len(s.logs)-1]
+		return nil, errors.Join(err, l.closeFiles())
+	}
+	delete(s.journal.recoveredPages, id)
+	s.divideCache()
+	return l, nil
+}
+
+// ListLogs returns the logs, ids.DefaultLog first.
+func (s *Store) ListLogs() []*Log {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.logs)
+}
+
+// Close releases the files and the lock. It flushes a log only if its segments lack log of the journal.
+func (s *Store) Close() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lock == nil {
+		return nil
+	}
+	for _, l := range s.logs {
+		if view := l.getSnapshot(); view.failure == nil && view.Stored != view.Durable {
+			err = errors.Join(err, ignoreError(l.Flush(), ErrNoSpace))
+		}
+		err = errors.Join(err, l.applyPendingIfIdle(), l.closeFiles())
+	}
+	if s.journal.file != nil {
+		err = errors.Join(err, s.journal.file.Close())
+	}
+	err, s.lock = errors.Join(err, s.lock.Close()), nil
+	return err
+}
+
+// Open is OpenStore for a caller that needs only ids.DefaultLog.
+func Open(options Options) (*Log, error) {
+	store, err := OpenStore(options)
+	if err != nil {
+		return nil, err
+	}
+	return store.OpenLog(ids.DefaultLog)
+}
+
+// Maintain is Store.Maintain for a log from Open.
+func (l *Log) Maintain() (more bool, err error) { return l.store.Maintain() }
+
+// Close is Store.Close for a log from Open.
+func (l *Log) Close() error { return l.store.Close() }

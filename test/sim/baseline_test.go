@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// cutPowerWithoutRetention leaves a disk that has neither a ledger nor the age of the log.
+func (c *scenario) cutPowerWithoutRetention(h *host) {
+	identity, disk := h.getNode().core.GetIdentity(), h.getNode().disk
+	identity.Retention = nil
+	h.cutPower()
+	h.disk.memory.SetFault(nil)
+	c.require(disk.Identities.StoreIdentity(disk.Log.GetID(), identity) == nil, "cannot store the identity of %s", h)
+}
+
+func (c *scenario) waitForRecordedLoss() {
+	c.requireCount("covered log lost its last copy", 1)
+	c.waitUntil(checkScenario, 20*time.Second, 100*time.Millisecond, c.findUnrecordedLoss)
+}
+
+func TestLossIsRecordedAlthoughNoDiskHasALedger(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		applyToEach(c.listHosts(kindNode), c.cutPowerWithoutRetention)
+		c.n6.wipeDisk()
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		c.waitForRecordedLoss()
+	})
+}
+
+func TestLogThatWasReleasedBeforeALongerWindowIsNoLoss(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		c.setPolicy("history_until_trim", "true")
+		c.runFor(time.Second)
+		c.requireCount("epoch: set_baseline", 1)
+		applyToEach(c.listHosts(kindNode), c.cutPowerWithoutRetention)
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		c.runFor(5 * time.Second)
+		c.require(c.n1.getNode().first > 0, "no log was released")
+		c.requireCount("epoch: record_loss", 0)
+	})
+}
+
+func TestLossIsRecordedForAWindowThatItsOnlyHolderNeverKnew(t *testing.T) {
+	for name, isPrimaryLost := range map[string]bool{"same primary": false, "primary dies when the holder has returned": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { p.policy.History.Bytes = 64 << 10 }, func(c *scenario) {
+				c.n6.killProcess()
+				c.writeHistory(256 << 10)
+				c.setPolicy("history_bytes", "16MiB")
+				c.runFor(time.Second)
+				c.n6.wipeDisk()
+				if c.n6.startProcess(); isPrimaryLost {
+					c.delayProposals(topology.KindSetBaseline, time.Hour)
+					c.waitForCatchUp(c.n6)
+					c.n1.killProcess()
+					c.waitForNewTerm()
+					c.delayControl = nil
+					c.n1.startProcess()
+				}
+				c.waitForRecordedLoss()
+			})
+		})
+	}
+}
+
+// The restarted primary first knows of no saved log, and passes on the accounts that it has inherited.
+func TestAccountOfASilentMemberSurvivesRestartsOfThePrimary(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.History.Bytes, p.stateStorageInterval = 64<<10, time.Hour }, func(c *scenario) {
+		first := c.n6.disk.stored[0].First
+		c.n6.killProcess()
+		c.writeHistory(256 << 10)
+		c.setPolicy("history_bytes", "16MiB")
+		for range 2 {
+			c.runFor(time.Second)
+			applyToEach(c.listHosts(kindNode)[:5], (*host).cutPower)
+			applyToEach(c.listHosts(kindNode)[:5], (*host).startProcess)
+			c.waitForWrites()
+		}
+		c.runFor(time.Second)
+		refusal := c.findRefusal(c.n1, first.Offset)
+		c.require(refusal != nil && refusal.Code == wire.CodeUnavailable, "n1 answers %v for a record that only n6 has", refusal)
+	})
+}
