@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,7 +52,9 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 				return err
 			}
 			defer logClient.Close()
-			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)
+			defer stopLogger()
+			options.Logger = logger
 			return postgres.Receive(command.Context(), logClient, options)
 		},
 	}

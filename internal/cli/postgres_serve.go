@@ -40,7 +40,9 @@ command issues one in memory.`,
 			if err := topology.ValidateName("--site", site); site != "" && err != nil {
 				return withExitStatus(exitUsage, err)
 			}
-			options := walsender.Options{Admin: adminClient, Site: site, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+			logger, stopLogger := startLogger(command.ErrOrStderr(), newTextHandler)
+			defer stopLogger()
+			options := walsender.Options{Admin: adminClient, Site: site, Logger: logger}
 			if options.Credentials, err = loadServeCredentials(command, host, options.Logger); err != nil {
 				return err
 			}

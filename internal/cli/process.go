@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -100,12 +101,12 @@ func defineProcess(command *cobra.Command, role pki.Role, open func(*config.Proc
 }
 
 func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
-	var handler slog.Handler
+	var newHandler func(io.Writer) slog.Handler
 	switch options := (&slog.HandlerOptions{Level: r.logLevel, ReplaceAttr: formatLogDuration}); r.logFormat {
 	case "json":
-		handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+		newHandler = func(output io.Writer) slog.Handler { return slog.NewJSONHandler(output, options) }
 	case "text":
-		handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+		newHandler = func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, options) }
 	default:
 		return newUsageError("--log-format is %q, expected json or text", r.logFormat)
 	}
@@ -113,7 +114,10 @@ func (r *processRunner) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	logger := slog.New(handler).With("process", process.Name)
+	logger, stopLogger := startLogger(command.ErrOrStderr(), func(output io.Writer) slog.Handler {
+		return newHandler(output).WithAttrs([]slog.Attr{slog.String("process", process.Name)})
+	})
+	defer stopLogger()
 	slog.SetDefault(logger)
 	logger.Info("starting", "role", r.role, "cluster", process.Cluster, "version", describeBuild().Version, "pid", os.Getpid())
 	if err := r.runProcess(command.Context(), process, logger); err != nil {

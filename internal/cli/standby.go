@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/config"
@@ -27,7 +29,8 @@ nearest members that have it, and is complete. --wait returns when it is complet
 
 If the context names the cluster's authority, this also writes the node's bundle.
 Copy it to the new host and run 'epochlog node' there, before or after this
-command returns. Repeating the command is safe.`,
+command returns. Repeating the command is safe. It is refused if a flag differs
+from the member's setting; 'standby set' changes those.`,
 		Example: "  epochlog standby add east-4 --site east --address 10.2.0.14:7400 --wait",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -46,6 +49,9 @@ command returns. Repeating the command is safe.`,
 			}
 			member.History = &window
 		}
+		if !command.Flags().Changed("sync-eligible") {
+			member.SyncEligible = !isIneligibleMember(command.Context(), client, member.Name)
+		}
 		addition := topology.Change{Kind: topology.KindAddStandby, Member: member}
 		writeBundle, err := prepareBundle(command, &addition, pki.RoleNode, config.Node{Name: member.Name, Site: member.Site, Address: member.Address})
 		if err != nil {
@@ -54,6 +60,16 @@ command returns. Repeating the command is safe.`,
 		return flags.runChange(command, client, addition, writeBundle)
 	})
 	return command
+}
+
+// isIneligibleMember lets a repeated addition without --sync-eligible keep the member's setting.
+func isIneligibleMember(ctx context.Context, client *admin.Client, name string) bool {
+	configuration, err := client.GetConfiguration(ctx)
+	if err != nil {
+		return false // The change itself reports an unreachable cluster.
+	}
+	existing := configuration.FindMemberByName(name)
+	return existing != nil && !existing.SyncEligible
 }
 
 func newStandbyRemoveCommand() *cobra.Command {

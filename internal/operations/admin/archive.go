@@ -205,7 +205,7 @@ func (l *findingList) diagnoseUploads(status *Status, view *wire.ArchiveStatus) 
 
 // describeArchiveChange adds what any change means for the archive.
 func (p planner) describeArchiveChange() {
-	previous, next, view := p.previous.Policy.Archive, p.next.Policy.Archive, p.status.getArchiveView()
+	previous, next := p.previous.Policy.Archive, p.next.Policy.Archive
 	if location, err := url.Parse(next.URL); err == nil && location.Scheme == "file" && next.URL != previous.URL {
 		if _, err := os.Stat(location.Path); errors.Is(err, fs.ErrNotExist) {
 			p.addNote("%s does not exist on this machine; the nodes create it if its parent exists, so check that it is on the shared volume", location.Path)
@@ -220,7 +220,7 @@ func (p planner) describeArchiveChange() {
 		p.addRisk("the log at %s is no longer read, extended or expired; its objects stay", previous.URL)
 	case previous.URL != next.URL:
 		p.addNote("every node keeps the log until it is archived; 'epochlog status' shows whether the nodes reach the store")
-	case next.Age > 0 && (previous.Age == 0 || next.Age < previous.Age) && view != nil:
+	case next.Age > 0 && (previous.Age == 0 || next.Age < previous.Age) && next.URL != "":
 		p.addRisk("archived log that is older than %s is deleted", units.Duration(next.Age))
 	case next.AllowsGap && !previous.AllowsGap:
 		p.addRisk("log that the archive cannot take before a disk fills is given up")

@@ -2,8 +2,11 @@ package provision
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -57,9 +60,29 @@ func WriteProcess(path string, process *config.Process) error {
 	return writeFile(path, content)
 }
 
+// writeFile keeps the owner and mode of a file that it replaces, since another user's program may read it.
 func writeFile(path string, content []byte) error {
+	if previous, err := os.Stat(path); err == nil {
+		return rewriteFile(path, content, previous)
+	}
 	if err := vfs.OS.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return vfs.WriteFileAtomic(vfs.OS, path, content)
+}
+
+func rewriteFile(path string, content []byte, previous fs.FileInfo) error {
+	directory, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	status, mode := previous.Sys().(*syscall.Stat_t), previous.Mode().Perm()
+	if filepath.Base(path) == keyFileName {
+		mode &^= 0o007 // A new key is never open to every user.
+	}
+	if err := replaceFile(directory, filepath.Base(path), content, Owner{UserID: int(status.Uid), GroupID: int(status.Gid)}, mode); err != nil {
+		return fmt.Errorf("replace %s, keeping its owner %d and group %d: %w", path, status.Uid, status.Gid, err)
+	}
+	return syncDirectory(directory.Open("."))
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
+// unfinishedCopyPath exists while Install copies a bundle's data. It is on the data's own file system.
+const unfinishedCopyPath = DataDirectoryName + "/install-unfinished"
+
 // Owner is the user that runs installed processes.
 type Owner struct {
 	UserID, GroupID int
@@ -28,7 +31,7 @@ type Installation struct {
 }
 
 // Install copies the bundle of a node or witness to stateDirectory/NAME. If that process is
-// installed already, it replaces only the tls directory and the archive's settings. It never overwrites data.
+// installed already, it replaces only the tls directory, and adds the archive's settings if there are none. It never overwrites data.
 func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation, error) {
 	process, err := config.LoadProcess(filepath.Join(bundleDirectory, ConfigFileName))
 	if err != nil {
@@ -46,7 +49,7 @@ func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation,
 	entries := []string{tlsDirectoryName, DataDirectoryName, ConfigFileName}
 	switch installed, err := config.LoadProcess(filepath.Join(result.Directory, ConfigFileName)); {
 	case errors.Is(err, fs.ErrNotExist):
-		if hasData(result.Directory) {
+		if hasData(result.Directory, bundleDirectory) {
 			entries = []string{tlsDirectoryName, ConfigFileName}
 		}
 	case err != nil:
@@ -57,7 +60,8 @@ func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation,
 	default:
 		entries, result.Renewed = entries[:1], true
 	}
-	if _, err := os.Stat(process.ArchiveSettingsPath); err == nil {
+	// The installed keys may have been rotated since the bundle got its own.
+	if isPresent(process.ArchiveSettingsPath) && (!result.Renewed || !isPresent(filepath.Join(result.Directory, config.ArchiveSettingsFileName))) {
 		entries = slices.Insert(entries, 0, config.ArchiveSettingsFileName)
 	}
 	if err := errors.Join(os.MkdirAll(result.Directory, 0o700), os.Lchown(result.Directory, owner.UserID, owner.GroupID), syncDirectory(os.Open(stateDirectory))); err != nil {
@@ -66,10 +70,20 @@ func Install(bundleDirectory, stateDirectory string, owner Owner) (Installation,
 	return result, copyEntries(os.DirFS(bundleDirectory), entries, result.Directory, owner)
 }
 
-// hasData tells a data directory that a process has used from a freshly mounted file system.
-func hasData(directory string) bool {
-	entries, _ := os.ReadDir(filepath.Join(directory, DataDirectoryName)) // An unreadable one is also unwritable.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" })
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// hasData reports whether a copy of the bundle's data would overwrite that of a process. A freshly
+// mounted file system may have entries of its own.
+func hasData(directory, bundleDirectory string) bool {
+	dataDirectory := filepath.Join(directory, DataDirectoryName)
+	entries, _ := os.ReadDir(filepath.Join(bundleDirectory, DataDirectoryName)) // The copy reports an unreadable one.
+	return !isPresent(filepath.Join(directory, unfinishedCopyPath)) && slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		_, err := os.Lstat(filepath.Join(dataDirectory, entry.Name()))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 // copyEntries writes through an os.Root, because the caller is root and the owner of the
@@ -81,21 +95,11 @@ func copyEntries(source fs.FS, entries []string, directory string, owner Owner) 
 	}
 	defer destination.Close()
 	for _, top := range entries {
-		err := fs.WalkDir(source, top, func(path string, entry fs.DirEntry, err error) error {
-			switch {
-			case top == DataDirectoryName && errors.Is(err, fs.ErrNotExist):
-				err = destination.MkdirAll(path, 0o700) // Some ways of copying drop an empty directory.
-			case err != nil:
-			case entry.IsDir():
-				err = destination.MkdirAll(path, 0o700)
-			default:
-				err = copyFile(source, destination, path, owner)
-			}
-			if err != nil {
-				return err
-			}
-			return errors.Join(destination.Lchown(path, owner.UserID, owner.GroupID), syncDirectory(destination.Open(filepath.Dir(path))))
-		})
+		if top == DataDirectoryName {
+			err = copyData(source, destination, owner)
+		} else {
+			err = copyTree(source, destination, top, owner)
+		}
 		if err != nil {
 			return err
 		}
@@ -103,18 +107,51 @@ func copyEntries(source fs.FS, entries []string, directory string, owner Owner) 
 	return nil
 }
 
+func copyData(source fs.FS, destination *os.Root, owner Owner) error {
+	if err := errors.Join(destination.MkdirAll(unfinishedCopyPath, 0o700), syncDirectory(destination.Open(DataDirectoryName))); err != nil {
+		return err
+	}
+	if err := copyTree(source, destination, DataDirectoryName, owner); err != nil {
+		return err
+	}
+	return errors.Join(destination.Remove(unfinishedCopyPath), syncDirectory(destination.Open(DataDirectoryName)))
+}
+
+func copyTree(source fs.FS, destination *os.Root, top string, owner Owner) error {
+	return fs.WalkDir(source, top, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case top == DataDirectoryName && errors.Is(err, fs.ErrNotExist):
+			err = destination.MkdirAll(path, 0o700) // Some ways of copying drop an empty directory.
+		case err != nil:
+		case entry.IsDir():
+			err = destination.MkdirAll(path, 0o700)
+		default:
+			err = copyFile(source, destination, path, owner)
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(destination.Lchown(path, owner.UserID, owner.GroupID), syncDirectory(destination.Open(filepath.Dir(path))))
+	})
+}
+
 func copyFile(source fs.FS, destination *os.Root, path string, owner Owner) error {
 	content, err := fs.ReadFile(source, path)
 	if err != nil {
 		return err
 	}
+	return replaceFile(destination, path, content, owner, 0o600)
+}
+
+// replaceFile is atomic. The caller syncs the directory.
+func replaceFile(destination *os.Root, path string, content []byte, owner Owner, mode fs.FileMode) error {
 	file, err := destination.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chown(owner.UserID, owner.GroupID), file.Sync(), file.Close()); err != nil {
-		return err
+	if err := errors.Join(err, file.Chown(owner.UserID, owner.GroupID), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, destination.Remove(path+".tmp"))
 	}
 	return destination.Rename(path+".tmp", path)
 }

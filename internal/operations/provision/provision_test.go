@@ -75,7 +75,7 @@ func TestBundlesAreSelfContained(t *testing.T) {
 		if identity.Name != name || identity.Role != role || identity.Cluster != process.Cluster || len(process.Witnesses) != 5 {
 			t.Errorf("%s has %+v and %+v", name, process, identity)
 		}
-		if hasData(moved) != (role == pki.RoleWitness) {
+		if hasData(moved, moved) != (role == pki.RoleWitness) {
 			t.Errorf("%s: expected initial data on witnesses only", name)
 		}
 		if slices.Contains(slices.Collect(maps.Values(readTree(t, moved))), authorityKey) {

@@ -47,6 +47,14 @@ type Ancestor struct {
 	End     ids.Point     `json:"end"`
 }
 
+// getInheritedEnd returns the offset at which a restored cluster starts, or 0.
+func (a *Archive) getInheritedEnd() ids.Offset {
+	if len(a.Ancestors) == 0 {
+		return 0
+	}
+	return a.Ancestors[len(a.Ancestors)-1].End.Offset
+}
+
 // SharesLog reports whether the records before end are known to be the same in this cluster and in cluster.
 func (c *Configuration) SharesLog(cluster ids.ClusterID, end ids.Offset) bool {
 	return cluster == c.Cluster || slices.ContainsFunc(c.Archive.Ancestors, func(ancestor Ancestor) bool {

@@ -18,12 +18,24 @@ func addStandby(c *Configuration, change Change) error {
 		return Refuse("%s is being removed; add it again once the removal is complete", existing.Name)
 	}
 	if existing != nil && existing.Site == change.Member.Site && existing.Address == change.Member.Address {
-		return ErrAlreadyDone
+		return existing.checkRepeatedAddition(change.Member)
 	}
 	if err := c.revokeFormerHolder(change.Member.Name, change); err != nil {
 		return err
 	}
 	return c.insertMember(change.Member, StateJoining)
+}
+
+// checkRepeatedAddition returns ErrAlreadyDone only if m has every setting that requested names.
+func (m *Member) checkRepeatedAddition(requested Member) error {
+	switch {
+	case requested.History != nil && (m.History == nil || *m.History != *requested.History):
+		return Refuse("%s is already a member, with another history window; to change that, run `epochlog standby set %[1]s history WINDOW`", m.Name)
+	case requested.SyncEligible != m.SyncEligible:
+		return Refuse("%s is already a member, with sync_eligible = %t; to change that, run `epochlog standby set %[1]s sync_eligible %[3]t`",
+			m.Name, m.SyncEligible, requested.SyncEligible)
+	}
+	return ErrAlreadyDone
 }
 
 func removeStandby(c *Configuration, change Change) error {
