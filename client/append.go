@@ -91,7 +91,7 @@ func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expe
 	appends := c.session.Producer
 	switch {
 	case ctx.Err() != nil:
-		return false, producer.Refuse(context.Cause(ctx))
+		return false, producer.Refuse(getContextError(ctx))
 	case c.session.GetCloseCause() != nil:
 		return false, producer.Refuse(ErrClosed)
 	case !appends.CanAdmit(records):
@@ -108,7 +108,7 @@ func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expe
 func (c *Client) cancelStream(ctx context.Context, stream *producer.Stream) {
 	c.mutex.Lock()
 	defer c.unlock()
-	cause := fmt.Errorf("%w: %w", context.Cause(ctx), c.session.ExplainDelay())
+	cause := fmt.Errorf("%w: %w", getContextError(ctx), c.session.ExplainDelay())
 	if isDeferred := c.session.Stop(stream, cause); isDeferred {
 		time.AfterFunc(refusalGrace, func() {
 			c.mutex.Lock()

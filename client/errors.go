@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
@@ -69,4 +72,16 @@ func describeEOF(err error) error {
 		return errors.New("the node closed the connection")
 	}
 	return err
+}
+
+// getContextError returns the cause for which ctx has ended. A cause that is the result of
+// another call, as under errgroup, keeps only its text: it would match as this call's result.
+func getContextError(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	_, isAnswer := errors.AsType[*wire.Error](cause)
+	matchesCause := func(target error) bool { return errors.Is(cause, target) }
+	if isAnswer || slices.ContainsFunc([]error{ErrRefused, ErrUnknown, ErrConflict, ErrClosed, io.EOF}, matchesCause) {
+		return fmt.Errorf("%w (%s)", ctx.Err(), cause.Error())
+	}
+	return cause
 }

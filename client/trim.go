@@ -63,7 +63,7 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 		}
 		wait.Sleep(ctx, trimRetryDelay)
 	}
-	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, context.Cause(ctx), lastErr)
+	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, getContextError(ctx), lastErr)
 }
 
 // refreshWitnesses asks the known processes until one answers, since the witnesses may have been replaced.

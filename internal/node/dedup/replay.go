@@ -57,7 +57,7 @@ func (r *Replay) replayBatch(batch record.Batch) error {
 		if err != nil {
 			return err
 		}
-		r.table.Add(&entry, offset, batch.UnixNano/int64(time.Second))
+		r.table.Add(&entry, entry.Payload.ComputeChecksum(), offset, batch.UnixNano/int64(time.Second))
 		offset += ids.Offset(entry.RecordCount)
 	}
 	return nil

@@ -58,6 +58,7 @@ func (t *Table) restore(source *record.Producer) {
 	index := t.insert(source.ID)
 	producer := &t.producers[index]
 	producer.LastActive, producer.Appends = source.LastActive, append(producer.Appends, source.Appends...)
+	producer.LastChecksum, producer.HasLastChecksum = source.LastChecksum, source.HasLastChecksum
 }
 
 // remove puts the last entry at index.
@@ -79,7 +80,8 @@ func (t *Table) Release(id ids.ProducerID) {
 }
 
 // ClassifyAppend looks up a request. With CodeOK it is new, unless isDuplicate says
-// that it is already stored at offset.
+// that it is already stored at offset. With CodeChecksumMismatch, another append has its
+// sequence, and is stored at offset.
 func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids.Offset, isDuplicate bool) {
 	if request.Producer == (ids.ProducerID{}) {
 		return wire.CodeOK, 0, false
@@ -96,9 +98,15 @@ func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids
 		}
 		if request.Sequence <= lastSequence {
 			for _, stored := range producer.Appends {
-				if stored.Sequence == request.Sequence {
-					return wire.CodeOK, stored.Offset, true
+				if stored.Sequence != request.Sequence {
+					continue
 				}
+				// Callers choose sequences only over HTTP, where only the last one can be retried.
+				hasOtherPayload := stored.Sequence == lastSequence && producer.HasLastChecksum && producer.LastChecksum != request.Checksum
+				if hasOtherPayload {
+					return wire.CodeChecksumMismatch, stored.Offset, false
+				}
+				return wire.CodeOK, stored.Offset, true
 			}
 			return wire.CodeStaleSequence, 0, false
 		}
@@ -109,8 +117,8 @@ func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids
 	return wire.CodeOK, 0, false
 }
 
-// Add records that entry was stored at offset.
-func (t *Table) Add(entry *record.Entry, offset ids.Offset, unixSeconds int64) {
+// Add records that entry, whose payload has checksum, was stored at offset.
+func (t *Table) Add(entry *record.Entry, checksum record.Checksum, offset ids.Offset, unixSeconds int64) {
 	if entry.Producer == (ids.ProducerID{}) {
 		return
 	}
@@ -122,7 +130,7 @@ func (t *Table) Add(entry *record.Entry, offset ids.Offset, unixSeconds int64) {
 		index = t.insert(entry.Producer)
 	}
 	producer := &t.producers[index]
-	producer.LastActive = unixSeconds
+	producer.LastActive, producer.LastChecksum, producer.HasLastChecksum = unixSeconds, checksum, true
 	producer.Appends = slices.DeleteFunc(producer.Appends, func(stored record.ProducerAppend) bool {
 		return entry.Sequence-stored.Sequence > ids.Sequence(entry.UnresolvedCount)
 	})

@@ -56,11 +56,11 @@ var bodyFormats = map[string]bodyFormat{
 // reverse, would be saved as wrong data.
 func findBodyFormat(request *http.Request) (bodyFormat, error) {
 	contentType := request.Header.Get("Content-Type")
-	mediaType, _, _ := mime.ParseMediaType(contentType) // Invalid input matches no format.
+	mediaType, _, err := mime.ParseMediaType(contentType) // With invalid parameters, it still returns a type.
 	format, found := bodyFormats[mediaType]
 	var message string
 	switch encoding := request.Header.Get("Content-Encoding"); {
-	case !found:
+	case !found || err != nil:
 		message = fmt.Sprintf("Content-Type is %q, expected %s (one record), %s or %s (a batch)",
 			contentType, mediaTypeRecord, mediaTypeJSON, mediaTypeBatch)
 	case encoding != "" && encoding != "identity":

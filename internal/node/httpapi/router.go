@@ -84,6 +84,11 @@ func dispatchRequest(candidates []route, writer http.ResponseWriter, request *ht
 		return wire.NewError(wire.CodeForbidden, "%s %s requires role %s, but certificate %q has role %s",
 			selected.method, selected.path, selected.role, identity.Name, identity.Role)
 	}
+	// Below HTTP/1.1, net/http ignores and removes Transfer-Encoding, so the body's framing cannot be verified.
+	if request.Method != http.MethodGet && !request.ProtoAtLeast(1, 1) {
+		writer.Header().Set("Connection", "close")
+		return wire.NewError(wire.CodeMalformed, "%s requires HTTP/1.1, and the request is %s", request.Method, request.Proto)
+	}
 	// Every other header that the API reads is a list, or is checked by net/http.
 	for _, name := range []string{"Content-Type", "Content-Encoding"} {
 		if values := request.Header[name]; len(values) > 1 {

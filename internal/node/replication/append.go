@@ -82,9 +82,13 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 	nextOffset := p.sequencer.getNextOffset()
 	code, storedOffset, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
 	switch kindRefusal := p.kindGuard.CheckWriter(p.node.GetConfiguration().LogKind, request.LogKind, p.isLogEmpty); {
-	case isDuplicate:
+	case isDuplicate && (request.ExpectedOffset == wire.AnyOffset || request.ExpectedOffset == storedOffset):
 		p.awaitSaved(request, storedOffset)
 		p.resolveWaiters()
+	case isDuplicate, code == wire.CodeChecksumMismatch:
+		p.node.refuseAppend(request, wire.NewError(wire.CodeChecksumMismatch,
+			"sequence %d of this producer belongs to the append at offset %d, whose records or expected offset differ; a new append needs a higher sequence",
+			request.Sequence, storedOffset))
 	case code == wire.CodeExpired, request.NotBefore != wire.AnyOffset && request.NotBefore > nextOffset:
 		// A NotBefore beyond the log dates from before a failover with data loss.
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeExpired, "the producer's deduplication state has expired"))

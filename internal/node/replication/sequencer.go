@@ -74,7 +74,7 @@ func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offse
 // add puts entry into the open batch. If that is then full, it may alias the
 // payload, and must be sealed at once.
 func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Checksum) {
-	s.producers.Add(entry, s.getNextOffset(), now.Unix())
+	s.producers.Add(entry, checksum, s.getNextOffset(), now.Unix())
 	s.openRecordCount += entry.RecordCount
 	if len(entry.Payload) >= minTailBytes {
 		s.open, s.tail, s.tailChecksum = entry.AppendPrefix(s.open), entry.Payload, checksum

@@ -17,6 +17,9 @@ import (
 //	expired-before offset
 //	producer count, then for each: ID, last-active time, append count,
 //	    then for each append: sequence, offset
+//
+// LastChecksum is encoded as the offset of a leading append of sequence 0, which no
+// producer uses. A build that does not know it drops it at the producer's next append.
 type Checkpoint struct {
 	// Terms covers the batches before the checkpoint.
 	Terms TermHistory
@@ -34,6 +37,9 @@ type Producer struct {
 	// Appends lists the appends that it may still retry, oldest first. It is
 	// never empty.
 	Appends []ProducerAppend
+	// LastChecksum is that of the last append's payload. Earlier releases stored none.
+	LastChecksum    Checksum
+	HasLastChecksum bool
 }
 
 // ProducerAppend maps a sequence to the first offset that it was given.
@@ -56,7 +62,12 @@ func (c *Checkpoint) AppendTo(body []byte) []byte {
 		producer := &c.Producers[index]
 		body = append(body, producer.ID[:]...)
 		body = binary.AppendUvarint(body, uint64(producer.LastActive))
-		body = binary.AppendUvarint(body, uint64(len(producer.Appends)))
+		if producer.HasLastChecksum {
+			body = binary.AppendUvarint(body, uint64(len(producer.Appends)+1))
+			body = binary.AppendUvarint(binary.AppendUvarint(body, 0), uint64(producer.LastChecksum))
+		} else {
+			body = binary.AppendUvarint(body, uint64(len(producer.Appends)))
+		}
 		for _, stored := range producer.Appends {
 			body = binary.AppendUvarint(body, uint64(stored.Sequence))
 			body = binary.AppendUvarint(body, uint64(stored.Offset))
@@ -119,14 +130,16 @@ func (d *Decoder) readTerms() TermHistory {
 }
 
 func (d *Decoder) readProducer(producer *Producer) {
-	producer.Appends = producer.Appends[:0]
+	*producer = Producer{Appends: producer.Appends[:0]}
 	producer.ID = d.ReadProducerID()
 	producer.LastActive = int64(d.ReadUvarint())
 	for count := d.ReadUvarint(); count > 0 && !d.failed; count-- {
-		producer.Appends = append(producer.Appends, ProducerAppend{
-			Sequence: ids.Sequence(d.ReadUvarint()),
-			Offset:   ids.Offset(d.ReadUvarint()),
-		})
+		sequence, value := ids.Sequence(d.ReadUvarint()), d.ReadUvarint()
+		if sequence == 0 && count > 1 && !producer.HasLastChecksum {
+			producer.LastChecksum, producer.HasLastChecksum = Checksum(value), true
+		} else {
+			producer.Appends = append(producer.Appends, ProducerAppend{Sequence: sequence, Offset: ids.Offset(value)})
+		}
 	}
 	d.failed = d.failed || len(producer.Appends) == 0
 }
