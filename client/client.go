@@ -131,8 +131,15 @@ func (c *Client) runQuery(ctx context.Context, kind session.QueryKind) (bounds B
 	case <-done:
 	case <-ctx.Done():
 		c.mutex.Lock()
-		c.session.CancelQuery(query, context.Cause(ctx))
+		c.session.CancelQuery(query, getContextError(ctx))
 		c.unlock()
 	}
 	return bounds, err
+}
+
+// explainDelay returns what keeps the Client's queries waiting.
+func (c *Client) explainDelay() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.ExplainDelay()
 }

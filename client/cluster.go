@@ -21,6 +21,7 @@ type cluster struct {
 	dialer      *transport.Dialer
 	readers     readerGroup
 	descriptors descriptorBudget
+	suspects    suspectTable
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
 }

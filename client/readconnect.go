@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ const (
 	// minReadTimeout is how late a node may be before a Reader tries another.
 	// It grows with each round in which no node served the read.
 	minReadTimeout = time.Second
-	// minOffsetWait covers a node's wait for ReadRequest.MinOffset.
+	// minOffsetWait covers a node's wait for ReadRequest.MinOffset or From.
 	minOffsetWait  = 5 * time.Second
 	readRetryDelay = 100 * time.Millisecond
 )
@@ -34,9 +35,16 @@ type readAttempt struct {
 	// hasTransientFailure is true if another node may answer differently later.
 	refusal             error
 	hasTransientFailure bool
-	// lastErr prefers an answer, if this round has one, to a failure to connect.
-	lastErr   error
+	// hasAnswer is true if a node has answered in this round, which explains a delay better than a failure to connect.
 	hasAnswer bool
+	// hasFallback is true if the Reader left a node that served it. The first round, which asks that one too, then has no deadline.
+	hasFallback bool
+	// isEndInDoubt is true if a node has not reached the confirmed end, which a failover with data loss may have lowered.
+	isEndInDoubt bool
+}
+
+func (a *readAttempt) getTimeout() time.Duration {
+	return time.Duration(min(max(a.roundCount, 1), 10)) * minReadTimeout
 }
 
 // connect opens a stream on some node, and applies its first message.
@@ -44,7 +52,7 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 	if err := r.options.After.validate(); err != nil {
 		return err
 	}
-	if timeout := r.options.Timeout; timeout > 0 {
+	if timeout := r.options.Timeout; timeout > 0 && !attempt.hasFallback {
 		if attempt.deadline.IsZero() {
 			attempt.deadline = time.Now().Add(timeout)
 		}
@@ -54,19 +62,27 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 	}
 	stopSearch := func() {}
 	defer func() { stopSearch() }()
-	for ctx.Err() == nil && !r.client.isClosed() {
+	for ctx.Err() == nil {
 		if len(attempt.remaining) == 0 {
+			if attempt.hasFallback && attempt.roundCount > 0 {
+				attempt.hasFallback = false
+				return r.connect(ctx, attempt)
+			}
 			if stopSearch(); attempt.roundCount > 0 {
 				stopSearch = r.client.startSearch() // The known nodes may all be silent, which takes longer to find than refreshMembers waits.
 			}
-			if err := r.startRound(ctx, attempt); err != nil {
+			if err := r.startRound(ctx, attempt); r.lifetime.Err() != nil {
+				break
+			} else if err != nil {
 				return err
 			}
 		}
 		endpoint := attempt.remaining[0]
 		attempt.remaining = attempt.remaining[1:]
-		err := r.openStream(ctx, endpoint, time.Duration(min(attempt.roundCount, 10))*minReadTimeout)
+		r.client.cluster.suspects.markAsked(endpoint.Name)
+		err := r.openStream(ctx, endpoint, attempt.getTimeout())
 		if err == nil {
+			r.client.cluster.suspects.setSuspected(endpoint.Name, r.isOnStaleNode())
 			return nil
 		}
 		if ctx.Err() == nil {
@@ -75,13 +91,10 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 			}
 		}
 	}
-	if r.client.isClosed() {
+	if r.lifetime.Err() != nil {
 		return ErrClosed
 	}
-	if attempt.lastErr == nil {
-		return context.Cause(ctx)
-	}
-	return fmt.Errorf("%w: %w", context.Cause(ctx), attempt.lastErr)
+	return r.explainDelay(context.Cause(ctx))
 }
 
 // startRound lists the nodes to ask, or returns the verdict of the last round.
@@ -94,7 +107,7 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 	}
 	attempt.roundCount++
 	attempt.refusal, attempt.hasTransientFailure, attempt.hasAnswer = nil, false, false
-	if r.isLinearizable() && !r.hasStarted && r.end == unbounded {
+	if r.isLinearizable() && !r.hasStarted && (r.end == unbounded || attempt.isEndInDoubt) {
 		bounds, err := r.getBounds(ctx)
 		if err != nil {
 			return fmt.Errorf("find the end of the log: %w", err)
@@ -103,7 +116,7 @@ func (r *Reader) startRound(ctx context.Context, attempt *readAttempt) (err erro
 		if from := r.options.From; from != nil && r.previousTerm == 0 && *from > bounds.SavedOffset && r.options.MinOffset == nil {
 			return wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset %d", *from, bounds.SavedOffset)
 		}
-		r.end = bounds.SavedOffset
+		r.end, attempt.isEndInDoubt = bounds.SavedOffset, false
 	}
 	attempt.remaining, err = r.listNodes(ctx, attempt.roundCount > 1)
 	return err
@@ -118,6 +131,7 @@ func (r *Reader) getBounds(ctx context.Context) (Bounds, error) {
 	if err == nil || sharedContext.Err() == nil || ctx.Err() != nil {
 		return bounds, err
 	}
+	r.setLastError(fmt.Errorf("find the end of the log: %w", r.client.explainDelay()))
 	clone := r.client.Clone()
 	defer clone.Close()
 	defer context.AfterFunc(r.client.lifetime, func() { clone.Close() })()
@@ -132,12 +146,15 @@ func (r *Reader) isLinearizable() bool {
 // recordFailure returns an error if no other node could do better.
 func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) error {
 	err = fmt.Errorf("node %s: %w", node, describeEOF(err))
-	isFromPrimary := r.client.cluster.GetView().HasPrimary(node)
-	if errors.Is(err, ErrDiverged) || errors.Is(err, ErrOutOfRange) && isFromPrimary && !r.hasStarted {
+	answer, isAnswer := errors.AsType[*wire.Error](err)
+	isAboutRange := session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeDiverged)
+	r.client.cluster.suspects.setSuspected(node, !isAboutRange)
+	if errors.Is(err, ErrDiverged) || errors.Is(err, ErrOutOfRange) && answer.IsConfirmed {
 		return err
 	}
-	r.failedNode = node
-	answer, isAnswer := errors.AsType[*wire.Error](err)
+	if r.isBehindReader(err) {
+		err, attempt.isEndInDoubt = wire.NewError(wire.CodeUnavailable, "%v", err), true
+	}
 	isLost := isAnswer && answer.NextOffset > 0
 	isFinal := isLost || isRejection(err) || session.HasCode(err, wire.CodeReleased, wire.CodeOutOfRange, wire.CodeLagging, wire.CodeMalformed)
 	// The second round lists the members anew, and may find a removed node's replacement.
@@ -146,10 +163,23 @@ func (r *Reader) recordFailure(attempt *readAttempt, node string, err error) err
 	} else if !errors.Is(attempt.refusal, ErrReleased) {
 		attempt.refusal = err
 	}
+	if isAboutRange { // It is not the read's result while another node may have the range.
+		err = wire.NewError(wire.CodeUnavailable, "%v", err)
+	}
 	if isAnswer || attempt.refusal == nil && !attempt.hasAnswer {
-		attempt.lastErr, attempt.hasAnswer = err, isAnswer
+		attempt.hasAnswer = isAnswer
+		r.setLastError(err)
 	}
 	return nil
+}
+
+// isBehindReader reports whether a node's refusal is for records that the Reader knows to be saved, and not for a condition of the caller.
+func (r *Reader) isBehindReader(refusal error) bool {
+	if !errors.Is(refusal, ErrLagging) {
+		return r.hasStarted && errors.Is(refusal, ErrOutOfRange)
+	}
+	minOffset := r.buildRequest().MinOffset
+	return r.options.MaxLag == 0 && (minOffset != r.options.MinOffset || minOffset == nil && r.previousTerm != 0)
 }
 
 // listNodes returns the permitted nodes in order of preference.
@@ -185,7 +215,10 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 		index := max(0, slices.IndexFunc(members, func(member wire.MemberLocation) bool { return member.Name == idleNode }))
 		members[0], members[index] = members[index], members[0]
 	}
-	slices.SortStableFunc(members, func(a, b wire.MemberLocation) int { return r.rankMember(a) - r.rankMember(b) })
+	suspected := c.cluster.suspects.listSuspected()
+	slices.SortStableFunc(members, func(a, b wire.MemberLocation) int {
+		return cmp.Or(suspected[a.Name].Compare(suspected[b.Name]), r.rankMember(a)-r.rankMember(b))
+	})
 	endpoints := make([]Endpoint, len(members))
 	for index, member := range members {
 		endpoints[index] = member.Endpoint
@@ -196,8 +229,6 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 // rankMember returns a lower number for a node that should be asked sooner.
 func (r *Reader) rankMember(member wire.MemberLocation) int {
 	switch {
-	case member.Name == r.failedNode:
-		return 3
 	case member.Role == topology.RoleJoining || member.Role == topology.RoleNeedsResync:
 		return 2
 	case member.Role == topology.RolePrimary && (r.options.AnyNode || r.options.Site != ""):
@@ -221,16 +252,17 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 		return err
 	}
 	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
+	// The handshake shows that the node runs, so silence now is its wait for an offset.
+	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
+		timeout += minOffsetWait
+	}
 	return r.sendRequest(ctx, timeout)
 }
 
 func (r *Reader) sendRequest(ctx context.Context, timeout time.Duration) error {
-	request := r.buildRequest()
+	r.stream.requestTime = time.Now()
 	// If this write fails, the read below reports the node's reason.
-	_ = wire.WriteMessage(r.stream.conn, request)
-	if request.MinOffset != nil {
-		timeout += minOffsetWait
-	}
+	_ = wire.WriteMessage(r.stream.conn, r.buildRequest())
 	return r.receiveMessage(ctx, timeout)
 }
 
@@ -240,18 +272,16 @@ func (r *Reader) buildRequest() *wire.ReadRequest {
 		From: options.From, Count: options.Count, Follow: options.Follow, MinOffset: options.MinOffset,
 		MaxLag: options.MaxLag, AllowUnconfirmed: options.AllowUnconfirmed, PreviousTerm: r.previousTerm,
 		Since: options.Since, IncludeArchive: options.IncludeArchive, PreviousCluster: r.previousCluster,
+		AllowStale: r.hasStarted || !r.isLinearizable(), AcceptsKeepalives: true,
 	}
-	// The node must have the records before required.
-	required := r.end
 	if r.hasStarted {
 		// The range is fixed, so following it needs no confirmation of the end.
-		required, request.From, request.Count, request.Follow = r.next, &r.next, 0, true
+		request.From, request.Count, request.Follow = &r.next, 0, true
 		if r.end != unbounded {
 			request.Count = uint64(r.end - r.next)
 		}
-	}
-	if required != unbounded && required > 0 && (options.MinOffset == nil || *options.MinOffset < required) {
-		request.MinOffset = new(required - 1)
+	} else if r.end != unbounded && r.end > 0 && (options.MinOffset == nil || *options.MinOffset < r.end) {
+		request.MinOffset = new(r.end - 1)
 	}
 	return request
 }

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -73,16 +75,28 @@ type Lag = wire.Lag
 // UnknownStaleness is the Staleness of a node that can prove no bound.
 const UnknownStaleness = wire.UnknownStaleness
 
-// Reader streams saved records in order. When its node fails, it continues on
-// another without a gap or repeat. It is not safe for concurrent use.
+// Reader streams saved records in order. When its node fails or is cut off from the
+// primary, it continues on another without a gap or repeat. It is not safe for concurrent use.
 type Reader struct {
 	client  *Client
 	options ReadOptions
-	stream  *readStream
+	// lifetime ends when the Reader or its Client is closed.
+	lifetime    context.Context //nolint:containedctx // It bounds a fetch, which outlives a call of Next.
+	endLifetime context.CancelFunc
+	// While isFetching, a goroutine runs fetchRecords, and owns the fields from stream on.
+	isFetching  bool
+	fetchResult chan error
+
+	// statusMutex guards the writing of status, and its reading outside a fetch.
+	statusMutex sync.Mutex
+	status      readStatus
+
+	stream *readStream
 	// next is the offset after the last decoded record. It and end are fixed
-	// by the first node that answers, which sets hasStarted.
+	// by the first node that answers, which sets hasStarted and startTime.
 	next, end  Offset
 	hasStarted bool
+	startTime  time.Time
 	// previousTerm is the term of the record before next, or 0 if unknown.
 	previousTerm Term
 	// previousCluster is that of ReadOptions.After, until a record has been read.
@@ -91,12 +105,14 @@ type Reader struct {
 	spans         []span
 	spanIndex     int
 	bufferedCount int
-	node          string
-	lag           Lag
-	savedOffset   Offset
-	// failedNode is the node that last broke a stream, and is tried last.
-	failedNode string
-	isClosed   bool
+}
+
+// readStatus is the last answer of a node, and the failure that has delayed the read since.
+type readStatus struct {
+	node        string
+	lag         Lag
+	savedOffset Offset
+	lastErr     error
 }
 
 // span is consecutive records of one append, still encoded, so that a message
@@ -114,15 +130,18 @@ func (c *Client) NewReader(options ReadOptions) *Reader {
 	if options.After != (Cursor{}) {
 		options.From = new(options.After.Offset + 1)
 	}
-	return &Reader{client: c, options: options, end: unbounded, previousTerm: options.After.Term, previousCluster: options.After.Cluster}
+	r := &Reader{client: c, options: options, fetchResult: make(chan error, 1), end: unbounded, previousTerm: options.After.Term, previousCluster: options.After.Cluster}
+	r.lifetime, r.endLifetime = context.WithCancel(c.lifetime)
+	return r
 }
 
 // Next returns the next record, or io.EOF at the end of the read. It blocks
 // until a record arrives or ctx ends. After an error, a later call reconnects
-// and resumes at the same record.
+// and resumes at the same record. If ctx ends, the Reader keeps waiting for that
+// record in the background until it is closed, so any deadline makes progress.
 func (r *Reader) Next(ctx context.Context) (Record, error) {
 	if r.Buffered() == 0 {
-		if err := r.fetchRecords(ctx); err != nil {
+		if err := r.awaitFetch(ctx); err != nil {
 			return Record{}, err
 		}
 	}
@@ -136,22 +155,75 @@ func (r *Reader) Next(ctx context.Context) (Record, error) {
 	return result, nil
 }
 
+// awaitFetch starts a fetch, unless one is left from an earlier call, and waits for its result.
+func (r *Reader) awaitFetch(ctx context.Context) error {
+	if !r.isFetching {
+		if err := r.checkEnd(); err != nil {
+			return err
+		} else if ctx.Err() != nil {
+			return getContextError(ctx)
+		}
+		r.isFetching, r.status.lastErr = true, nil
+		go func() { r.fetchResult <- r.fetchRecords(r.lifetime) }()
+	}
+	select {
+	case err := <-r.fetchResult:
+		r.isFetching = false
+		return err
+	case <-ctx.Done():
+		return r.explainDelay(getContextError(ctx))
+	}
+}
+
+func (r *Reader) explainDelay(cause error) error {
+	if lastErr := r.getStatus().lastErr; lastErr != nil {
+		return fmt.Errorf("%w: %w", cause, lastErr)
+	}
+	return cause
+}
+
 // Buffered returns the number of records that Next can return without I/O.
-func (r *Reader) Buffered() int { return r.bufferedCount }
+func (r *Reader) Buffered() int {
+	if r.isFetching {
+		return 0
+	}
+	return r.bufferedCount
+}
 
 // GetNode returns the name of the node that answered last.
-func (r *Reader) GetNode() string { return r.node }
+func (r *Reader) GetNode() string { return r.getStatus().node }
 
 // GetLag returns that node's lag at the time of its last answer.
-func (r *Reader) GetLag() Lag { return r.lag }
+func (r *Reader) GetLag() Lag { return r.getStatus().lag }
 
 // GetSavedOffset returns the end of what that node could serve at that time.
-func (r *Reader) GetSavedOffset() Offset { return r.savedOffset }
+func (r *Reader) GetSavedOffset() Offset { return r.getStatus().savedOffset }
+
+func (r *Reader) getStatus() readStatus {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	return r.status
+}
+
+func (r *Reader) setStatus(status readStatus) {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	r.status = status
+}
+
+func (r *Reader) setLastError(err error) {
+	status := r.status
+	status.lastErr = err
+	r.setStatus(status)
+}
 
 // Close releases the Reader's connection.
 func (r *Reader) Close() {
+	if r.endLifetime(); r.isFetching {
+		_ = <-r.fetchResult //nolint:staticcheck // Nobody waits for the result any more.
+	}
 	r.closeStream()
-	r.isClosed, r.spans, r.bufferedCount = true, nil, 0
+	r.isFetching, r.spans, r.bufferedCount = false, nil, 0
 }
 
 func (r *Reader) closeStream() {
@@ -163,28 +235,37 @@ func (r *Reader) closeStream() {
 	r.stream = nil
 }
 
+// checkEnd returns ErrClosed or io.EOF if there is nothing more to fetch.
+func (r *Reader) checkEnd() error {
+	switch {
+	case r.lifetime.Err() != nil:
+		return ErrClosed
+	case r.hasStarted && r.next >= r.end:
+		r.closeStream()
+		return io.EOF
+	}
+	return nil
+}
+
 // fetchRecords blocks until at least one record is buffered.
 func (r *Reader) fetchRecords(ctx context.Context) error {
+	stale := staleWatch{stopSearch: func() {}}
+	defer func() { stale.stopSearch() }()
 	for attempt := (readAttempt{}); r.bufferedCount == 0; {
+		err := r.checkEnd()
 		switch {
-		case r.isClosed || r.client.isClosed():
-			return ErrClosed
-		case r.hasStarted && r.next >= r.end:
-			r.closeStream()
-			return io.EOF
+		case err != nil:
 		case r.stream == nil:
-			if err := r.connect(ctx, &attempt); err != nil {
-				return err
-			}
+			err = r.connect(ctx, &attempt)
 		default:
-			err := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+minReadTimeout)
-			if err == nil {
-				attempt = readAttempt{}
-			} else if ctx.Err() != nil {
-				return context.Cause(ctx)
-			} else if err := r.recordFailure(&attempt, r.node, err); err != nil {
-				return err
+			if failure := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+attempt.getTimeout()); failure == nil {
+				attempt = readAttempt{hasFallback: r.leaveStaleNode(&stale)}
+			} else if ctx.Err() == nil {
+				err = r.recordFailure(&attempt, r.status.node, failure)
 			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -193,12 +274,12 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 // receiveMessage applies one message of the stream, and closes the stream on failure.
 func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) error {
 	data, err := r.stream.receive(ctx, timeout)
+	for errors.Is(err, errKeepalive) {
+		data, err = r.stream.receive(r.lifetime, timeout) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+	}
 	if err == nil {
-		if !r.hasStarted {
-			r.setRange(data)
-		}
-		r.node, r.lag, r.savedOffset = r.stream.node, data.Lag, data.SavedOffset
-		err = r.decodeMessage(data)
+		r.setStatus(readStatus{node: r.stream.node, lag: data.Lag, savedOffset: data.SavedOffset})
+		err = r.applyMessage(data)
 	}
 	if err != nil {
 		r.stream.close()
@@ -207,9 +288,27 @@ func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) erro
 	return err
 }
 
+func (r *Reader) applyMessage(data wire.ReadData) error {
+	options := &r.options
+	if !r.hasStarted {
+		if options.Follow && options.From == nil && !options.Since.IsZero() && data.From == data.To {
+			return nil // Only a record of that time shows where the read starts.
+		}
+		r.setRange(data)
+	}
+	switch lacksRecords := !options.Follow && r.next < r.end && max(data.To, data.SavedOffset) <= r.next; {
+	case !lacksRecords:
+		return r.decodeMessage(data)
+	case data.Lag.Staleness < r.stream.requestTime.Sub(r.startTime):
+		return wire.NewError(wire.CodeDiverged, "offsets %d to %d were saved when the read began: a failover with data loss removed them", r.next, r.end-1)
+	default:
+		return wire.NewError(wire.CodeUnavailable, "it has saved records only before offset %d, and the read ends at offset %d", data.SavedOffset, r.end)
+	}
+}
+
 // setRange fixes the range of the read from the first message.
 func (r *Reader) setRange(first wire.ReadData) {
-	r.hasStarted, r.next = true, first.From
+	r.hasStarted, r.startTime, r.next = true, time.Now(), first.From
 	if r.options.From != nil {
 		r.next = *r.options.From
 	}

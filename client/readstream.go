@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ import (
 // next, which spares a handshake in a search or a polling loop.
 const idleStreamLifetime = 2 * time.Second
 
+var errKeepalive = errors.New("the node is working on the next message")
+
 // readStream is one connection that carries one read at a time.
 type readStream struct {
 	node         string
@@ -25,6 +28,8 @@ type readStream struct {
 	stopWatching func() bool
 	expiry       *time.Timer
 	deadline     transport.RollingDeadline
+	// requestTime is just before the latest request was sent.
+	requestTime time.Time
 	// watch is for the context of the latest readFrame, or nil.
 	watch *contextWatch
 }
@@ -75,7 +80,9 @@ func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.R
 	if err != nil {
 		return wire.ReadData{}, err
 	}
-	if frameType != wire.TypeReadData {
+	if frameType == wire.TypeKeepalive {
+		return wire.ReadData{}, errKeepalive
+	} else if frameType != wire.TypeReadData {
 		return wire.ReadData{}, fmt.Errorf("the stream ended early, with frame type %d", frameType)
 	}
 	return wire.ParseReadData(body)

@@ -93,6 +93,9 @@ func (r *Replica) yieldToShipping(ctx context.Context) {
 // FetchRecords implements reads.Replica.
 func (r *Replica) FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
 	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, false, wire.TypeReadData, func(body []byte) error {
+		if len(body) == 0 {
+			return handle(nil) // It is a keepalive.
+		}
 		data, err := wire.ParseReadData(body)
 		if err != nil {
 			return err
@@ -171,6 +174,7 @@ func receiveAnswer(conn *transport.Conn, request *wire.Fetch, expected wire.Type
 			return readError
 		case frameType == wire.TypeReadEnd:
 			return nil
+		case frameType == wire.TypeKeepalive && request.Read != nil:
 		case frameType != expected:
 			return wire.NewError(wire.CodeMalformed, "%s sent frame type %d, expected %d", conn.Peer.Name, frameType, expected)
 		}

@@ -85,7 +85,7 @@ func (a *nodeAPI) handleReadRecord(writer http.ResponseWriter, request *http.Req
 	if parameters.err != nil {
 		return parameters.err
 	}
-	message.From, message.Count = &offset, 1
+	message.From, message.Count, message.RequiresRecord = &offset, 1, true
 
 	sink := &singleRecordSink{responseSender: responseSender{writer}}
 	err = a.node.Read(request.Context(), message, sink)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"sync"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/network/transport"
@@ -69,9 +71,15 @@ func finishRead(conn *transport.Conn, err error) error {
 
 // frameSink is the wire.ReadSink of the native protocol.
 type frameSink struct {
-	conn     *transport.Conn
-	prefix   []byte
+	conn   *transport.Conn
+	prefix []byte
+
+	// mutex serializes Send with the keepalives, and guards the fields below.
+	mutex    sync.Mutex
 	deadline transport.RollingDeadline
+	sentAt   time.Time
+	// unsentBytes is the rest of the current frame.
+	unsentBytes int
 }
 
 func (f *frameSink) Encode(data *wire.ReadData, output io.Writer) error {
@@ -84,6 +92,19 @@ func (f *frameSink) Encode(data *wire.ReadData, output io.Writer) error {
 }
 
 func (f *frameSink) Send(piece []byte) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.sendLocked(piece)
+}
+
+func (f *frameSink) sendLocked(piece []byte) error {
+	if f.unsentBytes == 0 && len(piece) < wire.FrameHeaderSize {
+		f.unsentBytes = math.MaxInt // No later frame boundary is known.
+	} else if f.unsentBytes == 0 {
+		_, bodyBytes := wire.ParseFrameHeader([wire.FrameHeaderSize]byte(piece))
+		f.unsentBytes = wire.FrameHeaderSize + bodyBytes
+	}
+	f.unsentBytes, f.sentAt = f.unsentBytes-len(piece), time.Now()
 	if err := f.deadline.Extend(deliveryTimeout, f.conn.SetWriteDeadline); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -79,13 +80,16 @@ func (s *Service) findStartAtHolder(ctx context.Context, forwards []history.Forw
 	request.Count = 1
 	err = s.askHolders(ctx, forwards, func(history.Forward) wire.ReadRequest { return request },
 		func(data *wire.ReadData) (bool, error) {
-			found = data.From
+			if found = data.From; found >= data.SavedOffset && !request.Since.IsZero() {
+				return false, wire.NewError(wire.CodeReleased, "its log ends at offset %d, before that time", found)
+			}
 			return true, nil
 		})
 	return found, err
 }
 
 // askHolders reads from the first holder that answers, until handle returns isLast. Any earlier error of handle counts against the holder.
+// The result is released only if that is the answer of every holder.
 func (s *Service) askHolders(ctx context.Context, forwards []history.Forward, makeRequest func(history.Forward) wire.ReadRequest,
 	handle func(*wire.ReadData) (isLast bool, err error),
 ) (err error) {
@@ -96,10 +100,17 @@ func (s *Service) askHolders(ctx context.Context, forwards []history.Forward, ma
 	if s.limits.forwardCount.Add(1) > maxForwardCount {
 		return wire.NewError(wire.CodeOverloaded, "the node lacks that log, and already passes %d reads on to other members", maxForwardCount)
 	}
+	var failure error
 	for _, forward := range forwards {
+		request := makeRequest(forward)
+		request.AllowStale, request.AcceptsKeepalives = true, true // This node decides where the read ends.
 		holderCtx, cancel := context.WithCancel(ctx)
 		watchdog, isLast := time.AfterFunc(forwardTimeout, cancel), false
-		err = s.replica.FetchRecords(holderCtx, forward, makeRequest(forward), func(data *wire.ReadData) (err error) {
+		err = s.replica.FetchRecords(holderCtx, forward, request, func(data *wire.ReadData) (err error) {
+			if data == nil {
+				watchdog.Reset(forwardTimeout)
+				return nil
+			}
 			watchdog.Stop()
 			if isLast, err = handle(data); isLast {
 				return context.Canceled
@@ -114,10 +125,9 @@ func (s *Service) askHolders(ctx context.Context, forwards []history.Forward, ma
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case !errors.Is(err, errReleased):
+			failure = wire.NewError(wire.CodeUnavailable, "the node lacks that log, and cannot read it from %s: %v", forward.Holder.Name, err)
 		}
 	}
-	if errors.Is(err, errReleased) {
-		return err
-	}
-	return wire.NewError(wire.CodeUnavailable, "the node lacks that log, and cannot read it from %s: %v", forwards[len(forwards)-1].Holder.Name, err)
+	return cmp.Or(failure, err)
 }

@@ -45,7 +45,7 @@ func (r *readStream) runWithAllHolders(ctx context.Context, view readview.View) 
 	}
 }
 
-// sendAbsent returns nil once it has sent some records that the node does not store.
+// sendAbsent returns nil once it has sent some records that the node does not store, or view is outdated.
 func (r *readStream) sendAbsent(ctx context.Context, view *readview.View) error {
 	first, _ := r.cursor.GetRange()
 	if _, refusal := r.cursor.MakeHeartbeat(view); refusal != nil {
@@ -61,6 +61,9 @@ func (r *readStream) sendAbsent(ctx context.Context, view *readview.View) error 
 		if next, _ := r.cursor.GetRange(); ctx.Err() != nil || failures[index] == nil || next > first {
 			return ctx.Err()
 		}
+	}
+	if view.IsStored(first) {
+		return r.service.awaitRelease(ctx, first)
 	}
 	if errors.Is(failures[0], errReleased) && !errors.Is(view.ExplainAbsence(first), errReleased) {
 		failures[0] = errNoHolder // Another member may still have what that one released.

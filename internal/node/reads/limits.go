@@ -43,6 +43,8 @@ type Limits struct {
 	ordinary, large *readBudget
 	diskReads       *semaphore.Weighted
 	bandwidth       traffic.Limiters
+	// lastDiskReadAt is when diskReads was last released, or nil.
+	lastDiskReadAt atomic.Pointer[time.Time]
 }
 
 // readBudget bounds the log that readers have in memory.

@@ -5,6 +5,7 @@ package reads
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/clock"
 	"github.com/epochlog/epochlog/internal/node/archiver"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -24,6 +26,9 @@ import (
 const (
 	// minOffsetTimeout bounds the wait for a read's MinOffset.
 	minOffsetTimeout = 3 * time.Second
+	// A node has until its staleness reaches maxStaleness to prove that it is current, and at least minConfirmationTimeout.
+	maxStaleness           = 2 * time.Second
+	minConfirmationTimeout = 500 * time.Millisecond
 	// Following readers are woken at most once in wakeupCost for each of them, up
 	// to maxWakeupInterval, so that many get fewer and larger messages. That is less
 	// than the 5 ms at which an asynchronous standby is fed, which it would add to.
@@ -40,7 +45,7 @@ type Replica interface {
 	// withdraws saved log is published before that log changes.
 	GetReadView() *readview.View
 	GetBounds(context.Context) (wire.Bounds, error)
-	// FetchRecords passes the answer of another member to handle, until that fails.
+	// FetchRecords passes the answer of another member to handle, and nil for each keepalive, until that fails.
 	FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error
 	GetArchiveView() archiver.View
 	// ReportArchiveRead takes the result of a read of the archive, for the node's status.
@@ -112,15 +117,20 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	s.metrics.StreamCount.Inc()
 	defer s.metrics.StreamCount.Dec()
 	view, err := s.awaitReadable(ctx, &request)
-	if err != nil {
-		return err
+	if err == nil && !isForwarded {
+		err = s.awaitStart(ctx, &request, &view)
 	}
-	cursor, err := s.openCursor(ctx, request, &view, isForwarded)
 	if err != nil {
 		return err
 	}
 	scheduled := s.newScheduledSink(ctx, sink)
-	stream := &readStream{service: s, cursor: cursor, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes}
+	stream := &readStream{service: s, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes, disk: diskProgress{limits: s.limits}}
+	if frames, hasFrames := sink.(*frameSink); hasFrames && request.AcceptsKeepalives {
+		defer frames.startKeepalives(stream.disk.isStalled)()
+	}
+	if stream.cursor, err = stream.openCursor(ctx, request, &view, isForwarded); err != nil {
+		return err
+	}
 	if isForwarded {
 		return stream.run(ctx, view)
 	}
@@ -130,7 +140,7 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 // awaitReadable returns the view at which a read starts.
 func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) (readview.View, error) {
 	if !request.Follow && !request.AllowUnconfirmed && s.getView().IsPrimary {
-		if _, err := s.replica.GetBounds(ctx); err != nil {
+		if err := s.confirmTerm(ctx, request); err != nil {
 			return readview.View{}, err
 		}
 	}
@@ -143,9 +153,73 @@ func (s *Service) awaitReadable(ctx context.Context, request *wire.ReadRequest) 
 		if refusal == nil {
 			return view, nil
 		}
+		if refusal.Code == wire.CodeLagging {
+			if mismatch := view.CheckStart(request, s.log.GetState().Terms, false); mismatch != nil && mismatch.Code == wire.CodeDiverged {
+				return view, mismatch
+			}
+		}
 		isEarly := refusal.Code == wire.CodeLagging && request.MinOffset != nil && view.Saved.Offset <= *request.MinOffset
 		if !isEarly || !wait.Receive(ctx, changed) {
 			return view, refusal
 		}
 	}
+}
+
+// confirmTerm refuses request on a primary that may have been deposed.
+func (s *Service) confirmTerm(ctx context.Context, request *wire.ReadRequest) error {
+	if request.AllowStale {
+		ctx, cancel := context.WithTimeout(ctx, minConfirmationTimeout)
+		defer cancel()
+		_, _ = s.replica.GetBounds(ctx) // If it fails, the reported lag says so.
+		return nil
+	}
+	_, err := s.replica.GetBounds(ctx)
+	if errors.Is(err, &wire.Error{Code: wire.CodeNotPrimary}) {
+		return wire.NewError(wire.CodeUnavailable, "the node's term ended during the read: %v", err)
+	}
+	return err
+}
+
+// checkIdleRead ends a read that waits for records on a primary that may have been deposed, and so may never get any.
+func (s *Service) checkIdleRead(ctx context.Context, request *wire.ReadRequest, view *readview.View) error {
+	if !view.IsPrimary || view.Lag.Staleness <= maxStaleness || request.AllowStale || request.AllowUnconfirmed {
+		return nil
+	}
+	return s.confirmTerm(ctx, request)
+}
+
+// awaitStart replaces view until the log continues at request.From, or the node can prove that the cluster's does not.
+func (s *Service) awaitStart(ctx context.Context, request *wire.ReadRequest, view *readview.View) error {
+	startedAt, isCurrent := clock.Now(), false
+	ctx, cancel := context.WithTimeout(ctx, max(minConfirmationTimeout, maxStaleness-view.Lag.Staleness))
+	defer cancel()
+	for {
+		switch refusal := view.CheckStart(request, s.log.GetState().Terms, isCurrent); {
+		case refusal == nil:
+			return nil
+		case refusal.Code != wire.CodeUnavailable || isCurrent:
+			return refusal
+		case view.IsPrimary: // The witnesses can confirm its term, when asked, if its standbys do not.
+			if _, err := s.replica.GetBounds(ctx); err != nil {
+				return refusal
+			}
+			isCurrent = true
+		case wait.Sleep(ctx, freshnessPollInterval) != nil:
+			return refusal
+		}
+		*view = s.getView()
+		isCurrent = isCurrent || view.IsCurrentAt(startedAt)
+	}
+}
+
+// awaitRelease returns once the view shows that the node does not store offset. The log releases a segment before that.
+func (s *Service) awaitRelease(ctx context.Context, offset ids.Offset) error {
+	ctx, cancel := context.WithTimeout(ctx, minConfirmationTimeout)
+	defer cancel()
+	for s.replica.GetReadView().IsStored(offset) {
+		if wait.Sleep(ctx, time.Millisecond) != nil {
+			return wire.NewError(wire.CodeUnavailable, "the node is releasing offset %d, and does not know its other holders yet", offset)
+		}
+	}
+	return nil
 }

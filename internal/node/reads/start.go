@@ -14,16 +14,17 @@ import (
 	"github.com/epochlog/epochlog/internal/wait"
 )
 
-// freshnessPollInterval is the period at which a read of the future looks at the node's staleness.
+// freshnessPollInterval is the period at which a waiting read looks at the node's staleness.
 const freshnessPollInterval = 20 * time.Millisecond
 
 // openCursor resolves where a read starts. It may replace view. A read that another member has
 // forwarded gets only this node's log, so it is never passed on again.
-func (s *Service) openCursor(ctx context.Context, request wire.ReadRequest, view *readview.View, isForwarded bool) (_ *Cursor, err error) {
+func (r *readStream) openCursor(ctx context.Context, request wire.ReadRequest, view *readview.View, isForwarded bool) (_ *Cursor, err error) {
+	s := r.service
 	switch {
 	case request.From != nil:
 	case !request.Since.IsZero():
-		err = s.findTime(ctx, &request, view, isForwarded)
+		err = r.findTime(ctx, &request, view, isForwarded)
 	case request.IncludeArchive && isForwarded:
 		request.From = new(view.GetOldestStored())
 	case request.IncludeArchive:
@@ -79,39 +80,54 @@ func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, vie
 	return nil
 }
 
-// findTime sets request.From. A read that follows may start at the log's end only once the node
-// has every record from before that time, or it would deliver those that arrive later.
-func (s *Service) findTime(ctx context.Context, request *wire.ReadRequest, view *readview.View, isForwarded bool) error {
-	for deadline := time.Now().Add(minOffsetTimeout); ; *view = s.getView() {
+// findTime sets request.From. A read that follows waits for a saved record of that time: it cannot start at
+// the log's end, because a record that is saved later may have been sequenced earlier.
+func (r *readStream) findTime(ctx context.Context, request *wire.ReadRequest, view *readview.View, isForwarded bool) error {
+	s, deadline := r.service, time.Now().Add(minOffsetTimeout)
+	var reportedAt time.Time
+	for searchedEnd := ids.UnboundedOffset; ; *view = s.getView() {
+		if end := view.Saved.Offset; end != searchedEnd {
+			offset, err := r.seekTime(ctx, request.Since)
+			if errors.Is(err, errReleased) && !isForwarded {
+				offset, err = s.findEarlierTime(ctx, request.Since, err)
+			}
+			if searchedEnd = end; err != nil || offset < end || !request.Follow {
+				request.From = new(min(offset, end))
+				return err
+			}
+		}
 		isFresh := view.Lag.Staleness != wire.UnknownStaleness && time.Since(request.Since) >= view.Lag.Staleness
-		offset, err := s.seekTime(ctx, request.Since)
-		if errors.Is(err, errReleased) && !isForwarded {
-			offset, err = s.findEarlierTime(ctx, request.Since, view, err)
+		var err error
+		switch refusal := view.CheckRequest(request); {
+		case refusal != nil:
+			return refusal
+		case request.Since.After(deadline):
+			return wire.NewError(wire.CodeLagging, "the node's log has not reached %s: that time is in the future", request.Since.UTC().Format(time.RFC3339Nano))
+		case !isFresh && time.Now().After(deadline):
+			return wire.NewError(wire.CodeUnavailable, "the log of %s has not reached %s", view.Name, request.Since.UTC().Format(time.RFC3339Nano))
+		case isFresh && time.Since(reportedAt) >= wire.ReadHeartbeatInterval-freshnessPollInterval:
+			reportedAt = time.Now()
+			heartbeat := wire.ReadData{Log: request.Log, From: searchedEnd, To: searchedEnd, SavedOffset: searchedEnd, Lag: view.Lag}
+			if err = r.output.finish(r.output.encode(&heartbeat, readLease{})); err == nil {
+				err = s.checkIdleRead(ctx, request, view)
+			}
+		default:
+			err = wait.Sleep(ctx, freshnessPollInterval)
 		}
-		switch {
-		case err != nil:
-			return err
-		case offset < view.Saved.Offset || !request.Follow || isFresh:
-			request.From = new(min(offset, view.Saved.Offset))
-			return nil
-		case request.Since.After(deadline) || time.Now().After(deadline):
-			return wire.NewError(wire.CodeLagging, "the node's log has not reached %s: that time is in the future, or the node lags", request.Since.UTC().Format(time.RFC3339Nano))
-		}
-		if err := wait.Sleep(ctx, freshnessPollInterval); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Service) seekTime(ctx context.Context, since time.Time) (ids.Offset, error) {
-	if err := s.limits.diskReads.Acquire(ctx, 1); err != nil {
-		return 0, err
-	}
-	offset, err := s.log.SeekTime(convertToUnixNano(since))
-	s.limits.diskReads.Release(1)
+func (r *readStream) seekTime(ctx context.Context, since time.Time) (offset ids.Offset, err error) {
+	err = r.disk.runOperation(ctx, true, func() (err error) {
+		offset, err = r.service.log.SeekTime(convertToUnixNano(since))
+		return err
+	})
 	switch {
-	case err == nil:
-		return offset, nil
+	case err == nil, ctx.Err() != nil:
+		return offset, ctx.Err()
 	case errors.Is(err, wal.ErrDamaged):
 		return 0, wire.NewError(wire.CodeDamaged, "the node's log of that time awaits repair: %v", err)
 	case errors.Is(err, wal.ErrReleased):
@@ -126,24 +142,38 @@ func convertToUnixNano(since time.Time) int64 {
 	return min(int64(since.Sub(time.Unix(0, 0))), math.MaxInt64-1)
 }
 
-// findEarlierTime asks the other holders for a time before the local log, which absence reports.
-func (s *Service) findEarlierTime(ctx context.Context, since time.Time, view *readview.View, absence error) (ids.Offset, error) {
-	first, oldest := s.log.GetState().First.Offset, min(view.GetOldestClaimed(), view.FirstOffset)
-	oldestHolders := view.ListForwards(oldest)
-	forwards := append(view.ListForwards(max(first, 1)-1), oldestHolders...)
-	offset, forwardError := s.findStartAtHolder(ctx, forwards, wire.ReadRequest{Since: since})
-	if forwardError == nil {
-		return offset, nil
+// findEarlierTime asks the other holders for a time that the local log lacks, which absence reports. The time
+// may be in any range that the node lacks, so it is released only if all claimed log has been searched.
+func (s *Service) findEarlierTime(ctx context.Context, since time.Time, absence error) (ids.Offset, error) {
+	if first := s.log.GetState().First.Offset; first > s.replica.GetReadView().GetStoredFirst() {
+		if err := s.awaitRelease(ctx, first-1); err != nil {
+			return 0, err
+		}
 	}
-	offset, archiveError := s.findArchivedTime(ctx, since, view)
+	view, forwardError := s.getView(), errNoHolder
+	var searched ids.RangeSet
+	for _, holder := range view.ListHolders() {
+		if _, isNeeded := view.FindLacking(holder.Ranges.Subtract(searched)); !isNeeded {
+			continue
+		}
+		switch offset, err := s.findStartAtHolder(ctx, []history.Forward{holder.Forward}, wire.ReadRequest{Since: since}); {
+		case err == nil:
+			return offset, nil
+		case errors.Is(err, errReleased):
+			searched = searched.Union(holder.Ranges)
+		default:
+			forwardError = err
+		}
+	}
+	offset, archiveError := s.findArchivedTime(ctx, since, &view)
 	if archiveError == nil {
 		return offset, nil
 	}
-	// A time is released only if a holder of the oldest claimed record has said so.
-	if oldest < first {
-		if absence = view.ExplainAbsence(oldest); errors.Is(forwardError, errReleased) && len(oldestHolders) > 0 {
-			absence = forwardError
-		}
+	if extent := s.replica.GetArchiveView().Extent; extent != nil && errors.Is(archiveError, errReleased) {
+		searched = searched.Union(extent.Ranges)
 	}
-	return 0, chooseRefusal(absence, forwardError, archiveError)
+	if unsearched, isFound := view.FindUnsearched(searched); isFound {
+		return 0, chooseRefusal(view.ExplainAbsence(unsearched), forwardError, archiveError)
+	}
+	return 0, chooseRefusal(absence, errNoHolder, archiveError)
 }

@@ -21,6 +21,7 @@ type readStream struct {
 	cursor  *Cursor
 	sink    *scheduledSink
 	output  readOutput
+	disk    diskProgress
 	// isNative is set if sink takes frames of the native protocol.
 	isNative bool
 	// hasStarted is true once a message has been sent.
@@ -46,7 +47,9 @@ func (r *readStream) run(ctx context.Context, view readview.View) error {
 		case <-changed:
 		case <-heartbeat.C:
 			view = r.service.getView()
-			err = r.sendHeartbeat(&view)
+			if err = r.sendHeartbeat(&view); err == nil {
+				err = r.service.checkIdleRead(ctx, &r.cursor.request, &view)
+			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -128,7 +131,7 @@ func (r *readStream) readMessage(ctx context.Context, buffer []byte) error {
 	var requiredBytes int
 	bandwidth, isCached := r.service.limits.bandwidth, r.cursor.IsCached()
 	if r.cursor.Throttle = nil; !isCached && !r.sink.isRecent.Load() && bandwidth.Disk.IsContended() {
-		r.cursor.Throttle = bandwidth.NewReadThrottle(ctx, traffic.ClassRead)
+		r.cursor.Throttle = watchedThrottle{bandwidth.NewReadThrottle(ctx, traffic.ClassRead), &r.disk}
 	}
 	err := r.accessLog(ctx, isCached || r.cursor.Throttle != nil, r.chunkBytes, func(view *readview.View) error {
 		var refusal *wire.Error
@@ -155,19 +158,17 @@ func (r *readStream) rereadMessage(ctx context.Context, buffer []byte) error {
 
 // accessLog calls read, and fails if the log lost saved records before it returned.
 func (r *readStream) accessLog(ctx context.Context, needsNoGrant bool, byteCount int, read func(*readview.View) error) error {
-	if diskReads := r.service.limits.diskReads; !needsNoGrant {
+	if !needsNoGrant {
 		if disk := r.service.limits.bandwidth.Disk; r.sink.isRecent.Load() {
 			disk.Charge(byteCount)
 		} else if err := disk.Acquire(ctx, traffic.ClassRead, byteCount); err != nil {
 			return err
 		}
-		if err := diskReads.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer diskReads.Release(1)
 	}
-	r.view = r.service.getView()
-	err := read(&r.view)
+	err := r.disk.runOperation(ctx, !needsNoGrant, func() error {
+		r.view = r.service.getView()
+		return read(&r.view)
+	})
 	if refusal := r.cursor.CheckUnchanged(r.service.replica.GetReadView()); refusal != nil {
 		return refusal
 	}

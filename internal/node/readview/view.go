@@ -91,29 +91,52 @@ type Range struct {
 	generation uint64
 }
 
+// IsCurrentAt reports whether the view provably has every record that was saved by moment.
+func (v *View) IsCurrentAt(moment time.Time) bool { return v.Lag.Staleness <= v.TakenAt.Sub(moment) }
+
+// CheckStart returns why the saved log does not continue at request.From, or nil. Even a primary may be behind its
+// reader, so the code is CodeUnavailable unless the log itself is proof, or the view isCurrent at the request's arrival.
+func (v *View) CheckStart(request *wire.ReadRequest, terms record.TermHistory, isCurrent bool) *wire.Error {
+	if request.From == nil {
+		return nil
+	}
+	from, previousTerm := *request.From, request.PreviousTerm
+	isAhead := from > v.Saved.Offset || from == v.Saved.Offset && request.RequiresRecord
+	lacksPrevious := previousTerm != 0 && from > 0 && (isAhead || terms.FindTerm(from-1) != previousTerm)
+	switch {
+	case request.PreviousCluster != "" && v.Configuration == nil:
+		return wire.NewError(wire.CodeUnavailable, "%s has no configuration to compare previous_cluster with", v.Name)
+	case request.PreviousCluster != "" && !v.Configuration.SharesLog(request.PreviousCluster, from):
+		return wire.NewError(wire.CodeDiverged, "the record before offset %d was read from cluster %.64s, and cluster %s did not inherit it",
+			from, request.PreviousCluster, v.Configuration.Cluster)
+	case lacksPrevious && (isCurrent || terms.FindTermBefore(v.Saved.Position) > previousTerm):
+		return wire.NewError(wire.CodeDiverged, "the record at offset %d is no longer the one of term %d: "+
+			"a failover with data loss replaced it", from-1, previousTerm)
+	case isAhead && isCurrent:
+		refusal := wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset of %s, which is %d", from, v.Name, v.Saved.Offset)
+		refusal.IsConfirmed = true
+		return refusal
+	case isAhead:
+		return wire.NewError(wire.CodeUnavailable, "%s has not reached offset %d, and cannot confirm that the log ends at its saved offset, %d", v.Name, from, v.Saved.Offset)
+	case lacksPrevious:
+		return wire.NewError(wire.CodeUnavailable, "%s has not reached term %d, in which the record at offset %d was read", v.Name, previousTerm, from-1)
+	}
+	return nil
+}
+
 // PlanRead starts a read at a view that CheckRequest accepted. terms is the term history of the log.
 func (v *View) PlanRead(request *wire.ReadRequest, terms record.TermHistory) (*Range, *wire.Error) {
 	r := &Range{generation: v.Generation, Next: v.FirstOffset, End: wire.AnyOffset}
 	if request.From != nil {
 		r.Next = *request.From
 	}
-	switch isAhead := r.Next > v.Saved.Offset; {
-	case request.PreviousCluster != "" && !v.Configuration.SharesLog(request.PreviousCluster, r.Next):
-		return nil, wire.NewError(wire.CodeDiverged, "the record before offset %d was read from cluster %.64s, and cluster %s did not inherit it",
-			r.Next, request.PreviousCluster, v.Configuration.Cluster)
+	switch refusal := v.CheckStart(request, terms, false); {
+	case refusal != nil:
+		return nil, refusal
 	case !v.IsStored(r.Next):
 		return nil, v.ExplainAbsence(r.Next)
-	case isAhead && request.From == nil:
-		return nil, wire.NewError(wire.CodeLagging, "%s has not reached the first retained offset, %d", v.Name, r.Next)
-	case isAhead && request.PreviousTerm != 0 && terms.FindTermBefore(v.Saved.Position) <= request.PreviousTerm:
-		// Even a primary may be behind a reader: it is new, or has been deposed.
-		return nil, wire.NewError(wire.CodeLagging, "%s has not reached offset %d", v.Name, r.Next)
-	case isAhead && request.PreviousTerm == 0:
-		return nil, wire.NewError(wire.CodeOutOfRange, "offset %d is beyond the saved offset of %s, which is %d",
-			r.Next, v.Name, v.Saved.Offset)
-	case isAhead || (request.PreviousTerm != 0 && r.Next > 0 && terms.FindTerm(r.Next-1) != request.PreviousTerm):
-		return nil, wire.NewError(wire.CodeDiverged, "the record at offset %d is no longer the one of term %d: "+
-			"a failover with data loss replaced it", r.Next-1, request.PreviousTerm)
+	case r.Next > v.Saved.Offset:
+		return nil, wire.NewError(wire.CodeUnavailable, "%s has not reached the first retained offset, %d", v.Name, r.Next)
 	}
 	if !request.Follow {
 		r.End = v.Saved.Offset

@@ -90,6 +90,8 @@ type Error struct {
 	Log ids.LogID `json:"log,omitempty"`
 	// NextOffset, if positive, ends the range that a read has met and that no holder is known to have intact.
 	NextOffset ids.Offset `json:"next_offset,omitempty"`
+	// IsConfirmed marks a CodeOutOfRange that holds for the cluster. That of an earlier release holds only for its node.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.

@@ -41,6 +41,12 @@ type ReadRequest struct {
 	// PreviousCluster, if set, is the cluster from which the reader got that record. Another
 	// than this one gives CodeDiverged, unless this one inherited the record from it.
 	PreviousCluster ids.ClusterID `json:"previous_cluster,omitempty"`
+	// AllowStale lets a primary that cannot confirm its term serve the read, as a standby would.
+	AllowStale bool `json:"allow_stale,omitempty"`
+	// AcceptsKeepalives asks for Keepalive frames while the node works on the next message.
+	AcceptsKeepalives bool `json:"accepts_keepalives,omitempty"`
+	// RequiresRecord makes a From at the saved offset CodeOutOfRange, instead of an empty read.
+	RequiresRecord bool `json:"-"`
 }
 
 // AppendFrame implements Message.

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// answerReads calls answer for each read that the node gets, until the test ends.
+func (n *fakeNode) answerReads(answer func(fakeRead)) {
+	go func() {
+		for {
+			select {
+			case read := <-n.reads:
+				go answer(read)
+			case <-n.cluster.t.Context().Done():
+				return
+			}
+		}
+	}()
+}
+
+// repeatMessage sends message until the connection fails or ctx ends.
+func (r fakeRead) repeatMessage(ctx context.Context, message wire.Message) {
+	for wire.WriteMessage(r.conn, message) == nil && ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func expectRecords(t *testing.T, done <-chan readOutcome, expectedErr error, expected ...string) {
+	t.Helper()
+	actual := receive(t, done)
+	require.ErrorIs(t, actual.err, expectedErr)
+	require.Equal(t, "records", actual.records, expected)
+}
+
+func TestFollowerLeavesEveryStaleNode(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	for _, node := range f.nodes[:2] {
+		node.answerReads(func(read fakeRead) { read.repeatMessage(t.Context(), &wire.ReadData{Lag: Lag{Staleness: time.Minute}}) })
+	}
+	f.nodes[2].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1}), io.EOF, "a")
+}
+
+func TestUnconfirmedEndOfTheCachedPrimaryIsNotFinal(t *testing.T) {
+	f := newFakeCluster(t)
+	f.nodes[0].answerReads(func(read fakeRead) { read.send(wire.NewError(wire.CodeOutOfRange, "beyond the end")) })
+	f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(5, 5, "a")) })
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{From: new(Offset(5)), Follow: true, Count: 1}), io.EOF, "a")
+}
+
+func TestShortDeadlinesDoNotKeepReadersOnASilentNode(t *testing.T) {
+	for name, isReaderReused := range map[string]bool{"one reader": true, "a reader for each call": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t)
+			f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
+			c := f.newClient()
+			reader := c.NewReader(ReadOptions{Follow: true})
+			require.WaitUntil(t, time.Minute, "the record arrives", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), minReadTimeout*3/4)
+				defer cancel()
+				_, err := reader.Next(ctx)
+				if !isReaderReused {
+					reader.Close()
+					reader = c.NewReader(ReadOptions{Follow: true})
+				}
+				return err == nil
+			})
+			reader.Close()
+		})
+	}
+}
+
+// startInterruptedRead starts a read of the records a and b, whose first stream breaks after a.
+func startInterruptedRead(t *testing.T, f *fakeCluster, options ReadOptions) <-chan readOutcome {
+	options.Node = f.nodes[0].endpoint.Name
+	done := startRead(t, f.newClient(), options)
+	receive(t, f.nodes[0].reads).send(&wire.ReadData{SavedOffset: 2}, newReadData(0, 0, "a"), wire.NewError(wire.CodeUnavailable, "restarting"))
+	return done
+}
+
+func TestResumedReadOnANodeThatLacksItsRange(t *testing.T) {
+	for name, test := range map[string]struct {
+		staleness, timeout time.Duration
+		expected           error
+	}{
+		"stale node":   {time.Hour, 3 * time.Second, ErrUnavailable},
+		"current node": {0, 0, ErrDiverged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeCluster(t)
+			done := startInterruptedRead(t, f, ReadOptions{Timeout: test.timeout})
+			f.nodes[0].answerReads(func(read fakeRead) {
+				read.repeatMessage(t.Context(), &wire.ReadData{From: 1, To: 1, SavedOffset: 1, Lag: Lag{Staleness: test.staleness}})
+			})
+			expectRecords(t, done, test.expected, "a")
+		})
+	}
+}
+
+func TestResumedFollowerWaitsForANodeThatTrails(t *testing.T) {
+	f := newFakeCluster(t)
+	done := startInterruptedRead(t, f, ReadOptions{Follow: true, Count: 2})
+	receive(t, f.nodes[0].reads).send(wire.NewError(wire.CodeLagging, "it has not reached offset 1"))
+	f.nodes[0].answerReads(func(read fakeRead) { read.send(newReadData(1, 1, "b")) })
+	expectRecords(t, done, io.EOF, "a", "b")
+}
+
+func TestOneNodesRefusalIsNotTheResultOfACanceledRead(t *testing.T) {
+	f := newFakeCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	f.nodes[0].answerReads(func(read fakeRead) { read.send(wire.NewError(wire.CodeReleased, "released")) })
+	f.nodes[1].answerReads(func(fakeRead) { cancel() })
+	reader := f.newClient().NewReader(ReadOptions{From: new(Offset(0)), Follow: true})
+	defer reader.Close()
+	if _, err := reader.Next(ctx); !errors.Is(err, context.Canceled) || errors.Is(err, ErrReleased) {
+		t.Fatalf("error is %v, expected it to match context.Canceled and not ErrReleased", err)
+	}
+}
+
+func TestKeepalivesSuspendTheTimeoutsOfARead(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	f := newFakeCluster(t)
+	f.nodes[0].answerReads(func(read fakeRead) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		read.repeatMessage(ctx, wire.Signal(wire.TypeKeepalive))
+		read.send(newReadData(0, 0, "a"))
+	})
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: timeout}), io.EOF, "a")
+}
