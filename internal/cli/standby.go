@@ -81,7 +81,8 @@ the primary switches over first. The change is refused if too few reachable node
 would remain for the synchronous set, if the node has the last reachable copy of
 records that a window or a hold covers, or if no other holder has a window as long as
 its own; --dry-run shows those records. A running node is retiring, and stays, until
-the policy's window has sync_standbys + 1 other copies. A stopped one goes at once.
+the policy's window has sync_standbys + 1 other copies, which their nodes have read
+from disk to find any damage. A stopped one goes at once.
 
 The command returns once the removal is committed and the primary has dropped the
 node's hold. Without --wait it gives that 15 seconds: it then says so and exits

@@ -18,14 +18,17 @@ const maxStorePieces = 4
 // writes, until something does wait for it. Only the committer calls it.
 func (r *Replica) scheduleFlush(requests []*replication.DiskRequest) {
 	for _, request := range requests {
-		if request.MayYield {
+		switch {
+		case request.MayYield:
 			r.stopYielding()
 			var ctx context.Context
 			ctx, r.stopYielding = context.WithCancel(r.host.lifetime)
 			throttle := r.host.bandwidth.NewWriteThrottle(ctx, traffic.ClassStandby)
 			request.Throttle, throttle.WaitTime = throttle, &request.YieldTime
-		} else if request.Kind == replication.DiskStore {
+		case request.Kind == replication.DiskStore:
 			request.Throttle = traffic.StoreThrottle{Limiters: r.host.bandwidth, MinPieceBytes: int(request.ByteCount) / maxStorePieces}
+		case request.Kind == replication.DiskVerify:
+			request.Throttle = r.host.bandwidth.NewReadThrottle(r.host.lifetime, traffic.ClassScrub)
 		}
 	}
 	if r.core.IsFlushAwaited() {

@@ -55,9 +55,6 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 	if len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil {
 		return false // No disk is known to hold the appointee's log.
 	}
-	if primary := s.getPrimaryHost(); primary != faultTarget && primary.hasFlippedBit() && s.getNewest().Policy.SyncStandbys == 1 {
-		return false // It may yet propose faultTarget, from an earlier acknowledgement.
-	}
 	for _, commitSet := range append([][]topology.Process{s.getNewest().CommitSet}, s.proposals...) {
 		if !slices.ContainsFunc(commitSet, func(entry topology.Process) bool {
 			other := s.getMemberHost(entry.Member)
@@ -67,14 +64,6 @@ func (s *simulation) mayDestroyData(faultTarget *host) bool {
 		}
 	}
 	return true
-}
-
-// mayFlipBit keeps one segment from being damaged on two nodes. Nobody knows of
-// such damage, so a swap could make those two the whole commit set.
-func (s *simulation) mayFlipBit(faultTarget *host, path string) bool {
-	return s.mayDestroyData(faultTarget) && !slices.ContainsFunc(s.listHosts(kindNode), func(other *host) bool {
-		return other != faultTarget && other.hasFlippedBit() && slices.ContainsFunc(other.disk.flips, func(flip bitFlip) bool { return flip.path == path })
-	})
 }
 
 func (s *simulation) isDiskIntact(h *host) bool {

@@ -353,7 +353,7 @@ func (s *simulation) injectBitFlip() {
 	}
 	path := drawElement(s.random, paths...)
 	usedBytes := faultTarget.disk.measureUsedBytes(path)
-	if usedBytes == 0 || !s.mayFlipBit(faultTarget, path) {
+	if usedBytes == 0 || !s.mayDestroyData(faultTarget) {
 		return
 	}
 	if faultTarget.kind == kindWitness {

@@ -160,7 +160,8 @@ func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
 }
 
 // MayLeave reports whether the removal of the retiring member may complete. With assumesSwap, a standby that is caught
-// up counts as having the saved end, since a swap of the commit set sees to that. Whoever has just lost its link is expected back.
+// up counts as having the saved end, since a swap of the commit set sees to that, and the copies need not be verified yet.
+// Whoever has just lost its link is expected back.
 func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
 	var copies []topology.Copy
 	holderCount := 0
@@ -183,6 +184,17 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 			described.IsSilent = !isExpected
 		}
 		copies = append(copies, described)
+	}
+	if mayLeave := c.Configuration.MayLeave(member, copies, holderCount); !mayLeave || assumesSwap {
+		return mayLeave
+	}
+	subject := p.plan.Find(member.ID)
+	for index := range copies {
+		described := &copies[index]
+		described.Ranges = described.Ranges.Subtract(p.findUnverified(c, described.Member, member.ID).Intersect(subject.Has.Union(subject.Pending)))
+		if described.Member == member.ID { // A longer window of another member may turn out to miss it.
+			described.Held = described.Held.Union(p.selectClaimed(c, described.Ranges, member.ID))
+		}
 	}
 	return c.Configuration.MayLeave(member, copies, holderCount)
 }

@@ -55,12 +55,12 @@ type Keeper struct {
 	ages, primaryAges ageIndex
 	// windowFirst is the first offset of its windows, as of the last release of log.
 	windowFirst ids.Offset
-	// emptyEpoch and unusable are those of wire.Holding.
-	emptyEpoch ids.Epoch
-	unusable   ids.RangeSet
-	catalog    Catalog
-	stored     *Stored
-	storedAt   time.Time
+	// emptyEpoch, verificationEpoch, unusable and unverified are those of wire.Holding.
+	emptyEpoch, verificationEpoch ids.Epoch
+	unusable, unverified          ids.RangeSet
+	catalog                       Catalog
+	stored                        *Stored
+	storedAt                      time.Time
 }
 
 // SetLimits takes those of a Ship.
@@ -161,6 +161,7 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	holding := &wire.Holding{
 		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
 		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
+		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified,
 	}
 	holding.First = state.First.Position
 	if detached := k.log.ListDetached(); len(detached) > 0 {

@@ -53,7 +53,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 	if recipient.History != nil {
 		limits.OwnFrom = p.keeper.measureWindow(c.Now, c.Saved.Position, *recipient.History)
 	}
-	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable}
+	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable, Verification: p.verification}
 	directory.Absent = ids.NewRangeSet(ids.Range{End: c.Saved}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable)
 	// Shipping brings the log after End, whose offset is unknown. With 0, the log before an empty one would seem to hold no record.
 	lacked := p.plan.Available.Subtract(assignment.Has).Subtract(ids.NewSuffix(ids.Point{Position: assignment.End, Offset: ids.UnboundedOffset}))
@@ -69,7 +69,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		member := c.Configuration.FindMember(source.Member)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			if source.Pending, source.Unusable = nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
+			if source.Pending, source.Unusable, source.Unverified = nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}
 			directory.Sources = append(directory.Sources, source)

@@ -67,6 +67,7 @@ type Planner struct {
 	members        map[ids.MemberID]*memberState
 	startedAt      time.Time
 	lossProposedAt time.Time
+	verification   wire.Verification
 }
 
 // memberState is what the planner remembers of a standby, beyond its reports.
@@ -81,6 +82,8 @@ type memberState struct {
 	isNew bool
 	// offers holds the log that it may have copied since its report, because it was told where that is.
 	offers []offer
+	// verificationEpoch is that of the first wire.Verification that counts for its departure, or 0.
+	verificationEpoch ids.Epoch
 }
 
 type offer struct {
@@ -169,6 +172,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 			state.unpinnedAt = c.Saved.Position
 		}
 	}
+	p.updateVerification(c)
 	return p.makeOrders(c, own)
 }
 

@@ -53,6 +53,8 @@ const (
 	DiskRecordSaved
 	DiskAdopt
 	DiskRead
+	// DiskVerify reads log in the background, to find damage.
+	DiskVerify
 	// DiskArchive uses the archive's store, and may take minutes.
 	DiskArchive
 )
@@ -70,7 +72,7 @@ type DiskRequest struct {
 	Journal *wal.JournalWrite
 	// MayYield is set for a write of the segments on a node that no commit waits for.
 	MayYield bool
-	// Throttle may be set by the host for a write of the segments, which then waits for YieldTime in all.
+	// Throttle may be set by the host for a DiskVerify, and for a write of the segments, which then waits for YieldTime in all.
 	Throttle  wal.Throttle
 	YieldTime time.Duration
 

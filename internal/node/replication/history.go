@@ -48,6 +48,7 @@ func (n *Node) maintainHistory(now time.Time) {
 		}
 	}
 	n.reviewBackfill(now)
+	n.reviewVerification(now)
 	if f := &n.follower; f.link != nil {
 		if holding := n.describeHolding(); !reflect.DeepEqual(holding, f.sentHolding) {
 			f.sentHolding = holding

@@ -70,6 +70,8 @@ type Node struct {
 	replay   replayState
 	disk     diskState
 	backfill backfillState
+
+	verification verificationState
 	// ready is the output of the events since TakeReady, which also visits wokenLinks.
 	ready       Ready
 	wokenLinks  []*Link

@@ -77,7 +77,7 @@ func TestGuardRunsAgainAfterAConcurrentChange(t *testing.T) {
 func TestRemovalOfAFrozenStandbyIsPlannedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newFakeCluster(t)
-		cluster.processes["east-1"].isFrozen = true
+		cluster.processes["east-1"].isFrozen, cluster.getView("east-1").Connected = true, false
 		cluster.getView("east-1").HeldBytes, cluster.getView("east-2").HeldBytes = 5*units.GiB, 2*units.GiB
 		started := time.Now()
 		outcome, committer, err := executeChange(t, cluster, ChangeRequest{Change: newRemoval("east-1"), DryRun: true})

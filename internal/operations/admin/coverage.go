@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
@@ -53,13 +54,8 @@ func hasFullEvidence(status *Status, configuration *topology.Configuration, chan
 	if member == nil || change.Kind != topology.KindRemoveStandby {
 		return true
 	}
-	copies := status.listCopies(member.ID)
-	if view := status.findStandbyView(member.ID); view != nil && view.Connected {
-		for index := range copies {
-			copies[index].IsSilent = copies[index].IsSilent && copies[index].Member != member.ID
-		}
-	}
-	return configuration.MayLeave(member, copies, len(configuration.Members)-1)
+	view := status.findStandbyView(member.ID)
+	return view != nil && !view.Connected || slices.ContainsFunc(status.listCopies(member.ID), func(entry topology.Copy) bool { return entry.Member == member.ID && !entry.IsSilent })
 }
 
 // describeMissingHistory returns a clause if the windows of a complete member reach into log that no longer exists.

@@ -3,6 +3,7 @@ package admin
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -59,5 +60,16 @@ func TestConcurrentRemovalsLeaveOneCopy(t *testing.T) {
 		}
 		_, err := client.ExecuteChange(t.Context(), committer, ChangeRequest{Change: newRemoval("east-2")})
 		expectContains(t, err, "last copy of offsets 0 to ")
+	})
+}
+
+// A standby that only answers later than the others must not be removed like a stopped one, without a verification.
+func TestRemovalWaitsForTheReportOfAConnectedStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, startedAt := newFakeCluster(t), time.Now()
+		cluster.processes["east-1"].isFrozen = true
+		_, _, err := executeChange(t, cluster, ChangeRequest{Change: newRemoval("east-1")})
+		expectEqual(t, "error", nil, err)
+		expectEqual(t, "elapsed time", time.Second, time.Since(startedAt))
 	})
 }

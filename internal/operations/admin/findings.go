@@ -240,7 +240,7 @@ func (l *findingList) diagnoseIntents(status *Status) {
 	primarySite := configuration.FindMember(configuration.Primary().Member).Site
 	for _, member := range status.Members {
 		if member.Retiring {
-			l.add(SeverityWarning, "retiring", "", "%s is removed once it has been replaced in the synchronous set, and other members have copied its log", member.Name)
+			l.add(SeverityWarning, "retiring", "", "%s is removed once it has been replaced in the synchronous set, and other members have copied and verified its log", member.Name)
 		} else if member.Role == topology.RoleSync && member.Site != primarySite && status.Writable {
 			l.add(SeverityOK, "remote_sync_standby", "", "%s is synchronous, so every write waits for the link from %s to %s",
 				member.Name, primarySite, member.Site)

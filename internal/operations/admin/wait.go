@@ -190,7 +190,7 @@ func assessRemoval(status *Status, name string, committed *topology.Configuratio
 	if member := status.FindMember(name); member != nil && member.Retiring {
 		switch {
 		case !status.Configuration.IsInCommitSet(member.ID), status.isHistoryBeingCopied():
-			return newPending("the other members to copy the log of %s", name)
+			return newPending("the other members to copy and verify the log of %s", name)
 		case !status.Writable:
 			return newPending("%s to be replaced: %s", name, status.Reason)
 		case member.Role == topology.RolePrimary:

@@ -14,7 +14,7 @@ const (
 	// KindAddStandby adds Member as joining, under a new ID.
 	KindAddStandby Kind = "add_standby"
 	// KindRemoveStandby removes Name, or marks it retiring if it is in the
-	// commit set or the policy's window still needs its copy.
+	// commit set or reachable.
 	KindRemoveStandby Kind = "remove_standby"
 	// KindResyncStandby makes Name, a member or a tombstone, join again under
 	// a new ID.

@@ -227,18 +227,18 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 	if !isFound {
 		return nil
 	}
-	summarize := func(copies []Copy) (ids.RangeSet, int) {
+	findLoss := func(copies []Copy) ids.RangeSet {
 		change.Copies = copies
-		return c.FindHistoryLoss(change), new(c.assessCopies(subject, copies)).countCopies(c.Policy.SyncStandbys + 1)
+		return c.FindHistoryLoss(change)
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
 		copies = append(slices.Clip(copies), newUnknownCopy(subject))
 	}
 	evidence := slices.Clone(copies)
-	expectedLoss, expectedCount := summarize(evidence)
+	expectedLoss := findLoss(evidence)
 	for index, entry := range slices.Backward(copies) {
 		shorter := slices.Delete(slices.Clone(evidence), index, index+1)
-		if loss, count := summarize(shorter); entry.Member != subject && count == expectedCount && slices.Equal(loss, expectedLoss) {
+		if entry.Member != subject && slices.Equal(findLoss(shorter), expectedLoss) {
 			evidence = shorter
 		}
 	}
@@ -268,11 +268,11 @@ func (c *Configuration) FindHistoryLoss(change Change) ids.RangeSet {
 	return a.findWindowLoss().Subtract(ids.NewSuffix(*a.latestPolicyStart)).SelectRecords()
 }
 
-// MayLeave reports whether the removal of member can complete. A reachable member first
+// MayLeave reports whether the removal of the retiring member can complete. A reachable one first
 // waits for the policy's window to have its copies, as far as holderCount other members allow.
 func (c *Configuration) MayLeave(member *Member, copies []Copy, holderCount int) bool {
 	a := c.assessCopies(member.ID, copies)
-	if member.Retiring && !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
+	if !member.MayLoseHistory && len(a.findLastCopies()) > 0 {
 		return false
 	}
 	expectedCount := min(c.Policy.SyncStandbys+1, holderCount)

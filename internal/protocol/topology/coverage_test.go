@@ -220,12 +220,12 @@ func TestCopyCountsOnlyIfSomeoneGoesOnClaimingIt(t *testing.T) {
 func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
 	subject, complete, backfilling := makeCopy(4, 900, 1000), makeCopy(1, 900, 1000), makeCopy(2, 950, 1000)
 	for name, test := range map[string]struct {
-		reports   []Copy
-		isRemoved bool
+		reports             []Copy
+		isRemoved, mayLeave bool
 	}{
-		"two copies": {[]Copy{subject, complete, makeCopy(2, 900, 1000)}, true},
-		"one copy":   {[]Copy{subject, complete, backfilling}, false},
-		"silent":     {[]Copy{complete, backfilling}, true},
+		"two copies": {[]Copy{subject, complete, makeCopy(2, 900, 1000)}, false, true},
+		"one copy":   {[]Copy{subject, complete, backfilling}, false, false},
+		"silent":     {[]Copy{complete, backfilling}, true, true},
 	} {
 		current := newHistoryConfiguration(t)
 		current.FindMember(4).History, current.FindMember(5).History = nil, nil
@@ -233,6 +233,9 @@ func TestReachableMemberRetiresOnceTheWindowHasItsCopies(t *testing.T) {
 		change.Copies = current.SelectEvidence(change, test.reports)
 		if next, err := Apply(current, change); err != nil || (next.FindMember(4) == nil) != test.isRemoved {
 			t.Errorf("%s: the removal ends with %v, expected it to be complete: %t", name, err, test.isRemoved)
+		}
+		if actual := current.MayLeave(current.FindMember(4), test.reports, len(current.Members)-1); actual != test.mayLeave {
+			t.Errorf("%s: MayLeave returns %t, expected %t", name, actual, test.mayLeave)
 		}
 	}
 }

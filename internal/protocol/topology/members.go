@@ -58,8 +58,8 @@ func removeStandby(c *Configuration, change Change) error {
 	if err := c.checkSyncSetWithout(member); err != nil {
 		return err
 	}
-	otherCount := len(slices.DeleteFunc(slices.Clone(c.Members), func(other Member) bool { return other.Retiring })) - 1
-	id, mayLeave := member.ID, c.MayLeave(member, change.Copies, otherCount)
+	// A reachable member stays until the primary has had the other copies verified.
+	id, mayLeave := member.ID, c.assessCopies(member.ID, change.Copies).subject.IsSilent
 	member.Retiring = true
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
 	return nil

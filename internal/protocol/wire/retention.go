@@ -24,6 +24,9 @@ type Holding struct {
 	Unusable ids.RangeSet `json:"unusable,omitempty"`
 	// Pending is log that it may have by its next report: it is copying or flushing that, or reading it again after a restart.
 	Pending ids.RangeSet `json:"pending,omitempty"`
+	// Unverified is the log that it stored when it got the Verification of VerificationEpoch, and has not read from the device since.
+	VerificationEpoch ids.Epoch    `json:"verification_epoch,omitempty"`
+	Unverified        ids.RangeSet `json:"unverified,omitempty"`
 	// Backfill is the range that it is copying, or is ready to.
 	Backfill ids.Range `json:"backfill,omitzero"`
 	// IsImporting is true while it copies from another site.
@@ -56,6 +59,14 @@ type Directory struct {
 	// Absent is the log that no holder has, or that only a silent one has and no window covers.
 	Absent ids.RangeSet `json:"absent,omitempty"`
 	Offer  Offer        `json:"offer,omitzero"`
+	// Verification is zero unless a member is about to give up its copy.
+	Verification Verification `json:"verification,omitzero"`
+}
+
+// Verification asks a member to read its log after From from the device. It starts again whenever Epoch changes.
+type Verification struct {
+	Epoch ids.Epoch    `json:"epoch"`
+	From  ids.Position `json:"from"`
 }
 
 // Offer lists the peers from which a standby that is behind or impaired may fetch batches.

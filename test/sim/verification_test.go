@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// disableReads is a configure function under which neither the scrub nor a reader finds damage.
+func disableReads(p *parameters) { p.scrubInterval, p.readerCount = 1000*time.Hour, 0 }
+
+func (h *host) damageFirstSegment() { h.flipBit(h.disk.listSegmentFiles()[0], 8000) }
+
+func (c *scenario) waitForRemoval(h *host) {
+	c.waitFor(h.Name+" is removed", func() bool { return c.findMember(h) == nil })
+}
+
+func TestRetiringMemberRepairsUndetectedDamageBeforeItLeaves(t *testing.T) {
+	window := topology.HistoryWindow{Age: time.Hour}
+	for name, configure := range map[string]func(*parameters){
+		"policy window": keepHistory,
+		"own window":    func(p *parameters) { p.ownWindows = []topology.HistoryWindow{window, window} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { configure(p); disableReads(p) }, func(c *scenario) {
+				c.writeHistory(512 << 10)
+				c.runFor(time.Second)
+				applyToEach(selectElements(c.listHosts(kindNode), func(h *host) bool { return h != c.n6 && h.getNode().first == 0 }), (*host).damageFirstSegment)
+				c.require(c.n5.hasFlippedBit() && c.tryRemoval(c.n6), "n5 has no flipped bit, or the removal of n6 is refused")
+				c.waitForRemoval(c.n6)
+				c.requireCount("covered log lost its last copy", 0)
+				for _, h := range c.listHosts(kindNode) {
+					h.getNode().runStep(h.getNode().scrubLog)
+				}
+			})
+		})
+	}
+}
+
+func TestDelayedCommitSetProposalDoesNotRemoveTheOnlyIntactCopy(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); disableReads(p) }, func(c *scenario) {
+		applyToEach([]*host{c.n4, c.n5, c.n6}, c.removeStandby)
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})
+		c.writeHistory(256 << 10)
+		c.stopLoad()
+		c.runFor(time.Second)
+		retiring := c.getMemberHost(c.getNewest().CommitSet[1].Member)
+		c.n1.damageFirstSegment()
+		c.delayProposals(topology.KindSetCommitSet, c.now+2*time.Second)
+		c.require(c.tryRemoval(retiring), "the removal of %s is refused", retiring)
+		candidate := c.waitForCandidate()
+		c.waitFor("the candidate is proposed", func() bool { return len(c.proposals) > 0 })
+		candidate.wipeDisk()
+		c.runFor(3 * time.Second)
+		candidate.startProcess()
+		c.waitForRemoval(retiring)
+		c.requireCount("covered log lost its last copy", 0)
+	})
+}
