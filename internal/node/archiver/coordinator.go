@@ -236,7 +236,7 @@ func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last
 		}
 		return holder
 	}
-	holder.Has, holder.End, holder.Epoch, holder.Pending, holder.Contact = extent.Ranges, extent.End.Position, c.extentEpoch, extent.Cold, retention.Silent
+	holder.Has, holder.End, holder.Epoch, holder.Pending, holder.Contact = extent.Ranges, extent.End.Position, c.extentEpoch, extent.Cold.Union(extent.Unchecked), retention.Silent
 	if extent.IsPartial {
 		return holder
 	}

@@ -25,6 +25,8 @@ type ArchiveExtent struct {
 	Missing ids.RangeSet `json:"missing,omitempty"`
 	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	Cold    ids.RangeSet `json:"cold,omitempty"`
+	// Unchecked is the part whose objects were reported as unreadable, perhaps before a repair, and await the uploader's check.
+	Unchecked ids.RangeSet `json:"unchecked,omitempty"`
 	// Inherited is the part of that window which is only under an ancestor's prefix.
 	Inherited ids.RangeSet `json:"inherited,omitempty"`
 	// IsPartial is true until the first listing has ended. The sets may then omit old log.

@@ -188,7 +188,7 @@ func (u *Uploader) listNextSegments(ctx context.Context, l *Log, source Source, 
 	return err
 }
 
-// checkSuspects checks the new suspects first. Until then they count as damaged, and are not replaced.
+// checkSuspects checks the new suspects first. Until then they count as no copy, and are not replaced.
 func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, task *Task) error {
 	suspects, err := l.listSuspects(ctx)
 	if err != nil {

@@ -178,11 +178,11 @@ func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {
 }
 
 func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
-	claimed, damaged := u.getClaimed(), u.getUnreadable(ErrDamaged).Union(u.audit.unchecked.Intersect(u.listed))
+	claimed, damaged, unchecked := u.getClaimed(), u.getUnreadable(ErrDamaged), u.audit.unchecked.Intersect(u.listed)
 	extent := wire.ArchiveExtent{
-		Ranges: u.getReadable().Subtract(damaged), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
+		Ranges: u.getReadable().Subtract(damaged).Subtract(unchecked), Expired: u.start.expired, ReleasedOffset: u.start.releasedOffset, IsPartial: !u.audit.isComplete,
 		Missing: u.listHoles(u.listed, source, task), Damaged: damaged.Intersect(claimed), Cold: u.getUnreadable(ErrCold).Intersect(claimed),
-		Inherited: u.inherited.Intersect(u.listed).Intersect(claimed), Fork: u.fork, DuplicateCount: u.duplicateCount,
+		Unchecked: unchecked.Intersect(claimed), Inherited: u.inherited.Intersect(u.listed).Intersect(claimed), Fork: u.fork, DuplicateCount: u.duplicateCount,
 	}
 	if u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
