@@ -278,6 +278,7 @@ func TestIncompletePrimaryBackfillsForAPausedStandby(t *testing.T) {
 		c.require(c.getPrimaryHost() == added && added.getNode().first > end, "n7 does not lead, or has the log that n6 lacks")
 		added.bytesPerSecond = 0
 		c.waitForCatchUp(c.n6)
+		c.requireCount("log was detached", 0)
 		c.requireCount("epoch: drop_hold", 0)
 	})
 }

@@ -159,6 +159,7 @@ func (n *nodeShell) checkDiscard(previous *batch) {
 	}
 	if len(kept) > 0 {
 		s.count("log was detached")
+		n.checkSkippedLog(previous)
 	}
 	if !s.hasLostDisk && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
 		s.fail(checkHistory, "%s quarantined log that has not diverged", n.boot)

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -11,6 +12,9 @@ import (
 
 // holdSampleTicks is enough ticks for a primary to publish its holds once.
 const holdSampleTicks = 12
+
+// minWriteOutage is the 10 s of refused writes after which a standby may skip held log, less a margin for clock drift and appends in flight.
+const minWriteOutage = 9 * time.Second
 
 // holdSample is where a primary held the log for each protected member.
 type holdSample struct {
@@ -116,5 +120,19 @@ func (s *simulation) checkDroppedHold(previous *topology.Configuration, change t
 	}
 	if isLimited || isFilling {
 		s.count("hold was dropped for lack of space")
+	}
+}
+
+// checkSkippedLog runs when the node has detached its log, which ended with previous. That ends its hold, so an active
+// member with an intact disk may do it only if the members lack later log, the archive has the next, or writes have stopped.
+func (n *nodeShell) checkSkippedLog(previous *batch) {
+	s, t, member := n.sim, n.sim.getNewestTimeline(), n.sim.findMember(n.host)
+	if member == nil || !s.isProtectedSince(member.ID, n.configuration.Epoch) || n.wasJoiningBeforeDiscard || !t.contains(previous) || previous.End().Position < s.ledger.floor.Position {
+		return
+	}
+	held := ids.NewRangeSet(ids.Range{First: previous.End(), End: t.getTip().End()})
+	_, isArchived := s.getArchivedCopy(s.getNewest()).Union(s.store.destroyed).Find(previous.End().Position)
+	if isBlocked := s.now-t.savedAt[len(t.savedAt)-1] >= minWriteOutage; !isArchived && !isBlocked && len(held.Subtract(n.selectKept(held))) == 0 {
+		s.fail(checkHolds, "%s skips the log from %+v on, which the members hold for it", n.boot, previous.End())
 	}
 }

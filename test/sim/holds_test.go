@@ -81,3 +81,48 @@ func TestHoldOutlastsAnOutageOfItsHoldersThatBlocksWrites(t *testing.T) {
 		c.requireCount("epoch: drop_hold", 0)
 	})
 }
+
+func TestHeldLogIsDeliveredInOrderUnderAnIncompletePrimary(t *testing.T) {
+	for name, injectFault := range map[string]func(c *scenario, holders []*host){
+		"new term": func(c *scenario, _ []*host) {
+			c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})
+			c.n6.bytesPerSecond = 200 << 10
+			c.n6.startProcess()
+			c.waitForNewTerm()
+			c.runFor(time.Second)
+		},
+		"partition from the holders": func(c *scenario, holders []*host) {
+			defer c.partitionHosts([]*host{c.n6}, holders)()
+			c.n6.startProcess()
+			c.runFor(5 * time.Second)
+		},
+		"outage of the holders": func(c *scenario, holders []*host) {
+			applyToEach(holders, (*host).killProcess)
+			c.n6.startProcess()
+			c.runFor(12 * time.Second)
+			awaited := c.findStandbyStatus(c.n6).AwaitedHolders
+			c.require(len(awaited) == len(holders), "n6 waits for %v, expected all %d holders", awaited, len(holders))
+			c.n4.startProcess()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+				incomplete, holders := c.replaceCommitSet()
+				injectFault(c, holders)
+				applyToEach(append(incomplete, c.n6), removeBandwidthLimit)
+				c.waitForCatchUp(c.n6)
+				c.requireCount("log was detached", 0)
+			})
+		})
+	}
+}
+
+func TestStandbyThatWritesNeedSkipsTheLogOfSilentHolders(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		applyToEach(append(holders, incomplete[2]), (*host).killProcess)
+		c.n6.startProcess()
+		c.waitForWrites()
+		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}

@@ -53,6 +53,52 @@ func (p *Planner) findHoldStart(s *Standby) ids.Position {
 	return assignment.Held.SelectFrom(ids.Point{Position: from}).GetFirst().Position
 }
 
+// FindDeliverableStart returns the position from which the other standbys have all log up to limit, where the primary's starts.
+// A gap that was left to the archive does not count: member would copy log that no window covers, and the archive serves its readers.
+func (p *Planner) FindDeliverableStart(now time.Time, member ids.MemberID, limit ids.Position, includesSilent bool) ids.Position {
+	recipient := p.plan.Find(member)
+	if recipient == nil {
+		return 0 // There is no plan yet.
+	} else if recipient.IsInArchive {
+		return limit
+	}
+	var reachable, silent, archived ids.RangeSet
+	for _, holder := range p.plan.Assignments[1:] {
+		switch {
+		case holder.Member == member:
+		case holder.Member == topology.ArchiveHolder:
+			archived = holder.Has
+		case holder.Contact >= retention.Reachable:
+			reachable = reachable.Union(holder.Has).Union(holder.Pending)
+		case holder.Contact == retention.Silent:
+			silent = silent.Union(holder.Has)
+		case !holder.IsNew && now.Sub(p.startedAt) < holderTimeout:
+			silent = everything
+		}
+	}
+	if includesSilent {
+		reachable = reachable.Union(silent.Subtract(archived))
+	}
+	if deliverable, found := reachable.Find(limit - min(limit, 1)); found {
+		return deliverable.First.Position
+	}
+	return limit
+}
+
+// listAwaitedHolders returns the silent members that have the next log of s, if it waits for one of them.
+func (p *Planner) listAwaitedHolders(s *Standby) (names []string) {
+	end := s.Ack.Received.Position
+	if _, isAvailable := p.plan.Available.Find(end); isAvailable || !s.IsAttached || s.IsShippable || s.State != topology.StateActive {
+		return nil
+	}
+	for _, holder := range p.plan.Assignments {
+		if _, found := holder.Has.Find(end); found && holder.Member != topology.ArchiveHolder {
+			names = append(names, holder.Name)
+		}
+	}
+	return names
+}
+
 // measurePinnedBytes returns the most log that any member keeps outside its windows because member has yet to backfill it.
 func (p *Planner) measurePinnedBytes(member ids.MemberID) (pinnedBytes int64) {
 	assignment := p.plan.Find(member)

@@ -296,6 +296,7 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		s, shown := &c.Standbys[index], &status.Standbys[index]
 		assignment := p.plan.Find(s.ID)
 		shown.Copy, shown.IsHeldInArchive = p.plan.DescribeCopy(assignment, c.getEpoch()), assignment.IsInArchive && assignment.End < assignment.Windows[0].Position
+		shown.AwaitedHolders = p.listAwaitedHolders(s)
 		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), p.measurePinnedBytes(s.ID))
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
@@ -10,12 +9,15 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// maxRefusalForHold is for how long writes are refused while a standby that could complete the commit set waits for a silent holder.
+const maxRefusalForHold = 10 * time.Second
+
 // shippingPeriods is for how long the primary ships to a standby whose catch-up has stalled.
 var shippingPeriods = backoff.Policy{Min: linkTimeout, Max: time.Minute}
 
 // catchUpState is the primary's offer to one standby. One that is empty or far behind fetches the log from
 // the peers of its site, and one that needs log which the primary lacks from any peer. The primary ships nothing
-// meanwhile, unless the standby stalls or writes are refused. It then ships too, or lets the standby skip its gap.
+// meanwhile, unless the standby stalls or writes are refused. It then ships too.
 type catchUpState struct {
 	// offerEnd is the position up to which it fetches.
 	offerEnd ids.Position
@@ -81,23 +83,15 @@ func (p *primary) reviewOffer(now time.Time, s *standby) (offer wire.Offer) {
 	return offer
 }
 
-// findSkipLimit returns the position before which the standby's log may not end: it is then detached,
-// and starts again at the newest checkpoint. A gap that was left to the archive is always skipped, since
-// the standby would copy log that no window covers, and the archive serves its readers meanwhile.
+// findSkipLimit returns the position before which the standby's log may not end: it is then detached, and starts
+// again at the newest checkpoint. That ends its hold, so it waits for a silent holder unless writes need a standby.
 func (p *primary) findSkipLimit(now time.Time, s *standby) ids.Position {
-	limit := p.copyStart.Position
-	if s.isRestartDue {
+	switch {
+	case s.isRestartDue:
 		return p.findStart().Position
+	case s.member.State != topology.StateActive:
+		return p.copyStart.Position
 	}
-	if !p.isSavedKnown() || p.refusal != nil || s.isAwaited || s.member.State != topology.StateActive || now.Before(s.catchUp.shipUntil) {
-		return limit
-	}
-	if assignment := p.planner.GetPlan().Find(s.member.ID); assignment == nil || assignment.IsInArchive {
-		return limit
-	}
-	logs := p.listLogs(p.node.saved.Position, func(peer *standby) bool { return peer != s })
-	for _, log := range slices.DeleteFunc(logs, func(log wire.MemberLog) bool { return log.To < limit }) {
-		limit = min(limit, log.From)
-	}
-	return limit
+	isNeeded := s.member.CanEnterCommitSet() && p.refusal != nil && now.Sub(p.blockedSince) >= maxRefusalForHold && p.proposal == nil && p.checkWaitSet(now) != nil
+	return p.planner.FindDeliverableStart(now, s.member.ID, p.copyStart.Position, !isNeeded)
 }

@@ -32,6 +32,9 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		case status.primary == nil:
 		case !member.Connected:
 			disconnected = append(disconnected, member)
+		case len(status.findStandbyView(member.ID).AwaitedHolders) > 0:
+			l.add(SeverityWarning, "held_log_unavailable", "", "%s waits for log that no reachable member has; start one of %s, or remove them with --allow-history-loss",
+				member.Name, formatNames(status.findStandbyView(member.ID).AwaitedHolders))
 		case member.Throttle != "" && member.CatchUpSeconds == nil:
 			throttled[member.Throttle] = append(throttled[member.Throttle], member)
 		case status.isBehind(member):

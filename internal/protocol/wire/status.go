@@ -116,6 +116,8 @@ type StandbyStatus struct {
 	IsHeldInArchive bool `json:"is_held_in_archive,omitempty"`
 	// Copy is the log that it has, or may have if it is silent.
 	Copy topology.Copy `json:"copy,omitzero"`
+	// AwaitedHolders names the unreachable members that alone have the log which it needs next.
+	AwaitedHolders []string `json:"awaited_holders,omitempty"`
 	// RejoinObstacle says why a standby that needs a resync is not joining.
 	RejoinObstacle string `json:"rejoin_obstacle,omitempty"`
 }
