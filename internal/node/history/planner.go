@@ -204,6 +204,8 @@ func (p *Planner) updateMembers(c *Cluster) {
 			// The log that was saved between the ledger and this term does not count as missing.
 			state.missingFrom -= min(state.missingFrom, ids.Position(measureDistance(account.End, ledger.Saved)))
 			state.archiveID = account.Archive
+		} else if s.ArchiveHold != nil {
+			state.archiveID = c.Configuration.Archive.ID
 		}
 		members[s.ID] = state
 	}
@@ -247,8 +249,10 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 		}
 		// A term is the epoch that began it. In an epoch that the ledger has missed, the member may have copied any log.
 		if p.keeper.ledger.Epoch+1 < ids.Epoch(c.Configuration.Term) {
-			holder.Pending = ids.NewRangeSet(ids.Range{End: ids.Point{Position: account.End, Offset: ids.UnboundedOffset}})
+			holder.Pending = newPrefix(account.End)
 		}
+	case s.ArchiveHold != nil && s.State == topology.StateActive:
+		holder.Contact, holder.End, holder.Pending = retention.Silent, *s.ArchiveHold, newPrefix(*s.ArchiveHold)
 	}
 	if s.IsAttached {
 		if holder.Contact = retention.Reachable; holder.Epoch == c.getEpoch() {
@@ -272,6 +276,11 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 	holder.Member, holder.Name, holder.Archive = s.ID, s.Name, state.archiveID
 	holder.HasNoHold = s.State == topology.StateJoining && !s.IsAttached && !s.IsFinishProposed
 	return holder
+}
+
+// newPrefix returns all log before end, whose offset is unknown.
+func newPrefix(end ids.Position) ids.RangeSet {
+	return ids.NewRangeSet(ids.Range{End: ids.Point{Position: end, Offset: ids.UnboundedOffset}})
 }
 
 // extendRanges returns account.Has with the log from account.End to saved. An empty log has no range that ends there, so the

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -172,5 +174,26 @@ func TestOfferedLogIsPendingUntilTheReportReflectsTheOrder(t *testing.T) {
 		if _, isPending := term.plan.Find(s.ID).Pending.FindOffset(800); isPending != expected {
 			t.Fatalf("with AnsweredUntil %v, offset 800 is pending: %t, expected %t", s.AnsweredUntil, isPending, expected)
 		}
+	}
+}
+
+func TestArchivedHoldOfAnEarlierReleaseStaysInTheArchive(t *testing.T) {
+	term := startTerm(func(c *topology.Configuration) {
+		c.Policy.MaxHoldBytes, c.Policy.Archive.URL, c.Policy.Archive.Age, c.Archive.ID = 1000, "file:///archive", time.Second, "archive-1"
+		c.Baseline.Windows = append(c.Baseline.Windows, topology.ScopedWindow{HistoryWindow: c.Policy.Archive.GetWindow(), Scope: topology.ScopeArchive})
+		if err := json.Unmarshal([]byte(`{"archive_hold": 4000}`), &c.Members[2]); err != nil {
+			t.Fatal(err)
+		}
+	})
+	term.keeper.SetLedger(nil)
+	term.keeper.UpdateAges(&term.Replica)
+	term.Planner, term.Now = NewPlanner(term.Now, term.keeper, 7000, time.Second), term.Now.Add(time.Minute)
+	archive := retention.Holder{Account: wire.Account{Archive: "archive-1", Epoch: 5, Has: makeRanges(300, 1000), End: 10000}, Contact: retention.Confirmed}
+	term.Update(&term.Cluster, term.keeper.DescribeHolding(&term.Replica), "archive-1", &archive)
+	if dropped, reason := term.findExcessiveHold(&term.Cluster); dropped != nil {
+		t.Errorf("%s loses its hold: %s", dropped.Name, reason)
+	}
+	if keepFrom := term.plan.Find(topology.ArchiveHolder).KeepFrom; keepFrom != 4000 {
+		t.Errorf("the archive keeps the log from position %d, expected 4000", keepFrom)
 	}
 }

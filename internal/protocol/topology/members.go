@@ -194,7 +194,7 @@ func (c *Configuration) insertMember(member Member, state State) error {
 		}
 		member.History = &window
 	}
-	member.ID, member.State, member.Retiring, member.MayLoseHistory = ids.MemberID(c.allocateID()), state, false, false
+	member.ID, member.State, member.Retiring, member.MayLoseHistory, member.ArchiveHold = ids.MemberID(c.allocateID()), state, false, false, nil
 	c.Members = append(c.Members, member)
 	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.Member.Name == member.Name })
 	return nil

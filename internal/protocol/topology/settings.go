@@ -89,6 +89,9 @@ func setPolicy(c *Configuration, change Change) error {
 	c.clearUnusableSwitchoverTarget()
 	if c.Policy.Archive.URL != previous.Archive.URL {
 		c.Archive = Archive{Generation: c.Epoch + 1}
+		for index := range c.Members {
+			c.Members[index].ArchiveHold = nil
+		}
 	}
 	return nil
 }
