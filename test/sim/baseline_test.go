@@ -87,3 +87,21 @@ func TestAccountOfASilentMemberSurvivesRestartsOfThePrimary(t *testing.T) {
 		c.require(refusal != nil && refusal.Code == wire.CodeUnavailable, "n1 answers %v for a record that only n6 has", refusal)
 	})
 }
+
+func TestLogOfAReturningMemberIsNotReleasedBeforeItReports(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.ownWindows = []topology.HistoryWindow{{UntilTrim: true}} }, func(c *scenario) {
+		c.writeHistory(128 << 10)
+		c.n6.killProcess()
+		c.commitChange(topology.Change{Kind: topology.KindRemoveStandby, Name: c.n6.Name, AllowHistoryLoss: true})
+		c.runFor(time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.runFor(5 * time.Second)
+		for _, h := range []*host{c.n1, c.n4} {
+			view := h.getNode().core.GetReadView(h.getNode().readClock())
+			c.require(!view.IsReleased(0), "%s calls offset 0 released, which n6 has", h)
+		}
+		c.n6.startProcess()
+		c.waitForCompletion(c.n6)
+		c.requireRecord(c.n6, 0)
+	})
+}

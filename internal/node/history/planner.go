@@ -62,6 +62,8 @@ type Planner struct {
 	markerEnd      ids.Position
 	reportDeadline time.Time
 	plan           *retention.Plan
+	// configuration is that of plan, or nil.
+	configuration *topology.Configuration
 	// destroyed is that of wire.Ledger.
 	destroyed      ids.RangeSet
 	members        map[ids.MemberID]*memberState
@@ -78,7 +80,7 @@ type memberState struct {
 	unpinnedAt ids.Position
 	// archiveID is the archive that it has read, in this term or an earlier one.
 	archiveID topology.ArchiveID
-	// isNew is true if it was added in this term.
+	// isNew is true if it was added in this term, and has never been a member.
 	isNew bool
 	// offers holds the log that it may have copied since its report, because it was told where that is.
 	offers []offer
@@ -199,7 +201,8 @@ func (p *Planner) updateMembers(c *Cluster) {
 		}
 		state := &memberState{missingFrom: p.markerEnd, unpinnedAt: max(p.markerEnd, c.Saved.Position)}
 		// A resync changes the ID, but neither the name nor the disk.
-		state.isNew = p.members != nil && !slices.ContainsFunc(p.plan.Assignments, func(a retention.Assignment) bool { return a.Name == s.Name && !a.IsNew })
+		state.isNew = p.configuration != nil && !mayHaveBeenRemoved(p.configuration, s.Name) &&
+			!slices.ContainsFunc(p.plan.Assignments, func(a retention.Assignment) bool { return a.Name == s.Name && !a.IsNew })
 		if account := ledger.FindAccount(s.Name); account != nil && !account.IsUnknown {
 			// The log that was saved between the ledger and this term does not count as missing.
 			state.missingFrom -= min(state.missingFrom, ids.Position(measureDistance(account.End, ledger.Saved)))
@@ -209,12 +212,17 @@ func (p *Planner) updateMembers(c *Cluster) {
 		}
 		members[s.ID] = state
 	}
-	p.members = members
+	p.members, p.configuration = members, c.Configuration
 	for _, tombstone := range c.Configuration.Tombstones {
 		if account := ledger.FindAccount(tombstone.Member.Name); account != nil && tombstone.Removed > c.Configuration.GetWindowsEpoch() {
 			p.destroyed = p.destroyed.Union(account.Has)
 		}
 	}
+}
+
+// mayHaveBeenRemoved reports whether a node that is added as name may bring the log of an earlier membership.
+func mayHaveBeenRemoved(configuration *topology.Configuration, name string) bool {
+	return configuration.FindTombstone(name) != nil || len(configuration.Tombstones) == topology.MaxTombstones
 }
 
 // describeReport returns the account of a log that starts at first, and is finished up to tail. After a restart,
