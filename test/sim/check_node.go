@@ -215,7 +215,8 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		isDamaged := s.hasLostDisk && n.wasJoiningBeforeDiscard && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
+		_, isCutAtDamage := n.host.destroyed.Find(n.tip.End().Position)
+		isDamaged := s.hasLostDisk && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}

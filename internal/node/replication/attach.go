@@ -79,21 +79,21 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	// The primary's own term has no end yet: it never takes back a batch.
 	common := record.FindCommonEnd(state.Terms, state.End, attach.Terms, ids.Point{Position: math.MaxUint64})
 	damageStart, _, isDamaged := node.log.GetDamageAfter(f.primaryFirst)
+	exactEnd, hasUncertainTerms := node.log.FindUncertainTerms()
 	switch {
 	case state.End.Position == 0:
-		f.diverged = false // It would otherwise discard the log that is shipped next.
 		f.reconcileDetached(attach.Terms, attach.Start.Position)
-	case f.diverged, attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
-		f.diverged = false
+	case attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.discardLog(ids.Point{}, "checksum-mismatch")
-	case common != state.End && node.log.HasUncertainTerms() && !node.isInCommitSet():
-		f.discardLog(ids.Point{}, "damaged") // What seems to diverge may be saved log.
+	case common != state.End && hasUncertainTerms && common.Position >= exactEnd.Position && !node.isInCommitSet():
+		f.discardLog(exactEnd, "damaged") // What seems to diverge may be saved log.
 	case common != state.End && node.predatesOverride():
 		f.discardLog(common, "diverged")
 	case common.Position < node.saved.Position:
 		node.halt(now, fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
 			"halting rather than truncating them; %s", attach.Configuration.Term, common.Offset, node.saved.Offset, foreignLogHint))
-	case isDamaged && node.member.State == topology.StateJoining:
+	case isDamaged && f.isRepairRejected && node.member.State == topology.StateJoining:
+		f.isRepairRejected = false
 		f.discardLog(node.log.FindSegmentStart(damageStart), "damaged")
 	case common != state.End:
 		node.logger.Info("truncating an unsaved tail", "from_offset", common.Offset, "to_offset", state.End.Offset)
@@ -148,29 +148,34 @@ func (f *follower) queueDiscard(from ids.Point, discard func(*wal.Log) (director
 	f.isDiscarding, f.discardedFrom = true, from
 	node.saved, node.replay = findEarliestPoint(node.saved, from), replayState{}
 	var directory string
+	var intactEnd *ids.Point
 	node.disk.queue = append(node.disk.queue, &DiskRequest{
 		Kind: DiskDiscard, IsUrgent: true,
 		run: func(disk *Disk) (err error) {
-			directory, err = discard(disk.Log)
+			if directory, err = discard(disk.Log); errors.Is(err, wal.ErrDamaged) {
+				if end, findError := disk.Log.FindIntactEnd(from.Position); findError == nil {
+					intactEnd = &end
+				}
+			}
 			return err
 		},
 		complete: func(now time.Time, err error) {
 			if directory != "" {
 				node.logger.Warn("quarantined log", "from_offset", from.Offset, "directory", directory)
 			}
-			f.finishDiscard(now, err)
+			f.finishDiscard(now, intactEnd, err)
 		},
 	})
 }
 
-func (f *follower) finishDiscard(now time.Time, err error) {
+// finishDiscard gets an intactEnd if damage hides the point to truncate at.
+func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error) {
 	node, pending := f.node, f.pending
 	f.isDiscarding = false
 	switch {
-	case errors.Is(err, wal.ErrDamaged) && !node.isInCommitSet():
-		// Damage hides the point to truncate at. A process of the commit set may
-		// not give up saved log, so it halts, and its successor does this.
-		f.discardLog(ids.Point{}, "damaged")
+	case intactEnd != nil && !node.isInCommitSet():
+		// A process of the commit set may not give up saved log, so it halts, and its successor does this.
+		f.discardLog(*intactEnd, "damaged")
 		return
 	case errors.Is(err, wal.ErrNoSpace):
 		node.logger.Error("cannot follow the primary until there is room to keep the old log", "error", err)

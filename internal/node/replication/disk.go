@@ -22,6 +22,7 @@ type Log interface {
 	GetSaved() ids.Point
 	GetDamage() (from, to ids.Position, found bool)
 	HasUncertainTerms() bool
+	FindUncertainTerms() (exactEnd ids.Point, isUncertain bool)
 	IsCached(position ids.Position) bool
 	ExtendCache(byteCount int64)
 	Append(batches []byte) error

@@ -144,6 +144,7 @@ func (n *Node) reviewRepair(now time.Time) {
 			Kind: DiskRepair,
 			run:  func(disk *Disk) error { return disk.Log.Repair(piece.Batches) },
 			complete: func(now time.Time, err error) {
+				n.follower.isRepairRejected = errors.Is(err, wal.ErrDiscontinuous)
 				if n.backfill.fetcher.Finish(now, wire.PriorityRepair, err); err == nil {
 					n.logger.Warn("repaired damaged log from a peer", "offset", piece.Range.First.Offset, "bytes", len(piece.Batches))
 				} else if !errors.Is(err, wal.ErrDiscontinuous) && !errors.Is(err, wal.ErrNoSpace) {

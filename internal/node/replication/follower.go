@@ -44,8 +44,8 @@ type follower struct {
 	sentHolding *wire.Holding
 	// urgent is true if this node was in the wait set, or warm, at the last Ship.
 	urgent bool
-	// diverged is set when checksums contradict the term history.
-	diverged bool
+	// isRepairRejected is true if a peer's batches did not fit the log around the damage at the last repair.
+	isRepairRejected bool
 	// primaryFirst is the position from which a primary last could supply log.
 	primaryFirst ids.Position
 	// primarySaved is the saved point that a primary last reported.
@@ -134,8 +134,8 @@ func (f *follower) handleAppendFailure(now time.Time, err error) {
 		node.halt(now, fmt.Errorf("append shipped log: %w", err))
 		return
 	}
-	node.logger.Error("the local log is not a prefix of the primary's", "error", err)
-	f.diverged = true
+	// The primary compares the logs at the next Attach, and only its verdict discards this one.
+	node.logger.Error("shipped log does not continue the local log", "error", err)
 	node.requireCatchUp()
 	f.detach()
 }

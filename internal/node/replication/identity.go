@@ -8,7 +8,6 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -64,7 +63,7 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 	}
 	isClaimed, err := wal.CheckOwner(fileSystem, directory, cluster)
 	// An unreadable file is replaced only if the log shows whose directory this is.
-	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && errors.Is(readError, syscall.EIO)
+	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && vfs.IsUnreadable(readError)
 	switch {
 	case err != nil:
 	case isLost:
@@ -75,7 +74,7 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 		err = readError
 	}
 	if err == nil && !isClaimed {
-		if err = wal.StoreOwner(fileSystem, directory, cluster); errors.Is(err, syscall.ENOSPC) {
+		if err = wal.StoreOwner(fileSystem, directory, cluster); vfs.IsNoSpace(err) {
 			err = nil // The next start claims the log.
 		}
 	}

@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"io"
-	"syscall"
 	"unsafe"
 )
 
@@ -23,7 +22,10 @@ func ReadPadded(file File, destination []byte, offset int64) error {
 	return err
 }
 
-// SalvageRange is ReadPadded for a range that has failed with EIO. It reads each
+// maxBlockReadAttempts keeps a transient error from passing for damage.
+const maxBlockReadAttempts = 4
+
+// SalvageRange is ReadPadded for a range that is unreadable as a whole. It reads each
 // block by itself and from the device, and puts zeros in place of the unreadable
 // ones. It returns the end offset of the last of those, or zero.
 func SalvageRange(fileSystem FS, path string, destination []byte, offset int64) (unreadableEnd int64, err error) {
@@ -37,7 +39,12 @@ func SalvageRange(fileSystem FS, path string, destination []byte, offset int64) 
 	}
 	for block := AllocateAligned(blockSize); len(destination) > 0 && err == nil; {
 		skippedBytes := offset % blockSize
-		if err = ReadPadded(file, block, offset-skippedBytes); errors.Is(err, syscall.EIO) {
+		err = ReadPadded(file, block, offset-skippedBytes)
+		// A failed read can take seconds, so the retries end with the first block that stays unreadable.
+		for attempt := 1; attempt < maxBlockReadAttempts && unreadableEnd == 0 && IsUnreadable(err); attempt++ {
+			err = ReadPadded(file, block, offset-skippedBytes)
+		}
+		if IsUnreadable(err) {
 			clear(block)
 			unreadableEnd, err = offset-skippedBytes+blockSize, nil
 		}
@@ -50,7 +57,7 @@ func SalvageRange(fileSystem FS, path string, destination []byte, offset int64) 
 // SalvageFile is ReadFile with zeros in place of unreadable blocks.
 func SalvageFile(fileSystem FS, path string) ([]byte, error) {
 	data, err := ReadFile(fileSystem, path)
-	if errors.Is(err, syscall.EIO) && data != nil {
+	if IsUnreadable(err) && data != nil {
 		_, err = SalvageRange(fileSystem, path, data, 0)
 	}
 	return data, err

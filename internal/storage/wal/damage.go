@@ -2,12 +2,12 @@ package wal
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // Range is the positions [From, To).
@@ -40,6 +40,7 @@ func insertRange(ranges []Range, added Range) []Range {
 // forgetDamage records that span is intact, or no longer stored. The caller holds the mutex.
 func (l *Log) forgetDamage(span Range) {
 	l.damage, l.suspected = subtractRange(l.damage, span), subtractRange(l.suspected, span)
+	l.termDamage = subtractRange(l.termDamage, span)
 }
 
 // getSnapshotWithDamage also returns the damaged and the suspected ranges of that moment, in order.
@@ -106,32 +107,61 @@ func (l *Log) recordDamage(view *snapshot, span Range, damage []Range) error {
 // checkSegment scans the durable part of a segment, records its damage, and
 // returns an index of its valid batches.
 func (l *Log) checkSegment(view *snapshot, source extent) (*index, error) {
-	rebuilt, end := newIndex(source.start), min(source.end.Position, view.Stored.Position)
+	rebuilt := newIndex(source.start)
+	return rebuilt, l.verifySegment(view, source, rebuilt.addBatch)
+}
+
+// verifySegment is checkSegment for a caller that visits the valid batches itself.
+func (l *Log) verifySegment(view *snapshot, source extent, visit func(record.Batch)) error {
+	end := min(source.end.Position, view.Stored.Position)
 	var damage []Range
 	err := l.scanSegment(source.segment, func(s *scanner) {
-		_, damage = s.scan(end, end, rebuilt.addBatch)
+		_, damage = s.scan(end, end, visit)
 	})
 	// After an error that no block explains, the scan reports the remainder as damaged.
-	if err != nil && !errors.Is(err, syscall.EIO) {
-		return nil, err
+	if err != nil && (!vfs.IsUnreadable(err) || len(damage) == 0) {
+		return err
 	}
 	if err = l.recordDamage(view, Range{source.start.Position, end}, damage); err == nil && len(damage) > 0 {
 		_ = l.storeScrubState(nil) // The next StoreScrubState tries again, and reports the error.
 	}
-	return rebuilt, err
+	return err
 }
 
-// diagnoseFailedRead tells damage from a span that the caller chose wrongly.
-func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range, cause error) error {
+// diagnoseFailedRead tells damage from a transient fault, and from a span that the caller chose
+// wrongly. After a transient fault it returns the first batch of span. A peer may discard its log
+// on ErrOutOfRange, so that takes a verified batch that crosses an end of span.
+func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range) (found record.Batch, err error) {
 	l.dropCache(source.segment) // The page cache may hold an intact copy.
-	if _, err := l.checkSegment(view, source); err != nil {
-		return err
+	err = l.verifySegment(view, source, func(batch record.Batch) {
+		if batch.Start.Position <= span.From && span.From < batch.End().Position {
+			found = record.Batch{Header: batch.Header, Bytes: slices.Clone(batch.Bytes)}
+		}
+	})
+	switch {
+	case err != nil:
+	case found.Bytes == nil:
+		err = cmp.Or(l.checkKnownDamage(span.From), errStale) // The scrub may have cleared the damage since.
+	case found.Start.Position != span.From || found.End().Position > span.To:
+		err = newBoundaryError(span)
 	}
-	if err := l.checkKnownDamage(span.From); err != nil {
-		return err
-	}
-	if errors.Is(cause, errInvalid) {
-		return newBoundaryError(span)
-	}
-	return cause
+	return found, err
+}
+
+// FindIntactEnd returns the end of the last intact batch that ends by position, or else First.
+// position must be a batch boundary, or inside known damage. Truncate accepts the result.
+func (l *Log) FindIntactEnd(position ids.Position) (end ids.Point, err error) {
+	err = l.retryIfStale(func(view *snapshot) error {
+		for end = view.First; position > view.First.Position; {
+			batch, err := l.readBatchBefore(view, position)
+			damaged, isDamaged := l.findDamage(position - 1)
+			if !isDamaged {
+				end = batch.End()
+				return err
+			}
+			position = damaged.From
+		}
+		return nil
+	})
+	return end, err
 }

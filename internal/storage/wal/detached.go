@@ -213,10 +213,14 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 		if run.isPartOf(terms) && run.end.Position <= limit {
 			break
 		}
-		// A checkpoint has the term of the batch before it. An unreadable one has none, so the cut goes on.
 		last := run.segments[len(run.segments)-1]
-		checkpoint, _ := l.readBatch(view.selectPosition(last.start.Position), last.start.Position)
-		if *run = (segmentRun{run.segments[:len(run.segments)-1], last.start, checkpoint.Term}); len(run.segments) == 0 {
+		lastTerm := terms.FindTermBefore(last.start.Position)
+		if !run.isPartOf(terms) {
+			if lastTerm, err = l.readTermBefore(view.selectPosition(last.start.Position), last); err != nil {
+				return "", fmt.Errorf("cut the detached ranges: %w", err)
+			}
+		}
+		if *run = (segmentRun{run.segments[:len(run.segments)-1], last.start, lastTerm}); len(run.segments) == 0 {
 			kept = kept[:len(kept)-1]
 		}
 	}
@@ -226,6 +230,15 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 	l.forgetDamage(Range{getDetachedEnd(kept), noLimit})
 	l.mutex.Unlock()
 	return quarantineDirectory, l.failTruncation(l.emptyDirectory(removal))
+}
+
+// readTermBefore returns the term of the batch before a segment, which its checkpoint has too, or 0 if both are damaged.
+func (l *Log) readTermBefore(run *snapshot, next segment) (ids.Term, error) {
+	batch, err := l.readBatch(run, next.start.Position)
+	if errors.Is(err, ErrDamaged) && next.start != run.First {
+		batch, err = l.readBatchBefore(run, next.start.Position)
+	}
+	return batch.Term, ignoreError(err, ErrDamaged)
 }
 
 // releaseDetached queues the detached segments that end by before for Maintain. The caller holds the mutex.

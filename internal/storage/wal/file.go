@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -65,7 +64,7 @@ func (l *Log) readPatched(source segment, destination []byte, offset int64, mode
 	if err != nil {
 		return err
 	}
-	if err = read(file, destination, offset); errors.Is(err, syscall.EIO) {
+	if err = read(file, destination, offset); vfs.IsUnreadable(err) {
 		_, err = vfs.SalvageRange(l.fs, path, destination, offset)
 	}
 	pending.applyTo(destination, offset)
@@ -102,7 +101,7 @@ func (l *Log) dropCache(source segment) {
 // isMediaError reports whether a read failed because the data is gone, as
 // opposed to a cause such as a limit on open files.
 func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist)
+	return vfs.IsUnreadable(err) || errors.Is(err, fs.ErrNotExist)
 }
 
 // copySegment writes span of source to target.

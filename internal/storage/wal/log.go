@@ -24,7 +24,6 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -140,6 +139,9 @@ type Log struct {
 	suspected []Range
 	// termsInferred is set if recovery could not read the last checkpoint.
 	termsInferred bool
+	// termDamage is the damage that may then hide the start of a term. It is all after exactTermsEnd.
+	termDamage    []Range
+	exactTermsEnd ids.Point
 	// generation changes when stored bytes do, so that a reader can tell a
 	// concurrent truncation or repair from damage.
 	generation uint64
@@ -185,9 +187,15 @@ func (l *Log) GetState() State {
 // HasUncertainTerms reports whether unrepaired damage may hide the start of a
 // term from State.Terms.
 func (l *Log) HasUncertainTerms() bool {
+	_, isUncertain := l.FindUncertainTerms()
+	return isUncertain
+}
+
+// FindUncertainTerms is HasUncertainTerms, and also returns the point up to which State.Terms is exact.
+func (l *Log) FindUncertainTerms() (exactEnd ids.Point, isUncertain bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.termsInferred && len(l.damage) > 0 && l.damage[len(l.damage)-1].To > getDetachedEnd(l.detached)
+	return l.exactTermsEnd, len(l.termDamage) > 0
 }
 
 // ListSegments returns the start of every segment from First on.
@@ -250,7 +258,7 @@ func (l *Log) recordFailure(err error) error {
 // markNoSpace marks a full volume as retryable. It must not be applied to the
 // result of a sync, which may have dropped the data.
 func markNoSpace(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if vfs.IsNoSpace(err) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
@@ -28,7 +27,7 @@ func CheckOwner(fileSystem vfs.FS, dataDirectory string, cluster ids.ClusterID) 
 	directory := filepath.Join(dataDirectory, logDirectoryName)
 	var stored owner
 	switch err := vfs.ReadDocument(fileSystem, filepath.Join(directory, ownerName), ownerFormatVersion, &stored); {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, envelope.ErrCorrupt):
+	case errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err) || errors.Is(err, envelope.ErrCorrupt):
 		return false, nil
 	case err != nil:
 		return false, err

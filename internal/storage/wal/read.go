@@ -125,7 +125,14 @@ func (l *Log) readFromDisk(view *snapshot, buffer []byte, span Range, limit read
 		return read(source.segment, destination, position)
 	})
 	if errors.Is(err, errInvalid) || isMediaError(err) {
-		err = l.diagnoseFailedRead(view, source, span, err)
+		var batch record.Batch
+		if batch, err = l.diagnoseFailedRead(view, source, span); err != nil {
+			return nil, err
+		}
+		if batch.Length > max(limit.maxBytes, limit.maxBatchBytes) {
+			return nil, &LargeBatchError{Header: batch.Header}
+		}
+		result = append(buffer, batch.Bytes...) //nolint:gocritic // result extends the caller's buffer.
 	}
 	// A sequential reader that drops each segment at its end reuses the same pages.
 	// Filling the page cache can be slower than the disk. See journal/seeding.md.

@@ -52,6 +52,9 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.recoverScrubState(); err != nil {
 		return err
 	}
+	if err := l.selectTermDamage(); err != nil {
+		return err
+	}
 	if err := l.checkFiles(); err != nil {
 		return err
 	}
@@ -178,17 +181,53 @@ func (l *Log) recoverTerms() error {
 	for index, hasCheckpoint := len(l.segments)-2, !l.termsInferred; index >= 0 && !hasCheckpoint; index-- {
 		source := view.getExtent(index)
 		var earlier State
+		var damage []Range
+		intactEnd := source.start
 		err := l.scanSegment(source.segment, func(s *scanner) {
-			s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
-				hasCheckpoint = hasCheckpoint || batch.Start == source.start
-				earlier.replay(batch)
+			_, damage = s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
+				if earlier.replay(batch); batch.Start == intactEnd {
+					intactEnd = batch.End()
+				}
 			})
 		})
 		if err != nil {
 			return err
 		}
-		l.state.Terms = mergeTerms(l.state.Terms, earlier.Terms)
+		l.state.Terms, l.damage = mergeTerms(l.state.Terms, earlier.Terms), slices.Concat(damage, l.damage)
+		if hasCheckpoint = intactEnd != source.start; hasCheckpoint {
+			l.exactTermsEnd = intactEnd
+		}
 	}
+	// The manifest has only the last terms, unless it has fewer than it could hold.
+	if m, terms := &l.manifest, l.manifest.recentTerms; m.saved.Position > l.exactTermsEnd.Position &&
+		(len(terms) < minManifestTerms || terms[0].Start.Position <= l.exactTermsEnd.Position) {
+		l.exactTermsEnd = m.saved
+	}
+	return nil
+}
+
+// selectTermDamage runs after recoverTerms. Terms only rise, so damage between two batches of one term hides none.
+func (l *Log) selectTermDamage() error {
+	if !l.termsInferred {
+		return nil
+	}
+	damage := subtractRange(l.damage, Range{0, l.exactTermsEnd.Position})
+	if l.exactTermsEnd.Position > 0 {
+		index := slices.IndexFunc(damage, func(damaged Range) bool {
+			return slices.ContainsFunc(l.state.Terms, func(term record.TermStart) bool { return term.Start.Position == damaged.To })
+		})
+		if index < 0 {
+			return nil
+		}
+		intactEnd, err := l.FindIntactEnd(damage[index].From)
+		if err != nil {
+			return err
+		}
+		if intactEnd.Position > l.exactTermsEnd.Position {
+			l.exactTermsEnd = intactEnd
+		}
+	}
+	l.termDamage = subtractRange(damage, Range{0, l.exactTermsEnd.Position})
 	return nil
 }
 

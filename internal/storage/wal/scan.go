@@ -8,7 +8,6 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -87,7 +86,7 @@ func (s *scanner) peek(position ids.Position, minBytes int) []byte {
 func (s *scanner) fillWindow() error {
 	offset := s.getFileOffset(s.windowStart)
 	err := vfs.ReadPadded(s.file, s.window, offset)
-	if errors.Is(err, syscall.EIO) {
+	if vfs.IsUnreadable(err) {
 		var unreadableEnd int64
 		unreadableEnd, err = vfs.SalvageRange(s.fs, s.path, s.window, offset)
 		s.unreadableEnd = max(s.unreadableEnd, s.start.Position+ids.Position(unreadableEnd))
