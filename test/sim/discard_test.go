@@ -17,7 +17,7 @@ func TestDeposedPrimaryWithDamageKeepsTheHistoryBeforeIt(t *testing.T) {
 	}
 	for name, listDamagedPositions := range cases {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(p *parameters) { p.cacheBytes = 1 }, func(c *scenario) {
+			runScenario(t, func(p *parameters) { p.cacheBytes, p.stateStorageInterval = 1, time.Hour }, func(c *scenario) {
 				c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "history", Value: "until_trim"})
 				c.runFor(3 * time.Second)
 				c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "segment_bytes", Value: "1MiB"})

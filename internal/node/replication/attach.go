@@ -53,6 +53,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	}
 	f.detach()
 	f.primaryFirst = attach.First.Position
+	node.log.DismissTornTails() // The primary has every saved record, or reports a torn tail of its own.
 	if !f.isDiscarding {
 		f.reconcileLog(now, attach)
 	}

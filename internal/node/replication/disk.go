@@ -23,6 +23,8 @@ type Log interface {
 	GetDamage() (from, to ids.Position, found bool)
 	HasUncertainTerms() bool
 	FindUncertainTerms() (exactEnd ids.Point, isUncertain bool)
+	ListTornTails() []wal.TornTail
+	DismissTornTails()
 	IsCached(position ids.Position) bool
 	ExtendCache(byteCount int64)
 	Append(batches []byte) error

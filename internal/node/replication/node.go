@@ -123,6 +123,9 @@ func NewNode(options Options, now time.Time) *Node {
 	node.keeper = history.NewKeeper(&replica, node.log, node.identity.Retention)
 	node.identity.Retention = node.keeper.TakeSnapshot(&replica)
 	node.stopBackfill()
+	for _, tail := range node.log.ListTornTails() {
+		node.logger.Warn("recovery has cut invalid bytes off the log", "end_offset", tail.End.Offset, "copy", tail.Path)
+	}
 	if configuration := node.GetConfiguration(); configuration != nil {
 		node.archive = node.archive.Reconfigure(nil, configuration)
 		node.location = wire.NewLocation(configuration)

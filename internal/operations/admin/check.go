@@ -50,6 +50,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	}
 	for index := range status.Members {
 		member := &status.Members[index]
+		findings.checkTornTails(member)
 		findings.checkDisk(status, member)
 		if options.MaxLag > 0 && member.Role == topology.RoleAsync && member.LagSeconds != nil && *member.LagSeconds > options.MaxLag.Seconds() {
 			findings.add(SeverityWarning, "lagging", "", "%s lags by %s, more than %s", member.Name, FormatSeconds(*member.LagSeconds), options.MaxLag)

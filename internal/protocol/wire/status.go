@@ -28,6 +28,8 @@ type NodeStatus struct {
 	// HasDamagedHistory is true if there is damage in log that this node keeps
 	// for longer than its peers, so that they cannot repair it.
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
+	// TornTails lists what recoveries have cut off a log that no peer's log then continued.
+	TornTails []TornTail `json:"torn_tails,omitempty"`
 	// Copy is the log that the node has. It is zero
 	// unless the node is a confirmed member.
 	Copy     topology.Copy  `json:"copy,omitzero"`
@@ -40,6 +42,12 @@ type NodeStatus struct {
 	ArchiveExtent *ArchiveExtent `json:"archive_extent,omitempty"`
 	// Primary is set only by the process that leads Term.
 	Primary *PrimaryStatus `json:"primary,omitempty"`
+}
+
+// TornTail is invalid bytes at Offset, from an unfinished write or from damage. Path is their copy on the node.
+type TornTail struct {
+	Offset ids.Offset `json:"offset"`
+	Path   string     `json:"path"`
 }
 
 // PrimaryStatus is the state of the write path.

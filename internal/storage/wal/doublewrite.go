@@ -60,19 +60,23 @@ func (p patch) applyTo(content []byte, offset int64) {
 
 // readPatch returns the content of the doublewrite file. A torn or unreadable
 // file is empty: the segments were complete when it was being written.
-func readPatch(fileSystem vfs.FS, directory string) (patch, error) {
-	data, err := vfs.SalvageFile(fileSystem, filepath.Join(directory, doublewriteName))
+// invalidBytes is then its content.
+func readPatch(fileSystem vfs.FS, directory string) (stored patch, invalidBytes []byte, err error) {
+	content, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, filepath.Join(directory, doublewriteName))
+	var data []byte
 	if err == nil {
-		data, err = envelope.Parse(data, FormatVersion)
+		data, err = envelope.Parse(content, FormatVersion)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt) {
-		return patch{}, nil
-	}
-	if err != nil {
-		return patch{}, fmt.Errorf("read the doublewrite file: %w", err)
+	switch {
+	case errors.Is(err, envelope.ErrCorrupt) && (hasNonZeroByte(content) || len(unreadableOffsets) > 0):
+		return patch{}, content, nil
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt):
+		return patch{}, nil, nil
+	case err != nil:
+		return patch{}, nil, fmt.Errorf("read the doublewrite file: %w", err)
 	}
 	input := record.NewDecoder(data)
-	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, nil
+	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, nil, nil
 }
 
 // doublewrite is the open doublewrite file. flushMutex guards it.
@@ -83,6 +87,8 @@ type doublewrite struct {
 	buffer []byte
 	// stored is the patch that the file may hold.
 	stored patch
+	// invalidBytes is the content of a torn file, during recovery.
+	invalidBytes []byte
 }
 
 // recoverDoublewrite makes the stored patch pending if its segment differs from it.
@@ -91,8 +97,8 @@ func (l *Log) recoverDoublewrite() (err error) {
 	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
 		return err
 	}
-	stored, err := readPatch(l.fs, l.directory)
-	l.doublewrite.stored = stored
+	stored, invalidBytes, err := readPatch(l.fs, l.directory)
+	l.doublewrite.stored, l.doublewrite.invalidBytes = stored, invalidBytes
 	if err != nil || len(stored.data) == 0 || !slices.Contains(l.segments, stored.segment) {
 		return err
 	}
@@ -119,7 +125,9 @@ func (l *Log) openDoublewrite() error {
 	}
 	size, err := file.GetSize()
 	if err == nil && size < 2*l.blockSize {
-		err = writeZeros(file, roundUp(size, l.blockSize), 2*l.blockSize)
+		if err = writeZeros(file, roundUp(size, l.blockSize), 2*l.blockSize); err == nil {
+			err = file.Sync() // A later crash could otherwise leave what looks like a torn patch.
+		}
 	}
 	if err == nil {
 		err = l.fs.SyncDirectory(l.directory)

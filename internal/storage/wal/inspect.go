@@ -96,7 +96,7 @@ func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
 		return err
 	}
 	i.report.HasManifest, i.report.Saved = err == nil, i.manifest.saved
-	if i.pending, err = readPatch(i.fs, i.directory); err != nil {
+	if i.pending, _, err = readPatch(i.fs, i.directory); err != nil {
 		return err
 	}
 	names, err := i.fs.List(quarantineDirectory)
@@ -152,8 +152,8 @@ func (i *inspector) inspectSegments() error {
 
 // inspectJournal reports the log that the next start would add to the segments.
 func (i *inspector) inspectJournal() error {
-	pages, _, err := readJournal(i.fs, i.directory)
-	content := selectContent(pages[ids.DefaultLog], i.manifest.fence)
+	image, err := readJournal(i.fs, i.directory)
+	content := selectContent(image.pages[ids.DefaultLog], i.manifest.fence)
 	for batch := range record.CheckedBatches(content.selectBatches(i.state)) {
 		i.state.replay(batch)
 		i.report.JournalBytes += int64(batch.Length)

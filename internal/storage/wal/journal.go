@@ -34,6 +34,8 @@ import (
 //     continue the segments' checksum chain without a gap.
 //  5. Writes reach the disk one at a time, in the order of their starts. A late one whose log a
 //     Flush has stored could otherwise overwrite the pages of another log.
+//  6. No generation is used twice, even if a start could not read its pages. None is ever more than one above
+//     the fence's, because a start stores a fence before it begins one.
 //
 // See journal/commit-path.md and journal/host-store.md.
 const (
@@ -75,8 +77,8 @@ type journal struct {
 	size int64
 	// filledBytes is how many zeros prepareJournal has written.
 	filledBytes int64
-	// recoveredPages holds what the ring had at the start, for the logs that are not open.
-	recoveredPages map[ids.LogID][]journalPage
+	// recovered is what the ring had at the start. It has pages only for the logs that are not open.
+	recovered journalImage
 
 	// The other fields belong to the caller of StartJournalWrite.
 	// live holds the writes that the segments may lack, oldest first. The next one starts at nextOffset.
@@ -98,7 +100,9 @@ type journalState struct {
 	generation journalGeneration
 	end        ids.Position
 	isOpen     bool
-	write      JournalWrite
+	// needsStartFence is true from a start until storeStartFence has succeeded.
+	needsStartFence bool
+	write           JournalWrite
 }
 
 var errJournalSync = errors.New("sync the journal")
@@ -187,7 +191,7 @@ func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 		return 0, 0
 	}
 	if !own.isOpen {
-		if state.Stored != state.Durable || own.end > state.Durable.Position {
+		if own.needsStartFence || state.Stored != state.Durable || own.end > state.Durable.Position {
 			return 0, 0
 		}
 		own.generation, own.isOpen = own.generation+1, true
@@ -305,6 +309,27 @@ func (l *Log) fenceStalePages() error {
 	return l.recordFailure(l.fenceJournal(durable))
 }
 
+// storeStartFence voids every generation that an earlier process may have used, once the segments have what
+// was replayed. The log's position exceeds those of a build without rule 6, and of a lost manifest.
+func (l *Log) storeStartFence(*snapshot) (bool, error) {
+	l.mutex.Lock()
+	j, durable := &l.journal, l.state.Durable.Position
+	isDue := j.needsStartFence && l.state.Stored.Position == durable
+	next := l.manifest
+	next.fence = journalFence{max(j.generation, next.fence.generation+1, journalGeneration(durable)), durable}
+	l.mutex.Unlock()
+	if !isDue {
+		return false, nil
+	}
+	if err := l.storeManifest(next); err != nil {
+		return false, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	j.generation, j.end, j.needsStartFence = next.fence.generation, durable, false
+	return true, nil
+}
+
 // endJournal returns the fence for a log that becomes empty.
 func (l *Log) endJournal() journalFence {
 	l.mutex.Lock()
@@ -360,24 +385,54 @@ type journalPage struct {
 	generation journalGeneration
 	position   ids.Position
 	data       []byte
+	// offset is that of the page in the file.
+	offset int64
 }
 
-// readJournal skips torn and unreadable pages. It returns an empty result if there is no file.
-func readJournal(fileSystem vfs.FS, directory string) (pages map[ids.LogID][]journalPage, fileBytes int64, err error) {
-	data, err := vfs.SalvageFile(fileSystem, filepath.Join(directory, journalName))
+// journalImage is the content of a journal's file.
+type journalImage struct {
+	pages map[ids.LogID][]journalPage
+	// invalidPages holds the torn and the unreadable pages, by offset.
+	invalidPages map[int64][]byte
+	fileBytes    int64
+}
+
+// readJournal returns an empty result if there is no file.
+func readJournal(fileSystem vfs.FS, directory string) (journalImage, error) {
+	data, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, filepath.Join(directory, journalName))
 	if err = ignoreError(err, fs.ErrNotExist); err != nil {
-		return nil, 0, fmt.Errorf("read the journal: %w", err)
+		return journalImage{}, fmt.Errorf("read the journal: %w", err)
 	}
-	pages = map[ids.LogID][]journalPage{}
+	image := journalImage{pages: map[ids.LogID][]journalPage{}, invalidPages: map[int64][]byte{}}
 	for page := range slices.Chunk(data, pageBytes) {
 		body, err := envelope.Parse(page, FormatVersion)
-		input := record.NewDecoder(body)
+		input, offset := record.NewDecoder(body), image.fileBytes
 		log, generation, position := ids.LogID(input.ReadUint64()), journalGeneration(input.ReadUint64()), ids.Position(input.ReadUint64())
 		if err == nil && !input.HasFailed() {
-			pages[log] = append(pages[log], journalPage{generation, position, input.GetRemainder()})
+			image.pages[log] = append(image.pages[log], journalPage{generation, position, input.GetRemainder(), offset})
+		} else if hasNonZeroByte(page) || slices.Contains(unreadableOffsets, offset) {
+			image.invalidPages[offset] = slices.Clone(page)
+		}
+		image.fileBytes += int64(len(page))
+	}
+	return image, nil
+}
+
+// selectTornPages returns the log in content's pages after end, and an invalid page where the write after its last would be.
+func (j *journal) selectTornPages(content *journalContent, end ids.Position) (data []byte) {
+	var nextOffset int64
+	for _, page := range content.pages {
+		if page.position < end || len(page.data) == 0 {
+			nextOffset = page.offset + pageBytes
+		}
+		if page.getEnd() > end {
+			data = append(data, page.data[max(end, page.position)-page.position:]...)
 		}
 	}
-	return pages, int64(len(data)), nil
+	if nextOffset > 0 {
+		data = append(data, j.recovered.invalidPages[nextOffset]...)
+	}
+	return append(data, j.recovered.invalidPages[0]...) // The ring restarts there at its end, and at each start.
 }
 
 // selectContent returns the newest generation among the pages of one log, up to fence.
@@ -432,11 +487,11 @@ func (s *Store) loadJournal() error {
 	if err := s.syncAndDropCache(j.path); err != nil {
 		return err
 	}
-	pages, fileBytes, err := readJournal(s.fs, s.directory)
-	if j.recoveredPages = pages; err != nil || fileBytes == 0 {
+	image, err := readJournal(s.fs, s.directory)
+	if j.recovered = image; err != nil || image.fileBytes == 0 {
 		return err
 	}
-	return s.openJournal(fileBytes)
+	return s.openJournal(image.fileBytes)
 }
 
 // replayJournal runs once the segments are recovered. It needs no space: what the segments

@@ -110,6 +110,8 @@ type Log struct {
 	// scrubStateMutex serializes the writers of the scrub state.
 	scrubStateMutex sync.Mutex
 	storedScrub     scrubState
+	// isScrubStatePadded is set once this process has written the file.
+	isScrubStatePadded bool
 
 	// mutex guards the remaining fields, and is never held during I/O.
 	mutex   sync.Mutex
@@ -146,6 +148,7 @@ type Log struct {
 	// concurrent truncation or repair from damage.
 	generation uint64
 	space      space
+	tornTails  []TornTail
 	failure    error
 }
 

@@ -167,6 +167,9 @@ func (l *Log) recoverManifest() error {
 	if err != nil && !isManifestLost(err) {
 		return err
 	}
+	if errors.Is(err, envelope.ErrCorrupt) && !l.store.isSecondRecovery {
+		return errReadAgain
+	}
 	l.manifest, l.saved = stored, stored.saved
 	l.manifestBytes = max(l.computeManifestBytes(len(stored.detached)), int64(len(data))/2/l.blockSize*l.blockSize)
 	expected := bytes.Repeat(stored.encode(l.manifestBytes), 2)

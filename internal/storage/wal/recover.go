@@ -26,8 +26,11 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.recoverManifest(); err != nil {
 		return err
 	}
-	journaled := selectContent(l.store.journal.recoveredPages[l.id], l.manifest.fence)
+	journaled := selectContent(l.store.journal.recovered.pages[l.id], l.manifest.fence)
 	l.journal.generation, l.journal.end = journaled.generation, journaled.end // Before anything can store a fence.
+	if err := l.recoverTornTails(); err != nil {
+		return err
+	}
 	if err := l.recoverSegmentList(); err != nil {
 		return err
 	}
@@ -35,9 +38,12 @@ func (l *Log) recoverLog() (err error) {
 		return err
 	}
 	for len(l.segments) > 0 && l.writer == nil {
-		if err := l.recoverTail(); err != nil {
+		if err := l.recoverTail(&journaled); err != nil {
 			return err
 		}
+	}
+	if err := l.keepTornTails(&journaled); err != nil {
+		return err
 	}
 	err = l.prepareDoublewrite()
 	if err == nil && l.writer != nil {
@@ -61,7 +67,12 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.store.refreshSpace(); err != nil {
 		return err
 	}
-	return l.replayJournal(&journaled)
+	if err := l.replayJournal(&journaled); err != nil {
+		return err
+	}
+	l.journal.needsStartFence = l.store.journal.recovered.fileBytes > 0
+	_, err = l.storeStartFence(nil)
+	return ignoreError(err, ErrNoSpace)
 }
 
 func (l *Log) recoverSegmentList() error {
@@ -116,7 +127,7 @@ func (m *manifest) getLimit() ids.Position {
 }
 
 // recoverTail resumes the last segment, or removes it if it holds no log.
-func (l *Log) recoverTail() error {
+func (l *Log) recoverTail(journaled *journalContent) error {
 	last := l.segments[len(l.segments)-1]
 	if err := l.syncAndDropCache(l.getPath(last)); err != nil {
 		return err
@@ -144,7 +155,7 @@ func (l *Log) recoverTail() error {
 		return err
 	}
 	if end == last.start.Position {
-		return l.removeLastSegment()
+		return l.removeLastSegment(journaled)
 	}
 	if end != l.state.End.Position {
 		l.state.End, l.state.LastChecksum = l.manifest.saved, l.manifest.savedChecksum
@@ -231,8 +242,16 @@ func (l *Log) selectTermDamage() error {
 	return nil
 }
 
-func (l *Log) removeLastSegment() error {
+func (l *Log) removeLastSegment(journaled *journalContent) error {
 	last := l.segments[len(l.segments)-1]
+	isJournaled := slices.ContainsFunc(journaled.pages, func(page journalPage) bool {
+		return page.position <= last.start.Position && last.start.Position < page.getEnd()
+	})
+	if !isJournaled {
+		if err := l.keepTornSegment(last, State{End: last.start}); err != nil {
+			return err
+		}
+	}
 	l.segments, l.state, l.termsInferred = slices.Clip(l.segments[:len(l.segments)-1]), State{}, false
 	if len(l.segments) == 0 {
 		return l.emptyDirectory(truncation{first: last.start.Position})

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"path/filepath"
@@ -35,7 +36,7 @@ func (s *snapshot) findStored(position ids.Position) (*snapshot, extent) {
 }
 
 // StoreScrubState stores the segment that Scrub has reached and those with
-// known damage, if they have changed. New damage is stored as soon as it is found.
+// known damage, at its first call and if they have changed. New damage is stored as soon as it is found.
 func (l *Log) StoreScrubState() error {
 	l.scrubMutex.Lock()
 	defer l.scrubMutex.Unlock()
@@ -60,12 +61,33 @@ func (l *Log) storeScrubState(position *ids.Position) error {
 		}
 	}
 	state.Damaged = slices.Compact(state.Damaged)
-	if errors.Is(view.failure, ErrClosed) || state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
+	if errors.Is(view.failure, ErrClosed) || l.isScrubStatePadded && state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
 		return nil
 	}
-	err := vfs.WriteDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, state)
+	return l.writeScrubState(state)
+}
+
+// writeScrubState pads the file with spaces, so that it can be overwritten in place on a full volume.
+func (l *Log) writeScrubState(state scrubState) error {
+	encoded, err := envelope.SealJSON(scrubStateVersion, state)
+	if err != nil {
+		return err
+	}
+	padTo := func(size int64) []byte {
+		return append(encoded, bytes.Repeat([]byte(" "), max(0, int(size)-len(encoded)))...)
+	}
+	path := filepath.Join(l.directory, scrubStateName)
+	if err = vfs.WriteFileAtomic(l.fs, path, padTo(roundUp(2*int64(len(encoded)), vfs.MinBlockSize))); vfs.IsNoSpace(err) {
+		err = updateFile(l.fs, path, func(file vfs.File) error {
+			size, err := file.GetSize()
+			if err == nil {
+				_, err = file.WriteAt(padTo(size), 0)
+			}
+			return err
+		})
+	}
 	if err == nil {
-		l.storedScrub = state
+		l.storedScrub, l.isScrubStatePadded = state, true
 	}
 	return markNoSpace(err)
 }
@@ -74,9 +96,12 @@ func (l *Log) storeScrubState(position *ids.Position) error {
 // Otherwise a log whose process restarts more often than a pass takes would never be scrubbed to its end.
 func (l *Log) recoverScrubState() error {
 	err := vfs.ReadDocument(l.fs, filepath.Join(l.directory, scrubStateName), scrubStateVersion, &l.storedScrub)
-	if isMediaError(err) || errors.Is(err, envelope.ErrCorrupt) {
+	switch isCorrupt := errors.Is(err, envelope.ErrCorrupt); {
+	case isCorrupt && !l.store.isSecondRecovery:
+		return errReadAgain
+	case isCorrupt || isMediaError(err):
 		return nil // A new pass finds the damage again.
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	view := l.getSnapshot()

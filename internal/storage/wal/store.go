@@ -51,6 +51,8 @@ type Store struct {
 	cacheBytes ids.Position
 	lock       io.Closer
 	journal    journal
+	// isSecondRecovery is set after errReadAgain.
+	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
 	appendedBytes atomic.Int64
 
@@ -62,12 +64,22 @@ type Store struct {
 // OpenStore locks the data directory and recovers all its logs, of which ids.DefaultLog always
 // exists. All recovered log is durable.
 func OpenStore(options Options) (*Store, error) {
+	s, err := recoverStore(options, false)
+	if errors.Is(err, errReadAgain) {
+		return recoverStore(options, true)
+	}
+	return s, err
+}
+
+func recoverStore(options Options, isSecondRecovery bool) (*Store, error) {
 	s := &Store{
 		settings: settings{
 			fs: cmp.Or(options.FS, vfs.OS), dataDirectory: options.Directory, reserveBytes: cmp.Or(options.ReserveBytes, DefaultReserveBytes),
 		},
 		directory:  filepath.Join(options.Directory, logDirectoryName),
 		cacheBytes: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
+
+		isSecondRecovery: isSecondRecovery,
 	}
 	s.journal.path, s.journal.size = filepath.Join(s.directory, journalName), cmp.Or(options.JournalBytes, DefaultJournalBytes)
 	if s.runTasks = options.RunTasks; s.runTasks == nil {
@@ -147,7 +159,7 @@ func (s *Store) OpenLog(id ids.LogID) (*Log, error) {
 		s.logs = s.logs[:len(s.logs)-1]
 		return nil, errors.Join(err, l.closeFiles())
 	}
-	delete(s.journal.recoveredPages, id)
+	delete(s.journal.recovered.pages, id)
 	s.divideCache()
 	return l, nil
 }
