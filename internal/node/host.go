@@ -143,7 +143,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 		return errors.Join(err, h.closeStorage())
 	}
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
-	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{Receive: h.handleControl, Logger: h.logger})
+	h.mesh = transport.NewMesh(h.dialer, transport.MeshHandlers{Receive: h.handleControl, Rejected: h.handleRejection, Logger: h.logger})
 	h.listener = &transport.Server{
 		Credentials:    h.credentials,
 		Cluster:        h.process.Cluster,
@@ -159,6 +159,7 @@ func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
 			wire.ServiceReceiver:    h.serveReceiver,
 			wire.ServiceRead:        reads.NewConnHandler(h.findReader),
 		},
+		GetConfiguration: h.GetDefaultReplica().GetConfiguration,
 	}
 	if configuration := h.GetDefaultReplica().GetConfiguration(); configuration != nil {
 		h.listener.SetRevocations(configuration.Revocations) // Before the first handshake.
@@ -221,6 +222,12 @@ func (h *Host) findReplica(log ids.LogID) (*Replica, *wire.Error) {
 func (h *Host) handleControl(from wire.Peer, message *wire.Control) {
 	for _, r := range h.replicas {
 		r.post(func(now time.Time) { r.core.HandleControl(now, from, message) })
+	}
+}
+
+func (h *Host) handleRejection(by wire.Peer, refusal *wire.Error) {
+	for _, r := range h.replicas {
+		r.post(func(now time.Time) { r.core.HandleRejection(now, by, refusal) })
 	}
 }
 

@@ -83,6 +83,8 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 			MaxConnections: s.process.MaxConnections,
 			HTTP:           handler,
 			Services:       map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceControl: s.mesh.ServeConn},
+
+			GetConfiguration: s.GetConfiguration,
 		}
 		err = listener.Serve(s.lifetime, socket)
 	}

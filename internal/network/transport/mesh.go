@@ -26,6 +26,8 @@ type MeshHandlers struct {
 	Receive func(wire.Peer, *wire.Control)
 	// Refused, if set, reports each dial that failed with ECONNREFUSED, and a time before it began.
 	Refused func(endpoint wire.Endpoint, dialedAt time.Time)
+	// Rejected, if set, reports each connection that ended with a *wire.Error after the peer was authenticated.
+	Rejected func(by wire.Peer, refusal *wire.Error)
 	// Logger is slog.Default() if nil.
 	Logger *slog.Logger
 }

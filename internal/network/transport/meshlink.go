@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -160,6 +161,9 @@ func (l *link) runConnection(ctx context.Context) (wasAnswered bool, err error) 
 	// A failed write needs no handling of its own: it also stops the replies to keepalives.
 	for ; ; wasAnswered = true {
 		if _, _, err := conn.Frames.ReadFrame(maxHelloBytes); err != nil {
+			if refusal, found := errors.AsType[*wire.Error](err); found && l.mesh.handlers.Rejected != nil {
+				l.mesh.handlers.Rejected(wire.Peer{Endpoint: l.endpoint, IsWitness: conn.Peer.Role == pki.RoleWitness}, refusal)
+			}
 			return wasAnswered, err
 		}
 		replies.adjustOwedCount(-1)

@@ -38,6 +38,8 @@ type Server struct {
 	Services map[wire.Service]func(context.Context, *Conn)
 	// HTTP, if set, serves HTTP. It must check the role that pki.IdentifyPeer returns.
 	HTTP http.Handler
+	// GetConfiguration, if set, returns a configuration that has the revocations of Credentials.
+	GetConfiguration func() *topology.Configuration
 }
 
 // SetRevocations refuses the given certificates from now on and closes their connections,
@@ -207,6 +209,9 @@ func (a *acceptor) establishHTTP(accepted *socket, connection *tls.Conn, peer pk
 // admitPeer applies revocations and limits, and ends the handshake's deadline.
 func (a *acceptor) admitPeer(accepted *socket, peer *pki.Identity, clientClass connectionClass) error {
 	if err := a.Credentials.TrackPeer(accepted, peer); err != nil {
+		if refusal, found := errors.AsType[*wire.Error](err); found && peer.Role == pki.RoleNode && a.GetConfiguration != nil {
+			refusal.RevokedEpoch = a.GetConfiguration().Epoch // The node can learn of its removal in no other way.
+		}
 		return err
 	}
 	class := clientClass

@@ -30,6 +30,8 @@ type Peers struct {
 	configuration *topology.Configuration
 	startEpoch    ids.Epoch
 	isConfirmed   bool
+	// revokedEpoch is the highest epoch in which a member said that this node's certificate is revoked.
+	revokedEpoch ids.Epoch
 
 	polledAt  time.Time
 	pollCount int
@@ -61,6 +63,20 @@ func (p *Peers) HandleAnswer(epoch ids.Epoch) (isFirst bool) {
 	isFirst = !p.isConfirmed && epoch >= p.startEpoch // A lower one comes from witnesses that lost their disks.
 	p.isolation, p.isConfirmed = 0, p.isConfirmed || isFirst
 	return isFirst
+}
+
+// RecordRevocation takes a peer's refusal of this node's certificate in epoch, and reports whether IsRevoked became true.
+func (p *Peers) RecordRevocation(from wire.Peer, epoch ids.Epoch) (isNew bool) {
+	wasRevoked := p.IsRevoked()
+	if p.IsMember(from.Name, from.IsWitness) {
+		p.revokedEpoch = max(p.revokedEpoch, epoch)
+	}
+	return p.IsRevoked() && !wasRevoked
+}
+
+// IsRevoked reports whether a revocation keeps the node from learning a later epoch, which may have removed or deposed it.
+func (p *Peers) IsRevoked() bool {
+	return p.configuration != nil && p.configuration.Epoch < p.revokedEpoch
 }
 
 // IsMember reports whether name is a current witness or data node. Without a configuration, it relies on the seeds.

@@ -13,6 +13,13 @@ func (n *Node) hasAttachedLink() bool {
 	return n.follower.link != nil || n.primary != nil && slices.ContainsFunc(n.primary.standbys, func(s *standby) bool { return s.attached })
 }
 
+// HandleRejection handles the error with which an authenticated peer ended a connection.
+func (n *Node) HandleRejection(now time.Time, by wire.Peer, refusal *wire.Error) {
+	if !n.halted && n.peers.RecordRevocation(by, refusal.RevokedEpoch) {
+		n.assumeRole(now)
+	}
+}
+
 // handleNonMemberMessage tells a removed primary of its removal. The sender may instead be
 // newer than this node's configuration, so an isolated node asks the witnesses that it names.
 func (n *Node) handleNonMemberMessage(now time.Time, link *Link, message wire.Message) {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/routing"
@@ -146,5 +147,8 @@ func (n *Node) HandleClosed(now time.Time, link *Link, cause error) {
 		n.follower.closeSource()
 	default:
 		link.close()
+	}
+	if refusal, found := errors.AsType[*wire.Error](cause); found {
+		n.HandleRejection(now, wire.Peer{Endpoint: link.Peer}, refusal)
 	}
 }

@@ -47,7 +47,7 @@ func (n *Node) assumeRole(now time.Time) {
 	leads := n.member != nil && configuration.Primary() == n.getProcess()
 	if n.primary != nil && (!leads || n.primary.term != configuration.Term) {
 		n.primary.stepDown()
-		n.primary = nil
+		n.lastLedTerm, n.primary = n.primary.term, nil
 	}
 	wasAwaited := n.follower.urgent
 	n.follower.fence()
@@ -55,6 +55,8 @@ func (n *Node) assumeRole(now time.Time) {
 	case n.primary != nil:
 		n.primary.handleConfiguration(now)
 	case !leads || n.follower.isDiscarding:
+	case n.lastLedTerm == configuration.Term:
+		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked, and cannot resume it; restart the process", n.self.Name, configuration.Term))
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
 		// An empty log that leads starts at position 0, so its detached ranges have diverged.
 		n.follower.reconcileDetached(nil, 0)
@@ -74,7 +76,7 @@ func (n *Node) adoptMembership() {
 		return
 	}
 	member := n.GetConfiguration().FindMemberByName(n.self.Name)
-	if member == nil || (member.ID != n.identity.Member && member.Address != n.self.Address) {
+	if member == nil || n.peers.IsRevoked() || (member.ID != n.identity.Member && member.Address != n.self.Address) {
 		if wasMember {
 			n.logger.Warn("no longer a member", "reason", n.explainNonMembership())
 		}
@@ -106,17 +108,21 @@ func (n *Node) predatesOverride() bool {
 	return configuration != nil && n.log.GetState().Terms.LastTerm() < configuration.ForcedTerm
 }
 
-// isRemoved reports whether the newest known configuration excludes this node.
+// isRemoved reports whether the newest known configuration excludes this node, or a later one refuses its certificate.
 func (n *Node) isRemoved() bool {
 	configuration := n.GetConfiguration()
 	if n.peers.IsConfirmed() || configuration == nil {
 		return n.peers.IsConfirmed() && n.member == nil
 	}
-	return configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
+	return n.peers.IsRevoked() || configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
 }
 
 func (n *Node) explainNonMembership() string {
 	configuration := n.GetConfiguration()
+	if n.peers.IsRevoked() {
+		return fmt.Sprintf("the certificate of %s is revoked, so it cannot learn the epochs after %d; unless it was removed, run `epochlog cert renew %[1]s` and install the bundle",
+			n.self.Name, configuration.Epoch)
+	}
 	if member := configuration.FindMemberByName(n.self.Name); member != nil {
 		return fmt.Sprintf("this process at %s is not member %d, which epoch %d names %s at %s",
 			n.self.Address, member.ID, configuration.Epoch, member.Name, member.Address)

@@ -63,6 +63,8 @@ type Node struct {
 	// node is confirmed, and whenever it is not a member.
 	member   *topology.Member
 	location wire.Location
+	// lastLedTerm is the term from which this process last stepped down.
+	lastLedTerm ids.Term
 
 	// primary is set while this process leads the current term.
 	primary  *primary

@@ -92,6 +92,8 @@ type Error struct {
 	NextOffset ids.Offset `json:"next_offset,omitempty"`
 	// IsConfirmed marks a CodeOutOfRange that holds for the cluster. That of an earlier release holds only for its node.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
+	// RevokedEpoch, if positive, is the sender's epoch, in which the recipient's certificate is revoked.
+	RevokedEpoch ids.Epoch `json:"revoked_epoch,omitempty"`
 }
 
 // NewError returns an Error with a formatted message.
