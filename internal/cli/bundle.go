@@ -33,7 +33,7 @@ func prepareBundle(command *cobra.Command, change *topology.Change, role pki.Rol
 	case openErr == nil:
 		if err = issuer.CheckProcess(role, node); issuer.CanSign() {
 			// This clock, not a witness's, stamped the certificates and will stamp the next one.
-			change.Revocation = topology.Revocation{Name: node.Name, IssuedBefore: time.Now()}
+			change.Revocation = topology.Revocation{Name: node.Name, IssuedBefore: issuer.GetNextIssueTime(node.Name)}
 		}
 		writeBundle = func(report *changeReport) error { return writeNewBundle(command, report, issuer, role, node) }
 	case errors.Is(openErr, provision.ErrNoAuthority):

@@ -61,7 +61,7 @@ func (c *Core) proposeChange(change topology.Change) {
 	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
 		return
 	}
-	next, err := topology.Apply(current, change)
+	next, err := c.applyChange(change)
 	if err != nil {
 		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)
 		return

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -201,9 +202,18 @@ func (c *Core) decideSubmission(pending *submission) {
 
 // isSameRequest compares what an operator asked for with what was committed.
 func isSameRequest(requested, committed topology.Change) bool {
-	sameKind := requested.Kind == committed.Kind || requested.Kind.IsOverride() && committed.Kind == topology.KindAdopt
-	return sameKind && requested.Request == committed.Request && requested.Name == committed.Name &&
-		requested.Member.Name == committed.Member.Name && requested.Witness.Name == committed.Witness.Name &&
-		requested.Key == committed.Key && requested.Value == committed.Value && requested.Offset == committed.Offset &&
-		requested.Revocation.Serial == committed.Revocation.Serial && requested.Revocation.Name == committed.Revocation.Name
+	if requested.Kind.IsOverride() && committed.Kind == topology.KindAdopt {
+		committed.Kind = requested.Kind
+	}
+	return requested.Until.Equal(committed.Until) && requested.Revocation.IssuedBefore.Equal(committed.Revocation.IssuedBefore) &&
+		bytes.Equal(encodeArguments(requested), encodeArguments(committed))
+}
+
+// encodeArguments encodes change without its times, and without the fields that may differ between two attempts at one request.
+func encodeArguments(change topology.Change) []byte {
+	change.IfEpoch, change.Reason, change.Actor, change.Certificate, change.ByWriter = 0, "", "", "", false
+	change.Time, change.Copies, change.Evidence = time.Time{}, nil, nil
+	change.AllowHistoryLoss = change.AllowHistoryLoss && change.Kind == topology.KindTrim // In other changes it is only a permission.
+	change.Until, change.Revocation.IssuedBefore = time.Time{}, time.Time{}
+	return encodeJSON(change)
 }

@@ -2,11 +2,15 @@ package witness
 
 import (
 	"cmp"
+	"encoding/json"
 	"strings"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
+
+// minPrefixDigits keeps the short serial numbers of an authority that counts from being taken for prefixes of each other.
+const minPrefixDigits = 4
 
 // Evidence is what an operator needs to assess an override.
 type Evidence struct {
@@ -68,18 +72,44 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 			return nil, err
 		}
 	}
-	next, err := topology.Apply(c.getConfiguration(), *change)
+	next, err := c.applyChange(*change)
 	switch {
 	case err != nil:
 		return nil, err
 	case change.Kind == topology.KindRemoveWitness:
 		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
+	case change.Kind == topology.KindRevoke:
+		return next, c.checkSerialIsWhole(*change)
 	case change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset():
 		if saved := c.collectEvidence(survey).GetKnownSaved(next); change.Offset > saved {
 			return nil, topology.Refuse("offset %d is beyond the saved offset, %d", change.Offset, saved)
 		}
 	}
 	return next, nil
+}
+
+// applyChange is topology.Apply, but also refuses a result that would end every witness that encodes or decodes it.
+func (c *Core) applyChange(change topology.Change) (*topology.Configuration, error) {
+	next, err := topology.Apply(c.getConfiguration(), change)
+	if err != nil {
+		return nil, err
+	}
+	_, err = json.Marshal(next)
+	if err = cmp.Or(err, next.Validate()); err != nil {
+		return nil, topology.Refuse("the resulting configuration cannot be stored: %v", err)
+	}
+	return next, nil
+}
+
+// checkSerialIsWhole refuses the revocation of a prefix of a known serial number, such as the history's table shows.
+func (c *Core) checkSerialIsWhole(change topology.Change) error {
+	serial, _ := topology.NormalizeSerial(change.Revocation.Serial)
+	for _, entry := range append(c.GetHistory(), topology.HistoryEntry{Change: change}) {
+		if known := entry.Change.Certificate; len(serial) >= minPrefixDigits && len(known) >= len(serial)+minPrefixDigits && strings.HasPrefix(known, serial) {
+			return topology.Refuse("serial %s is only the start of serial %s of %s; give the whole number", serial, known, entry.Change.Actor)
+		}
+	}
+	return nil
 }
 
 func (c *Core) checkWitnessMajority(next *topology.Configuration, survey *round) error {

@@ -54,6 +54,8 @@ type Request struct {
 	Hosts []string
 	// Validity is DefaultValidity if zero.
 	Validity time.Duration
+	// IssuedAt is what a revocation by name is compared with. It is the current time if zero.
+	IssuedAt time.Time
 }
 
 // NewAuthority creates a self-signed authority for cluster.
@@ -102,7 +104,7 @@ func (a *Authority) Issue(request Request) (Bundle, error) {
 		return Bundle{}, err
 	}
 	now := time.Now()
-	template.URIs[0].RawQuery = issuedParameter + "=" + strconv.FormatInt(now.UnixMicro(), 10)
+	template.URIs[0].RawQuery = issuedParameter + "=" + strconv.FormatInt(cmp.Or(request.IssuedAt, now).UnixMicro(), 10)
 	template.NotBefore = now.Add(-maxClockSkew)
 	template.NotAfter = now.Add(min(cmp.Or(request.Validity, DefaultValidity), a.certificate.NotAfter.Sub(now)))
 	bundle, err := signCertificate(template, key, a.certificate, a.key)

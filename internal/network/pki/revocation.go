@@ -19,6 +19,10 @@ type revocationList struct {
 
 // SetRevocations replaces the revocations, and closes the tracked connections that they cover.
 func (c *Credentials) SetRevocations(revocations []topology.Revocation) {
+	revocations = slices.Clone(revocations)
+	for index := range revocations { // Earlier releases stored a serial number as it was typed.
+		revocations[index].Serial, _ = topology.NormalizeSerial(revocations[index].Serial)
+	}
 	for _, connection := range c.revocations.replaceRevocations(revocations) {
 		_ = connection.Close()
 	}
@@ -54,7 +58,7 @@ func (l *revocationList) replaceRevocations(revocations []topology.Revocation) (
 	added := slices.DeleteFunc(slices.Clone(revocations), func(revocation topology.Revocation) bool {
 		return slices.Contains(l.revocations, revocation)
 	})
-	l.revocations = slices.Clone(revocations)
+	l.revocations = revocations
 	if len(added) == 0 {
 		return nil
 	}

@@ -640,7 +640,7 @@ components:
     Revocation:
       type: object
       properties:
-        serial: {type: string}
+        serial: {type: string, description: "The whole hexadecimal number, in either case, with or without colons."}
         name: {type: string}
         issued_before: {type: string, format: date-time}
 

@@ -63,6 +63,11 @@ func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request
 
 func (c *Client) guardChange(ctx context.Context, change topology.Change, planned witness.Result) (*Status, error) {
 	c.LearnConfiguration(planned.Previous)
+	if change.Kind == topology.KindRevoke {
+		if err := c.guardRevocation(ctx, change, planned.Previous); err != nil {
+			return nil, err
+		}
+	}
 	isSufficient := func(status *Status) bool { return isDecided(status, change, planned.Previous, planned.Current) }
 	status, err := c.collectStatus(ctx, isSufficient)
 	deadline := time.Now().Add(epochPropagationTimeout) // A slow first round must leave time for a second.

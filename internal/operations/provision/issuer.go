@@ -41,6 +41,7 @@ type Bundle struct {
 	SigningRequest string `json:"signing_request,omitempty"`
 
 	isRevoked bool
+	issuedAt  time.Time
 }
 
 // Issuer writes bundles for an existing cluster.
@@ -88,6 +89,15 @@ func (i *Issuer) CanSign() bool { return i.authority != nil }
 // GetBundleDirectory returns the directory of the named bundle in the cluster directory.
 func (i *Issuer) GetBundleDirectory(name string) string {
 	return filepath.Join(filepath.Dir(i.context.AuthorityDirectory), name)
+}
+
+// GetNextIssueTime returns the current time or, if the named bundle was issued by a clock that was ahead, the first time after that.
+func (i *Issuer) GetNextIssueTime(name string) time.Time {
+	now := time.Now()
+	if previous, _, err := i.readBundle(i.GetBundleDirectory(name)); err == nil && !previous.issuedAt.Before(now) {
+		return previous.issuedAt.Add(time.Microsecond)
+	}
+	return now
 }
 
 // CheckProcess returns the error that AddProcess would, as far as that is known without writing.
@@ -255,7 +265,7 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	}
 	return Bundle{
 		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: identity.NotAfter,
-		isRevoked: identity.IsRevoked(i.Revocations),
+		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt,
 	}, hosts, nil
 }
 
@@ -265,13 +275,13 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 		bundle.SigningRequest = filepath.Join(directory, tlsDirectoryName, signingRequestFileName)
 		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
 	}
-	request.Validity = i.Validity
+	request.Validity, request.IssuedAt = i.Validity, i.GetNextIssueTime(request.Name)
 	issued, err := i.authority.Issue(request)
 	if err != nil {
 		return Bundle{}, err
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
-	bundle.Serial, bundle.NotAfter = identity.Serial, identity.NotAfter
+	bundle.Serial, bundle.NotAfter, bundle.issuedAt = identity.Serial, identity.NotAfter, identity.IssuedAt
 	// A running process that reads between these writes finds a mismatch, and reads again.
 	return bundle, errors.Join(err, writeFile(files.Authority, i.rootsPEM), writeFile(files.Key, issued.Key), writeFile(files.Certificate, issued.Certificate))
 }

@@ -1,6 +1,24 @@
 package topology
 
-import "slices"
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+var serialPattern = regexp.MustCompile(`^(?:serial=)?(?:0x)?([0-9a-f]{1,128})$`)
+
+// NormalizeSerial returns a hexadecimal serial number, as any tool prints it, in lower case and without leading zeros.
+// It returns any other text unchanged, and false.
+func NormalizeSerial(text string) (serial string, isValid bool) {
+	match := serialPattern.FindStringSubmatch(strings.ToLower(strings.ReplaceAll(strings.TrimSpace(text), ":", "")))
+	if match == nil {
+		return text, false
+	}
+	return cmp.Or(strings.TrimLeft(match[1], "0"), "0"), true
+}
 
 func revokeCertificate(c *Configuration, change Change) error {
 	revocation := change.Revocation
@@ -8,13 +26,19 @@ func revokeCertificate(c *Configuration, change Change) error {
 		revocation.IssuedBefore = change.Time
 	}
 	revocation.IssuedBefore = revocation.IssuedBefore.UTC()
+	var isSerial bool
+	if revocation.Serial, isSerial = NormalizeSerial(revocation.Serial); isSerial {
+		revocation.IssuedBefore = time.Time{}
+	}
 	sameSubject := func(other Revocation) bool { return other.Serial == revocation.Serial && other.Name == revocation.Name }
 	existing := findElement(c.Revocations, sameSubject)
 	switch {
 	case (revocation.Serial == "") == (revocation.Name == ""):
 		return Refuse("a revocation needs either a serial number or a name")
-	case len(revocation.Serial)+len(revocation.Name) > 128:
-		return Refuse("the serial number or name of a revocation is limited to 128 bytes")
+	case revocation.Serial != "" && !isSerial:
+		return Refuse("serial %.80q must be a hexadecimal number of at most 128 digits", revocation.Serial)
+	case revocation.Name != "" && !namePattern.MatchString(revocation.Name):
+		return ValidateName("name", revocation.Name)
 	case c.FindMemberByName(revocation.Name) != nil || c.FindWitnessByName(revocation.Name) != nil:
 		return Refuse("%s is part of the cluster; remove it first, or renew its certificate and revoke the old serial number", revocation.Name)
 	case existing != nil && !revocation.IssuedBefore.After(existing.IssuedBefore):

@@ -1,0 +1,63 @@
+package authority_test
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/provision"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestWitnessRefusesToRevokeACertificateInUse(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	clientContext, err := config.LoadContext(c.GetContextPath())
+	require.NoError(t, err)
+	own, err := pki.Load(clientContext.TLS)
+	require.NoError(t, err)
+	for revocation, expected := range map[topology.Revocation]string{
+		{Serial: strings.ToUpper(own.GetIdentity().Serial)}:            "the certificate that you are using",
+		{Name: own.GetIdentity().Name}:                                 "the certificate that you are using",
+		{Serial: copyCredentials(t, c, "main-1").GetIdentity().Serial}: "main-1 still uses that certificate",
+	} {
+		_, err := c.GetAdmin().PlanChange(c.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: revocation})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// issueWithClockAhead writes a reader's bundle to directory, by a clock that is 30 minutes ahead, and returns its context's path.
+func issueWithClockAhead(t *testing.T, c *clustertest.Cluster, name, directory string) (path string) {
+	clientContext, err := config.LoadContext(c.GetContextPath())
+	require.NoError(t, err)
+	issuer, err := provision.OpenIssuer(clientContext)
+	require.NoError(t, err)
+	issuedAt := time.Now().Add(30 * time.Minute).Round(0)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(issuedAt))
+		bundle, err := issuer.AddClient(pki.RoleReader, name, cmp.Or(directory, issuer.GetBundleDirectory(name)))
+		require.NoError(t, err)
+		path = bundle.Path
+	})
+	return path
+}
+
+func TestRevocationByNameCoversACertificateFromAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	path := issueWithClockAhead(t, c, "reports", "")
+	c.MustRun("", "--context", path, "history")
+	c.MustRun("", "cert", "revoke", "reports", "--yes")
+	awaitEpoch(t, c)
+	if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+		t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+	}
+	c.MustRun("", "cert", "renew", "reports")
+	c.MustRun("", "--context", path, "history")
+}
