@@ -72,6 +72,8 @@ type Core struct {
 	storedEpochs map[ids.MemberID]ids.Epoch
 	// checkingEpoch is true during the read that tests a data node's higher epoch.
 	checkingEpoch bool
+	// waivedTerm is the highest command.WaivedTerm that this witness knows to be due.
+	waivedTerm uint64
 }
 
 // NewCore locks and reads the data directory. The witness takes part in the

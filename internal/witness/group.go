@@ -114,6 +114,7 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 	case received.GetType() == raftpb.MsgVoteResp && envelope.Session != c.group.session:
 	default:
 		sender.heardAt, sender.session, sender.primaryRoundTrip = c.now, envelope.Session, envelope.PrimaryRoundTrip
+		c.waivedTerm = max(c.waivedTerm, envelope.WaivedTerm)
 		c.expireLease(received)
 		// Step fails only for a response from a witness that is no longer a member.
 		_ = c.group.node.Step(received)
@@ -172,7 +173,7 @@ func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
 		if recipient == nil || needsFlush != afterFlush {
 			continue
 		}
-		envelope := &raftEnvelope{Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip()}
+		envelope := &raftEnvelope{Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm}
 		switch kind {
 		case raftpb.MsgVote:
 			envelope.Session = c.group.session

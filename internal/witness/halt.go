@@ -55,8 +55,13 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	if !change.Kind.IsOverride() {
 		return topology.Refuse("%s; run `%s` to continue from the newest configuration on a data node", c.describeHalt(cause), commandTrustDisks)
 	}
-	if newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration()); newest.Epoch < cause.Epoch {
-		if change.Kind != topology.KindAllowDataLoss {
+	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
+	hasHaltEpoch := newest.Epoch >= cause.Epoch
+	if newest.ForcedTerm < c.getConfiguration().ForcedTerm { // To adopt it would undo that override.
+		newest = *c.getConfiguration()
+	}
+	if newest.Epoch < cause.Epoch {
+		if change.Kind != topology.KindAllowDataLoss && !hasHaltEpoch {
 			return topology.Refuse("%s, and no reachable data node has that epoch; start %s, or run `%s` if it is lost",
 				c.describeHalt(cause), cause.Node, commandAllowDataLoss)
 		}

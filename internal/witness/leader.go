@@ -32,6 +32,8 @@ type leadership struct {
 	haltInFlight bool
 	barriers     map[string]*barrier
 	recordedAt   time.Time
+	// epochSurvey is set while the witnesses may lack epochs, and are not halted.
+	epochSurvey *epochSurvey
 
 	round *round
 	// suspectedAt is when a witness last suspected the primary of suspectedTerm.
@@ -48,7 +50,7 @@ func (l *leadership) beginEpoch() {
 
 // canProposeChange reports whether the applied configuration is the last one in the log.
 func (c *Core) canProposeChange() bool {
-	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch
+	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch && !c.isAwaitingEpochSurvey()
 }
 
 // proposeChange proposes a change if that is possible now. Every caller tries
@@ -61,6 +63,7 @@ func (c *Core) proposeChange(change topology.Change) {
 	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
 		return
 	}
+	change.Unreported = c.listUnreportedMembers()
 	next, err := c.applyChange(change)
 	if err != nil {
 		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)
@@ -98,7 +101,9 @@ func (c *Core) tickLeadership() {
 	}
 	c.expireSnapshots()
 	c.recordSavedOffset()
+	c.advanceEpochSurvey()
 	c.promoteLearner()
+	c.repeatLostRemoval()
 	c.moveLeadershipToPrimary()
 }
 

@@ -36,6 +36,8 @@ type raftEnvelope struct {
 	Session wire.Nonce `json:"session,omitzero"`
 	// PrimaryRoundTrip is the sender's round trip to a healthy primary.
 	PrimaryRoundTrip time.Duration `json:"primary_round_trip_ns,omitempty"`
+	// WaivedTerm tells a leader, no later than with the sender's vote, of a waiver that it must record.
+	WaivedTerm uint64 `json:"waived_term,omitempty"`
 }
 
 // restartQuery is sent to every witness by one that may not use its disk yet.

@@ -189,6 +189,9 @@ func (c *Core) resolveWithoutLeader() {
 		// was. The higher term deposes it.
 		source.Term, source.Vote = new(term+1), nil
 		highest := c.restart.highest
+		if c.restart.trusted {
+			c.waivedTerm = term + 1
+		}
 		if err = c.joinGroup(source); err == nil {
 			c.checkNodeEpoch(highest.Node, highest.Epoch)
 		}

@@ -37,7 +37,7 @@ func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configurat
 		return false, err
 	}
 	position := uint64(restored.Epoch) << restoredEpochShift
-	first := &state{Configuration: restored, index: position, term: position}
+	first := &state{Configuration: restored, MayLackEpochs: true, index: position, term: position}
 	first.appendHistory(topology.HistoryEntry{
 		Epoch: restored.Epoch, Term: restored.Term, Change: topology.Change{Kind: topology.KindAdopt, Actor: actor},
 		Summary: fmt.Sprintf("restored epoch %d from a data node; the witnesses had lost their disks and the earlier history", restored.Epoch),

@@ -25,6 +25,10 @@ type command struct {
 	// Barrier changes nothing. Its commit admits the restarted witness that
 	// sent this nonce.
 	Barrier *wire.Nonce `json:"barrier,omitempty"`
+	// WaivedTerm is the Raft term in which a witness joined because an operator waived the restart rule.
+	WaivedTerm uint64 `json:"waived_term,omitempty"`
+	// HasAllEpochs says that every member has reported, and none knows a later epoch.
+	HasAllEpochs bool `json:"has_all_epochs,omitempty"`
 }
 
 // transition carries the result of topology.Apply and not only its input, so
@@ -53,6 +57,9 @@ type state struct {
 	HistoryBytes  int                     `json:"history_bytes"`
 	RecordedSaved ids.Offset              `json:"recorded_saved_offset"`
 	Halt          *halt                   `json:"halt,omitempty"`
+	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
+	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
+	WaivedTerm    uint64 `json:"waived_term,omitempty"`
 
 	// index and term identify the last applied Raft entry.
 	index, term uint64
@@ -131,6 +138,10 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 		s.RecordedSaved = max(s.RecordedSaved, decoded.Saved.Offset)
 	case decoded.Halt != nil && s.isHaltNeeded(*decoded.Halt):
 		s.Halt = decoded.Halt
+	case decoded.WaivedTerm > s.WaivedTerm:
+		s.WaivedTerm, s.MayLackEpochs = decoded.WaivedTerm, true
+	case decoded.HasAllEpochs:
+		s.MayLackEpochs = false
 	}
 	return decoded, nil
 }
@@ -144,7 +155,9 @@ func (s *state) applyTransition(next *transition) {
 		s.RecordedSaved = 0
 	}
 	if next.Entry.Change.Kind == topology.KindAdopt {
-		s.Halt = nil
+		s.Halt, s.MayLackEpochs = nil, true
+	} else if next.Configuration.Epoch > s.Configuration.Epoch+1 {
+		s.MayLackEpochs = false
 	}
 	s.Configuration = next.Configuration
 	s.appendHistory(next.Entry)

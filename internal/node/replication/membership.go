@@ -11,7 +11,7 @@ import (
 )
 
 // learnConfiguration adopts a committed configuration if it is newer than the
-// current one. It returns false if it is not a configuration of this cluster.
+// current one. It returns false if it is not a configuration of this cluster, or an override abandoned it.
 func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) bool {
 	if next == nil || next.Cluster != n.identity.Cluster || len(next.CommitSet) == 0 {
 		return false
@@ -19,6 +19,9 @@ func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) b
 	previous := n.GetConfiguration()
 	if next.Epoch <= n.getEpoch() {
 		return true
+	}
+	if previous != nil && next.ForcedTerm < previous.ForcedTerm {
+		return false
 	}
 	if n.identity.Configuration = next; n.isRoleChange(previous, next) {
 		n.disk.roleEpoch = next.Epoch

@@ -93,6 +93,7 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 		return nil, err
 	}
 	next.Epoch++
+	next.skipLostEpochs(current, change)
 	next.markChangedWindows(current)
 	next.carryBaseline(current, change.Kind)
 	return next, nil

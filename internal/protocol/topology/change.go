@@ -154,6 +154,8 @@ type Change struct {
 	Copies []Copy `json:"copies,omitempty"`
 	// Evidence is set by a witness, for changes that depose a primary or start a log over.
 	Evidence *Evidence `json:"evidence,omitempty"`
+	// Unreported is set by a witness. It lists the members that may know epochs which the witnesses have lost.
+	Unreported []ids.MemberID `json:"unreported,omitempty"`
 }
 
 // Evidence is what a witness collected in one round, all of it after

@@ -27,6 +27,9 @@ func (c *Configuration) GetMajority() int { return c.CountVoters()/2 + 1 }
 
 func addWitness(c *Configuration, change Change) error {
 	witness := change.Witness
+	if c.HasProcess(witness.Name, true) && slices.Contains(c.RemovedWitnesses, witness.Name) {
+		return Refuse("%s is being removed; add it again once the removal is complete", witness.Name)
+	}
 	if existing := c.FindWitnessByName(witness.Name); existing != nil && existing.Site == witness.Site && existing.Address == witness.Address {
 		return ErrAlreadyDone
 	}
@@ -48,6 +51,7 @@ func removeWitness(c *Configuration, change Change) error {
 		return Refuse("%s is the only voting witness; add another first", witness.Name)
 	}
 	c.Witnesses = slices.DeleteFunc(c.Witnesses, func(other Witness) bool { return other.Name == change.Name })
+	c.RemovedWitnesses = slices.DeleteFunc(c.RemovedWitnesses, func(name string) bool { return name == change.Name })
 	c.RemovedWitnesses = append(c.RemovedWitnesses[max(0, len(c.RemovedWitnesses)+1-MaxTombstones):], change.Name)
 	if change.Time.After(c.WitnessRemovedAt) {
 		c.WitnessRemovedAt = change.Time.UTC()
@@ -73,8 +77,33 @@ func readmitWitness(c *Configuration, change Change) error {
 	return nil
 }
 
-// adoptConfiguration keeps the current witnesses, since they are the Raft group
-// that commits the change.
+// SkippedEpochCount exceeds the number of epochs that witnesses can plausibly have lost.
+const SkippedEpochCount = 10_000_000
+
+// skipLostEpochs makes c, which follows previous, outrank every epoch that an unreported member may know. It does so only
+// with a new commit set, which can save records without that member. Until then its return should halt the witnesses.
+func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
+	if len(change.Unreported) == 0 || change.Kind == KindAdopt || slices.Equal(c.CommitSet, previous.CommitSet) {
+		return
+	}
+	for index := range c.Tombstones {
+		if c.Tombstones[index].Removed == c.Epoch {
+			c.Tombstones[index].Removed += SkippedEpochCount
+		}
+	}
+	c.Epoch += SkippedEpochCount
+	c.NextID += SkippedEpochCount
+	if c.Term != previous.Term {
+		c.Term = ids.Term(c.Epoch)
+	}
+	// No lost epoch has saved a record unless a member of the commit set knows it.
+	if change.Kind.IsOverride() || slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
+		c.Term, c.ForcedTerm, c.SwitchoverTarget = ids.Term(c.Epoch), ids.Term(c.Epoch), 0
+	}
+}
+
+// adoptConfiguration keeps the current witnesses, since they are the Raft group that commits the change. Their
+// leader then promotes those that the adopted epoch had added, and removes those that it lacks, one at a time.
 func adoptConfiguration(c *Configuration, change Change) error {
 	if change.Evidence == nil || change.Evidence.Configuration == nil {
 		return Refuse("no data node returned a configuration newer than epoch %d", c.Epoch)
@@ -86,7 +115,17 @@ func adoptConfiguration(c *Configuration, change Change) error {
 	if err := adopted.Validate(); err != nil {
 		return err
 	}
+	for _, witness := range c.Witnesses {
+		if !adopted.HasProcess(witness.Name, true) && !slices.Contains(adopted.RemovedWitnesses, witness.Name) {
+			adopted.RemovedWitnesses = append(adopted.RemovedWitnesses, witness.Name)
+		}
+	}
+	added := slices.DeleteFunc(adopted.Witnesses, func(witness Witness) bool { return c.HasProcess(witness.Name, true) })
 	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
+	for _, witness := range added {
+		witness.ID, witness.Learner = ids.WitnessID(adopted.allocateID()), true // Its Raft log is not this group's.
+		adopted.Witnesses = append(adopted.Witnesses, witness)
+	}
 	*c = *adopted
 	return nil
 }

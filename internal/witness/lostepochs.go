@@ -1,0 +1,82 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// epochSurvey records which members know no later epoch than the witnesses. After a waiver, a restore or an adoption, any other
+// may return with one, which would replace what was committed and saved since. So topology.Apply skips those epochs if need be.
+type epochSurvey struct {
+	since    time.Time
+	reported map[string]bool
+}
+
+func (c *Core) advanceEpochSurvey() {
+	leading := c.leadership
+	if c.waivedTerm > c.replica.WaivedTerm {
+		c.proposeCommand(command{WaivedTerm: c.waivedTerm})
+	}
+	if !c.replica.MayLackEpochs || c.replica.Halt != nil {
+		leading.epochSurvey = nil
+		return
+	}
+	if leading.epochSurvey == nil {
+		leading.epochSurvey = &epochSurvey{since: c.now, reported: map[string]bool{}}
+	}
+	unreported := c.listUnreportedMembers()
+	if len(unreported) == 0 {
+		c.proposeCommand(command{HasAllEpochs: true})
+	}
+	for _, id := range unreported {
+		c.probeNodes([]string{c.getConfiguration().FindMember(id).Name})
+	}
+}
+
+func (c *Core) recordNodeEpoch(name string, epoch ids.Epoch) {
+	if c.leadership != nil && c.leadership.epochSurvey != nil {
+		c.leadership.epochSurvey.reported[name] = epoch <= c.getConfiguration().Epoch
+	}
+}
+
+// listUnreportedMembers returns nil unless a survey is running.
+func (c *Core) listUnreportedMembers() (unreported []ids.MemberID) {
+	for _, member := range c.getConfiguration().Members {
+		if survey := c.leadership.epochSurvey; survey != nil && c.replica.MayLackEpochs && !survey.reported[member.Name] {
+			unreported = append(unreported, member.ID)
+		}
+	}
+	return unreported
+}
+
+// isAwaitingEpochSurvey reports whether the reachable members have yet to report.
+func (c *Core) isAwaitingEpochSurvey() bool {
+	survey := c.leadership.epochSurvey
+	return c.waivedTerm > c.replica.WaivedTerm ||
+		c.replica.MayLackEpochs && c.replica.Halt == nil && (survey == nil || !c.hasElapsed(survey.since, roundTimeout))
+}
+
+// repeatLostRemoval removes a witness that an adopted epoch had removed, under the conditions of an operator's request.
+func (c *Core) repeatLostRemoval() {
+	current := c.getConfiguration()
+	for _, witness := range current.Witnesses {
+		if !slices.Contains(current.RemovedWitnesses, witness.Name) {
+			continue
+		}
+		if uninformed := c.listUninformedNodes(); len(uninformed) > 0 {
+			c.probeNodes(uninformed)
+			return
+		}
+		remaining := slices.DeleteFunc(append(c.listCurrentPeers(raft.ProgressTypePeer), c.group.id), func(id ids.WitnessID) bool { return id == witness.ID })
+		if 2*len(remaining) >= current.CountVoters() {
+			change := c.newOwnChange(topology.KindRemoveWitness)
+			change.Name, change.Reason = witness.Name, "it was removed in an epoch that the witnesses lost"
+			c.proposeChange(change)
+		}
+	}
+}

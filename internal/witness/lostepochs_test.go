@@ -1,0 +1,142 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+var mainNodes = []string{"main-1", "main-2", "main-3"}
+
+func applyToNames(names []string, apply func(string)) {
+	for _, name := range names {
+		apply(name)
+	}
+}
+
+// saveWitnessImages returns a function that restarts the witnesses from their current disks.
+func (c *cluster) saveWitnessImages() (restore func()) {
+	names, images := slices.Clone(c.witnesses), map[string]*vfs.Memory{}
+	for _, name := range names {
+		images[name] = c.hosts[name].disk.Clone(1)
+	}
+	return func() {
+		c.expectsLostEpochs = true
+		applyToNames(names, c.killHost)
+		for _, name := range names {
+			c.hosts[name].disk = images[name]
+			c.startHost(name)
+		}
+	}
+}
+
+func (c *cluster) restartWithEmptyDisk(name string) {
+	c.killHost(name)
+	c.hosts[name].disk = vfs.NewMemory(1)
+	c.startHost(name)
+}
+
+func (c *cluster) waiveRestartRule(name string) {
+	_, err := c.hosts[name].core.TrustDisks(c.now)
+	c.checkWitness(c.hosts[name], err)
+}
+
+func (c *cluster) restoreWitnessesFrom(node string) {
+	applyToNames(c.witnesses, c.restartWithEmptyDisk)
+	c.runFor(2 * time.Second)
+	for _, name := range c.witnesses {
+		_, err := c.hosts[name].core.RestoreConfiguration(c.now, c.hosts[node].node.configuration, "admin")
+		c.checkWitness(c.hosts[name], err)
+	}
+}
+
+func TestOverrideOutranksTheEpochsThatTheWitnessesLost(t *testing.T) {
+	for name, recoverWitnesses := range map[string]func(*cluster){
+		"restore": func(c *cluster) { c.restoreWitnessesFrom("east-1") },
+		"waiver": func(c *cluster) {
+			applyToNames(c.witnesses[:4], c.restartWithEmptyDisk)
+			c.startHost("w5")
+			c.runFor(2 * time.Second)
+			applyToNames(c.witnesses, c.waiveRestartRule)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newHealthyCluster(t, 1)
+			c.expectsLostEpochs = true
+			applyToNames([]string{"east-1", "west-1", "w5"}, c.killHost)
+			c.commitChanges(20)
+			c.runFor(time.Second)
+			applyToNames(c.names, c.killHost)
+			c.runFor(time.Second)
+			applyToNames([]string{"east-1", "west-1"}, c.startHost)
+			recoverWitnesses(c)
+			c.runFor(3 * time.Second)
+			forced := c.commitJSON("w1", `{"kind": "allow_data_loss"}`)
+			require.Equal(t, "the forced term", forced.ForcedTerm, ids.Term(forced.Epoch))
+
+			applyToNames(mainNodes, c.startHost)
+			c.runFor(3 * time.Second)
+			require.Equal(t, "whether the witnesses halted", c.hosts["w1"].core.GetStatus().Halted, false)
+			require.Equal(t, "the term on main-1", c.hosts["main-1"].node.configuration.Term, forced.Term)
+		})
+	}
+}
+
+func TestFailoverAfterARestoreIsForcedUnlessThePrimaryHasReported(t *testing.T) {
+	for _, hasReported := range []bool{true, false} {
+		c := newHealthyCluster(t, 1)
+		before := c.newest
+		if !hasReported {
+			c.killHost("main-1")
+		}
+		c.restoreWitnessesFrom("main-2")
+		c.runFor(3 * time.Second)
+		c.killHost("main-1")
+		c.runFor(time.Second)
+		require.Equal(t, "whether the term follows the restored epoch", c.newest.Term == ids.Term(before.Epoch+1), hasReported)
+		require.Equal(t, "whether the term is forced", c.newest.ForcedTerm == c.newest.Term, !hasReported)
+	}
+}
+
+func TestAdoptionDoesNotUndoAnOverride(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	abandoned := *c.newest
+	abandoned.Epoch += 10
+	applyToNames(mainNodes, c.killHost)
+	c.runFor(time.Second)
+	forced := c.commitJSON("w1", `{"kind": "allow_data_loss"}`)
+	returning := c.hosts["main-1"].node
+	returning.configuration, returning.report.Epoch = &abandoned, abandoned.Epoch
+	c.startHost("main-1")
+	c.runFor(time.Second)
+	adopted := c.commitJSON("w1", `{"kind": "trust_disks"}`)
+	require.Equal(t, "the primary", adopted.Primary(), forced.Primary())
+	require.Equal(t, "the epoch", adopted.Epoch, abandoned.Epoch+1)
+}
+
+func TestAdoptionRepeatsTheLostChangesOfWitnesses(t *testing.T) {
+	for _, removed := range []string{"w1", "w2", "w5"} {
+		c := newHealthyCluster(t, 1)
+		restoreImages := c.saveWitnessImages()
+		c.commitJSON("w3", `{"kind": "remove_witness", "name": "`+removed+`"}`)
+		c.addHost("w6", "west", true)
+		c.startHost("w6")
+		c.commitJSON("w3", `{"kind": "add_witness", "witness": {"name": "w6", "site": "west", "address": "w6:7400"}}`)
+		c.waitUntil("w6 votes", 5*time.Second, c.isHealthy)
+		c.runFor(time.Second)
+		c.killHost("w6")
+		restoreImages()
+		c.runFor(3 * time.Second)
+		applyToNames(c.witnesses[:5], c.waiveRestartRule)
+		c.runFor(3 * time.Second)
+		c.commitJSON("w3", `{"kind": "trust_disks"}`)
+		c.startHost("w6")
+		c.waitUntil("w6 votes in place of "+removed, 10*time.Second, func() bool {
+			return !c.newest.HasProcess(removed, true) && c.newest.HasProcess("w6", true) && c.isHealthy()
+		})
+	}
+}

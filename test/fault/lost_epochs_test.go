@@ -1,0 +1,61 @@
+package fault
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestSiteThatReturnsWithLostEpochsFollowsTheOverride(t *testing.T) {
+	t.Parallel()
+	for name, isWiped := range map[string]bool{"empty witness disks": true, "old witness disks": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("west", 0, 3))))
+			c.MustRun("before\n", "append")
+			c.MustRun("", "read", "--node", "east-1", "--min-offset", "0")
+			c.Must(c.Terminate("east", "west"))
+			c.Must(c.SaveImage("west"))
+			c.Must(c.Start("west"))
+			c.AwaitStatus("the witnesses have a majority", func(status *admin.Status) bool { return status.WitnessMajority })
+			for index := range 12 {
+				c.MustRun("", "policy", "set", "max_record_bytes", strconv.Itoa(1000+index), "--wait")
+			}
+			c.MustRun("lost\n", "append")
+			c.Must(c.Kill("west"))
+			c.Must(c.Terminate("main"))
+
+			if isWiped {
+				c.Must(c.Wipe("west"))
+			} else {
+				c.Must(c.RestoreImage("west"))
+			}
+			c.Must(c.Start("east", "west"))
+			c.AwaitFullStatus("the witnesses ask for an override", func(status *admin.Status) bool {
+				isEastUp := status.FindMember("east-1").Reachable && status.FindMember("east-2").Reachable && status.FindMember("east-3").Reachable
+				isWaiting := !slices.ContainsFunc(status.Witnesses, func(witness admin.WitnessStatus) bool { return !witness.NeedsTrustDisks })
+				return isEastUp && (isWaiting || admin.NeedsOverride(status, topology.KindAllowDataLoss))
+			})
+			c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
+			c.MustRun("after\n", "append")
+			expected, term := c.MustRun("", "read"), c.GetStatus().Term
+
+			c.Must(c.Start("main"))
+			if !isWiped { // The witnesses could not know that their disks were old.
+				clustertest.WaitUntil(t, func() error {
+					if result := c.Run("", "failover", "--trust-disks", "--yes"); result.Status != 0 {
+						return fmt.Errorf("the witnesses have not halted: %v", result)
+					}
+					return nil
+				})
+			}
+			expectEqual(t, "the term", c.AwaitHealthy().Term, term)
+			expectEqual(t, "the log", c.MustRun("", "read"), expected)
+		})
+	}
+}
