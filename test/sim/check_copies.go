@@ -42,7 +42,7 @@ func (s *simulation) selectFollowed(set ids.RangeSet) ids.RangeSet {
 }
 
 func (s *simulation) hasLostHoldSince(h *host, since ids.Epoch) bool {
-	return slices.ContainsFunc(s.epochs[since-1:], func(e *epoch) bool {
+	return slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
 		member := findMemberAt(e.configuration, h)
 		return member != nil && member.State == topology.StateNeedsResync
 	})
@@ -95,7 +95,7 @@ func (n *nodeShell) getEpoch() ids.Epoch {
 // The archive claims every member's window, and its own.
 func (s *simulation) checkExpiry(n *nodeShell, expired ids.RangeSet, decidedIn ids.Epoch) {
 	covered := expired.Subtract(s.getArchivedCopy(s.getNewest()))
-	for _, e := range s.epochs[decidedIn-1:] {
+	for _, e := range s.listEpochsFrom(decidedIn) {
 		age := e.configuration.Policy.Archive.Age
 		own := claim{topology.HistoryWindow{Age: age, UntilTrim: age == 0}, e.configuration.ForcedTrimOffset}
 		own.window.Age -= min(max(0, age-1), 2*s.maxClockOffset) // It compares two wall clocks.

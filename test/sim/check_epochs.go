@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"sort"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -23,7 +24,12 @@ func (s *simulation) getNewest() *topology.Configuration {
 }
 
 func (s *simulation) getConfiguration(number ids.Epoch) *topology.Configuration {
-	return s.epochs[number-1].configuration
+	return s.listEpochsFrom(number)[0].configuration
+}
+
+// listEpochsFrom searches, since an override of the witnesses may skip numbers.
+func (s *simulation) listEpochsFrom(number ids.Epoch) []*epoch {
+	return s.epochs[sort.Search(len(s.epochs), func(index int) bool { return s.epochs[index].configuration.Epoch >= number }):]
 }
 
 // findMember returns the newest configuration's member at a host, or nil.
@@ -66,7 +72,7 @@ func (s *simulation) checkConfiguration(holder *process, actual *topology.Config
 	if s.checkedConfigurations[actual] {
 		return
 	}
-	if expected, encoded := s.epochs[actual.Epoch-1].encoded, encodeConfiguration(actual); !bytes.Equal(encoded, expected) {
+	if expected, encoded := s.listEpochsFrom(actual.Epoch)[0].encoded, encodeConfiguration(actual); !bytes.Equal(encoded, expected) {
 		s.fail(checkEpochs, "%s holds a second configuration for epoch %d:\n%s\nexpected\n%s", holder.boot, actual.Epoch, encoded, expected)
 	}
 	s.checkedConfigurations[actual] = true
@@ -107,7 +113,7 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 // recordOverride starts a timeline, unless the override has no cause to lose
 // anything: trust_disks is safe while the disks are in fact trustworthy.
 func (s *simulation) recordOverride(kind topology.Kind) {
-	if kind == topology.KindTrustDisks && !s.hasLostDisk {
+	if !kind.IsOverride() || kind == topology.KindTrustDisks && !s.hasLostDisk {
 		return
 	}
 	s.hasLostDisk, s.lastSavedCall = true, nil
@@ -142,7 +148,7 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 // could have known.
 func (s *simulation) checkAppointment(previous *epoch, next *topology.Configuration, change topology.Change) {
 	before := previous.configuration
-	if next.Term == before.Term && next.Primary() == before.Primary() {
+	if (next.Term == before.Term || len(change.Unreported) > 0) && next.Primary() == before.Primary() {
 		return
 	}
 	if change.Kind == topology.KindSwitchover {

@@ -102,7 +102,7 @@ func (n *nodeShell) limitKnownHolds() {
 
 // isProtectedSince reports whether a member has been active, with an intact disk, since an epoch.
 func (s *simulation) isProtectedSince(id ids.MemberID, since ids.Epoch) bool {
-	if slices.ContainsFunc(s.epochs[since-1:], func(e *epoch) bool {
+	if slices.ContainsFunc(s.listEpochsFrom(since), func(e *epoch) bool {
 		return !isActive(e.configuration.FindMember(id)) || e.change.Kind == topology.KindAllowDataLoss || e.change.Kind == topology.KindTrustDisks
 	}) {
 		return false

@@ -37,7 +37,7 @@ func (h *host) getConfiguration() *topology.Configuration {
 }
 
 func (s *simulation) isRemovedSince(h *host, known *topology.Configuration) bool {
-	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.epochs[known.Epoch-1:], func(later *epoch) bool {
+	return known.WasRemoved(h.Name) && !slices.ContainsFunc(s.listEpochsFrom(known.Epoch), func(later *epoch) bool {
 		return later.configuration.HasProcess(h.Name, h.kind == kindWitness)
 	})
 }

@@ -87,7 +87,7 @@ func (s *simulation) selectCovered(set ids.RangeSet, claims ...claim) (covered i
 
 // selectCoveredSince returns the part of set that a window of the member at h has covered in every epoch from since on.
 func (s *simulation) selectCoveredSince(set ids.RangeSet, h *host, since ids.Epoch) ids.RangeSet {
-	for _, e := range s.epochs[since-1:] {
+	for _, e := range s.listEpochsFrom(since) {
 		set = s.selectCovered(set, listClaims(e.configuration, findMemberAt(e.configuration, h))...)
 	}
 	return set
