@@ -135,7 +135,8 @@ func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client
 			return report, err
 		}
 	}
-	if !f.wait && !isAwaitedByDefault(change.Kind) {
+	growsCommitSet := change.Key == "sync_standbys" && len(outcome.Configuration.CommitSet) <= outcome.Configuration.Policy.SyncStandbys
+	if !f.wait && !isAwaitedByDefault(change.Kind) && !growsCommitSet {
 		return report, nil
 	}
 	return report, f.awaitChange(command, client, change, report)

@@ -60,7 +60,7 @@ type Cluster struct {
 type Selector struct {
 	cluster Cluster
 	primary Member
-	// isBlocked is true while a member of the commit set stops writes.
+	// isBlocked is true while a member of the commit set, or the lack of one, stops writes.
 	isBlocked bool
 	// end is that of the latest batch.
 	end      ids.Position
@@ -102,7 +102,7 @@ func (s *Selector) Select(now time.Time, cluster Cluster) (standbys []topology.P
 
 func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 	configuration := cluster.Configuration
-	s.cluster, s.isBlocked = cluster, false
+	s.cluster, s.isBlocked = cluster, len(configuration.CommitSet) <= configuration.Policy.SyncStandbys
 	s.primary.Status, s.primary.isTimed = Status{Member: configuration.FindMember(configuration.Primary().Member), FlushTime: cluster.FlushTime}, true
 	for _, m := range cluster.Standbys {
 		s.RecordFlush(now, m, m.Durable) // It may have attached since its last acknowledgement.

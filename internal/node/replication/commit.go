@@ -59,6 +59,9 @@ func (p *primary) advanceSaved(now time.Time) {
 		durable = findEarliestPoint(durable, entry.standby.ack.Durable)
 		echo = min(echo, entry.standby.ack.Echo)
 	}
+	if p.lacksStandbys() && p.isSavedKnown() { // Only the start marker, which reads need, is saved with fewer copies.
+		durable = node.saved
+	}
 	if durable.Position >= p.markerEnd {
 		node.caughtUp = true
 		node.raiseSaved(durable)

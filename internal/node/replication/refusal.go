@@ -16,6 +16,8 @@ const maxDeferral = time.Second
 // maxEarlySequencing is the age of a term up to which its appointment shows that the witnesses can commit.
 const maxEarlySequencing = 200 * time.Millisecond
 
+const addStandbyAdvice = "start one, add one with `epochlog standby add`, or lower the guarantee with `epochlog policy set sync_standbys`"
+
 // refusalState says whether the primary is blocked.
 type refusalState struct {
 	// refusal is why appends cannot be sequenced, or nil.
@@ -67,7 +69,7 @@ func (p *primary) updateRefusal(now time.Time) {
 // and are saved as soon as it is committed. If it never is, they wait like any append in flight.
 func (p *primary) isFinishingFailover(now time.Time) bool {
 	return !p.isRestart && !p.isSavedKnown() && now.Sub(p.startedAt) < maxEarlySequencing &&
-		p.checkSpace() == nil && p.checkLoading() == nil &&
+		p.checkSpace() == nil && p.checkLoading() == nil && !p.lacksStandbys() &&
 		!slices.ContainsFunc(p.selected, func(process topology.Process) bool { return !p.findStandby(process.Member).isServing(now, process) })
 }
 
@@ -130,8 +132,7 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 		if !isFixed || entry.standby.isServing(now, entry.process) {
 			continue
 		}
-		remedy := "no other standby can replace it yet; start one, add one with `epochlog standby add`, " +
-			"or lower the guarantee with `epochlog policy set sync_standbys`"
+		remedy := "no other standby can replace it yet; " + addStandbyAdvice
 		if p.proposal != nil {
 			remedy = "its replacement waits for a majority of the witnesses"
 		} else if len(p.waitSet) >= len(p.node.GetConfiguration().CommitSet) {
@@ -140,8 +141,15 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: %s %s, and %s",
 			entry.standby.member.Name, entry.standby.describeFault(entry.process), remedy)
 	}
+	if p.lacksStandbys() {
+		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: sync_standbys is %d, and too few standbys can enter it; %s",
+			p.node.getPolicy().SyncStandbys, addStandbyAdvice)
+	}
 	return nil
 }
+
+// lacksStandbys reports whether sync_standbys was raised, and writes do not wait for that many standbys yet.
+func (p *primary) lacksStandbys() bool { return len(p.selected) < p.node.getPolicy().SyncStandbys }
 
 func (n *Node) newNotPrimaryError() *wire.Error {
 	switch {

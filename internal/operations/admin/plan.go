@@ -230,6 +230,9 @@ func (p planner) describePolicy() {
 	if next.SyncStandbys < previous.SyncStandbys {
 		p.addRisk("a write is saved with %d copies instead of %d", next.SyncStandbys+1, previous.SyncStandbys+1)
 	}
+	if next.SyncStandbys > previous.SyncStandbys {
+		p.addNote("writes wait until %d standbys have caught up", next.SyncStandbys)
+	}
 	if next.MaxHoldBytes > 0 && (previous.MaxHoldBytes == 0 || next.MaxHoldBytes < previous.MaxHoldBytes) {
 		p.addRisk("a standby that falls more than %s behind needs a resync", units.FormatBytes(next.MaxHoldBytes))
 	}
