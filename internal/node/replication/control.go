@@ -63,6 +63,9 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
 		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)
 	}
+	for _, to := range n.iterateDamage(state.LastCheckpoint.Position) {
+		report.TailDamageEnd = to
+	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved
 	}

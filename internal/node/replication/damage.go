@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -59,9 +60,38 @@ func (p *primary) isStuckAtDamage() bool {
 // findCopyStart returns the point from which the primary can supply the log.
 func (p *primary) findCopyStart() ids.Point {
 	if from, _, _ := p.node.log.GetDamage(); p.node.hasDamagedHistory() && !hasSourceOf(p.node.listLinkedSources(), from) {
-		return p.findLatestFirst()
+		return p.skipInheritedDamage(p.findLatestFirst())
 	}
-	return p.node.log.GetState().First
+	return p.skipInheritedDamage(p.node.log.GetState().First)
+}
+
+// skipInheritedDamage moves start past each finished segment that an override's appointee cannot
+// repair. A standby whose log ends before that damage could otherwise never enter the commit set.
+func (p *primary) skipInheritedDamage(start ids.Point) ids.Point {
+	if p.term != p.node.GetConfiguration().ForcedTerm {
+		return start
+	}
+	log := p.node.log
+	for from, to := range p.node.iterateDamage(start.Position) {
+		if hasSourceOf(p.node.listLinkedSources(), from) {
+			continue
+		}
+		for next := log.FindSegmentStart(p.markerEnd); next.Position >= to; next = log.FindSegmentStart(next.Position - 1) {
+			if start = next; next == log.GetState().First {
+				break
+			}
+		}
+	}
+	return start
+}
+
+// iterateDamage yields, in order, the bounds of each known damaged range that ends after position.
+func (n *Node) iterateDamage(position ids.Position) iter.Seq2[ids.Position, ids.Position] {
+	return func(yield func(from, to ids.Position) bool) {
+		for from, to, found := n.log.GetDamageAfter(position); found && yield(from, to); {
+			from, to, found = n.log.GetDamageAfter(to)
+		}
+	}
 }
 
 // hasDetachedDamage reports whether a detached range has known damage.

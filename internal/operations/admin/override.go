@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -23,11 +25,38 @@ type TrustDisksResult struct {
 
 // PlanWitnessOverride describes what OverrideWitnesses would do, or returns nil
 // if no restarted witness waits for another. This override spends no epoch.
-func PlanWitnessOverride(status *Status, allowsDataLoss bool) (*Outcome, error) {
+func PlanWitnessOverride(status *Status, allowsDataLoss bool) (outcome *Outcome, err error) {
 	if AreWitnessDisksEmpty(status) {
-		return planRestore(status, allowsDataLoss)
+		outcome, err = planRestore(status, allowsDataLoss)
+	} else {
+		outcome = planWaiver(status)
 	}
-	return planWaiver(status), nil
+	if outcome != nil {
+		planner{Outcome: outcome, status: status}.describeLaterAppointment(allowsDataLoss)
+	}
+	return outcome, err
+}
+
+// describeLaterAppointment describes the override's second step, which witnesses without a majority cannot plan.
+func (p planner) describeLaterAppointment(allowsDataLoss bool) {
+	var logs []string
+	for _, member := range p.status.Members {
+		if member.node != nil && (allowsDataLoss || p.status.Configuration.IsInCommitSet(member.ID)) {
+			logs = append(logs, fmt.Sprintf("%s ends at offset %d in term %d", member.Name, member.node.Report.End.Offset, member.node.Report.LastTerm))
+		}
+	}
+	p.addRisk("if the witnesses then reach no primary and can appoint none, this command also forces the appointment of the best log, "+
+		"and any record saved after its end is lost; candidates: %s", formatNames(logs))
+	var saved ids.Offset
+	for _, witness := range listReachableWitnesses(p.status) {
+		saved = max(saved, witness.report.RecordedSavedOffset)
+	}
+	if saved > 0 {
+		p.addNote("offset %d is known to have been saved", saved)
+	}
+	if warning := cmp.Or(describeLivePrimary(p.status), describeSilentPrimary(p.status)); warning != "" {
+		p.addRisk("if it comes to that appointment: %s", warning)
+	}
 }
 
 func planWaiver(status *Status) *Outcome {

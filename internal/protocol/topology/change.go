@@ -189,6 +189,8 @@ type Report struct {
 	Healthy bool `json:"healthy"`
 	// Damaged is true while the node knows of unrepaired damage in its log.
 	Damaged bool `json:"damaged,omitempty"`
+	// TailDamageEnd, if positive, is the end of the damage after its last checkpoint. As a primary, it takes no write until that is repaired.
+	TailDamageEnd ids.Position `json:"tail_damage_end,omitempty"`
 	// HasReceiver is true while a client that declares LogKindPostgres is connected.
 	HasReceiver bool `json:"has_receiver,omitempty"`
 	// LastTerm, First and End describe its log.

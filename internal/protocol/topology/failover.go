@@ -115,6 +115,7 @@ func appointBestLog(c *Configuration, change Change) error {
 // ChooseBestLog returns the report of the process that a change of kind
 // KindRecover, KindTrustDisks or KindAllowDataLoss appoints: the highest last
 // term and end position among undamaged logs, and the earliest of equals.
+// KindAllowDataLoss takes a damaged log too, rather than give up its intact records.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
@@ -124,7 +125,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			missing = append(missing, c.getMemberName(member))
 		case report.Process == c.Primary() && report.Healthy:
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
-		case report.Damaged || !report.Healthy && kind.IsOverride():
+		case report.Damaged && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
 		case best == nil || c.compareReports(report, best) > 0:
 			best = report
 		}
@@ -149,6 +150,13 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	return best, nil
 }
 
+// canRepairTail reports whether the log after the last checkpoint of damaged is intact there, or on another reporting node.
+func (e *Evidence) canRepairTail(damaged *Report) bool {
+	return damaged.TailDamageEnd == 0 || slices.ContainsFunc(e.Reports, func(other Report) bool {
+		return other.Confirmed && other.CanLead() && other.LastTerm == damaged.LastTerm && other.End.Position >= damaged.TailDamageEnd
+	})
+}
+
 func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 	var candidates []ids.MemberID
 	for _, process := range c.CommitSet {
@@ -170,6 +178,7 @@ func (c *Configuration) compareReports(left, right *Report) int {
 		cmp.Compare(left.LastTerm, right.LastTerm),
 		cmp.Compare(left.End.Position, right.End.Position),
 		compareBools(left.Healthy, right.Healthy),
+		compareBools(!left.Damaged, !right.Damaged),
 	)
 }
 

@@ -1,0 +1,13 @@
+# A returning site undid an override
+
+- **Found by:** a model tester of membership changes.
+- **Symptom:** witnesses were restored from a node with epoch 3, and an override appointed it in epoch 4. The lost site returned with epoch 7. The new primary
+  adopted that, and the records saved since the override were lost.
+- **Cause:** witnesses that continue from an old configuration used the lost numbers again. A waiver of the restart rule and an adoption did the same.
+- **Fix:** after any of the three, the witnesses record that they may lack epochs, until every member has reported. If the commit set changes before that, the
+  change skips 10,000,000 epochs and IDs. If an unreported member was in the commit set, it also starts a forced term, so that member quarantines what diverges.
+  Old images of every witness can go unnoticed. For that case, neither a node nor an adoption accepts a configuration with a lower forced term.
+- **Rejected:** skipping at the restore itself. A node that returns before the commit set changes should halt the witnesses, since its epochs can still be adopted without loss.
+- **Cost:** one gap in the epochs, also when none was lost. The first change after such an override waits up to 500 ms for the reports.
+- **Test:** `witness.TestOverrideOutranksTheEpochsThatTheWitnessesLost`, `witness.TestFailoverAfterARestoreIsForcedUnlessThePrimaryHasReported`,
+  `witness.TestAdoptionDoesNotUndoAnOverride`, `fault.TestSiteThatReturnsWithLostEpochsFollowsTheOverride`.

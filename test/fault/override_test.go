@@ -1,0 +1,117 @@
+package fault
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestPlanForRestartedWitnessesShowsTheAppointmentThatFollows(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 1), newSite("east", 1, 0), newSite("west", 0, 2))))
+	c.MustRun("saved\n", "append")
+	awaitSavedOffset(c, "east-1", 1)
+	c.Must(c.Kill("west", "main"))
+	c.Must(c.Start("west"))
+	awaitFinding(c, "no_witness_majority", "--trust-disks")
+	expectResult(t, c.Run("", "failover", "--allow-data-loss", "--dry-run"), 0, "any record saved after its end is lost; candidates: east-1 ends at offset 1")
+}
+
+func awaitSavedOffset(c *clustertest.Cluster, name string, offset int) {
+	c.MustRun("", "read", "--node", name, "--min-offset", fmt.Sprint(offset-1))
+}
+
+func formatLargeRecord(offset int) string {
+	return fmt.Sprintf("record-%d-%s\n", offset, strings.Repeat("x", 100<<10))
+}
+
+// damageRecord overwrites the first byte of the record at offset in the files of a node.
+func damageRecord(t *testing.T, c *clustertest.Cluster, name string, offset int) {
+	require.NoError(t, filepath.WalkDir(c.GetDataDirectory(name), func(path string, _ os.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // It may be a directory, or a temporary file that is gone.
+		index := bytes.Index(content, fmt.Appendf(nil, "record-%d-", offset))
+		if index < 0 {
+			return nil
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("s"), int64(index))
+		return errors.Join(err, file.Sync(), file.Close())
+	}))
+}
+
+// loseMainSite leaves east-1 with 28 records and damage at damagedOffset, and east-2 with laggingCount intact ones.
+func loseMainSite(t *testing.T, laggingCount, damagedOffset int) *clustertest.Cluster {
+	layout := stabilizeCommitSet(newTopology(newSite("main", 2, 0), newSite("east", 2, 0), newSite("west", 0, 1)))
+	layout.Policy.SyncStandbys, layout.Policy.SegmentBytes, layout.Policy.History.Bytes = 1, 1<<20, 1<<30
+	c := clustertest.Start(t, layout)
+	for offset := range 28 {
+		if offset == laggingCount {
+			awaitSavedOffset(c, "east-2", offset)
+			c.Must(c.Terminate("east-2"))
+		}
+		c.MustRun(formatLargeRecord(offset), "append")
+	}
+	awaitSavedOffset(c, "east-1", 28)
+	c.Must(c.Pause("main"))
+	c.Must(c.Kill("main"))
+	c.Must(c.Start("east-2"))
+	clustertest.WaitUntil(t, func() error {
+		damageRecord(t, c, "east-1", damagedOffset) // It may not have been flushed yet.
+		c.Run("", "verify")
+		plan, err := c.GetAdmin().PlanChange(c.NewContext(), topology.Change{Kind: topology.KindAllowDataLoss})
+		if err != nil {
+			return err
+		}
+		for _, member := range plan.Evidence.Members[2:] {
+			if member.Report == nil || member.Report.Damaged != (member.Name == "east-1") {
+				return fmt.Errorf("the report of %s is %+v", member.Name, member.Report)
+			}
+		}
+		return nil
+	})
+	return c
+}
+
+func TestOverrideKeepsTheIntactRecordsOfADamagedLog(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ laggingCount, damagedOffset, firstReadable int }{
+		"old segment with a copy":    {8, 5, 0},
+		"old segment without a copy": {3, 5, 6},
+		"last segment with a copy":   {26, 24, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := loseMainSite(t, test.laggingCount, test.damagedOffset)
+			expectResult(t, c.Run("", "failover", "--allow-data-loss", "--yes", "--wait"), 0, "east-1 is the primary")
+			c.MustRun("after\n", "append")
+			clustertest.WaitUntil(t, func() error {
+				result := c.Run("", "read", "--node", "east-1", "--from", fmt.Sprint(test.firstReadable))
+				if count := strings.Count(result.Stdout, "\n"); count != 29-test.firstReadable {
+					return fmt.Errorf("read %d records from offset %d: %s", count, test.firstReadable, result.Stderr)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestOverrideKeepsTheIntactRecordsBeforeDamageInTheLastSegment(t *testing.T) {
+	t.Parallel()
+	c := loseMainSite(t, 3, 24)
+	plan, err := c.GetAdmin().PlanChange(c.NewContext(), topology.Change{Kind: topology.KindAllowDataLoss})
+	require.NoError(t, err)
+	if plan.Evidence.EndOffset < 24 {
+		err = fmt.Errorf("the override keeps %d records, expected at least 24", plan.Evidence.EndOffset)
+	}
+	knownbug.ExpectFailure(t, "An override passes over a log whose last segment cannot be repaired", "keeps [0-3] records", err)
+}
