@@ -3,9 +3,11 @@ package cli
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -21,7 +23,8 @@ func newPostgresAttachCommand() *cobra.Command {
 		Short: "Make the log's primary a synchronous standby of a database",
 		Long: `Make the log's primary stream a database's physical WAL into the log. The receiver
 then moves with every failover of the log, and follows the database's primary among
-the hosts. Repeat the command to change a setting.
+the hosts. Repeat the command to change a setting: each flag that is omitted then
+keeps its current value, and --accept-async '' accepts no exception.
 
 No password is stored in the configuration. Each node reads ~/.pgpass and
 ~/.postgresql of its own user, or the files that PGPASSFILE and PGSSL* name.
@@ -37,14 +40,47 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 	flags.StringVar(&database.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
 	addAcceptAsyncFlag(flags, &database.AcceptedNames)
 	requireFlags(command, "host")
-	return defineChange(command, func([]string) (topology.Change, error) {
+	changeFlags := addChangeFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		for index, host := range database.Hosts {
 			if _, _, err := net.SplitHostPort(host); err != nil {
 				database.Hosts[index] = net.JoinHostPort(host, defaultPostgresPort)
 			}
 		}
-		return topology.Change{Kind: topology.KindSetDatabase, Database: &database}, database.Validate()
-	})
+		if slices.Equal(database.AcceptedNames, []string{""}) {
+			database.AcceptedNames = nil
+		}
+		if err := database.Validate(); err != nil {
+			return withExitStatus(exitUsage, err)
+		}
+		return runWithAdminClient(func(command *cobra.Command, adminClient *admin.Client, _ []string) error {
+			current, err := adminClient.GetConfiguration(command.Context())
+			if err != nil {
+				return err
+			}
+			if current.Database != nil {
+				keepOmittedSettings(flags, &database, current.Database)
+			}
+			return changeFlags.runChange(command, adminClient, topology.Change{Kind: topology.KindSetDatabase, Database: &database}, nil)
+		})(command, arguments)
+	}
+	return command
+}
+
+// keepOmittedSettings copies from current each setting whose flag is not on the command line.
+func keepOmittedSettings(flags *pflag.FlagSet, next, current *topology.Database) {
+	keepSetting := func(flagName string, setting *string, currentValue string) {
+		if !flags.Changed(flagName) {
+			*setting = currentValue
+		}
+	}
+	keepSetting("user", &next.User, current.User)
+	keepSetting("sslmode", &next.SSLMode, current.SSLMode)
+	keepSetting("slot", &next.Slot, current.Slot)
+	keepSetting("application-name", &next.ApplicationName, current.ApplicationName)
+	if !flags.Changed("accept-async") {
+		next.AcceptedNames = current.AcceptedNames
+	}
 }
 
 func newPostgresDetachCommand() *cobra.Command {

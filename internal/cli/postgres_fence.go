@@ -26,8 +26,8 @@ continues once it reaches a promoted server. Repeating the command is safe.
 
 It refuses if the receiver has found a setting that lets the old primary's commits
 return without the log, unless --accept-async names it here or for the receiver.
-Here, "server" names the old primary's own settings, and "unverified" those that
-the receiver may not read.
+Here, "server" names the old primary's own settings, and "unverified" a primary
+that the receiver could not check.
 
 With --dsn, it first checks that the replica's commits will wait for the receiver,
 and after fencing waits until the replica has replayed all WAL in the log.
@@ -80,7 +80,7 @@ func writeFenceState(output io.Writer, state postgres.FenceState, hasReplica boo
 	}
 	fmt.Fprintf(output, "Timeline %d is fenced. The log ends at %s on timeline %d.\n", state.FencedTimeline, state.LSN, state.Timeline)
 	if state.UnverifiedReason != "" {
-		fmt.Fprintln(output, "The old primary was checked only in part:", sanitizeText(state.UnverifiedReason))
+		fmt.Fprintln(output, "The old primary was not checked:", sanitizeText(state.UnverifiedReason))
 	}
 	if hasReplica {
 		fmt.Fprintln(output, "The replica has replayed all of it, and can be promoted.")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -65,10 +66,18 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 	return statuses
 }
 
+// answerReceiver returns the reply to a message of wire.ServiceReceiver.
+func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
+	if status.State == wire.ReceiverNodeQuery {
+		return &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst()}
+	}
+	return r.receivers.answerReport(ctx, conn, status)
+}
+
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.
 func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverQuery {
-		return g.answerQuery(ctx)
+		return g.answerQuery(ctx, status.CheckID)
 	}
 	g.setStatus(conn, status)
 	ctx, cancel := context.WithTimeout(ctx, wire.ReceiverReportInterval)
@@ -85,8 +94,10 @@ func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Con
 }
 
 // answerQuery returns the report that wire.ReceiverQuery describes.
-func (g *receiverRegistry) answerQuery(ctx context.Context) *wire.ReceiverStatus {
-	g.checkID.Store(rand.Uint64()) // A counter could repeat the ID that a receiver had from another node.
+func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint64) *wire.ReceiverStatus {
+	if pendingCheckID == 0 || pendingCheckID != g.checkID.Load() {
+		g.checkID.Store(rand.Uint64()) // A counter could repeat the ID that a receiver had from another node.
+	}
 	ctx, cancel := context.WithTimeout(ctx, receiverQueryTimeout)
 	defer cancel()
 	for {
@@ -95,13 +106,19 @@ func (g *receiverRegistry) answerQuery(ctx context.Context) *wire.ReceiverStatus
 		if streaming == nil {
 			merged := new(wire.ReceiverStatus)
 			for _, status := range statuses {
-				if len(status.Exceptions) > 0 {
-					return &status
+				if len(merged.Exceptions) == 0 {
+					merged.Exceptions = status.Exceptions
 				}
-				merged.AcceptedNames = append(merged.AcceptedNames, status.AcceptedNames...)
+				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
+				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 			}
 			return merged
-		} else if streaming.CheckID == g.checkID.Load() || !wait.Receive(ctx, changed) {
+		} else if streaming.CheckID == g.checkID.Load() {
+			return streaming
+		} else if !wait.Receive(ctx, changed) {
+			if checkID := g.checkID.Load(); streaming.KeepaliveCheckID == checkID {
+				streaming.State, streaming.CheckID = wire.ReceiverQuery, checkID
+			}
 			return streaming
 		}
 	}
@@ -109,8 +126,8 @@ func (g *receiverRegistry) answerQuery(ctx context.Context) *wire.ReceiverStatus
 
 // serveReceiver takes the reports of a receiver in another process.
 func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
-	receivers := &h.GetDefaultReplica().receivers
-	defer receivers.setStatus(conn, nil)
+	replica := h.GetDefaultReplica()
+	defer replica.receivers.setStatus(conn, nil)
 	for conn.SetDeadline(time.Now().Add(receiverTimeout)) == nil {
 		status, err := wire.ReadReceiverStatus(conn.Frames)
 		if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
@@ -124,7 +141,7 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 			return
 		}
 		status.Name, status.IsEmbedded = conn.Peer.Name, false
-		if wire.WriteMessage(conn, receivers.answerReport(ctx, conn, status)) != nil {
+		if wire.WriteMessage(conn, replica.answerReceiver(ctx, conn, status)) != nil {
 			return
 		}
 	}
@@ -134,7 +151,7 @@ func (h *Host) serveReceiver(ctx context.Context, conn *transport.Conn) {
 // wire.ReceiverStatus describes.
 func (r *Replica) ReportReceiver(ctx context.Context, status wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
 	status.Name, status.IsEmbedded = r.host.process.Name, true
-	return r.receivers.answerReport(ctx, nil, &status), nil
+	return r.answerReceiver(ctx, nil, &status), nil
 }
 
 // ForgetReceiver withdraws that receiver's report.

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 var (
@@ -38,6 +40,10 @@ type archive struct {
 	first, last            chunk
 	firstOffset, endOffset client.Offset
 	fence                  fence
+	// tailState is the data of the last kindSourceState after last, or empty.
+	tailState string
+	// isSuffix is true if the archive omits records that the log's primary would have to fetch from another node.
+	isSuffix bool
 	// history is that of the last chunk's timeline. The log may also hold timelines that it abandoned.
 	history history
 	// recoveryStart is the LSN before which the reader, if it is a recovery, replays nothing.
@@ -57,18 +63,47 @@ func openArchive(ctx context.Context, logClient *client.Client, source Source) (
 // openArchiveOf is openArchive for any way to reach the log.
 func openArchiveOf(ctx context.Context, log logReader, source Source) (*archive, error) {
 	a := &archive{log: log, source: source, probes: &probeCache{}}
-	err := a.findBounds(ctx)
+	if err := a.findBounds(ctx); err != nil {
+		return a, err
+	}
+	return a.readEnd(ctx)
+}
+
+// openSuffix is openArchiveOf for the records that the log's primary stores itself, if they include WAL.
+// A primary that still copies its history may reach no holder of the others, and commits must not wait for one.
+func openSuffix(ctx context.Context, log receiverLog) (*archive, error) {
+	bounds, err := log.GetBounds(ctx)
+	var primary *wire.ReceiverStatus
+	if err == nil {
+		primary, err = log.describePrimary(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask the primary where the log ends: %w", err)
+	}
+	if primary.FirstStoredOffset > bounds.FirstOffset {
+		a := &archive{log: log, probes: &probeCache{}, endOffset: bounds.SavedOffset, isSuffix: true}
+		if a.first, a.firstOffset, err = a.readNextChunk(ctx, primary.FirstStoredOffset); err == nil {
+			return a.readEnd(ctx)
+		} else if !errors.Is(err, errEmptyLog) {
+			return nil, err
+		}
+	}
+	return openArchiveOf(ctx, log, Source{})
+}
+
+// readEnd completes an archive whose bounds are set, with the results of openArchive.
+func (a *archive) readEnd(ctx context.Context) (*archive, error) {
+	end, err := a.readBackward(ctx, a.endOffset)
 	if err != nil {
 		return a, err
 	}
-	if a.last, a.fence, err = a.readBackward(ctx, a.endOffset); err != nil {
-		return a, err
-	}
-	if a.fence.timeline < a.last.Timeline {
+	if a.last, a.fence, a.tailState = end.last, end.fence, end.state; a.fence.timeline < a.last.Timeline {
 		a.fence = fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
-	for a.database = a.last.database; a.last.sectionOffset < a.firstOffset; {
-		if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
+	for a.database = a.last.database; a.last.sectionOffset < a.firstOffset && (!a.isSuffix || a.last.Timeline > 1); {
+		if a.isSuffix {
+			return a, errNoWholeSection
+		} else if err := a.extendStart(ctx); errors.Is(err, client.ErrReleased) {
 			return a, errNoWholeSection
 		} else if err != nil {
 			return nil, err
@@ -159,37 +194,38 @@ func (a *archive) getReadOptions(from *client.Offset, count uint64) client.ReadO
 
 // readChunk returns the last chunk of a section that is at or before offset.
 func (a *archive) readChunk(ctx context.Context, offset client.Offset) (chunk, error) {
-	found, _, err := a.readBackward(ctx, offset+1)
-	return found, err
+	found, err := a.readBackward(ctx, offset+1)
+	return found.last, err
 }
 
-// readBackward returns the last chunk of a section before end, and the fence
+// readBackward returns the last chunk of a section before end, and the fence and state
 // that the records between them leave in force. Each read is twice as long as the
 // previous one, so the cost is linear in the number of those records.
-func (a *archive) readBackward(ctx context.Context, end client.Offset) (chunk, fence, error) {
+func (a *archive) readBackward(ctx context.Context, end client.Offset) (tail, error) {
 	var later tail
 	for count := client.Offset(1); end > a.firstOffset; count *= 2 {
 		start := end - min(count, end-a.firstOffset)
 		current, err := a.readTail(ctx, start, end)
 		if err != nil {
-			return chunk{}, fence{}, err
+			return tail{}, err
 		}
 		if !later.isLifted {
 			later.fence, later.isLifted = later.fence.merge(current.fence), current.isLifted
 		}
-		if current.last.kind.isWAL() {
-			return current.last, later.fence, nil
+		if later.last, later.state = current.last, cmp.Or(later.state, current.state); current.last.kind.isWAL() {
+			return later, nil
 		}
 		end = start
 	}
-	return chunk{}, fence{}, errEmptyLog
+	return tail{}, errEmptyLog
 }
 
 // tail is the last chunk of a section in a range of records, if there is one,
-// and the effect of the fences after it.
+// and the effect of the records after it.
 type tail struct {
 	last  chunk
 	fence fence
+	state string
 	// isLifted is true if no fence before the range counts.
 	isLifted bool
 }
@@ -208,9 +244,11 @@ func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail,
 		case err != nil:
 			return tail{}, err
 		case current.kind == kindFence || current.kind == kindReplicaFence:
-			found.fence = found.fence.merge(current.getFence())
+			found.fence = found.fence.merge(current.getFence(record.Time))
 		case current.kind == kindLift:
 			found.fence, found.isLifted = fence{}, true
+		case current.kind == kindSourceState:
+			found.state = string(current.data)
 		default:
 			current.data = append(found.last.data[:0], current.data...)
 			found = tail{last: current}

@@ -9,19 +9,20 @@
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kind 6
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kinds 6 and 7
 //	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence,
-//	                         6 is up to 1 MiB of WAL as one S2 block
+//	                         6 is up to 1 MiB of WAL as one S2 block, 7 is the state of the source as JSON
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
-//	 7  reserved        u8   zero
+//	 7  optional        u8   1 for kind 7, which readers of earlier versions therefore skip, and otherwise 0
 //	 8  system ID       u64
 //	16  timeline        u32
 //	20  LSN             u64  of the first byte of WAL
 //	28  section offset  u64  of the log record that starts this section
 //
 // A fence and its lifting are only a header, whose LSN and section offset are
-// zero; see [Fence]. Kind 5 adds the clock of the replica, or else of the caller, as a u64 of Unix
-// microseconds. Readers skip records of other writers, which a log accepted until it had a kind.
+// zero; see [Fence]. Kind 5 adds the clock of the replica as a u64 of Unix microseconds, and for kind 3 the log's
+// own timestamp applies. Kind 7 has such a header too; see [sourceState].
+// Readers skip records of other writers, which a log accepted until it had a kind.
 package postgres
 
 import (
@@ -31,6 +32,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/klauspost/compress/s2"
@@ -103,13 +105,21 @@ const (
 	kindReplicaFence
 	// kindCompressedWAL is only stored. parseChunk returns it as a kindWAL.
 	kindCompressedWAL
+	kindSourceState
 )
 
 // isWAL reports whether the kind belongs to a section.
 func (k kind) isWAL() bool { return k == kindSection || k == kindWAL }
 
 func (k kind) getVersion() byte {
-	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4}[k]
+	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4, kindSourceState: 4}[k]
+}
+
+func (k kind) getOptionalFlag() byte {
+	if k == kindSourceState {
+		return 1
+	}
+	return 0
 }
 
 // unixMicroseconds is a time on the clock of a database's host.
@@ -119,17 +129,19 @@ type unixMicroseconds uint64
 type fence struct {
 	timeline Timeline
 	// time is when the replica that the fence is for was still a replica, so a server that
-	// was promoted earlier is another one. It is 0 in a fence of version 2.
+	// was promoted earlier is another one. It is 0 in a fence that names no replica.
 	time unixMicroseconds
+	// logTime replaces it then. It is when the fence was appended, on the clock of the log's primary.
+	logTime unixMicroseconds
 }
 
 // merge returns the effect of two fences, which admits each server that either is for.
 func (f fence) merge(other fence) fence {
-	if f.timeline == 0 || other.timeline == 0 {
-		return cmp.Or(f, other)
-	}
-	return fence{timeline: max(f.timeline, other.timeline), time: min(f.time, other.time)}
+	return fence{timeline: max(f.timeline, other.timeline), time: selectEarlier(f.time, other.time), logTime: selectEarlier(f.logTime, other.logTime)}
 }
+
+// selectEarlier ignores a time that is 0.
+func selectEarlier(a, b unixMicroseconds) unixMicroseconds { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // chunk is one record of the log.
 type chunk struct {
@@ -155,10 +167,10 @@ func (c *chunk) getSegment() Position {
 	return Position{Timeline: c.Timeline, LSN: c.getSegmentStart(c.LSN)}
 }
 
-// getFence requires a kindFence or a kindReplicaFence.
-func (c *chunk) getFence() fence {
+// getFence requires a kindFence or a kindReplicaFence, and takes the timestamp of its record.
+func (c *chunk) getFence(appendedAt time.Time) fence {
 	if c.kind == kindFence {
-		return fence{timeline: c.Timeline}
+		return fence{timeline: c.Timeline, logTime: unixMicroseconds(appendedAt.UnixMicro())}
 	}
 	return fence{timeline: c.Timeline, time: unixMicroseconds(binary.LittleEndian.Uint64(c.data))}
 }
@@ -171,7 +183,7 @@ func (d database) encodeFence(encoded fence) []byte {
 }
 
 func (c *chunk) appendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, magic...), c.kind.getVersion(), byte(c.kind), byte(bits.TrailingZeros64(uint64(c.segmentBytes))), 0)
+	buffer = append(append(buffer, magic...), c.kind.getVersion(), byte(c.kind), byte(bits.TrailingZeros64(uint64(c.segmentBytes))), c.kind.getOptionalFlag())
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.systemID))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(c.Timeline))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(c.LSN))
@@ -202,8 +214,8 @@ func decompressWAL(block []byte) ([]byte, error) {
 // parseChunk decodes a chunk that may alias the record's data.
 func parseChunk(record client.Record) (chunk, error) {
 	data := record.Data
-	// Text can start with the magic, but has no zero byte.
-	if len(data) < headerBytes || string(data[:len(magic)]) != magic || data[7] != 0 {
+	// Text can start with the magic, but has no byte of 0 or 1.
+	if len(data) < headerBytes || string(data[:len(magic)]) != magic || data[7] != kind(data[5]).getOptionalFlag() {
 		return chunk{}, fmt.Errorf("%w: the record at offset %d is %w", ErrMismatch, record.Offset, errStrayRecord)
 	}
 	if data[4] > formatVersion {
@@ -216,7 +228,7 @@ func parseChunk(record client.Record) (chunk, error) {
 		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
 		data:          data[headerBytes:],
 	}
-	isKindValid := parsed.kind >= kindSection && parsed.kind <= kindCompressedWAL && data[4] == parsed.kind.getVersion()
+	isKindValid := parsed.kind >= kindSection && parsed.kind <= kindSourceState && data[4] == parsed.kind.getVersion()
 	if isKindValid && parsed.kind == kindCompressedWAL {
 		wal, err := decompressWAL(parsed.data)
 		if err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -59,6 +61,30 @@ func ParseDSN(dsn string) (*pgconn.Config, error) {
 		return nil
 	}
 	return config, nil
+}
+
+// findPassword returns the password of dsn for the first host of config, or else that in the password file for the first of
+// databases that has one. pgconn reads that file only while it parses, and only for the DSN's own database and first host.
+func findPassword(dsn string, config *pgconn.Config, databases ...string) string {
+	dsn = setDSNParameter(setDSNParameter(dsn, "host", config.Host), "port", strconv.Itoa(int(config.Port)))
+	for _, database := range databases {
+		if parsed, err := pgconn.ParseConfig(setDSNParameter(dsn, "dbname", database)); err == nil && parsed.Password != "" {
+			return parsed.Password
+		}
+	}
+	return config.Password
+}
+
+// setDSNParameter overrides a parameter of a connection string in either syntax.
+func setDSNParameter(dsn, name, value string) string {
+	if !strings.HasPrefix(dsn, "postgres://") && !strings.HasPrefix(dsn, "postgresql://") {
+		return fmt.Sprintf("%s %s='%s'", dsn, name, strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(value))
+	}
+	separator := "?"
+	if dsn = strings.TrimRight(dsn, "?&"); strings.Contains(dsn, "?") {
+		separator = "&"
+	}
+	return dsn + separator + name + "=" + strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
 }
 
 func getAddress(conn *pgconn.PgConn) string { return conn.Conn().RemoteAddr().String() }

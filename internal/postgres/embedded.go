@@ -77,6 +77,7 @@ func RunEmbedded(ctx context.Context, host Host, name string, logger *slog.Logge
 		var workers sync.WaitGroup
 		if current.database != nil {
 			reports := newReporter(host)
+			reports.status.Database = current.database
 			if current.isPrimary {
 				workers.Go(func() { current.receiveWAL(dutyCtx, host, reports, logger) })
 			} else {
@@ -95,7 +96,6 @@ func RunEmbedded(ctx context.Context, host Host, name string, logger *slog.Logge
 }
 
 // listDSNs leaves the password and the TLS files to libpq's environment variables and default paths.
-// pgconn looks up one password for a DSN, so each host has its own, with the database name that libpq looks up.
 func (d duty) listDSNs() (dsns []string) {
 	parameters := url.Values{"sslmode": {d.database.SSLMode}, "wal_sender_timeout": {fmt.Sprint(d.timeout.Milliseconds())}}
 	for _, host := range d.database.Hosts {

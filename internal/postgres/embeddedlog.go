@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/poller"
@@ -28,6 +29,10 @@ type embeddedLog struct{ Host }
 // NewReader honors only From and Count, which must be positive and name saved records.
 func (l embeddedLog) NewReader(options client.ReadOptions) recordReader {
 	return &embeddedReader{host: l.Host, next: options.From, remainingCount: options.Count}
+}
+
+func (l embeddedLog) describePrimary(ctx context.Context) (*wire.ReceiverStatus, error) {
+	return l.ReportReceiver(ctx, wire.ReceiverStatus{State: wire.ReceiverNodeQuery})
 }
 
 // embeddedReader is a recordReader, and the wire.ReadSink of its own reads.
@@ -66,7 +71,7 @@ func (r *embeddedReader) Encode(data *wire.ReadData, _ io.Writer) error {
 		}
 		for offset, content := range batch.Records() {
 			if offset >= data.From && offset < data.To {
-				r.buffered = append(r.buffered, client.Record{Offset: offset, Data: bytes.Clone(content)})
+				r.buffered = append(r.buffered, client.Record{Offset: offset, Time: time.Unix(0, batch.UnixNano), Data: bytes.Clone(content)})
 				r.next, r.remainingCount = new(offset+1), r.remainingCount-1
 			}
 		}

@@ -17,6 +17,12 @@ import (
 const (
 	// serverException names the server's own settings among the exceptions.
 	serverException = "server"
+	// unverifiedException names the settings of a server that could not be checked.
+	unverifiedException = "unverified"
+	// replicationDatabase stands for a physical replication connection in a password file.
+	replicationDatabase = "replication"
+	// maxListedPIDs bounds the backends that the reason of an exception names.
+	maxListedPIDs = 10
 	// standbyConfirmationDelay outlasts the connection with which a receiver tries a server.
 	standbyConfirmationDelay = 200 * time.Millisecond
 
@@ -28,21 +34,28 @@ WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') O
 	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state.
 	standbysQuery = `SELECT pid, r.application_name FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
 WHERE a.state IS DISTINCT FROM 'idle' AND pid NOT IN (pg_catalog.pg_backend_pid(), %d)`
+	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege.
+	backendsQuery = `SELECT pid, usename, datname FROM pg_catalog.pg_stat_activity
+WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication) ORDER BY 1`
 )
 
 // connectSQL opens a connection that takes both SQL and replication commands. It uses none of max_connections.
-func connectSQL(ctx context.Context, config *pgconn.Config) (*server, error) {
-	config = config.Copy()
-	config.RuntimeParams["replication"] = "database"
-	if config.Database == "" || config.Database == "replication" {
-		config.Database = "postgres"
+func connectSQL(ctx context.Context, host databaseHost) (*server, error) {
+	connectDatabase := func(name string) (*pgconn.PgConn, error) {
+		config := host.Copy()
+		config.Database, config.RuntimeParams["replication"] = name, "database"
+		config.Password = findPassword(host.dsn, config, name, replicationDatabase) // A role has one password.
+		return pgconn.ConnectConfig(ctx, config)
 	}
-	conn, err := pgconn.ConnectConfig(ctx, config)
-	if config.Database == "postgres" && hasSQLState(err, stateUnknownDatabase) {
-		config.Database = "template1"
-		conn, err = pgconn.ConnectConfig(ctx, config)
+	name := host.Database
+	if name == "" || name == replicationDatabase {
+		name = "postgres"
 	}
-	return &server{conn: conn}, err
+	conn, err := connectDatabase(name)
+	if name == "postgres" && hasSQLState(err, stateUnknownDatabase) {
+		conn, err = connectDatabase("template1")
+	}
+	return &server{conn: conn, host: host}, err
 }
 
 // queryRows runs one SQL statement on a connection of connectSQL.
@@ -74,6 +87,42 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 			Reason: fmt.Sprintf("several standbys have the application_name %s, so they can acknowledge a COMMIT without the receiver", name)})
 	}
 	return exceptions, err
+}
+
+// asyncBackends maps the name of each asynchronous default to the PIDs of the backends that may have started with it.
+// A backend keeps its default until it disconnects. The value is nil until a check has found the default corrected.
+type asyncBackends map[string][]string
+
+// updateBackends takes the current exceptions of source, and returns one for each corrected default that a backend may still have.
+func (b asyncBackends) updateBackends(ctx context.Context, source *server, current []wire.AsyncException) (remaining []wire.AsyncException, err error) {
+	correctedNames := slices.Sorted(maps.Keys(b))
+	for _, exception := range current {
+		b[exception.Name], correctedNames = nil, slices.DeleteFunc(correctedNames, func(name string) bool { return name == exception.Name })
+	}
+	if len(correctedNames) == 0 {
+		return nil, nil
+	}
+	rows, err := source.queryRows(ctx, backendsQuery)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range correctedNames {
+		var processIDs []string
+		for _, row := range rows {
+			processID, role, database := string(row[0]), string(row[1]), string(row[2])
+			names := []string{formatDefaultName(role, database), formatDefaultName(role, ""), formatDefaultName("", database), formatDefaultName("", "")}
+			if slices.Contains(names, name) && (b[name] == nil || slices.Contains(b[name], processID)) {
+				processIDs = append(processIDs, processID)
+			}
+		}
+		if b[name] = processIDs; processIDs == nil {
+			delete(b, name)
+			continue
+		}
+		remaining = append(remaining, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %d connections may keep the earlier default of synchronous_commit until they reconnect (PID %s)",
+			name, len(processIDs), strings.Join(processIDs[:min(len(processIDs), maxListedPIDs)], ", "))})
+	}
+	return remaining, nil
 }
 
 // formatDefaultName names a row of pg_db_role_setting, in which either name may be empty.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -18,7 +19,8 @@ import (
 
 const (
 	replayPollInterval = 100 * time.Millisecond
-	// replayStallTimeout is how long a replica may replay nothing before its walreceiver is restarted.
+	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
+	// It doubles with each restart, since the next one must connect and receive its segment from the start.
 	replayStallTimeout = 500 * time.Millisecond
 )
 
@@ -42,7 +44,7 @@ type FenceState struct {
 	LSN      string   `json:"lsn"`
 	// FencedTimeline is the newest timeline whose servers are refused, or 0.
 	FencedTimeline Timeline `json:"fenced_timeline"`
-	// UnverifiedReason, if set, says why the receiver could check only the old primary's own settings.
+	// UnverifiedReason, if set, says why the receiver could not check the old primary, which the options have accepted.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
 }
 
@@ -64,7 +66,7 @@ func (d database) encodeMarker(markerKind kind, timeline Timeline) []byte {
 // fence is refused, and the receiver finds the fence when it rereads the log's end.
 func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) (FenceState, error) {
 	var candidate *replica
-	a, err := openArchive(ctx, logClient, Source{})
+	a, err := openLastSection(ctx, logClient)
 	var oldPrimary *wire.ReceiverStatus
 	if err == nil {
 		oldPrimary, err = checkOldPrimary(ctx, logClient, &options)
@@ -78,7 +80,7 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	if err != nil {
 		return FenceState{}, fmt.Errorf("%w: %w", ErrNotFenced, err)
 	}
-	added := fence{timeline: a.last.Timeline, time: unixMicroseconds(time.Now().UnixMicro())}
+	added := fence{timeline: a.last.Timeline, logTime: math.MaxUint64} // The append sets that time.
 	if candidate != nil {
 		// The replica may follow a promoted server that no receiver has reached yet.
 		added = fence{timeline: max(added.timeline, candidate.flushed.Timeline), time: candidate.time}
@@ -99,23 +101,42 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	return state, nil
 }
 
-// checkOldPrimary fails if the receiver has found that a fence would not stop every COMMIT.
+// openLastSection is openArchive, but needs no other node than the primary if that stores the whole last section.
+func openLastSection(ctx context.Context, logClient *client.Client) (*archive, error) {
+	a, err := openSuffix(ctx, remoteLog{logClient})
+	if a != nil && a.isSuffix && a.last.sectionOffset < a.firstOffset {
+		return openArchive(ctx, logClient, Source{})
+	}
+	return a, err
+}
+
+// checkOldPrimary fails unless the receiver's last check has found that a fence would stop every COMMIT.
 // It adds the exceptions that are accepted for the receiver to options.
 func checkOldPrimary(ctx context.Context, logClient *client.Client, options *FenceOptions) (*wire.ReceiverStatus, error) {
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
-	var report *wire.ReceiverStatus
-	for retry := (retryTimer{maxDelay: maxRetryDelay}); report == nil; retry.sleep(ctx) {
-		retry.startedAt = time.Now()
+	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
+	for report.State == wire.ReceiverQuery {
 		var err error
-		if report, err = reporter.ReportReceiver(ctx, wire.ReceiverStatus{State: wire.ReceiverQuery}); err != nil && (ctx.Err() != nil || isPermanent(err)) {
+		if report, err = queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
 			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
 		}
 	}
+	// The receiver that made the last check may have ended.
+	if report.State != wire.ReceiverStreaming {
+		a, err := openLastSection(ctx, logClient)
+		if err != nil {
+			return nil, err
+		}
+		stored, _, err := a.readSourceState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		stored.mergeInto(report)
+	}
 	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
-	// A replica has the same databases and roles.
-	if report.UnverifiedReason != "" && options.DSN == "" {
-		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: "unverified", Reason: report.UnverifiedReason})
+	if report.UnverifiedReason != "" {
+		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: unverifiedException, Reason: report.UnverifiedReason})
 	}
 	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
 }
@@ -139,7 +160,7 @@ func shellQuote(word string) string { return "'" + strings.ReplaceAll(word, "'",
 func awaitReplay(ctx context.Context, logClient *client.Client, timeline Timeline, candidate *replica) (FenceState, error) {
 	var replayedEnd Position
 	for {
-		a, err := openArchive(ctx, logClient, Source{})
+		a, err := openLastSection(ctx, logClient)
 		switch {
 		case err != nil:
 			return FenceState{}, err
@@ -161,7 +182,7 @@ func awaitReplay(ctx context.Context, logClient *client.Client, timeline Timelin
 // is at risk if one was promoted meanwhile: its commits wait for a receiver,
 // which refuses it once the log has a record that it lacks.
 func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error) {
-	a, err := openArchive(ctx, logClient, Source{})
+	a, err := openLastSection(ctx, logClient)
 	if err != nil {
 		return FenceState{}, err
 	}
@@ -178,7 +199,6 @@ func LiftFence(ctx context.Context, logClient *client.Client) (FenceState, error
 // replica is a hot standby, on a connection that takes both SQL and replication commands.
 type replica struct {
 	server
-	config      *pgconn.Config
 	replayedLSN LSN
 	time        unixMicroseconds
 }
@@ -189,8 +209,8 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 		return nil, err
 	}
 	config.RuntimeParams["application_name"], config.ValidateConnect = "epochlog fence", nil
-	connected, err := connectSQL(ctx, config)
-	return &replica{server: *connected, config: config}, err
+	connected, err := connectSQL(ctx, databaseHost{config, dsn})
+	return &replica{server: *connected}, err
 }
 
 // readProgress reads the replay position before the timeline, so that the
@@ -242,7 +262,7 @@ func (r *replica) checkExceptions(ctx context.Context, options FenceOptions) err
 	// A default of this connection's own role or database hides the server's value.
 	hiding, err := r.queryRows(ctx, "SELECT 1 FROM pg_catalog.pg_settings WHERE name = 'synchronous_commit' AND source IN ('global', 'database', 'user', 'database user')")
 	if len(hiding) > 0 {
-		current, err = fetchSettings(ctx, r.config)
+		current, err = fetchSettings(ctx, r.host)
 	}
 	if err != nil {
 		return err
@@ -299,7 +319,7 @@ func (r *replica) hasReplayed(ctx context.Context, a *archive) (bool, error) {
 // awaitEnd reads the log only when the replica's position has stopped changing.
 func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
 	var checked Position
-	for progressAt := time.Now(); ; {
+	for watchdog := newWALReceiverWatchdog(time.Now()); ; {
 		previousLSN := r.replayedLSN
 		err := r.readProgress(ctx)
 		if current := (Position{Timeline: r.flushed.Timeline, LSN: r.replayedLSN}); err == nil && current != checked && (current.LSN == previousLSN || current.LSN >= a.last.getEnd().LSN) {
@@ -316,11 +336,8 @@ func (r *replica) awaitEnd(ctx context.Context, a *archive) error {
 		} else if err != nil {
 			return err
 		}
-		if r.replayedLSN != previousLSN {
-			progressAt = time.Now()
-		} else if time.Since(progressAt) >= replayStallTimeout {
-			restartWALReceiver(r.conn)
-			progressAt = time.Now()
+		if processID, title := findWALReceiver(r.conn); watchdog.isStalled(time.Now(), r.replayedLSN, title) {
+			_ = syscall.Kill(processID, syscall.SIGTERM) // If it fails, the fence waits for the walreceiver's own end.
 		}
 		wait.Sleep(ctx, replayPollInterval)
 	}

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -43,11 +44,22 @@ func TestFenceFormatVersion2(t *testing.T) {
 func TestReplicaFenceFormatVersion3(t *testing.T) {
 	stored, _ := hex.DecodeString("5047574c03051400" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000" + "0201000000000000")
 	expected := fence{timeline: 3, time: 0x0102}
-	if actual, err := parseChunk(client.Record{Data: stored}); err != nil || actual.getFence() != expected || !bytes.Equal(testDatabase.encodeFence(expected), stored) {
+	if actual, err := parseChunk(client.Record{Data: stored}); err != nil || actual.getFence(time.Now()) != expected || !bytes.Equal(testDatabase.encodeFence(expected), stored) {
 		t.Errorf("chunk is %+v with error %v, expected %+v", actual, err, expected)
 	}
 	if _, err := parseChunk(client.Record{Data: stored[:len(stored)-1]}); !errors.Is(err, ErrMismatch) {
 		t.Errorf("a short time gave error %v, expected ErrMismatch", err)
+	}
+}
+
+// Byte 7 is not zero, so an earlier release skips the record as another writer's.
+func TestSourceStateFormatVersion4(t *testing.T) {
+	const encoded = `{"host":"db1:5432","exceptions":["server"],"is_unverified":true,"accepted":["role:a"]}`
+	header, _ := hex.DecodeString("5047574c04071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
+	state := sourceState{Host: "db1:5432", ExceptionNames: []string{"server"}, IsUnverified: true, AcceptedNames: []string{"role:a"}}
+	stored := (&cursor{database: testDatabase, next: Position{Timeline: 3}, state: state.encodeJSON()}).encodeState()
+	if actual, err := parseChunk(client.Record{Data: stored}); err != nil || actual.kind != kindSourceState || string(stored) != string(header)+encoded {
+		t.Errorf("the record is %q, and parses as %+v with error %v", stored, actual, err)
 	}
 }
 

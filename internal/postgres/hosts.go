@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -18,6 +19,13 @@ const hostHeadStart = 25 * time.Millisecond
 
 // connectNoisePattern matches what pgconn repeats for each host, and a refusal of TLS that another attempt follows.
 var connectNoisePattern = regexp.MustCompile("failed to connect to `[^`]*`:|.*server refused TLS connection\n|ValidateConnect failed:")
+
+// databaseHost is how to connect to one server.
+type databaseHost struct {
+	*pgconn.Config
+	// dsn is the source of Config, for reading the password file and the TLS files again.
+	dsn string
+}
 
 // splitHosts returns a configuration for each host of a DSN, in order. pgconn lists
 // a host twice if it may try it with and without TLS.
@@ -47,18 +55,29 @@ func (e hostErrors) Error() string {
 	return strings.Join(messages, "; ")
 }
 
-func (e hostErrors) setRejection(index int, host *pgconn.Config, err error) {
+func (e hostErrors) setRejection(index int, host databaseHost, err error) {
 	e[index] = fmt.Errorf("%s: %w", formatHost(host), err)
 }
 
-func formatHost(host *pgconn.Config) string {
+// listRefusingHosts returns the hosts that may be running as a primary, and refuse the login or lack the WAL that continues the log.
+func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing []string) {
+	for index, err := range e {
+		_, isAnswer := errors.AsType[*pgconn.PgError](err)
+		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) {
+			refusing = append(refusing, formatHost(hosts[index]))
+		}
+	}
+	return refusing
+}
+
+func formatHost(host databaseHost) string {
 	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
 }
 
 // connectFirstHost dials the hosts that have no failure yet, and returns the first connection,
 // with its host's index. It adds the failures of the others, and returns nil if all failed.
 // A host that is lost sends no reset, so waiting for it would delay the next by connect_timeout.
-func connectFirstHost(ctx context.Context, hosts []*pgconn.Config, failures hostErrors) (*pgconn.PgConn, int) {
+func connectFirstHost(ctx context.Context, hosts []databaseHost, failures hostErrors) (*pgconn.PgConn, int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -74,7 +93,7 @@ func connectFirstHost(ctx context.Context, hosts []*pgconn.Config, failures host
 			index := nextIndex + offset
 			nextIndex, headStart = index+1, time.After(hostHeadStart)
 			go func() {
-				conn, err := pgconn.ConnectConfig(ctx, hosts[index])
+				conn, err := pgconn.ConnectConfig(ctx, hosts[index].Config)
 				select {
 				case results <- attempt{conn, index, err}:
 				case <-returned:

@@ -2,10 +2,16 @@ package postgres
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/poller"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
+
+// queryTimeout exceeds the time for which a node holds its reply to a wire.ReceiverQuery.
+const queryTimeout = 6 * wire.ReceiverReportInterval
 
 // logReader is what an archive needs of a log. Its methods are those of a client.Client.
 type logReader interface {
@@ -32,6 +38,25 @@ func (l remoteLog) NewPipeline(ctx context.Context, _ *poller.Conn) pipeline {
 	return remotePipeline{l.Client.NewPipeline(ctx)}
 }
 
+// describePrimary uses a connection of its own, since a receiver's may be waiting for a former primary.
+func (l remoteLog) describePrimary(ctx context.Context) (*wire.ReceiverStatus, error) {
+	reporter := l.NewReceiverReporter()
+	defer reporter.Close()
+	return queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverNodeQuery})
+}
+
+// queryPrimary repeats query until the log's primary has answered it.
+func queryPrimary(ctx context.Context, sink reportSink, query wire.ReceiverStatus) (*wire.ReceiverStatus, error) {
+	for retry := (retryTimer{maxDelay: maxRetryDelay}); ; retry.sleep(ctx) {
+		retry.startedAt = time.Now()
+		attemptCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+		reply, err := sink.ReportReceiver(attemptCtx, query)
+		if cancel(); err == nil || ctx.Err() != nil || isPermanent(err) {
+			return reply, err
+		}
+	}
+}
+
 type remotePipeline struct{ *client.Pipeline }
 
 func (remotePipeline) RunSource(receiveMessage func() error) (err error) {
@@ -45,6 +70,42 @@ func (remotePipeline) RunSource(receiveMessage func() error) (err error) {
 type receiverLog interface {
 	logReader
 	NewPipeline(ctx context.Context, source *poller.Conn) pipeline
+	// describePrimary returns the reply to a wire.ReceiverNodeQuery, which is empty from a node of an earlier release.
+	describePrimary(context.Context) (*wire.ReceiverStatus, error)
+}
+
+// withProgressTimeout returns a context that ends once the returned log has delivered no record for timeout.
+// A fixed deadline would never suffice to read a WAL record of 1 GB over a slow link.
+func withProgressTimeout(ctx context.Context, log receiverLog, timeout time.Duration) (context.Context, receiverLog, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %s: %w", timeout, context.DeadlineExceeded)) })
+	return ctx, progressLog{log, func() { timer.Reset(timeout) }}, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// progressLog calls onRecord for each record that is read.
+type progressLog struct {
+	receiverLog
+	onRecord func()
+}
+
+type progressReader struct {
+	recordReader
+	onRecord func()
+}
+
+func (l progressLog) NewReader(options client.ReadOptions) recordReader {
+	return progressReader{l.receiverLog.NewReader(options), l.onRecord}
+}
+
+func (r progressReader) Next(ctx context.Context) (client.Record, error) {
+	record, err := r.recordReader.Next(ctx)
+	if err == nil {
+		r.onRecord()
+	}
+	return record, err
 }
 
 // pipeline is the part of a client.Pipeline that a receiver uses. The stored appends are always a

@@ -29,6 +29,8 @@ const (
 	evidenceNone evidence = iota
 	// evidenceComplete means that all WAL that the log retains is equal, although none of it is unique.
 	evidenceComplete
+	// evidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
+	evidenceCheckpoint
 	evidenceUnique
 )
 
@@ -40,14 +42,10 @@ func newDivergenceError(position Position) error {
 	return fmt.Errorf("%w: the server's WAL before %s differs, so the server is a copy that diverged; %s", ErrMismatch, position, adviceToRestore)
 }
 
-// proveSharedWAL fails unless the server has the log's WAL up to shared. System ID, history and
+// proveSharedWAL fails unless the server has the log's WAL up to shared, of which compareWAL has found too little. System ID, history and
 // LSN are all equal for two copies that were promoted at one point, or started without a recovery.
 // journal/postgres-timelines.md explains what counts as proof.
-func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Position) error {
-	found, err := a.compareWAL(ctx, source, shared)
-	if err != nil || found == evidenceUnique {
-		return err
-	}
+func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Position, found evidence) error {
 	if source.slotStart > shared.LSN {
 		// Another receiver may have moved the slot, and let the server recycle the WAL, since the log was read.
 		if bounds, err := a.getBounds(ctx); err != nil || bounds.SavedOffset > a.endOffset {
@@ -69,14 +67,19 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 			}
 		}
 	}
-	if source.slotStart != 0 && source.slotStart <= shared.LSN {
-		return nil // The server was accepted before, and all that it has not confirmed since was compared.
+	if source.hasConfirmed(shared) {
+		return nil
 	}
-	if found == evidenceComplete && source.flushed.Timeline > shared.Timeline {
+	if found == evidenceComplete && !a.isSuffix && source.flushed.Timeline > shared.Timeline {
 		return nil // A promoted server has no slot. It still has to pass checkSuccession.
 	}
 	return fmt.Errorf("%w before %s, because it has recycled that WAL and has no slot that confirmed it; if it is the database that wrote it, or was recovered from this log, pass --allow-fork; otherwise %s",
 		errUnproven, shared, adviceToRestore)
+}
+
+// hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to shared.
+func (s *server) hasConfirmed(shared Position) bool {
+	return s.slotStart != 0 && s.slotStart <= shared.LSN
 }
 
 // compareWAL compares the WAL backward from shared, and fails at a difference. It stops at a record
@@ -115,7 +118,7 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
 				return evidenceUnique, nil // It holds the time in microseconds.
 			case typeShutdownCheckpoint, typeOnlineCheckpoint:
-				found = evidenceUnique // It holds the time in seconds, so better evidence is still sought.
+				found = evidenceCheckpoint
 			}
 		}
 		if recordBytes >= maxComparedBytes {

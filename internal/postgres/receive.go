@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	// setupTimeout bounds the steps before streaming, which are then retried.
+	// setupTimeout bounds the time in which the steps before streaming read no record of the log. They are then retried.
 	setupTimeout  = 30 * time.Second
 	minRetryDelay = 5 * time.Millisecond
 	// maxRetryDelay bounds how long the commits of a promoted server wait for the next attempt.
@@ -51,9 +52,12 @@ const (
 	stateUnknownDatabase       = "3D000"
 	stateObjectInUse           = "55006"
 	stateSyntaxError           = "42601"
+	classShutdown              = "57P"
 )
 
 var errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismatch)
+
+var errUnidentified = errors.New("the server accepted the login, but did not identify itself")
 
 // ReceiveOptions configures Receive.
 type ReceiveOptions struct {
@@ -75,7 +79,7 @@ type ReceiveOptions struct {
 
 // parseHosts returns the replication connection of each host of dsns. It reads the password file
 // and the TLS files, so each attempt calls it.
-func parseHosts(dsns []string, applicationName string) (hosts []*pgconn.Config, err error) {
+func parseHosts(dsns []string, applicationName string) (hosts []databaseHost, err error) {
 	for _, dsn := range dsns {
 		config, err := ParseDSN(dsn)
 		if err != nil {
@@ -86,7 +90,10 @@ func parseHosts(dsns []string, applicationName string) (hosts []*pgconn.Config, 
 		config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
 			return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
 		}
-		hosts = append(hosts, splitHosts(config)...)
+		for _, host := range splitHosts(config) {
+			host.Password = findPassword(dsn, host, replicationDatabase, host.Database)
+			hosts = append(hosts, databaseHost{host, dsn})
+		}
 	}
 	return hosts, nil
 }
@@ -219,14 +226,15 @@ func hasSQLState(err error, prefixes ...string) bool {
 
 // streamFromAnyHost streams from the first primary that continues the log.
 // After a promotion, an earlier host of the DSN may still be the old primary.
-func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []*pgconn.Config) error {
+func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) error {
 	for failures := make(hostErrors, len(hosts)); ; {
 		conn, index := connectFirstHost(ctx, hosts, failures)
 		if conn == nil {
+			r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.RefusingHosts = failures.listRefusingHosts(hosts) })
 			return failures
 		}
-		err := r.runSessions(ctx, &server{conn: conn, otherHosts: slices.Concat(hosts[:index], hosts[index+1:])}, hosts[index])
-		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) && !errors.Is(err, errNotFencedIn) {
+		err := r.runSessions(ctx, &server{conn: conn, host: hosts[index], otherHosts: slices.Concat(hosts[:index], hosts[index+1:])})
+		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) && !errors.Is(err, errNotFencedIn) && !errors.Is(err, errUnidentified) {
 			return err
 		}
 		failures.setRejection(index, hosts[index], err)
@@ -235,11 +243,11 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []*pgconn.Config
 
 // runSessions keeps the connection of source through failures of the log, because a server in a
 // smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
-func (r *receiver) runSessions(ctx context.Context, source *server, host *pgconn.Config) error {
+func (r *receiver) runSessions(ctx context.Context, source *server) error {
 	defer source.conn.Conn().Close()
 	for retry := (retryTimer{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
 		retry.startedAt = time.Now()
-		err := r.runSession(ctx, source, host)
+		err := r.runSession(ctx, source)
 		if _, isOfLog := errors.AsType[logError](err); !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
 			return err
 		}
@@ -248,14 +256,15 @@ func (r *receiver) runSessions(ctx context.Context, source *server, host *pgconn
 }
 
 // runSession streams from the end of the log.
-func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.Config) error {
-	setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+func (r *receiver) runSession(ctx context.Context, source *server) error {
+	setupCtx, log, cancel := withProgressTimeout(ctx, r.log, setupTimeout)
 	defer cancel()
-	start, err := r.findStart(setupCtx, source)
+	start, state, err := r.findStart(setupCtx, log, source)
 	if err != nil {
 		return err
 	}
-	start.isCompressing = r.isCompressing
+	state.Host, state.AcceptedNames = formatHost(source.host), r.options.AcceptedNames
+	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	current, err := source.readSettings(setupCtx)
 	if err != nil {
 		return err
@@ -272,7 +281,7 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.next.LSN))
-		err = r.streamWhileSynchronous(ctx, source, host, start, current)
+		err = r.streamWhileSynchronous(ctx, source, start, current, state)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return newGapError(start.next, err)
@@ -281,15 +290,19 @@ func (r *receiver) runSession(ctx context.Context, source *server, host *pgconn.
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, host *pgconn.Config, start cursor, current settings) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	watcher := &settingsWatcher{receiver: r, host: host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline, current: current}
+	states := make(chan sourceState, 1)
+	watcher := &settingsWatcher{
+		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
+		current: current, backends: state.newAsyncBackends(), state: state, states: states,
+	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
 		defer cancel()
-		return r.streamWAL(ctx, source, start)
+		return r.streamWAL(ctx, source, start, states)
 	})
 	return group.Wait()
 }
@@ -298,34 +311,49 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, h
 func quoteSlot(slot string) string { return `"` + slot + `"` }
 
 // findStart reads the log's end before the server's, which is then never
-// behind it merely because another receiver has appended.
-func (r *receiver) findStart(ctx context.Context, source *server) (cursor, error) {
-	a, err := openArchiveOf(ctx, r.log, Source{})
-	isEmpty := errors.Is(err, errEmptyLog)
-	if err != nil && !isEmpty && !errors.Is(err, errNoWholeSection) {
-		return cursor{}, logError{err}
+// behind it merely because another receiver has appended. It also returns the log's state of the server's timeline.
+func (r *receiver) findStart(ctx context.Context, log receiverLog, source *server) (cursor, sourceState, error) {
+	a, err := openSuffix(ctx, log)
+	start, state, err := r.findStartIn(ctx, a, err, source)
+	if errors.Is(err, errUnproven) && a.isSuffix {
+		a, err = openArchiveOf(ctx, log, Source{})
+		return r.findStartIn(ctx, a, err, source)
 	}
-	if err := source.describe(ctx); err != nil {
-		return cursor{}, err
+	return start, state, err
+}
+
+// findStartIn is findStart for an archive, and the error with which it was opened.
+func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, source *server) (resumed cursor, state sourceState, _ error) {
+	isEmpty := errors.Is(err, errEmptyLog)
+	var sectionState string
+	if err == nil || errors.Is(err, errNoWholeSection) {
+		state, sectionState, err = a.readSourceState(ctx)
+	}
+	if err != nil && !isEmpty {
+		return resumed, state, logError{err}
+	}
+	describeCtx, cancel := context.WithTimeout(ctx, source.host.ConnectTimeout)
+	defer cancel()
+	if err := source.describe(describeCtx); err != nil {
+		return resumed, state, fmt.Errorf("%w: %w", errUnidentified, err)
 	}
 	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
-	var resumed cursor
 	if !isEmpty {
-		if resumed, err = r.planResume(ctx, a, source); err != nil {
-			return cursor{}, err
+		if resumed, err = r.planResume(ctx, a, source, state.Host); err != nil {
+			return resumed, state, err
+		}
+		if resumed.storedState, resumed.sectionState = cmp.Or(a.tailState, sectionState), sectionState; source.flushed.Timeline > a.last.Timeline {
+			state = sourceState{}
 		}
 	}
 	isSlotInvalidated := r.invalidatedAt == getAddress(source.conn)
 	if r.invalidatedAt = ""; isSlotInvalidated {
 		if err := pglogrepl.DropReplicationSlot(ctx, source.conn, quoteSlot(r.options.Slot), pglogrepl.DropReplicationSlotOptions{}); err != nil {
-			return cursor{}, err
+			return resumed, state, err
 		}
 	}
-	if err := source.prepareSlot(ctx, quoteSlot(r.options.Slot)); err != nil {
-		return cursor{}, err
+	if err = source.prepareSlot(ctx, quoteSlot(r.options.Slot)); err == nil && isEmpty {
+		resumed = planStart(a.endOffset, source)
 	}
-	if isEmpty {
-		return planStart(a.endOffset, source), nil
-	}
-	return resumed, nil
+	return resumed, state, err
 }

@@ -29,11 +29,26 @@ type reporter struct {
 	// checkRequests is notified when the log's primary replies with a new checkID.
 	checkRequests chan struct{}
 	checkID       atomic.Uint64
+	keepalive     atomic.Pointer[keepaliveReceipt]
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
 
 	mutex  sync.Mutex
 	status wire.ReceiverStatus
+}
+
+// keepaliveReceipt shows that the server was alive at a time, and after a request for a check.
+type keepaliveReceipt struct {
+	receivedAt time.Time
+	checkID    uint64
+}
+
+// recordKeepalive does not block.
+func (r *reporter) recordKeepalive() {
+	receipt := &keepaliveReceipt{time.Now(), r.checkID.Load()}
+	if previous := r.keepalive.Swap(receipt); previous == nil || previous.checkID != receipt.checkID {
+		wait.Notify(r.changes)
+	}
 }
 
 func newReporter(sink reportSink) *reporter {
@@ -55,7 +70,7 @@ func (r *reporter) setProblem(state wire.ReceiverState, err error) {
 	r.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = state, describeProblem(err), "", 0
 		if state == wire.ReceiverSpare {
-			status.Exceptions = nil // Another receiver checks the server from now on.
+			status.Exceptions, status.UnverifiedReason, status.RefusingHosts = nil, "", nil // Another receiver checks the server from now on.
 		}
 	})
 }
@@ -76,6 +91,9 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	r.mutex.Unlock()
 	if serverLSN := r.serverLSN.Load(); status.State == wire.ReceiverStreaming {
 		status.AheadBytes = serverLSN - min(serverLSN, r.savedLSN.Load())
+	}
+	if keepalive := r.keepalive.Load(); keepalive != nil {
+		status.KeepaliveCheckID = keepalive.checkID
 	}
 	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
 	other, err := r.sink.ReportReceiver(ctx, status)

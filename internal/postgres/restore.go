@@ -91,6 +91,9 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if err != nil {
 		return err
 	}
+	if err := updateStandbyMarker(options.DataDirectory); err != nil {
+		return err
+	}
 	if !parsed.isSegment {
 		newSegment, isEnding := findNewSegment(options.DataDirectory, parsed.timeline)
 		if isEnding {

@@ -35,6 +35,8 @@ type cursor struct {
 	fence fence
 	// isCompressing stores WAL as kindCompressedWAL.
 	isCompressing bool
+	// state is the encoded sourceState, storedState that at the log's end, and sectionState that of the last section.
+	state, storedState, sectionState string
 }
 
 // newCursor returns a cursor for the server's WAL from lsn on, which starts a section at offset.
@@ -55,8 +57,8 @@ func planStart(endOffset client.Offset, source *server) cursor {
 }
 
 // planResume returns the cursor after the log's last record, or an error if
-// the server may not continue the log.
-func (r *receiver) planResume(ctx context.Context, a *archive, source *server) (cursor, error) {
+// the server may not continue the log. lastHost is that of the log's sourceState.
+func (r *receiver) planResume(ctx context.Context, a *archive, source *server, lastHost string) (cursor, error) {
 	if err := a.checkDatabase(source); err != nil {
 		return cursor{}, err
 	}
@@ -67,13 +69,22 @@ func (r *receiver) planResume(ctx context.Context, a *archive, source *server) (
 	if err == nil {
 		err = source.readSlot(ctx, quoteSlot(r.options.Slot))
 	}
+	var found evidence
 	if err == nil {
-		if err = a.proveSharedWAL(ctx, source, shared); r.options.AllowFork && errors.Is(err, errUnproven) {
+		found, err = a.compareWAL(ctx, source, shared)
+	}
+	if err == nil && found < evidenceCheckpoint {
+		if err = a.proveSharedWAL(ctx, source, shared, found); r.options.AllowFork && errors.Is(err, errUnproven) {
 			err = nil
 		}
 	}
 	if err == nil {
-		err = r.checkSuccession(ctx, a, source)
+		err = r.checkSuccession(ctx, a, source, lastHost)
+	}
+	// No WAL would show the seam between two servers on one timeline, so not even AllowFork accepts this.
+	if err == nil && source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(lastHost) && found != evidenceUnique && !source.hasConfirmed(shared) {
+		err = fmt.Errorf("%w before %s: that came from %s, and this server has neither the slot nor a commit of it; "+
+			"if it is the same server, connect to it under that address; otherwise %s", errUnproven, shared, lastHost, adviceToRestore)
 	}
 	if err != nil {
 		return cursor{}, err
@@ -169,7 +180,7 @@ func (a *archive) checkAbandonedWAL(ctx context.Context, shared Position, pageBy
 func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []byte) {
 	encoded := chunk{database: c.database, Position: c.next}
 	if !c.isInSection {
-		c.sectionOffset = c.offset
+		c.sectionOffset, c.sectionState = c.offset, c.state
 		encoded.kind, encoded.sectionOffset, encoded.data = kindSection, c.sectionOffset, c.historyFile
 		records = append(records, encoded.appendTo(nil))
 	}
@@ -181,7 +192,10 @@ func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []
 		*buffer = encoded.appendTo((*buffer)[:0])
 	}
 	records = append(records, *buffer)
-	if c.fence.timeline != 0 {
+	if c.state != "" && (!c.isInSection || c.state != c.sectionState) {
+		records = append(records, c.encodeState())
+	}
+	if c.storedState, c.hasPrefix = c.state, true; c.fence.timeline != 0 {
 		records = append(records, c.encodeFence(c.fence))
 	}
 	c.next, c.offset = encoded.getEnd(), c.offset+client.Offset(len(records))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,11 +25,14 @@ type server struct {
 	// flushed is the end of the server's WAL.
 	flushed Position
 	history history
-	// otherHosts are the receiver's other addresses for the database.
-	otherHosts []*pgconn.Config
+	// host is where a receiver has connected, and otherHosts are its other addresses for the database.
+	host       databaseHost
+	otherHosts []databaseHost
 	hasSlot    bool
 	// slotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	slotStart LSN
+	// maxClockOffset bounds how far the server's clock is ahead of this host's. readWAL sets it.
+	maxClockOffset time.Duration
 }
 
 func (s *server) describe(ctx context.Context) error {
@@ -90,7 +94,7 @@ func (s *server) showBytes(ctx context.Context, setting string) (LSN, error) {
 // no slot and confirms nothing. The error has stateUndefinedFile if the server has recycled the segment.
 func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err error) {
 	// pglogrepl cannot stream without a slot.
-	frontend := s.conn.Frontend()
+	frontend, requestedAt := s.conn.Frontend(), time.Now()
 	frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", from, s.getFileTimeline(from))})
 	for isEnding := false; ; {
 		if err := frontend.Flush(); err != nil {
@@ -105,7 +109,7 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 		case *pgproto3.CopyData:
 			if !isEnding && len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
 				data, parseErr := pglogrepl.ParseXLogData(message.Data[1:])
-				wal, err = append(wal, data.WALData...), parseErr
+				wal, err, s.maxClockOffset = append(wal, data.WALData...), parseErr, data.ServerTime.Sub(requestedAt)
 				mustEnd = err != nil || LSN(len(wal)) >= to-from
 			}
 		case *pgproto3.ErrorResponse:

@@ -24,6 +24,8 @@ const (
 	asyncSettingsInterval = time.Second
 	// settingsTimeout bounds one check.
 	settingsTimeout = 5 * time.Second
+	// keepaliveTransitTime is how long after a server's loss a keepalive message of it may still arrive.
+	keepaliveTransitTime = 500 * time.Millisecond
 	// defaultServerTimeout applies if wal_sender_timeout is 0, which disables it.
 	defaultServerTimeout = time.Minute
 )
@@ -127,17 +129,22 @@ func (r *receiver) applySettings(current settings) error {
 // since one that streams takes no commands.
 type settingsWatcher struct {
 	*receiver
-	host         *pgconn.Config
+	host         databaseHost
 	address      string
 	walsenderPID uint32
 	timeline     Timeline
 	// current and exceptions are the latest that could be read. exceptions excludes that of current.
 	current    settings
 	exceptions []wire.AsyncException
-	// hasExceptions is false until they were read, and once the server refuses the login for it.
-	hasExceptions bool
-	// lastError is the previous check's, which is not logged again.
+	// isVerified is false until a check has succeeded, and once the checks fail although the server still streams.
+	isVerified bool
+	// lastError is the previous check's, which is not logged again. failedAt is the time of the first in a row.
 	lastError error
+	failedAt  time.Time
+	backends  asyncBackends
+	// state is the result in the form that the log stores, for which it is sent to states.
+	state  sourceState
+	states chan<- sourceState
 }
 
 // watchSettings checks the server periodically and at the log's request, until applySettings fails, the slot
@@ -156,12 +163,9 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 		case errors.Is(err, errSlotInvalidated):
 			w.invalidatedAt = w.address
 			return err
-		case err != nil && w.lastError == nil:
-			w.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
 		}
-		w.lastError = err
 		delay := interval
-		if isSettled := w.publishResult(checkID); !isSettled {
+		if isConclusive := w.recordOutcome(err); !isConclusive || !w.publishResult(ctx, checkID) {
 			delay = min(interval, asyncSettingsInterval)
 		}
 		if err := w.applySettings(w.current); err != nil {
@@ -173,20 +177,50 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 	}
 }
 
+// recordOutcome takes the error of a check, and reports whether that check replaces the previous result. A fence usually
+// follows the server's loss and needs the result from before it, so only a repeated failure of a live server does.
+func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
+	isRepeated := w.lastError != nil
+	if w.lastError = err; err == nil {
+		w.isVerified = true
+		return true
+	}
+	if !isRepeated {
+		w.failedAt = time.Now()
+		w.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
+	}
+	if hasSQLState(err, classShutdown) {
+		return true // The server streams until its shutdown ends, and the previous result stands.
+	}
+	_, isAnswer := errors.AsType[*pgconn.PgError](err)
+	if keepalive := w.reports.keepalive.Load(); isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > keepaliveTransitTime) {
+		w.isVerified = false
+	}
+	return !w.isVerified
+}
+
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
-func (w *settingsWatcher) publishResult(checkID uint64) (isSettled bool) {
-	exceptions := slices.Clone(w.exceptions)
+func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
+	exceptions, unverifiedReason := slices.Clone(w.exceptions), ""
 	if err := w.current.checkSynchronous(w.options.ApplicationName); err != nil {
 		exceptions = slices.Insert(exceptions, 0, wire.AsyncException{Name: serverException, Reason: describeProblem(err)})
 	}
+	if exceptions = boundExceptions(exceptions); !w.isVerified {
+		unverifiedReason = describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; it needs a free walsender, and "+
+			"pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
+	}
+	w.state.ExceptionNames, w.state.IsUnverified = nil, !w.isVerified
+	for _, exception := range exceptions {
+		w.state.ExceptionNames = append(w.state.ExceptionNames, exception.Name)
+	}
+	select {
+	case w.states <- w.state:
+	case <-ctx.Done():
+	}
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
-		status.Exceptions, status.UnverifiedReason, status.CheckID = boundExceptions(exceptions), "", checkID
-		if !w.hasExceptions {
-			status.UnverifiedReason = describeProblem(fmt.Errorf("the receiver cannot read the defaults of databases and roles, or the connected standbys; "+
-				"pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
-		}
-		isSettled = len(status.ListUnaccepted()) == 0 && (w.hasExceptions || isLoginRefused(w.lastError))
+		status.Exceptions, status.UnverifiedReason, status.CheckID, status.RefusingHosts = exceptions, unverifiedReason, checkID, nil
+		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil || isLoginRefused(w.lastError))
 	})
 	return isSettled
 }
@@ -199,14 +233,18 @@ func isLoginRefused(err error) bool {
 func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool) error {
 	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
 	defer cancel()
-	config := w.host.Copy()
+	// The password and the certificates may have been replaced since the session began.
+	hosts, err := parseHosts([]string{w.host.dsn}, "settings check of "+w.options.ApplicationName)
+	if err != nil {
+		return err
+	}
+	config := hosts[max(0, slices.IndexFunc(hosts, func(host databaseHost) bool { return formatHost(host) == formatHost(w.host) }))]
 	config.ValidateConnect = func(_ context.Context, conn *pgconn.PgConn) error {
 		if getAddress(conn) != w.address { // One name can have the addresses of several servers.
 			return fmt.Errorf("the server is %s, expected %s", getAddress(conn), w.address)
 		}
 		return nil
 	}
-	config.RuntimeParams["application_name"] = "settings check of " + w.options.ApplicationName
 	if mustReadSettings {
 		current, err := fetchSettings(ctx, config)
 		if err != nil {
@@ -216,7 +254,6 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	}
 	source, err := connectSQL(ctx, config)
 	if err != nil {
-		w.hasExceptions = w.hasExceptions && !isLoginRefused(err)
 		return err
 	}
 	defer func() { _ = source.conn.Close(ctx) }()
@@ -224,7 +261,11 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	if err != nil {
 		return err
 	}
-	w.exceptions, w.hasExceptions = exceptions, true
+	remaining, err := w.backends.updateBackends(ctx, source, exceptions)
+	if err != nil {
+		return err
+	}
+	w.exceptions = slices.Concat(exceptions, remaining)
 	isInvalidated, err := source.isSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
 		return errSlotInvalidated
@@ -233,9 +274,9 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 }
 
 // fetchSettings uses a physical replication connection, to which no default of a database or role applies.
-func fetchSettings(ctx context.Context, config *pgconn.Config) (settings, error) {
-	config = config.Copy()
-	config.RuntimeParams["replication"] = "true"
+func fetchSettings(ctx context.Context, host databaseHost) (settings, error) {
+	config := host.Copy()
+	config.RuntimeParams["replication"], config.Password = "true", findPassword(host.dsn, config, replicationDatabase)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return settings{}, err

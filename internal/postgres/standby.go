@@ -14,12 +14,13 @@ import (
 )
 
 // A standby has other sources of WAL than the log, so a failed read must not stop it. But PostgreSQL takes
-// that failure for the end of the WAL if it is being promoted, which restore_command cannot see. So
-// each failure is recorded, and the promotion is checked at the call that only a promotion makes:
+// that failure for the end of the WAL if it is being promoted, which restore_command cannot see. Nor does it ask again
+// if the promotion finds it within a restored file. So every promotion is checked at the call that only a promotion makes:
 // for the parent's history file, after standby.signal is removed. See journal/postgres-restore.md.
 const (
 	standbySignalName, recoverySignalName, promoteSignalName = "standby.signal", "recovery.signal", "promote"
-	// failureRecordName is in pg_wal, which no backup copies.
+	// These files are in pg_wal, which no backup copies. The marker outlasts standby.signal, and so tells a promotion from the end of a recovery.
+	standbyMarkerName                       = "epochlog_standby"
 	failureRecordName, failureRecordVersion = "epochlog_failed_read", 1
 	// defaultPageBytes applies where no page is at hand. Only a special build of PostgreSQL has another size.
 	defaultPageBytes = 8192
@@ -28,30 +29,39 @@ const (
 // ErrRetryLater marks a failure after which a standby continues with pg_wal and its primary.
 var ErrRetryLater = errors.New("the standby continues with its other sources of WAL")
 
-// failureRecord exists from a standby's failed read of the log until its promotion. Any content that
-// does not parse means the zero value, which is the strictest.
+// failureRecord describes a standby's last failed read of the log. Any content that does not parse means the zero value.
 type failureRecord struct {
-	Version int `json:"version"`
-	// FailedAt and Duration are those of the last attempt, if that failed.
+	Version  int           `json:"version"`
 	FailedAt time.Time     `json:"failed_at"`
 	Duration time.Duration `json:"duration"`
-	// LogEnd is the log's end at the first success since. A promotion must have replayed that far.
-	LogEnd Position `json:"log_end"`
 }
 
 func getFailureRecordPath(directory string) string {
 	return filepath.Join(directory, walDirectory, failureRecordName)
 }
 
-func readFailureRecord(directory string) (record failureRecord, isFound bool) {
-	content, err := os.ReadFile(getFailureRecordPath(directory))
-	if json.Unmarshal(content, &record) != nil || record.Version != failureRecordVersion {
-		record = failureRecord{}
-	}
-	return record, err == nil || ignoreNotExist(err) != nil
+func getStandbyMarkerPath(directory string) string {
+	return filepath.Join(directory, walDirectory, standbyMarkerName)
 }
 
-// write needs no flush: a server that restarts reads the log again before it can be promoted.
+// updateStandbyMarker needs no flush: a server that restarts runs restore_command again before it can be promoted.
+func updateStandbyMarker(directory string) error {
+	if hasFile(directory, standbySignalName) {
+		return os.WriteFile(getStandbyMarkerPath(directory), nil, 0o600)
+	} else if hasFile(directory, recoverySignalName) {
+		return ignoreNotExist(os.Remove(getStandbyMarkerPath(directory)))
+	}
+	return nil
+}
+
+func readFailureRecord(directory string) (record failureRecord) {
+	content, err := os.ReadFile(getFailureRecordPath(directory))
+	if err != nil || json.Unmarshal(content, &record) != nil || record.Version != failureRecordVersion {
+		return failureRecord{}
+	}
+	return record
+}
+
 func (r failureRecord) write(directory string) error {
 	r.Version = failureRecordVersion
 	content, err := json.Marshal(r)
@@ -74,22 +84,14 @@ func isRecovering(directory string) bool {
 }
 
 // restoreForStandby is restoreFile, but marks a failure of the log with ErrRetryLater.
-func restoreForStandby(ctx context.Context, logClient *client.Client, options RestoreOptions, name fileName, path string) (err error) {
+func restoreForStandby(ctx context.Context, logClient *client.Client, options RestoreOptions, name fileName, path string) error {
 	directory, startedAt := options.DataDirectory, time.Now()
-	record, hasFailed := readFailureRecord(directory)
+	record := readFailureRecord(directory)
 	// The server asks for each segment of its own pg_wal too, and must not wait for every one.
 	if elapsed := startedAt.Sub(record.FailedAt); elapsed >= 0 && elapsed < record.Duration && record.Duration >= options.Timeout {
 		return fmt.Errorf("the log did not answer %s ago; %w", elapsed.Round(time.Millisecond), ErrRetryLater)
 	}
-	if hasFailed && record.LogEnd.Timeline == 0 {
-		var a *archive
-		if a, err = openDatabaseArchive(ctx, logClient, &options); err == nil {
-			err = failureRecord{LogEnd: a.last.getEnd()}.write(directory)
-		}
-	}
-	if err == nil {
-		err = restoreFile(ctx, logClient, options, name, path)
-	}
+	err := restoreFile(ctx, logClient, options, name, path)
 	if _, isFatal := errors.AsType[misconfigurationError](err); err == nil || isFatal || errors.Is(err, ErrNotFound) || ctx.Err() != nil || !IsStandby(directory) {
 		return err
 	}
@@ -117,30 +119,29 @@ func findNewSegment(directory string, parent Timeline) (fileName, bool) {
 
 func formatHistoryName(timeline Timeline) string { return fmt.Sprintf("%08X.history", timeline) }
 
-// checkPromotion undoes the promotion of a standby that may lack commits because a read of the log has failed.
+// checkPromotion undoes the promotion of a standby that may lack commits of the log.
 func checkPromotion(ctx context.Context, logClient *client.Client, options RestoreOptions, parent Timeline, newSegment fileName) error {
 	directory := options.DataDirectory
-	record, hasFailed := readFailureRecord(directory)
-	if !hasFailed {
-		return nil
+	if _, err := os.Stat(getStandbyMarkerPath(directory)); err != nil {
+		return ignoreNotExist(err)
 	}
 	// Without the signal file, a server that is stopped now would open as a primary at its next start.
 	signalPath, segmentPath := filepath.Join(directory, standbySignalName), filepath.Join(directory, walDirectory, newSegment.text)
 	err := errors.Join(os.WriteFile(signalPath, nil, 0o600), syncDirectory(directory))
 	if err == nil && !hasRecoveryTarget(directory) {
-		err = checkReplayedLog(ctx, logClient, options, record.LogEnd, parent, newSegment)
+		err = checkReplayedLog(ctx, logClient, options, parent, newSegment)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("the promotion is canceled, and the server is a standby again at its next start: %w; "+
 			"promote it after `epochlog postgres fence --dsn`, or to give up the commits that it lacks, without restore_command", err), os.Remove(segmentPath))
 	}
-	return errors.Join(os.Remove(signalPath), syncDirectory(directory), os.Remove(getFailureRecordPath(directory)))
+	return errors.Join(os.Remove(signalPath), syncDirectory(directory), os.Remove(getStandbyMarkerPath(directory)), ignoreNotExist(os.Remove(getFailureRecordPath(directory))))
 }
 
-// checkReplayedLog fails unless a server has replayed up to requiredEnd, or else all whole records of the log.
-func checkReplayedLog(ctx context.Context, logClient *client.Client, options RestoreOptions, requiredEnd Position, parent Timeline, newSegment fileName) error {
+// checkReplayedLog fails unless a server has replayed all whole records of the log.
+func checkReplayedLog(ctx context.Context, logClient *client.Client, options RestoreOptions, parent Timeline, newSegment fileName) error {
 	replayedLSN, pageBytes, err := readReplayEnd(options.DataDirectory, newSegment)
-	if err != nil || requiredEnd.Timeline != 0 && parent >= requiredEnd.Timeline && replayedLSN >= requiredEnd.LSN {
+	if err != nil {
 		return err
 	}
 	a, err := openDatabaseArchive(ctx, logClient, &options)

@@ -47,6 +47,9 @@ var errFinished = errors.New("the server has no more WAL")
 // is written by the goroutine that read the WAL, and the report by the one that
 // read the result. In the log's primary both are the committer, so no method may block there.
 type stream struct {
+	// appendMutex guards the appends to pipeline, cursor's offset and states, and isClosed.
+	appendMutex sync.Mutex
+	isClosed    bool
 	cursor
 	conn     net.Conn
 	frontend *pgproto3.Frontend
@@ -74,7 +77,7 @@ type stream struct {
 
 // streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
 // logError, source.conn is open again if the server has confirmed the end of the stream.
-func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) error {
+func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor, states <-chan sourceState) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
 	hijacked, err := source.conn.Hijack()
 	if err != nil {
@@ -93,6 +96,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	var watchers sync.WaitGroup
 	watchers.Go(func() { s.reportPeriodically(ctx, r.stallTimeout) })
 	watchers.Go(func() { s.watchLogEnd(ctx, r.log, r.stallTimeout) })
+	watchers.Go(func() { s.storeStates(ctx, states) })
 	if err = s.pipeline.RunSource(s.receiveMessage); errors.Is(err, errFinished) {
 		err = nil
 	}
@@ -100,6 +104,9 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor) 
 	if !isDrained {
 		s.conn.Close()
 	}
+	s.appendMutex.Lock()
+	s.isClosed = true
+	s.appendMutex.Unlock()
 	_ = s.pipeline.Close() // Each failure has reached endStream.
 	cancel()
 	watchers.Wait()
@@ -189,6 +196,7 @@ func (s *stream) handleCopyData(data []byte) error {
 	case len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 		// The next report answers it. A stopping walsender repeats its request
 		// after each reply, so replying at once would make both ends spin.
+		s.reports.recordKeepalive()
 		return nil
 	default:
 		return errors.New("PostgreSQL sent an unknown replication message")
@@ -199,27 +207,49 @@ func (s *stream) appendWAL(lsn LSN, data []byte) error {
 	if lsn != s.next.LSN {
 		return fmt.Errorf("%w: the server sent WAL at %s, expected %s", ErrMismatch, lsn, s.next.LSN)
 	}
-	for data = data[:min(LSN(len(data)), s.limit-lsn)]; len(data) > 0; {
-		expectedOffset := s.offset
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	for data = data[:min(LSN(len(data)), s.limit-lsn)]; len(data) > 0 && s.logFailure.Load() == nil; {
 		var records [][]byte
 		records, data = s.advance(&s.buffer, data)
-		end := s.next.LSN
-		s.nextOffset.Store(uint64(s.offset))
-		s.pendingCount.Add(1)
-		err := s.pipeline.AppendAt(expectedOffset, func(_ client.Offset, err error) {
-			s.pendingCount.Add(-1)
-			if err == nil {
-				s.reportSaved(end, false)
-			} else {
-				s.endStream(err)
-			}
-		}, records...)
-		if err != nil {
-			s.endStream(err)
-			break
-		}
+		s.appendRecords(records...)
 	}
 	return nil
+}
+
+// appendRecords needs appendMutex, and a cursor that has already advanced past the records.
+func (s *stream) appendRecords(records ...[]byte) {
+	end := s.next.LSN
+	s.nextOffset.Store(uint64(s.offset))
+	s.pendingCount.Add(1)
+	err := s.pipeline.AppendAt(s.offset-client.Offset(len(records)), func(_ client.Offset, err error) {
+		s.pendingCount.Add(-1)
+		if err == nil {
+			s.reportSaved(end, false)
+		} else {
+			s.endStream(err)
+		}
+	}, records...)
+	if err != nil {
+		s.endStream(err)
+	}
+}
+
+// storeStates appends each state that differs from the log's, until ctx ends.
+func (s *stream) storeStates(ctx context.Context, states <-chan sourceState) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case state := <-states:
+			s.appendMutex.Lock()
+			if s.state = state.encodeJSON(); s.state != s.storedState && s.hasPrefix && !s.isClosed {
+				s.storedState, s.offset = s.state, s.offset+1
+				s.appendRecords(s.encodeState())
+			}
+			s.appendMutex.Unlock()
+		}
+	}
 }
 
 // reportPeriodically runs until ctx ends, or ends the stream if the log stalls.

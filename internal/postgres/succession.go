@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -16,21 +18,22 @@ var errNotFencedIn = errors.New("the server may be a copy of the database, and n
 // checkSuccession keeps a copy from displacing the database. While the database writes nothing, a copy has
 // all of the log's WAL, so only the operator's intent tells them apart: a promotion after a fence, a switchover,
 // or a receiver that has no other server to choose.
-func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *server) error {
+func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *server, lastHost string) error {
 	isNewTimeline, advice := source.flushed.Timeline > a.last.Timeline, "list only its host and its standbys"
-	if !isNewTimeline && source.hasSlot { // Neither a base backup nor a standby has the slot.
-		return nil
+	rivals := source.otherHosts
+	if !isNewTimeline && source.hasSlot { // Neither a base backup nor a standby has the slot, but a snapshot of lastHost's disk does.
+		rivals = slices.DeleteFunc(slices.Clone(rivals), func(host databaseHost) bool { return formatHost(host) != lastHost || !source.hasMovedFrom(lastHost) })
 	}
 	var cause error
 	if isNewTimeline {
-		if isMeant, err := source.isMeantBy(ctx, a.fence); err != nil || isMeant {
+		if isMeant, err := source.isMeantBy(ctx, r.log, &a.fence); err != nil || isMeant {
 			return err
 		}
 		cause = r.checkOtherReceivers(ctx, source)
 	}
 	if cause != nil {
 		advice = "stop that receiver, and start this one again"
-	} else if cause = source.checkOtherHosts(ctx); cause == nil {
+	} else if cause = checkOtherHosts(ctx, rivals); cause == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: it is on timeline %d, and %w; only if it is to replace the database, %s", errNotFencedIn, source.flushed.Timeline, cause, advice)
@@ -53,28 +56,41 @@ func (r *receiver) checkOtherReceivers(ctx context.Context, source *server) erro
 	return cause
 }
 
+// hasMovedFrom reports whether the log's last source is known, and had another address.
+func (s *server) hasMovedFrom(lastHost string) bool {
+	return lastHost != "" && lastHost != formatHost(s.host)
+}
+
 func (s *server) getTimelineStart() Position {
 	return Position{Timeline: s.flushed.Timeline, LSN: s.history[len(s.history)-1].begin}
 }
 
 // checkOtherHosts fails unless each of the other hosts is a standby. One that does not answer may be restarting.
-func (s *server) checkOtherHosts(ctx context.Context) error {
-	failures := make(hostErrors, len(s.otherHosts))
-	conn, index := connectFirstHost(ctx, s.otherHosts, failures)
+func checkOtherHosts(ctx context.Context, hosts []databaseHost) error {
+	failures := make(hostErrors, len(hosts))
+	conn, index := connectFirstHost(ctx, hosts, failures)
 	if conn != nil {
 		_ = conn.Close(ctx)
 	} else if index = slices.IndexFunc(failures, func(failure error) bool { return !errors.Is(failure, errStandbyServer) }); index < 0 {
 		return nil
 	}
-	return fmt.Errorf("the database may still be at %s", formatHost(s.otherHosts[index]))
+	return fmt.Errorf("the database may still be at %s", formatHost(hosts[index]))
 }
 
 // isMeantBy reports whether a server on a new timeline is a standby that was promoted after the fence,
 // or without a fence, after its primary had shut down cleanly and had sent it that last checkpoint.
-func (s *server) isMeantBy(ctx context.Context, current fence) (bool, error) {
+// It converts the fence's logTime to the server's clock, so that a repetition of the fence admits the same servers.
+func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence) (bool, error) {
 	// The timeline of a promoted standby starts with this record, whose data starts with the time.
 	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0), 8)
 	if err == nil && first.recordType == typeEndOfRecovery {
+		if current.logTime != 0 {
+			primary, err := log.describePrimary(ctx)
+			if err != nil {
+				return false, logError{err}
+			}
+			*current = current.convertLogTime(s.maxClockOffset - time.Until(cmp.Or(primary.NodeTime, time.Now())))
+		}
 		if current.timeline != 0 {
 			return unixMicroseconds(binary.NativeEndian.Uint64(data)+postgresEpochMicroseconds) >= current.time, nil
 		}
@@ -87,6 +103,11 @@ func (s *server) isMeantBy(ctx context.Context, current fence) (bool, error) {
 		err = nil
 	}
 	return false, err
+}
+
+// convertLogTime returns the fence for a server whose clock is at most clockOffset ahead of the log's.
+func (f fence) convertLogTime(clockOffset time.Duration) fence {
+	return fence{timeline: f.timeline, time: selectEarlier(f.time, unixMicroseconds(int64(f.logTime)+clockOffset.Microseconds()))}
 }
 
 // readRecord returns the header of the server's record at lsn. If that refers to no block, it also returns the first dataBytes of its data.

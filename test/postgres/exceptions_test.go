@@ -130,6 +130,8 @@ func TestPostgresStatusClaimsNothingThatTheReceiverMayNotRead(t *testing.T) {
 	f.awaitCheck(1, "pg_hba.conf must let its role connect")
 	f.expectMetrics(f.cluster.GetStatus().Primary, "epochlog_postgres_synchronous NaN")
 	f.expectStatus(3, "--accept-async 'unverified'", "", "postgres", "fence")
+	// A replica does not show which standbys the old primary has.
+	f.expectStatus(3, "--accept-async 'unverified'", "", "postgres", "fence", "--dsn", f.startStandby(primary, "standby", "").dsn)
 
 	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"), []byte(rules+"host postgres epochlog 127.0.0.1/32 trust\n"), 0o600))
 	primary.execute("SELECT pg_reload_conf()")

@@ -35,6 +35,8 @@ type DatabaseStatus struct {
 
 	isAsyncAccepted bool
 	failedLogins    []*wire.ReceiverStatus
+	// embedded is the report of the receiver in the log's primary, or nil.
+	embedded *wire.ReceiverStatus
 }
 
 // describeDatabase returns nil unless the log is for PostgreSQL's WAL.
@@ -45,7 +47,10 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 		if process, _ := replies.findProcess(member.Name, member.Address); process == nil {
 			continue
 		} else if status.primary != nil && member.Name == status.Primary {
-			receivers = process.Receivers
+			// A receiver with the settings of an earlier epoch is about to stop.
+			receivers = slices.DeleteFunc(slices.Clone(process.Receivers), func(receiver wire.ReceiverStatus) bool {
+				return receiver.Database != nil && !receiver.Database.IsEqual(status.Configuration.Database)
+			})
 		} else if standby := wire.FindReceiver(process.Receivers, wire.ReceiverStandby); standby != nil && standby.Problem != "" {
 			database.failedLogins = append(database.failedLogins, standby)
 		}
@@ -59,6 +64,9 @@ func describeDatabase(status *Status, replies replySet) *DatabaseStatus {
 	for _, receiver := range receivers {
 		if receiver.State == wire.ReceiverSpare {
 			database.SpareCount++
+		}
+		if receiver.IsEmbedded {
+			database.embedded = &receiver
 		}
 	}
 	if streaming := wire.FindReceiver(receivers, wire.ReceiverStreaming); streaming != nil {
@@ -116,7 +124,7 @@ func diagnoseDatabase(status *Status) (findings findingList) {
 
 func (p planner) describeDatabaseChange() {
 	if database := p.next.Database; database != nil {
-		p.addNote("each sync-eligible node must reach %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.User)
+		p.addNote("each sync-eligible node must reach %s with sslmode %s, and have the password of %s in its own ~/.pgpass", strings.Join(database.Hosts, ", "), database.SSLMode, database.User)
 	} else {
 		p.addRisk("the database's commits wait until `epochlog postgres receive` runs, and its slot %s retains WAL until you drop it", p.previous.Database.Slot)
 	}
@@ -132,6 +140,10 @@ func assessDatabase(status *Status, committed *topology.Configuration) Progress 
 		return adoption
 	case !status.Database.Attached:
 		return newPending("the database to attach: %s", status.Database.Detail)
+	case status.Database.embedded == nil:
+		return newPending("the receiver in %s to start", status.Primary)
+	case !status.Database.IsEmbedded && status.Database.embedded.State != wire.ReceiverSpare:
+		return newPending("the database to attach: the receiver in %s reports: %s", status.Primary, cmp.Or(status.Database.embedded.Problem, "connecting"))
 	case !status.Database.IsEmbedded:
 		return newDone("%s takes over when the receiver %s stops", status.Primary, status.Database.Receiver)
 	case status.Database.Detail != "":

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
 // ServiceReceiver carries the reports of a PostgreSQL receiver, and their replies.
@@ -39,7 +40,11 @@ const (
 	ReceiverStandby ReceiverState = "standby"
 	// ReceiverQuery is not a receiver's. The node has the streaming receiver check its server again, and answers
 	// with the result, or with the last that it has of a server that does not answer.
+	// A reply in this state means that the server answers, and that the check is still running. A query with
+	// the reply's CheckID continues the wait.
 	ReceiverQuery ReceiverState = "query"
+	// ReceiverNodeQuery is not a receiver's state either. The node answers at once with NodeTime and FirstStoredOffset.
+	ReceiverNodeQuery ReceiverState = "node_query"
 )
 
 // AsyncException is a setting that lets a COMMIT return before it is saved.
@@ -60,6 +65,8 @@ type ReceiverStatus struct {
 	State      ReceiverState `json:"state,omitempty"`
 	// Problem says why the receiver is not streaming, or why the login failed.
 	Problem string `json:"problem,omitempty"`
+	// Database holds the settings with which an embedded receiver runs, which may be those of an earlier epoch.
+	Database *topology.Database `json:"database,omitempty"`
 
 	// These are set while it is streaming. Server is the database's address.
 	Server   string `json:"server,omitempty"`
@@ -69,14 +76,22 @@ type ReceiverStatus struct {
 
 	// Exceptions is the result of the last check of the server. It outlasts the connection, since a fence usually follows the server's loss.
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
-	// UnverifiedReason, if set, says why that check covered only the server's own settings.
+	// UnverifiedReason, if set, says why the server could not be checked, although it was streaming.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
+	// RefusingHosts lists the HOST:PORT of each server that has answered a detached receiver, but could not be checked.
+	RefusingHosts []string `json:"refusing_hosts,omitempty"`
 	// CheckID identifies the latest ReceiverQuery: in a reply the node's, and in a report the one that preceded the check.
 	CheckID uint64 `json:"check_id,omitempty"`
+	// KeepaliveCheckID is the CheckID that preceded the server's latest keepalive message.
+	KeepaliveCheckID uint64 `json:"keepalive_check_id,omitempty"`
 	// AcceptedNames lists the exceptions that the operator has accepted.
 	AcceptedNames []string `json:"accepted_names,omitempty"`
 	// IsAsyncAccepted is true if the operator started the receiver for a database whose commits do not wait.
 	IsAsyncAccepted bool `json:"is_async_accepted,omitempty"`
+
+	// NodeTime is the node's wall clock. From FirstStoredOffset on, it serves reads without another node.
+	NodeTime          time.Time  `json:"node_time,omitzero"`
+	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
 }
 
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.

@@ -1,0 +1,77 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// sectionStateIndex is the index, within a section, of its kindSourceState.
+const sectionStateIndex = 2
+
+// sourceState is what a receiver last knew of the server from which it streamed. The log stores it,
+// because the fence and the next receiver need it after the loss of both.
+//
+// Its record follows the first WAL of each section. While the state differs from that one,
+// each append ends with another such record. So a reader needs only the log's end and one more record.
+type sourceState struct {
+	// Host is the server's HOST:PORT, as the receiver lists it.
+	Host string `json:"host"`
+	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
+	ExceptionNames []string `json:"exceptions,omitempty"`
+	IsUnverified   bool     `json:"is_unverified,omitempty"`
+	AcceptedNames  []string `json:"accepted,omitempty"`
+}
+
+func (s sourceState) encodeJSON() string {
+	encoded, _ := json.Marshal(s) //nolint:errchkjson // It has only strings and booleans.
+	return string(encoded)
+}
+
+// mergeInto adds the result of the check to a report.
+func (s sourceState) mergeInto(report *wire.ReceiverStatus) {
+	for _, name := range s.ExceptionNames {
+		if !slices.ContainsFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == name }) {
+			report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)})
+		}
+	}
+	report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
+	if s.IsUnverified || slices.Contains(report.RefusingHosts, s.Host) {
+		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("%s has answered the receiver, which could not check that its commits wait for the log", s.Host))
+	}
+}
+
+// newAsyncBackends returns the defaults among the exceptions, whose backends are not yet known.
+func (s sourceState) newAsyncBackends() asyncBackends {
+	backends := make(asyncBackends)
+	for _, name := range s.ExceptionNames {
+		backends[name] = nil
+	}
+	return backends
+}
+
+// readSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it is not stored.
+func (a *archive) readSourceState(ctx context.Context) (state sourceState, sectionState string, err error) {
+	if offset := a.last.sectionOffset + sectionStateIndex; a.firstOffset <= offset && offset < a.endOffset {
+		found, err := a.readTail(ctx, offset, offset+1)
+		if err != nil {
+			return sourceState{}, "", err
+		}
+		sectionState = found.state
+	}
+	if encoded := cmp.Or(a.tailState, sectionState); encoded != "" {
+		if err := json.Unmarshal([]byte(encoded), &state); err != nil {
+			return sourceState{}, "", fmt.Errorf("%w: its record of the source's state is invalid: %w", ErrMismatch, err)
+		}
+	}
+	return state, sectionState, nil
+}
+
+// encodeState returns the record of the cursor's state.
+func (c *cursor) encodeState() []byte {
+	return append(c.encodeMarker(kindSourceState, c.next.Timeline), c.state...)
+}

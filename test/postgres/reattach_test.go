@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestPostgresRepeatedAttachKeepsOmittedSettings(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, nil)
+	silent := startProxy(t, "")
+	silent.setBlocked(true)
+	expected := topology.Database{Hosts: []string{silent.address}, User: "wal", SSLMode: "verify-full", Slot: "slot", ApplicationName: "name", AcceptedNames: []string{"role:loader"}}
+	attachDatabase := func(arguments ...string) {
+		t.Helper()
+		cluster.Run("", append([]string{"postgres", "attach", "--host", silent.address, "--timeout", "1ms"}, arguments...)...)
+		cluster.AwaitStatus("the settings are committed", func(status *admin.Status) bool {
+			return status.Configuration.Database != nil && status.Configuration.Database.Slot == expected.Slot
+		})
+		if actual := cluster.GetStatus().Configuration.Database; !actual.IsEqual(&expected) {
+			t.Fatalf("after attach %q the settings are %+v, expected %+v", arguments, actual, expected)
+		}
+	}
+	attachDatabase("--user=wal", "--sslmode=verify-full", "--slot=slot", "--application-name=name", "--accept-async=role:loader")
+	expected.Slot = "second"
+	attachDatabase("--slot=second")
+	expected.Slot, expected.SSLMode, expected.AcceptedNames = "third", "prefer", nil
+	attachDatabase("--slot=third", "--sslmode=prefer", "--accept-async=")
+}

@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.stop(syscall.SIGINT)
+	receiver.stop(syscall.SIGTERM)
+	f.copyDirectory("primary", "snapshot")
+	snapshot := f.startServer("snapshot", quietSetting).awaitWritable()
+	receiver = f.startReceiver(joinHosts("", snapshot.getPort(), primary.getPort()))
+	receiver.awaitOutput("the database may still be at " + primary.getAddress())
+	primary = primary.restart("primary", synchronousSetting)
+	primary.execute("INSERT INTO commits VALUES (1)")
+
+	// A database that has moved attaches once its old address is no longer listed.
+	primary.stop(syscall.SIGINT)
+	receiver.stop(syscall.SIGTERM)
+	moved := f.startServer("primary", synchronousSetting).awaitWritable()
+	f.startReceiver(moved)
+	moved.execute("INSERT INTO commits VALUES (2)")
+}
+
+// startDivergedCopy returns a copy of the database, without the slot. Each has written a different
+// row of equal length. The log has the original's WAL, and the copy has recycled its row's.
+func (f *fixture) startDivergedCopy() (original, diverged *server) {
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.takeBackup("backup")
+	primary.stop(syscall.SIGINT)
+	receiver.stop(syscall.SIGTERM)
+	f.copyDirectory("primary", "copy")
+	require.NoError(f.t, os.RemoveAll(f.getPath("copy", "pg_replslot", "epochlog")))
+	original, diverged = primary.restart("primary", quietSetting, synchronousSetting), f.startServer("copy", quietSetting).awaitWritable()
+	resumeOriginal, resumeCopy := original.suspendBackgroundWriter(), diverged.suspendBackgroundWriter()
+	receiver = f.startReceiver(original)
+	for index, current := range []*server{original, diverged} {
+		current.execute("SELECT pg_switch_wal()", fmt.Sprintf("INSERT INTO commits VALUES (%d)", index), "SELECT pg_switch_wal()")
+	}
+	original.awaitSavedWAL()
+	receiver.stop(syscall.SIGTERM)
+	resumeOriginal()
+	original.stop(syscall.SIGQUIT)
+	diverged.execute("CHECKPOINT")
+	resumeCopy()
+	return original, diverged
+}
+
+func TestPostgresRefusesAnUnprovenServerAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	original, diverged := f.startDivergedCopy()
+	expectRefusal := func(arguments ...string) {
+		t.Helper()
+		if receiver, cause := f.offerServer(diverged, arguments...); receiver != nil || !strings.Contains(cause, "that came from "+original.getAddress()) {
+			t.Fatalf("with %q the log accepted the copy, or refused it with %q", arguments, cause)
+		}
+	}
+	expectRefusal("--allow-fork")
+
+	// The log gets the checkpoint that the original would have written in the same second.
+	diverged.changeSetting("wal_keep_size", "64MB")
+	numbers, err := query[int64](diverged, "SELECT div(pg_switch_wal() - '0/0', 1 << 20)::bigint")
+	require.NoError(t, err)
+	f.appendSegment(diverged, "copy", uint64(numbers[0]))
+	_, err = f.newPostgresClient().Append(f.cluster.NewContext(), f.awaitStoredText(`{"host":`))
+	require.NoError(t, err)
+	expectRefusal()
+}
