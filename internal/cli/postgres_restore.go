@@ -112,7 +112,7 @@ be started, and repeating the command continues the replay.`,
 				} else if err != nil {
 					return err
 				}
-				return printReport(command, recovery, func(output io.Writer) { writeRecovery(output, recovery, options.AllowStale) })
+				return printReport(command, recovery, func(output io.Writer) { writeRecovery(output, recovery, options.AllowStale, options.ArchiveURL != "") })
 			})
 		},
 	}
@@ -132,13 +132,14 @@ be started, and repeating the command continues the replay.`,
 	command.MarkFlagsMutuallyExclusive("target-time", "target-name", "target-lsn")
 	flags.Uint32Var((*uint32)(&options.TargetTimeline), "target-timeline", 0, "follow the timeline with this `number` instead of the latest")
 	flags.StringToStringVar(&options.Tablespaces, "tablespace", nil, "restore a tablespace elsewhere than in DATA_DIRECTORY/tablespaces, as `OID=DIRECTORY`; repeatable")
+	flags.BoolVar(&options.AllowUnverifiedBackup, "allow-unverified-backup", false, "accept a standby's backup without its WAL; the rows are wrong if that standby has followed a copy of the database")
 	flags.StringVar(&options.BinaryDirectory, "bin-directory", "", "`directory` of PostgreSQL's programs (default: the backup's version on PATH, or in Debian's or the PGDG's packages)")
 	flags.StringArrayVar(&options.Settings, "setting", nil, "parameter for the replay only, as `NAME=VALUE`, such as a smaller shared_buffers; repeatable")
 	addJSONFlag(command)
 	return command
 }
 
-func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale bool) {
+func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale, isFromArchive bool) {
 	end := "the target"
 	if recovery.IsLogEnd && isStale {
 		end = "the end of this copy of the log"
@@ -150,7 +151,10 @@ func writeRecovery(output io.Writer, recovery postgres.Recovery, isStale bool) {
 		fmt.Fprintf(output, "The last commit that it replayed is of %s.\n", recovery.LastCommitTime.Format(time.RFC3339Nano))
 	}
 	fmt.Fprintf(output, "The database in %s is shut down, and continues on timeline %d when you start it.\n", recovery.Directory, recovery.NewTimeline)
-	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence`, and list its host instead of the old one in `epochlog postgres attach`.")
+	fmt.Fprintln(output, "To put it into service, run `epochlog postgres fence` BEFORE you start it. Then list its host instead of the old one in `epochlog postgres attach`.")
+	if isFromArchive {
+		fmt.Fprintln(output, "Without a cluster, its commits wait until you attach it to a new one, or clear its synchronous_standby_names.")
+	}
 	if !recovery.IsLogEnd {
 		fmt.Fprintln(output, "If the log has later commits, only `epochlog postgres receive --allow-fork` accepts it.")
 	}

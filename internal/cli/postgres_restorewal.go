@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -48,16 +49,18 @@ The exit status is 1 if FILE is beyond the end of the WAL, or is the last
 segment and the server's own copy has all of its WAL. Any other failure gives
 status 200, on which PostgreSQL aborts recovery instead of opening the database
 without the remaining commits. So does a recovery target that the backup inherited.
+Start the line with the example's trap: a process that cannot start, for lack of
+memory or PIDs, exits with 2, which PostgreSQL would take for the end of the WAL.
 
 A standby gets status 1 when the log cannot be read, after 3s unless --timeout is
-given, and continues with pg_wal and its primary. Its promotion is then canceled
-unless it has replayed the log.
+given, and continues with pg_wal and its primary. Any promotion is canceled
+unless the standby has replayed the log.
 
 With --archive it needs no cluster and no context. The archive's end is not the
 log's, so a recovery without a target aborts there unless --allow-stale is given.
 
 During a recovery, a background process reads the following segments ahead.`,
-		Example: `  restore_command = 'epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
+		Example: "  restore_command = '" + strings.ReplaceAll(postgres.RestoreCommandPrefix, "'", "''") + `epochlog postgres restore-wal --context /etc/epochlog/reader.toml --site east %f %p'`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			return abort(cobra.ExactArgs(2)(command, arguments))
 		},

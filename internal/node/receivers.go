@@ -113,7 +113,8 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 			}
 			return merged
-		} else if streaming.CheckID == g.checkID.Load() {
+		}
+		if streaming.CheckID == g.checkID.Load() {
 			return streaming
 		} else if !wait.Receive(ctx, changed) {
 			if checkID := g.checkID.Load(); streaming.KeepaliveCheckID == checkID {

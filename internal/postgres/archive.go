@@ -51,6 +51,9 @@ type archive struct {
 	// isCutOff is true if the log goes on after a gap or a start-over, so that this end is no end of a recovery.
 	isCutOff bool
 	probes   *probeCache
+	// sourceEnd is the saved offset of the source when the archive was opened. onLag, if set, is called for each later record that it supplies.
+	sourceEnd client.Offset
+	onLag     func()
 }
 
 // openArchive reads both ends of the log. With errEmptyLog, it also returns an
@@ -126,7 +129,7 @@ func (a *archive) findBounds(ctx context.Context) error {
 		if bounds, err = a.getBounds(ctx); err != nil {
 			return fmt.Errorf("ask the primary where the log ends: %w", err)
 		}
-		if a.endOffset = bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
+		if a.firstOffset, a.endOffset = bounds.FirstOffset, bounds.SavedOffset; bounds.FirstOffset >= bounds.SavedOffset {
 			return errEmptyLog
 		}
 	}
@@ -136,8 +139,8 @@ func (a *archive) findBounds(ctx context.Context) error {
 	record, err := reader.Next(ctx)
 	if errors.Is(err, io.EOF) {
 		return errEmptyLog
-	} else if a.source.AllowStale {
-		a.endOffset = reader.GetSavedOffset()
+	} else if a.sourceEnd = reader.GetSavedOffset(); a.source.AllowStale {
+		a.endOffset = a.sourceEnd
 	}
 	if err != nil {
 		return a.findFirstChunk(ctx, record, err)
@@ -177,6 +180,9 @@ func (a *archive) getBounds(ctx context.Context) (client.Bounds, error) {
 }
 
 func (a *archive) newReader(from *client.Offset, count uint64) recordReader {
+	if a.source.mayLag() && (from == nil || a.isAheadOfSource(*from+client.Offset(count))) {
+		return a.newLaggingReader(from, count)
+	}
 	return a.log.NewReader(a.getReadOptions(from, count))
 }
 
@@ -188,6 +194,9 @@ func (a *archive) getReadOptions(from *client.Offset, count uint64) client.ReadO
 	if a.endOffset > 0 {
 		// The records are known to exist, and following spares confirming that again.
 		options.Follow, options.MinOffset = true, new(a.endOffset-1)
+	}
+	if a.source.mayLag() {
+		options.MinOffset = new(*cmp.Or(from, &a.firstOffset) + client.Offset(count) - 1)
 	}
 	return options
 }
@@ -231,7 +240,7 @@ type tail struct {
 }
 
 func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail, error) {
-	reader := a.newReader(&start, uint64(end-start))
+	reader := a.newProbeReader(start, end)
 	defer reader.Close()
 	var found tail
 	for range end - start {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -22,6 +23,8 @@ const (
 	// pg_control starts with the system ID, and has the latest checkpoint's LSN
 	// and a copy of its record's data at these offsets.
 	controlCheckpointLSNOffset, controlCheckpointOffset = 32, 40
+	// checkpointTimeOffset is that of the time within a checkpoint record's data.
+	checkpointTimeOffset = 64
 	// minControlBytes covers the longest such copy.
 	minControlBytes = controlCheckpointOffset + maxShortDataBytes
 )
@@ -40,10 +43,11 @@ type backup struct {
 	includedWAL []walDigest
 }
 
-// walDigest is the SHA-256 of the WAL from begin to end.
+// walDigest is the SHA-256 of the WAL from begin to end, without the padding after a segment switch.
+// A standby that has not received all of that keeps a recycled file's content there.
 type walDigest struct {
-	begin, end LSN
-	sum        []byte
+	begin, paddingStart, end LSN
+	sum                      []byte
 }
 
 func (b *backup) getSystemID() SystemID { return SystemID(binary.NativeEndian.Uint64(b.control)) }
@@ -59,6 +63,15 @@ func (b *backup) getStart() Position {
 func (b *backup) getEnd() Position {
 	last := b.ranges[len(b.ranges)-1]
 	return Position{Timeline: last.timeline, LSN: last.end}
+}
+
+// checkVerifiable refuses the backup of a standby without its WAL.
+func (b *backup) checkVerifiable() error {
+	if !b.isFromStandby || slices.ContainsFunc(b.includedWAL, func(included walDigest) bool { return included.end == b.getEnd().LSN }) {
+		return nil
+	}
+	return fmt.Errorf("%w that can be checked: it is of a standby and lacks its WAL, which alone shows whom that standby followed; "+
+		"take it with --wal-method=stream, or from the primary", ErrInvalidBackup)
 }
 
 // verifyBackup reads every file of the plain or tar backup in directory. It does
@@ -125,13 +138,17 @@ func (v *verifier) digestSegment(baseName string, size int64, content io.Reader)
 	if isSegment := nameError == nil && name.isSegment; !isSegment || name.timeline != v.lastRange.timeline || begin >= end {
 		return nil
 	}
-	digest := sha256.New()
-	_, err := io.CopyN(io.Discard, content, int64(begin-start))
-	if err == nil {
-		_, err = io.CopyN(digest, content, int64(end-begin))
+	segment, err := io.ReadAll(io.LimitReader(content, 1<<maxSegmentShift))
+	if err != nil || int64(len(segment)) != size {
+		return cmp.Or(err, fmt.Errorf("%s has %d bytes, expected %d", baseName, len(segment), size))
 	}
-	v.includedWAL = append(v.includedWAL, walDigest{begin, end, digest.Sum(nil)})
-	return err
+	paddingStart := end
+	if format, isValid := (database{segmentBytes: LSN(size)}).parseFormat(segment); isValid {
+		paddingStart = max(begin, min(end, format.findPaddingStart(start, segment)))
+	}
+	sum := sha256.Sum256(segment[begin-start : paddingStart-start])
+	v.includedWAL = append(v.includedWAL, walDigest{begin, paddingStart, end, sum[:]})
+	return nil
 }
 
 // verifyFile ignores a file that the manifest does not list.

@@ -59,6 +59,16 @@ func (e extractor) listRoots() []string {
 	return append(slices.Sorted(maps.Values(e.tablespaces)), e.directory)
 }
 
+// checkTablespaceLinks fails unless an earlier copy has used the same directories, since a failed replay clears them.
+func (e extractor) checkTablespaceLinks() error {
+	for oid, directory := range e.tablespaces {
+		if !isSameFile(filepath.Join(e.directory, tablespaceLinkDirectory, oid), directory) {
+			return fmt.Errorf("the incomplete recovery in %s does not have the tablespace %s in %s; repeat its --tablespace flags, or delete it first", e.directory, oid, directory)
+		}
+	}
+	return nil
+}
+
 // extractBackup verifies the backup while it copies it. PostgreSQL cannot start on the copy until it is
 // complete, and then only with a restore_command.
 func (e extractor) extractBackup(ctx context.Context, backupDirectory string) (*backup, error) {

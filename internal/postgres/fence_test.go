@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
@@ -34,5 +35,23 @@ func TestFenceOutlastsWALFromThePromotedServer(t *testing.T) {
 		promoted, err := resume(2, fmt.Appendf(nil, "1\t%s\n", LSN(branchLSN)))
 		cluster.Must(err)
 		writeWAL(cluster, logClient, &promoted, make([]byte, byteCount))
+	}
+}
+
+func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
+	cluster := clustertest.Start(t, nil)
+	logClient := cluster.NewClient()
+	writeWAL(cluster, logClient, &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: 1 << 20}}, make([]byte, 1000))
+	_, err := Fence(t.Context(), logClient, FenceOptions{})
+	cluster.Must(err)
+	a, err := openArchive(t.Context(), logClient, Source{})
+	cluster.Must(err)
+	primary, err := remoteLog{logClient}.describePrimary(t.Context())
+	cluster.Must(err)
+	if a.fence.time != 0 || a.fence.logTime == 0 || int64(a.fence.logTime) > primary.NodeTime.UnixMicro() {
+		t.Fatalf("the fence is %+v, expected only a time of the log before %s", a.fence, primary.NodeTime)
+	}
+	if actual, expected := a.fence.convertLogTime(-time.Second), (fence{timeline: 1, time: a.fence.logTime - 1e6}); actual != expected {
+		t.Errorf("for a server whose clock is 1 s behind, the fence is %+v, expected %+v", actual, expected)
 	}
 }

@@ -53,7 +53,7 @@ func (a *archive) readNextChunk(ctx context.Context, offset client.Offset) (chun
 
 // readFirstChunk returns the zero value if no record from start to end belongs to a section.
 func (a *archive) readFirstChunk(ctx context.Context, start, end client.Offset) (chunk, client.Offset, error) {
-	reader := a.newReader(&start, uint64(end-start))
+	reader := a.newProbeReader(start, end)
 	defer reader.Close()
 	for range end - start {
 		record, err := reader.Next(ctx)

@@ -24,13 +24,22 @@ const (
 	postmasterIdentityLineCount = 3
 )
 
+// readPostmasterIdentity returns a text that differs for each start of the server in directory, or "" if none is running.
+func readPostmasterIdentity(directory string) string {
+	content, err := os.ReadFile(filepath.Join(directory, "postmaster.pid"))
+	lines := strings.Split(string(content), "\n")
+	if err != nil || len(lines) <= postmasterIdentityLineCount {
+		return ""
+	}
+	return strings.Join(lines[:postmasterIdentityLineCount], "\n")
+}
+
 // findReadAheadAddress returns the socket of the read-ahead for one start of
 // one server and one source of WAL, or nil if no server is recovering. The
 // address is abstract, so it vanishes with the process that listens on it.
 func findReadAheadAddress(options RestoreOptions, path string) *net.UnixAddr {
-	content, err := os.ReadFile(filepath.Join(options.DataDirectory, "postmaster.pid"))
-	lines := strings.Split(string(content), "\n")
-	if err != nil || len(lines) <= postmasterIdentityLineCount || options.StartReadAhead == nil {
+	identity := readPostmasterIdentity(options.DataDirectory)
+	if identity == "" || options.StartReadAhead == nil {
 		return nil
 	}
 	// Containers may share a network namespace, and have equal PIDs and paths.
@@ -38,7 +47,7 @@ func findReadAheadAddress(options RestoreOptions, path string) *net.UnixAddr {
 	if unix.Stat(filepath.Dir(path), &directory) != nil {
 		return nil
 	}
-	key := fmt.Appendf(nil, "%d %q %d %d %q %#v", handoverVersion, lines[:postmasterIdentityLineCount], directory.Dev, directory.Ino, options.ArchiveURL+string(options.Cluster), options.Source)
+	key := fmt.Appendf(nil, "%d %q %d %d %q %#v", handoverVersion, identity, directory.Dev, directory.Ino, options.ArchiveURL+string(options.Cluster), options.Source)
 	return &net.UnixAddr{Net: handoverNetwork, Name: fmt.Sprintf("@epochlog-read-ahead-%x", sha256.Sum256(key))}
 }
 

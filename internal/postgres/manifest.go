@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 )
@@ -52,7 +51,6 @@ type manifestFile struct {
 	Size        int64  `json:"Size"`
 	Algorithm   string `json:"Checksum-Algorithm"`
 	Checksum    string `json:"Checksum"`
-	ModifiedAt  string `json:"Last-Modified"`
 }
 
 func readManifest(directory string) (manifest, error) {
@@ -67,16 +65,6 @@ func readManifest(directory string) (manifest, error) {
 		return manifest{}, fmt.Errorf("backup_manifest: %w", err)
 	}
 	return parsed, nil
-}
-
-// estimateStart returns a time by which the backup in directory had started. The manifest has only whole
-// seconds, so its own modification time is used if that is within the same second.
-func (m manifest) estimateStart(directory string) time.Time {
-	startedAt, _ := ParseTimestamp(m.files[labelPath].ModifiedAt, nil) // A backup without a label is refused later.
-	if info, err := os.Stat(filepath.Join(directory, manifestName)); err == nil && info.ModTime().Truncate(time.Second).Equal(startedAt) {
-		return info.ModTime()
-	}
-	return startedAt.Add(time.Second)
 }
 
 func parseManifest(content []byte) (manifest, error) {

@@ -40,6 +40,8 @@ type RecoveryOptions struct {
 	TargetTimeline Timeline
 	// Tablespaces maps an OID to a directory. Others are restored within DataDirectory.
 	Tablespaces map[string]string
+	// AllowUnverifiedBackup accepts the backup of a standby without its WAL.
+	AllowUnverifiedBackup bool
 	// BinaryDirectory, if set, has PostgreSQL's programs.
 	BinaryDirectory string
 	// Settings holds NAME=VALUE pairs for the server that recovers.
@@ -92,6 +94,9 @@ func RecoverBackup(ctx context.Context, logClient *client.Client, options Recove
 	}
 	resumePath := filepath.Join(output.directory, resumeName)
 	if previous, err := os.ReadFile(resumePath); err == nil && string(previous) == description {
+		if err := output.checkTablespaceLinks(); err != nil {
+			return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
+		}
 		options.Report("Continuing the recovery in %s.", output.directory)
 	} else if err := options.prepareCopy(ctx, logClient, output); err != nil {
 		return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
@@ -121,11 +126,6 @@ func (o *RecoveryOptions) checkRequest() (string, error) {
 	listed, err := readManifest(o.BackupDirectory)
 	if err != nil {
 		return "", fmt.Errorf("%s is %w: %w", o.BackupDirectory, ErrInvalidBackup, err)
-	}
-	// PostgreSQL would stop at the first commit after the backup, and open with all those before it.
-	if startedBy := listed.estimateStart(o.BackupDirectory); !o.TargetTime.IsZero() && o.TargetTime.Before(startedBy) {
-		return "", fmt.Errorf("--target-time %s is before the backup, which started at %s; use an older backup",
-			o.TargetTime.UTC().Format(timestampLayout), startedBy.UTC().Format(timestampLayout))
 	}
 	if o.ArchiveURL != "" && !o.AllowStale && !o.hasTarget() {
 		return "", errArchiveEnd
@@ -186,11 +186,13 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 	a, err := openDatabaseArchive(ctx, logClient, &o.RestoreOptions)
 	if err != nil {
 		return err
+	} else if err := b.checkVerifiable(); err != nil && !o.AllowUnverifiedBackup {
+		return fmt.Errorf("%w; if that standby has never followed a copy of the database, pass --allow-unverified-backup", err)
 	} else if a.isCutOff && !o.hasTarget() {
 		return fmt.Errorf("WAL at %s: %w", a.last.getEnd(), errCutOff)
 	} else if end := b.getEnd(); end.compare(a.last.getEnd()) > 0 {
 		if o.AllowStale {
-			return nil // The backup's own WAL may make it consistent.
+			return o.checkTarget(ctx, a, b) // The backup's own WAL may make it consistent.
 		}
 		return fmt.Errorf("%w: it ends at %s, and the backup at %s, so the backup is of a copy, or the receiver has not yet saved its WAL", ErrMismatch, a.last.getEnd(), end)
 	}
@@ -203,7 +205,27 @@ func (o *RecoveryOptions) checkOrigin(ctx context.Context, logClient *client.Cli
 	if err := a.checkBackupOrigin(ctx, line, b); err != nil {
 		return err
 	}
-	return a.checkAncestor(ctx, b.getEnd(), cmp.Or(o.TargetTimeline, a.last.Timeline))
+	if err := a.checkAncestor(ctx, b.getEnd(), cmp.Or(o.TargetTimeline, a.last.Timeline)); err != nil {
+		return err
+	}
+	return o.checkTarget(ctx, a, b)
+}
+
+// checkTarget refuses a target before the backup's checkpoint. PostgreSQL would stop at its first chance, and open with
+// later rows. It refuses by itself a target between that checkpoint and the backup's end.
+func (o *RecoveryOptions) checkTarget(ctx context.Context, a *archive, b *backup) error {
+	start := parseRecoveryStart(b.control)
+	if o.TargetLSN != 0 && o.TargetLSN <= start.LSN {
+		return fmt.Errorf("--target-lsn %s is before the backup, which has the WAL up to %s applied; use an older backup", o.TargetLSN, start.LSN)
+	} else if o.TargetTime.IsZero() || !start.mayFollow(o.TargetTime) {
+		return nil
+	}
+	committedBy, err := a.findLastCommitTime(ctx, start)
+	if err == nil && o.TargetTime.Before(committedBy) {
+		err = fmt.Errorf("--target-time %s is before the backup, which has the transactions up to %s; use an older backup",
+			o.TargetTime.UTC().Format(timestampLayout), committedBy.UTC().Format(timestampLayout))
+	}
+	return err
 }
 
 // checkAncestor fails unless timeline descends from a backup's end. PostgreSQL would advise to remove backup_label.
@@ -239,7 +261,7 @@ func (o *RecoveryOptions) replayLog(ctx context.Context, logClient *client.Clien
 		words = append(words, strings.ReplaceAll(shellQuote(argument), "%", "%%"))
 	}
 	targets := o.listTargetSettings()
-	server := postmaster{binaryDirectory, o.DataDirectory, slices.Concat(o.Settings, targets, []string{"restore_command=" + strings.Join(words, " ") + " %f %p"}), o.Report}
+	server := postmaster{binaryDirectory, o.DataDirectory, slices.Concat(o.Settings, targets, []string{"restore_command=" + RestoreCommandPrefix + strings.Join(words, " ") + " %f %p"}), o.Report}
 	o.Report("Replaying the log, which ends at %s.", a.last.getEnd())
 	lastCommitTime, err := server.runRecovery(ctx)
 	if err != nil && isRecovering(o.DataDirectory) {

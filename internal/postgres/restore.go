@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -25,6 +26,10 @@ var ErrNotFound = errors.New("beyond the end of the WAL in the log")
 var errOwnSegment = fmt.Errorf("already in pg_wal, and its rest is %w", ErrNotFound)
 
 const compareBlockBytes = 256 << 10
+
+// RestoreCommandPrefix precedes restore-wal in a restore_command. PostgreSQL takes any status up to 125 for the end of the
+// WAL, and without memory or a free PID, the Go runtime or the shell exits with 2 before any code of the command has run.
+const RestoreCommandPrefix = "trap 'test $? -le 1 || exit 200' EXIT; "
 
 var fileNamePattern = regexp.MustCompile(`^([0-9A-F]{8})(?:\.history|([0-9A-F]{8})([0-9A-F]{8}))$`)
 
@@ -97,6 +102,7 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if !parsed.isSegment {
 		newSegment, isEnding := findNewSegment(options.DataDirectory, parsed.timeline)
 		if isEnding {
+			_ = os.Remove(filepath.Join(options.DataDirectory, walDirectory, recoveryEndName)) // No later start would use it.
 			err = checkPromotion(ctx, logClient, options, parsed.timeline, newSegment)
 		}
 		// The first timeline has no history. A server that has removed its signal file must not fail for a file that it has.
@@ -111,13 +117,43 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 }
 
 func restoreFile(ctx context.Context, logClient *client.Client, options RestoreOptions, parsed fileName, path string) error {
-	name, directory := parsed.text, options.DataDirectory
+	directory := options.DataDirectory
 	openArchive := sync.OnceValues(func() (*archive, error) { return openDatabaseArchive(ctx, logClient, &options) })
 	if isRecovering(directory) {
 		if err := checkInheritedTarget(ctx, directory, openArchive); err != nil {
 			return err
 		}
 	}
+	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
+	isTargeted := isArchiveRecovery(directory) && hasRecoveryTarget(directory)
+	err := fetchFile(ctx, options, parsed, path, isTargeted, openArchive)
+	if !parsed.isSegment || !isArchiveRecovery(directory) {
+		return err
+	}
+	if errors.Is(err, errOwnSegment) {
+		_, conflict := findTablespaceConflict(ctx, directory, parsed, filepath.Join(directory, walDirectory, parsed.text), openArchive)
+		return cmp.Or(conflict, err)
+	} else if err != nil {
+		return err
+	}
+	safeBytes, err := findTablespaceConflict(ctx, directory, parsed, path, openArchive)
+	if isTargeted && errors.Is(err, errTablespaceInUse) {
+		options.Report("The recovery fails unless its target is earlier: %v", err)
+		return zeroFileFrom(path, safeBytes)
+	}
+	return err
+}
+
+func zeroFileFrom(path string, offset int64) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(os.Truncate(path, offset), os.Truncate(path, info.Size()))
+}
+
+func fetchFile(ctx context.Context, options RestoreOptions, parsed fileName, path string, isTargeted bool, openArchive func() (*archive, error)) error {
+	name, directory := parsed.text, options.DataDirectory
 	// Read-ahead only saves time. Whatever it does not supply, for any reason,
 	// is read from the log, which alone decides between the end and an error.
 	if address := findReadAheadAddress(options, path); address != nil && parsed.isSegment {
@@ -137,8 +173,6 @@ func restoreFile(ctx context.Context, logClient *client.Client, options RestoreO
 	if err != nil {
 		return err
 	}
-	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
-	isTargeted := hasFile(directory, recoverySignalName) && !hasFile(directory, standbySignalName) && hasRecoveryTarget(directory)
 	if err := options.checkArchiveEnd(a, start); err != nil && !isTargeted {
 		return err
 	}
@@ -217,7 +251,7 @@ func openDatabaseArchive(ctx context.Context, logClient *client.Client, options 
 		return nil, misconfigurationError{err}
 	}
 	if options.ArchiveURL == "" {
-		a, err = openArchive(ctx, logClient, options.Source)
+		a, err = openForRecovery(ctx, remoteLog{logClient}, options.Source, options.DataDirectory)
 	} else {
 		a, err = options.openOffline(ctx, start)
 	}
@@ -236,6 +270,8 @@ func openDatabaseArchive(ctx context.Context, logClient *client.Client, options 
 type recoveryStart struct {
 	systemID SystemID
 	Position
+	// checkpointTime is when the checkpoint began, rounded down to a second.
+	checkpointTime time.Time
 }
 
 // readRecoveryStart returns nil if directory holds no database.
@@ -246,11 +282,17 @@ func readRecoveryStart(directory string) (*recoveryStart, error) {
 	} else if len(control) < minControlBytes {
 		return nil, fmt.Errorf("%s in %s has only %d bytes", controlPath, directory, len(control))
 	}
+	return parseRecoveryStart(control), nil
+}
+
+// parseRecoveryStart takes at least minControlBytes of pg_control.
+func parseRecoveryStart(control []byte) *recoveryStart {
 	checkpoint := control[controlCheckpointOffset:] // It starts with its redo LSN and its timeline.
 	return &recoveryStart{
-		systemID: SystemID(binary.NativeEndian.Uint64(control)),
-		Position: Position{LSN: LSN(binary.NativeEndian.Uint64(checkpoint)), Timeline: Timeline(binary.NativeEndian.Uint32(checkpoint[8:]))},
-	}, nil
+		systemID:       SystemID(binary.NativeEndian.Uint64(control)),
+		Position:       Position{LSN: LSN(binary.NativeEndian.Uint64(checkpoint)), Timeline: Timeline(binary.NativeEndian.Uint32(checkpoint[8:]))},
+		checkpointTime: time.Unix(int64(binary.NativeEndian.Uint64(checkpoint[checkpointTimeOffset:])), 0),
+	}
 }
 
 func (a *archive) restoreHistory(ctx context.Context, timeline Timeline, path string) error {

@@ -10,7 +10,8 @@ import (
 	"github.com/epochlog/epochlog/client"
 )
 
-// maxWithheldBytes bounds the memory of a Decoder. Only a logical message or a huge commit is a larger WAL record.
+// maxWithheldBytes bounds the memory of a Decoder. Only a logical message or a huge commit is a larger WAL record,
+// whose rest is read twice: first to find its end, and then to return it.
 const maxWithheldBytes = 32 << 20
 
 // Snapshot describes the saved WAL that one node holds at one moment. It needs
@@ -83,6 +84,12 @@ type Decoder struct {
 	// next is the end of the decoded WAL, of which withheld is the last part.
 	next     LSN
 	withheld []byte
+	// skippedBytes of WAL follow withheld, from the record at skippedOffset on. mustRewind is true once they are needed.
+	skippedBytes  LSN
+	skippedOffset client.Offset
+	mustRewind    bool
+	// No WAL record before completeEnd is incomplete in the log.
+	completeEnd LSN
 	// sectionOffsets has the first record that is needed of each timeline that Seek knew.
 	sectionOffsets map[Timeline]client.Offset
 }
@@ -99,7 +106,13 @@ func newDecoder(source database, known history, start Position) (*Decoder, error
 }
 
 // GetNextLSN returns the LSN of the next byte that Decode returns.
-func (d *Decoder) GetNextLSN() LSN { return d.next - LSN(len(d.withheld)) }
+func (d *Decoder) GetNextLSN() LSN { return d.next - d.skippedBytes - LSN(len(d.withheld)) }
+
+// TakeRewindOffset returns the offset of an earlier record, if the last call of Decode has made that the next one to pass.
+func (d *Decoder) TakeRewindOffset() (offset client.Offset, mustRewind bool) {
+	mustRewind, d.mustRewind = d.mustRewind, false
+	return d.skippedOffset, mustRewind
+}
 
 // IsFinished reports whether all WAL of the timeline was returned.
 func (d *Decoder) IsFinished() bool { return d.next >= d.history[d.index].end }
@@ -137,6 +150,7 @@ func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 		if err := d.extendHistory(&current); err != nil {
 			return nil, err
 		} else if d.IsFinished() {
+			d.next, d.skippedBytes = d.next-d.skippedBytes, 0
 			return d.releaseWAL(nil), nil
 		}
 	}
@@ -154,7 +168,17 @@ func (d *Decoder) Decode(record client.Record) ([]byte, error) {
 			d.walFormat = format
 		}
 	}
-	return d.releaseWAL(wal), nil
+	switch isStillIncomplete := len(d.withheld) > 0 && end > d.completeEnd && d.findIncompleteRecord(begin, wal) == begin; {
+	case isStillIncomplete && len(d.withheld) < maxWithheldBytes:
+		d.withheld, d.next, d.skippedOffset = append(d.withheld, wal...), end, record.Offset+1
+	case isStillIncomplete:
+		d.skippedBytes, d.next = d.skippedBytes+end-begin, end
+	case d.skippedBytes > 0:
+		d.completeEnd, d.next, d.skippedBytes, d.mustRewind = begin, begin-d.skippedBytes, 0, true
+	default:
+		return d.releaseWAL(wal), nil
+	}
+	return nil, nil
 }
 
 // releaseWAL adds wal to the decoded WAL, and returns the part that need not be withheld.
@@ -167,7 +191,7 @@ func (d *Decoder) releaseWAL(wal []byte) []byte {
 	if d.IsFinished() {
 		end = max(begin, d.history[d.index].end)
 		wal, d.next = wal[:end-begin], end
-	} else if d.pageBytes != 0 && len(wal) < maxWithheldBytes {
+	} else if d.pageBytes != 0 && end > d.completeEnd {
 		end = d.findIncompleteRecord(begin, wal)
 	}
 	if end > begin || len(d.withheld) == 0 {

@@ -83,6 +83,11 @@ func isRecovering(directory string) bool {
 	return hasFile(directory, standbySignalName) || hasFile(directory, recoverySignalName)
 }
 
+// isArchiveRecovery reports whether a server in directory would open by itself at the end of the WAL.
+func isArchiveRecovery(directory string) bool {
+	return hasFile(directory, recoverySignalName) && !hasFile(directory, standbySignalName)
+}
+
 // restoreForStandby is restoreFile, but marks a failure of the log with ErrRetryLater.
 func restoreForStandby(ctx context.Context, logClient *client.Client, options RestoreOptions, name fileName, path string) error {
 	directory, startedAt := options.DataDirectory, time.Now()

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/jackc/pglogrepl"
 )
 
 const targetTimeName, targetTimelineName = "recovery_target_time", "recovery_target_timeline"
@@ -22,6 +24,7 @@ var (
 	// targetNames are the parameters that end a recovery before the end of the WAL. PostgreSQL allows one at a time.
 	targetNames = []string{"recovery_target", "recovery_target_lsn", "recovery_target_name", targetTimeName, "recovery_target_xid"}
 
+	labelTimePattern     = regexp.MustCompile(`(?m)^START TIME: (.*)$`)
 	labelTimelinePattern = regexp.MustCompile(`(?m)^START TIMELINE: (\d+)$`)
 	// stopTimePattern matches the remark that a recovery to a time leaves in a history file.
 	stopTimePattern = regexp.MustCompile(`\t(?:before|after) (\d{4}-.*)`)
@@ -94,7 +97,11 @@ func checkInheritedTarget(ctx context.Context, directory string, openArchive fun
 		if entry.path == "" {
 			continue
 		}
-		if isInherited, err := settings.isInherited(ctx, directory, entry, Timeline(timeline), openArchive); err != nil {
+		isInherited, err := settings.isInherited(ctx, directory, entry, Timeline(timeline), label, openArchive)
+		if err == nil && !isInherited {
+			err = settings.checkTargetFollowsBackup(ctx, directory, entry, openArchive)
+		}
+		if err != nil {
 			return err
 		} else if isInherited {
 			return misconfigurationError{fmt.Errorf("%s = '%s' in %s is left from before this backup, and would end the recovery without the later commits; "+
@@ -104,11 +111,75 @@ func checkInheritedTarget(ctx context.Context, directory string, openArchive fun
 	return nil
 }
 
-// isInherited judges an entry for a backup of timeline by the manifest, or else by the history of that timeline.
-// A recovery_target_timeline counts only if the log has a later one.
-func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, openArchive func() (*archive, error)) (bool, error) {
+// checkTargetFollowsBackup refuses a time or an LSN before the backup's checkpoint, at which PostgreSQL would
+// stop at its first chance. That covers an inherited one of which neither the files nor the history tell.
+func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory string, entry configurationEntry, openArchive func() (*archive, error)) error {
+	start, err := readRecoveryStart(directory)
+	if start == nil {
+		return err
+	}
+	var isEarlier bool
+	switch entry.name {
+	case "recovery_target_lsn":
+		lsn, err := pglogrepl.ParseLSN(entry.value)
+		isEarlier = err == nil && lsn <= start.LSN
+	case targetTimeName:
+		earliest, latest, err := c.parseTime(entry.value, "timezone")
+		_, isNew := findInManifest(directory, entry)
+		if isAmbiguous := err != nil || start.mayFollow(earliest) && !earliest.Equal(latest) && !latest.Before(start.checkpointTime); isAmbiguous && isNew {
+			return nil
+		} else if isAmbiguous {
+			return misconfigurationError{fmt.Errorf("cannot tell whether %s = '%s' in %s is after this backup; write it as in '2027-01-08 09:30:00+01'", entry.name, entry.value, entry.path)}
+		}
+		if isEarlier = !isNew && latest.Before(start.checkpointTime); !isEarlier && start.mayFollow(latest) {
+			a, err := openArchive()
+			if err != nil {
+				return err
+			}
+			committedBy, err := a.findLastCommitTime(ctx, start)
+			if err != nil {
+				return err
+			}
+			isEarlier = latest.Before(committedBy)
+		}
+	}
+	if isEarlier {
+		return misconfigurationError{fmt.Errorf("%s = '%s' in %s is before this backup, and would end the recovery without the later commits; "+
+			"remove that line if it is left from before this backup, or else use an older backup", entry.name, entry.value, entry.path)}
+	}
+	return nil
+}
+
+// parseTime is parseTargetTime in the zone of the parameter zoneName.
+func (c configuration) parseTime(text, zoneName string) (earliest, latest time.Time, err error) {
+	location, _ := time.LoadLocation(c.find(zoneName).value) // Without it, only a time with a zone is exact.
+	return parseTargetTime(text, location)
+}
+
+// isOlderThanBackup reports whether the file at path was last written before the backup with the given label began. tar keeps that time.
+func (c configuration) isOlderThanBackup(directory, path string, label []byte) bool {
+	start, _ := readRecoveryStart(directory) // The server has read it.
+	info, err := os.Stat(path)
+	if start == nil || err != nil {
+		return false
+	}
+	startedAt := start.checkpointTime // That of a standby's backup may be much earlier than its label.
+	if match := labelTimePattern.FindSubmatch(label); match != nil {
+		if earliest, _, err := c.parseTime(string(match[1]), "log_timezone"); err == nil && earliest.After(startedAt) {
+			startedAt = earliest
+		}
+	}
+	return !info.ModTime().After(startedAt)
+}
+
+// isInherited judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the history
+// of that timeline. A recovery_target_timeline counts only if the log has a later one.
+func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, label []byte, openArchive func() (*archive, error)) (bool, error) {
 	isInherited, isKnown := findInManifest(directory, entry)
-	if isKnown && (!isInherited || entry.name != targetTimelineName) || !isKnown && timeline == 1 {
+	if !isKnown && c.isOlderThanBackup(directory, entry.path, label) {
+		isInherited, isKnown = true, true
+	}
+	if isKnown && (!isInherited || entry.name != targetTimelineName) || timeline == 1 && entry.name != targetTimelineName {
 		return isInherited, nil
 	}
 	a, err := openArchive()
@@ -136,7 +207,7 @@ func findInManifest(directory string, entry configurationEntry) (isInherited, is
 }
 
 // wasUsedBefore reports whether the history of a backup's timeline records a recovery with the entry's target.
-// An old LSN or transaction ID needs no test, since PostgreSQL cannot stop at it and says so.
+// An old transaction ID needs no test, since PostgreSQL cannot stop at it and says so.
 func (c configuration) wasUsedBefore(entry configurationEntry, history []byte) bool {
 	switch entry.name {
 	case "recovery_target":
@@ -146,11 +217,10 @@ func (c configuration) wasUsedBefore(entry configurationEntry, history []byte) b
 	case targetTimelineName:
 		return entry.value == "current"
 	case targetTimeName:
-		location, _ := time.LoadLocation(c.find("timezone").value) // Without it, only a time with a zone is parsed.
-		target, err := ParseTimestamp(entry.value, location)
+		_, target, err := c.parseTime(entry.value, "timezone")
 		return slices.ContainsFunc(stopTimePattern.FindAllSubmatch(history, -1), func(match [][]byte) bool {
 			stop, stopErr := ParseTimestamp(string(match[1]), nil)
-			return err != nil || stopErr != nil || !target.After(stop)
+			return err == nil && stopErr == nil && !target.After(stop)
 		})
 	default:
 		return false

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -47,9 +46,8 @@ func PlanTrim(ctx context.Context, logClient *client.Client, source Source, back
 	if err = a.copyWAL(ctx, a.history, from, b.getEnd().LSN, io.Discard); err == nil {
 		err = a.checkBackupOrigin(ctx, a.history, b)
 	}
-	if err == nil && b.isFromStandby && !slices.ContainsFunc(b.includedWAL, func(included walDigest) bool { return included.end == b.getEnd().LSN }) {
-		err = fmt.Errorf("%w that can be checked: it is of a standby and lacks its WAL, which alone shows whom that standby followed; "+
-			"take it with --wal-method=stream, or from the primary", ErrInvalidBackup)
+	if err == nil {
+		err = b.checkVerifiable()
 	}
 	if err != nil {
 		return TrimPlan{}, fmt.Errorf("the backup cannot be restored from this log: %w", err)
@@ -123,7 +121,7 @@ func (a *archive) checkCheckpoint(ctx context.Context, line history, b *backup) 
 func (a *archive) checkIncludedWAL(ctx context.Context, line history, b *backup) error {
 	for _, included := range b.includedWAL {
 		digest := sha256.New()
-		if err := a.copyWAL(ctx, line, included.begin, included.end, digest); err != nil {
+		if err := a.copyWAL(ctx, line, included.begin, included.paddingStart, digest); err != nil {
 			return err
 		}
 		if !bytes.Equal(digest.Sum(nil), included.sum) {

@@ -26,6 +26,8 @@ const (
 	recordPreviousIndex, recordInfoIndex, recordManagerIndex = 8, 16, 17
 	// A record that refers to no block has a header, a marker, a one-byte length and that much data.
 	shortLengthIndex, shortDataIndex, maxShortDataBytes = 25, 26, 255
+	// These markers start the headers of a record's main data, of its origin and of its top-level transaction.
+	markerShortData, markerLongData, markerOrigin, markerTransaction = 255, 254, 253, 252
 )
 
 // recordType is a WAL record's resource manager in the upper byte, and its operation in the lower.
@@ -39,6 +41,10 @@ const (
 	typeCommit             recordType = 0x0100
 	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.
 	typeCommitWithInfo recordType = 0x0180
+	typePrepare        recordType = 0x0110
+	// typeCommitPrepared always has XLOG_XACT_HAS_INFO set.
+	typeCommitPrepared   recordType = 0x01B0
+	typeCreateTablespace recordType = 0x0500
 )
 
 // recordHeader is the start of a WAL record.
@@ -88,6 +94,10 @@ func (f walFormat) getPageHeaderBytes(lsn LSN) LSN {
 // skipBytes returns the LSN after count bytes of records from lsn on.
 func (f walFormat) skipBytes(lsn, count LSN) LSN {
 	for count > 0 {
+		if payloadBytes := f.pageBytes - pageHeaderBytes; f.getPageHeaderBytes(lsn) == pageHeaderBytes {
+			pageCount := min((count-1)/payloadBytes, (f.segmentBytes-lsn%f.segmentBytes)/f.pageBytes)
+			lsn, count = lsn+pageCount*f.pageBytes, count-pageCount*payloadBytes
+		}
 		lsn += f.getPageHeaderBytes(lsn)
 		step := min(count, f.pageBytes-lsn%f.pageBytes)
 		lsn, count = lsn+step, count-step
@@ -128,6 +138,29 @@ func (f walFormat) parseRecord(begin LSN, wal []byte, lsn LSN) (recordHeader, bo
 	return parsed, parsed.length >= recordHeaderBytes
 }
 
+// parseMainData returns what wal, which starts at begin, has of the data of a record that refers to no block.
+func (f walFormat) parseMainData(begin LSN, wal []byte, record recordHeader) []byte {
+	if record.length <= recordHeaderBytes {
+		return nil
+	}
+	data := f.stripPageHeaders(record.lsn, wal[record.lsn-begin:min(LSN(len(wal)), f.skipBytes(record.lsn, record.length)-begin)])[recordHeaderBytes:]
+	for len(data) >= 5 {
+		switch data[0] {
+		case markerShortData:
+			return data[2:]
+		case markerLongData:
+			return data[5:]
+		case markerOrigin:
+			data = data[3:]
+		case markerTransaction:
+			data = data[5:]
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
 // pageHeader is the start of a WAL page.
 type pageHeader struct {
 	flags uint16
@@ -152,6 +185,23 @@ func (f walFormat) trimPadding(begin LSN, wal []byte) []byte {
 		}
 	}
 	return wal
+}
+
+// findPaddingStart returns the end of the switch record in a segment that starts at begin, or else the segment's end.
+func (f walFormat) findPaddingStart(begin LSN, segment []byte) LSN {
+	segment = f.trimPadding(begin, segment)
+	for record := range f.listRecords(begin, segment) {
+		if record.recordType == typeSwitch {
+			return f.skipBytes(record.lsn, record.length)
+		}
+	}
+	// A switch record that began in the previous segment ends within the first page, which has no other.
+	if first, isValid := f.parsePage(begin, segment); isValid && LSN(len(segment)) == f.pageBytes && first.flags&flagContinuation != 0 {
+		if _, hasRecord := f.parseRecord(begin, segment, first.firstRecordLSN); !hasRecord {
+			return min(first.firstRecordLSN, begin+f.pageBytes)
+		}
+	}
+	return begin + f.segmentBytes
 }
 
 // getNextPage returns the first page that starts at or after lsn.

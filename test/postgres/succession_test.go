@@ -1,11 +1,15 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -75,4 +79,39 @@ func TestPostgresRefusesAnUnprovenServerAtAnotherAddress(t *testing.T) {
 	_, err = f.newPostgresClient().Append(f.cluster.NewContext(), f.awaitStoredText(`{"host":`))
 	require.NoError(t, err)
 	expectRefusal()
+}
+
+func TestPostgresReceiverPassesAHostThatHangsAfterTheLogin(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	receiver.stop(syscall.SIGTERM)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			backend := pgproto3.NewBackend(conn, conn)
+			backend.Send(&pgproto3.AuthenticationOk{})
+			backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+			_ = backend.Flush() // The receiver may have left.
+			context.AfterFunc(t.Context(), func() { conn.Close() })
+		}
+	}()
+	f.startReceiver(joinHosts("connect_timeout=2", listener.Addr().(*net.TCPAddr).Port, primary.getPort()))
+	primary.execute("INSERT INTO commits VALUES (1)")
+}
+
+func TestPostgresRestoreAtTheOldAddressCommitsAfterThePrintedSteps(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startAttachedPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	if status, stdout, stderr := f.runRestore("backup", "restored"); status != 0 || !strings.Contains(stdout, "fence` BEFORE you start it") {
+		t.Fatalf("status %d: %s%s", status, stdout, stderr)
+	}
+	f.cluster.MustRun("", "postgres", "fence")
+	primary.restart("restored", synchronousSetting).execute("INSERT INTO commits VALUES (2)")
 }

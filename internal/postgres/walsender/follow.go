@@ -85,7 +85,7 @@ func (s *stream) followNode(ctx context.Context, node string, failures nodeFailu
 	return hasAnswered, err
 }
 
-// sendRecords returns nil at the end of the timeline, or after it has moved s.offset past abandoned WAL.
+// sendRecords returns nil at the end of the timeline, or after it has moved s.offset past abandoned WAL or back into a large record.
 func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 	for !s.decoder.IsFinished() {
 		record, err := reader.Next(ctx)
@@ -97,6 +97,8 @@ func (s *stream) sendRecords(ctx context.Context, reader *client.Reader) error {
 		isSkipping := err == nil && !s.decoder.IsFinished() && s.decoder.GetNeededOffset() > record.Offset+1
 		if isSkipping {
 			s.offset, s.cursor = s.decoder.GetNeededOffset(), client.Cursor{}
+		} else if offset, mustRewind := s.decoder.TakeRewindOffset(); mustRewind {
+			s.offset, s.cursor, isSkipping = offset, client.Cursor{}, true
 		}
 		if err != nil || isSkipping || reader.Buffered() == 0 || len(s.wal) >= targetMessageBytes || s.decoder.IsFinished() {
 			if err := s.flushWAL(); err != nil {

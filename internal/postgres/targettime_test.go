@@ -1,0 +1,21 @@
+package postgres
+
+import (
+	"testing"
+	"time"
+	_ "time/tzdata"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestParseTargetTimeKnowsZoneNames(t *testing.T) {
+	expected := time.Date(2027, time.July, 1, 8, 0, 0, 0, time.UTC)
+	for text, uncertainty := range map[string]time.Duration{
+		"2027-07-01 10:00:00 Europe/Berlin": 0, "2027-07-01 03:00 EST": 0, "2027-07-01 09:00:00 cet": 0, "2027-07-01 08:00:00 UTC": 0,
+		"2027-07-01T08:00:00Z": 0, "2027-07-01 10:00:00 +02": 0, "2027-07-01 00:00:00": 0, "2027-07-01": 0, "2027-07-01 08:00:00 IST": maxZoneOffset,
+	} {
+		earliest, latest, err := parseTargetTime(text, time.FixedZone("", -8*3600))
+		require.NoError(t, err)
+		require.Equal(t, text, [2]time.Duration{expected.Sub(earliest), latest.Sub(expected)}, [2]time.Duration{uncertainty, uncertainty})
+	}
+}

@@ -1,0 +1,13 @@
+# `restore-wal` misjudged a target without a manifest
+
+**Found by.** A model tester of the PostgreSQL bridge.
+
+**Symptom.** An extracted tar backup of timeline 1 opened at an inherited target, without the later commits. On a later timeline, a new target with a zone name was refused as inherited.
+
+**Cause.** Only the history file was consulted, and a time that did not parse counted as old.
+
+**Fix.** A time or LSN is compared with the backup's checkpoint, a file that is older than the backup is inherited, and `recovery_target_timeline = current` is judged on timeline 1 too. Zone names are parsed. An unknown one stands for every offset, and is refused as unreadable only if that leaves the answer open.
+
+**Cost.** An inherited `immediate` or name on timeline 1, in a file that was edited since, cannot be told from a new one.
+
+**Test.** `TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest`, `TestParseTargetTimeKnowsZoneNames`

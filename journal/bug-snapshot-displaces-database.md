@@ -1,0 +1,13 @@
+# A snapshot of the database's disk displaced the database
+
+**Found by.** A model tester of the PostgreSQL bridge.
+
+**Symptom.** Started on a listed host while the database was stopped, the snapshot attached, and a restore had its deletes.
+
+**Cause.** The slot counted as identity, and a snapshot has it.
+
+**Fix.** The log stores the address of its last source. While that is listed and is no standby, no other server attaches on the same timeline.
+
+**Cost.** A database whose disk moves to another listed host, or that is listed under two addresses, needs a `postgres attach` without the old one.
+
+**Test.** `TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase`

@@ -1,0 +1,111 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+// An extracted tar backup has no manifest, and timeline 1 has no history.
+func TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	middle := primary.getValue("SELECT (now() AT TIME ZONE 'EST')::text")
+	primary.execute("INSERT INTO commits VALUES (2)")
+	const promote = "\nrecovery_target_action = promote\n"
+	for index, target := range []string{"recovery_target_time = '2020-03-01 09:30:00+01'", "recovery_target_time = '2020-03-01 09:30:00 europe/berlin'", "recovery_target_lsn = '0/100000'"} {
+		f.startManualRecovery("backup", fmt.Sprint("old-", index), target+promote, false).expectFailure("is before this backup")
+	}
+	f.startManualRecovery("backup", "new", "recovery_target_time = '"+middle+" EST'"+promote, false).awaitWritable().expectOnlyCommits("1")
+
+	f.writeFile("backup/postgresql.conf", "recovery_target = immediate"+promote)
+	require.NoError(t, os.Chtimes(f.getPath("backup", "postgresql.conf"), time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, os.Remove(f.getPath("backup", "backup_manifest")))
+	f.writeFile("backup/recovery.signal", "")
+	f.startServer("backup", "restore_command="+f.formatRestoreCommand("")).expectFailure("is left from before this backup")
+}
+
+func TestPostgresRestoreJudgesAStandbysBackupByItsWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary(keepWALSetting, quietSetting)
+	standby := f.startStandby(primary, "standby", "")
+	earlyTime, earlyLSN := primary.getValue("SELECT now()::text"), primary.getValue("SELECT pg_create_restore_point('early')::text")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	// A backup that ends with a shutdown checkpoint is consistent before any record, so PostgreSQL refuses no target.
+	lastLSN := primary.getValue("SELECT pg_current_wal_insert_lsn()::text")
+	primary.stop(syscall.SIGINT)
+	standby.awaitCondition("pg_last_wal_replay_lsn() > '" + lastLSN + "' AND pg_last_wal_replay_lsn() >= pg_last_wal_receive_lsn()")
+	standby.execute("SELECT pg_wal_replay_pause()")
+	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
+	primary = primary.restart("primary", synchronousSetting, keepWALSetting, quietSetting)
+	primary.execute("INSERT INTO commits VALUES (2)")
+	middle := primary.getValue("SELECT now()::text")
+	padded := primary.getValue("SELECT pg_walfile_name(pg_switch_wal())")
+	primary.execute("INSERT INTO commits VALUES (3)")
+	standby.takeBackup("delayed", "--wal-method=stream")
+	f.expectRestoreFailure(3, "is before the backup", "delayed", "refused", "--target-lsn", earlyLSN)
+	f.expectRestoreFailure(3, "is before the backup", "delayed", "refused", "--target-time", earlyTime)
+	restored, _ := f.restoreBackup("delayed", "middle", "--target-time", middle)
+	restored.expectOnlyCommits("1,2")
+
+	standby.execute("SELECT pg_wal_replay_resume()")
+	standby.awaitCondition("count(*) = 3 FROM commits")
+	standby.stop(syscall.SIGINT) // That advances the point at which its backups are consistent.
+	standby = f.restartStandby("standby", "")
+	standby.awaitCondition("count(*) = 3 FROM commits")
+	standby.takeBackup("padded", "--wal-method=stream")
+	withChangedFile(t, f.getPath("padded", "pg_wal", padded), func(wal []byte) []byte {
+		return append(wal[:len(wal)/2], bytes.Repeat([]byte{1}, len(wal)/2)...)
+	}, func() { f.cluster.MustRun("", "postgres", "trim", "--dry-run", f.getPath("padded")) })
+
+	require.NoError(t, os.RemoveAll(f.getPath("padded", "pg_wal")))
+	f.expectRestoreFailure(3, "it is of a standby and lacks its WAL", "padded", "refused")
+	restored, _ = f.restoreBackup("padded", "unverified", "--allow-unverified-backup")
+	restored.expectOnlyCommits("1,2,3")
+}
+
+func TestPostgresRestoreWritesToNoDirectoryThatIsInUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	require.NoError(t, os.Mkdir(f.getPath("space"), 0o700))
+	f.grantAccess(f.getPath("space"))
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_create_restore_point('before')",
+		"CREATE TABLESPACE space LOCATION '"+f.getPath("space")+"'", "ALTER TABLE commits SET TABLESPACE space", "INSERT INTO commits VALUES (2)")
+	restored, _ := f.restoreBackup("backup", "before", "--target-name", "before")
+	restored.expectOnlyCommits("1")
+	f.expectRestoreFailure(1, "another database has files in that directory", "backup", "restored")
+	f.expectRestoreFailure(3, "repeat its --tablespace flags", "backup", "restored", "--tablespace", "1=space")
+	primary.expectOnlyCommits("1,2")
+
+	versionDirectories, err := filepath.Glob(f.getPath("space", "PG_*"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(versionDirectories[0]))
+	restored, _ = f.restoreBackup("backup", "restored")
+	restored.expectOnlyCommits("1,2")
+}
+
+// The Go runtime exits with 2 if it cannot start. The script stands in for it, in the line that the help prints.
+func TestPostgresRecoveryAbortsIfRestoreWALCannotStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("restored", smallSegments)
+	require.NoError(t, os.WriteFile(f.getPath("failing"), []byte("exit 2\n"), 0o644))
+	_, example, _ := strings.Cut(f.cluster.MustRun("", "postgres", "restore-wal", "--help"), "  restore_command = ")
+	example, _, _ = strings.Cut(example, "\n")
+	f.writeFile("restored/postgresql.conf", "restore_command = "+strings.Replace(example, "epochlog postgres", "sh ../failing", 1)+"\n")
+	f.writeFile("restored/recovery.signal", "")
+	f.startServer("restored").expectFailure("exit code 200")
+}
