@@ -117,6 +117,7 @@ func TestPostgresTimelines(t *testing.T) {
 	third := f.startServer("third", synchronousSetting, "recovery_target_timeline=current", "wal_keep_size=64MB")
 	receiver = f.startReceiver(third)
 	receiver.awaitOutput("the server is a standby")
+	third.awaitCondition(isStreaming)
 	second.stop(syscall.SIGINT)
 	third.execute("SELECT pg_promote()", "INSERT INTO commits VALUES (4)")
 	third.awaitCondition("pg_walfile_name(pg_current_wal_lsn()) LIKE '00000004%'")
