@@ -72,6 +72,23 @@ func (p *Producer) Submit(stream *Stream, expectedOffset ids.Offset, records [][
 	return err
 }
 
+// SubmitPayload is Submit for records that are encoded already. It does not wait for buffer space.
+func (p *Producer) SubmitPayload(stream *Stream, expectedOffset ids.Offset, payload record.Payload, done Callback) error {
+	recordCount, largestBytes, err := payload.Measure()
+	if err != nil {
+		return Refuse(err)
+	}
+	size := appendSize{len(payload), largestBytes}
+	if err = validateAppend(stream, recordCount, size); err == nil {
+		p.addCall(stream, expectedOffset, nil, size, done)
+		last := p.requests[len(p.requests)-1]
+		last.payload, last.checksum = append(last.payload, payload...), last.checksum.Extend(payload)
+		last.calls[len(last.calls)-1].recordCount = recordCount
+		last.recordCount += recordCount
+	}
+	return err
+}
+
 // Enqueue submits an append once the buffer has space for it. Appends are
 // admitted in order of arrival, so that small ones cannot starve a large one.
 //

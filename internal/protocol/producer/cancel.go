@@ -73,19 +73,35 @@ func (p *Producer) cancelCalls(stream *Stream, cause error) {
 }
 
 // abandonWindow fails the requests that must keep their sequence, and gives the
-// others a new one. No result may be outstanding. It extends failed as
-// completeCalls does.
-func (p *Producer) abandonWindow(cause error, failed []*Stream) []*Stream {
+// others a new one. No result may be outstanding. Only the streams in failed
+// get cause, which is not true of the others.
+func (p *Producer) abandonWindow(cause error, failed []*Stream) {
+	isAbandoned := func(r *request) bool { return r.mayBeStored || r.isFrozen || r.isResolved }
+	// An ordered stream that loses one call loses all, which must complete in order.
+	streams := slices.Clone(failed)
 	for _, request := range p.requests {
-		switch {
-		case request.mayBeStored || request.isFrozen || request.isResolved:
-			failed = p.completeCalls(request, nil, cause, failed)
+		for _, call := range request.calls {
+			if isAbandoned(request) && call.stream != nil && call.stream.Ordered && !slices.Contains(streams, call.stream) {
+				streams = append(streams, call.stream)
+			}
+		}
+	}
+	for _, request := range p.requests {
+		for index, stream := range streams {
+			streamCause := cause
+			if index >= len(failed) {
+				streamCause = errOtherAppend
+			}
+			p.closeStream(stream, streamCause)
+			p.completeCalls(request, stream, streamCause, nil)
+		}
+		if isAbandoned(request) {
+			p.completeCalls(request, nil, errOtherAppend, nil)
 			request.isFrozen = false
-		default:
+		} else {
 			request.sequence = 0
 		}
 	}
-	return failed
 }
 
 // dropRequests removes the requests that have no pending call, except for

@@ -15,6 +15,7 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 
 	errEarlierFailure = errors.New("an earlier append of the pipeline failed")
+	errOtherAppend    = errors.New("another append of the same client failed while a request was unanswered")
 )
 
 // ConflictError is the cause of a conditional append's failure.

@@ -72,6 +72,8 @@ type model struct {
 	pipelines [3]*Stream
 	// nextExpected continues the pipeline's chain of conditional appends.
 	nextExpected ids.Offset
+	// announcedLimit is the record limit that the Producer learns.
+	announcedLimit int64
 }
 
 func (m *model) failf(format string, values ...any) {
@@ -105,7 +107,14 @@ func (m *model) submit() {
 		submitted.completionCount++
 		submitted.offset, submitted.err = offset, err
 	}
-	m.producer.Enqueue(submitted.stream, submitted.expectedOffset, records, done, func(err error) {
+	earlier := m.appends[:len(m.appends)-1]
+	complete := func(offset ids.Offset, err error) {
+		if slices.ContainsFunc(earlier, func(other *modelAppend) bool { return other.stream == submitted.stream && other.completionCount == 0 }) {
+			m.failf("append %q completed before an earlier one of its pipeline", submitted.records)
+		}
+		done(offset, err)
+	}
+	m.producer.Enqueue(submitted.stream, submitted.expectedOffset, records, complete, func(err error) {
 		if err != nil {
 			done(0, err)
 		}
@@ -158,7 +167,7 @@ func (m *model) injectFault() {
 	switch m.random.IntN(7) {
 	case 0:
 		m.late, m.requests, m.results = append(m.late, m.requests), nil, nil
-		m.producer.Connect(0, modelMaxRecordBytes)
+		m.producer.Connect(0, m.announcedLimit)
 	case 1:
 		m.producer.Cancel(m.appends[max(0, len(m.appends)-1-m.random.IntN(8))].stream, context.Canceled)
 	case 2:
@@ -221,12 +230,17 @@ func (m *model) check(outcomeCounts map[string]int) {
 	}
 }
 
-func TestOutcomesMatchTheLogUnderFaults(t *testing.T) {
+func TestOutcomesMatchTheLogUnderFaults(t *testing.T) { runModels(t, modelMaxRecordBytes) }
+
+func TestOutcomesMatchTheLogAfterTheRecordLimitIsLowered(t *testing.T) { runModels(t, 1<<20) }
+
+func runModels(t *testing.T, announcedLimit int64) {
 	outcomeCounts := make(map[string]int)
 	for seed := range uint64(3000) {
 		m := &model{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), producer: New(ids.ProducerID{1}, 100<<(seed%8))}
 		m.primary.offsets = make(map[ids.Sequence]ids.Offset)
-		m.producer.Connect(0, modelMaxRecordBytes)
+		m.announcedLimit = announcedLimit
+		m.producer.Connect(0, announcedLimit)
 		m.submit()
 		actions := []func(){m.submit, m.injectFault, m.send, m.send, func() { m.serve(true) }, func() { m.serve(true) }, m.receive, m.receive}
 		for range 300 {

@@ -246,11 +246,14 @@ func (p *Producer) HandleResult(result wire.AppendResult) {
 func (p *Producer) completeRequests() {
 	for !p.IsIdle() && p.requests[0].isResolved && (p.requests[0].result.Code == wire.CodeOK || p.inFlightCount == 0) {
 		oldest := p.requests[0]
+		if oldest.result.Code == wire.CodeTooLarge && p.isolateOversizedCall() {
+			break
+		}
 		cause := oldest.getCause()
 		failed := p.completeCalls(oldest, nil, nil, nil)
 		p.requests = slices.Delete(p.requests, 0, 1)
 		if cause != nil && oldest.isOrdered && oldest.sequence < p.lastUnsettledSequence {
-			failed = p.abandonWindow(cause, failed)
+			p.abandonWindow(cause, failed)
 		}
 		p.bufferedBytes -= oldest.getBufferedBytes()
 		oldest.recycle()
@@ -290,6 +293,9 @@ func (p *Producer) completeCalls(request *request, stream *Stream, cause error, 
 					err = classify(cause, mayBeStored)
 				}
 				completion.Offset, completion.Err = 0, err
+				if request.isResolved && request.result.Code == wire.CodeTooLarge && len(request.calls) > 1 && call.payloadBytes <= p.maxRecordBytes {
+					completion.Err = classify(errOtherAppend, mayBeStored)
+				}
 				call.isWithdrawn = !mayBeStored && !request.isResolved
 				request.hasWithdrawnCall = request.hasWithdrawnCall || call.isWithdrawn
 				if call.stream.Ordered && call.stream.failure == nil {

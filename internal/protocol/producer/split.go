@@ -1,0 +1,52 @@
+package producer
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// isolateOversizedCall handles CodeTooLarge for the oldest request, whose calls may share it
+// because the record limit was lowered after Connect. If no request can be stored, it queues
+// each call alone, under a new sequence, and returns true. No result may be outstanding.
+func (p *Producer) isolateOversizedCall() bool {
+	shared := p.requests[0]
+	if _, largestBytes, _ := shared.payload.Measure(); largestBytes > 1 {
+		p.maxRecordBytes = min(p.maxRecordBytes, largestBytes-1)
+	}
+	if len(shared.calls) == 1 || shared.sequence <= p.lastUnsettledSequence {
+		return false
+	}
+	for _, later := range p.requests[1:] {
+		later.sequence, later.isResolved = 0, false
+	}
+	pieces := shared.splitCalls()
+	p.bufferedBytes -= shared.getBufferedBytes()
+	for _, piece := range pieces {
+		p.bufferedBytes += piece.getBufferedBytes()
+	}
+	p.requests = slices.Replace(p.requests, 0, 1, pieces...)
+	return true
+}
+
+// splitCalls returns an unsent request for each pending call. All have the number of r.
+func (r *request) splitCalls() (pieces []*request) {
+	// A damaged payload must not get a valid checksum, so the difference carries over.
+	damage := r.checksum ^ r.payload.ComputeChecksum()
+	rest, expectedOffset := r.payload, r.expectedOffset
+	for _, original := range r.calls {
+		if original.stream != nil {
+			payload := slices.Clone(rest[:original.payloadBytes])
+			pieces = append(pieces, &request{
+				number: r.number, expectedOffset: expectedOffset, payload: payload, checksum: payload.ComputeChecksum() ^ damage,
+				calls: []call{original}, recordCount: original.recordCount, pendingCount: 1,
+				owner: original.stream, isOrdered: original.stream.Ordered, isExclusive: true, isClosed: true,
+			})
+		}
+		if rest = rest[original.payloadBytes:]; expectedOffset != wire.AnyOffset {
+			expectedOffset += ids.Offset(original.recordCount)
+		}
+	}
+	return pieces
+}

@@ -1,0 +1,31 @@
+package producer
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+func TestLoweredRecordLimitFailsOnlyTheOversizedAppends(t *testing.T) {
+	p, primary := newConnectedProducer(), modelPrimary{offsets: map[ids.Sequence]ids.Offset{}}
+	pipeline, oversized := &Stream{Ordered: true}, strings.Repeat("x", modelMaxRecordBytes+1)
+	submitRecord(t, p, new(Stream), wire.AnyOffset, oversized)
+	for _, data := range []string{"a", oversized, "after the failure"} {
+		submitRecord(t, p, pipeline, wire.AnyOffset, data)
+	}
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "b")
+	for request, ok := p.Next(); ok; request, ok = p.Next() {
+		p.HandleResult(primary.handleAppend(request))
+		p.Resume()
+	}
+	var isTooLarge []bool
+	for _, completion := range p.TakeCompletions(nil) {
+		isTooLarge = append(isTooLarge, errors.Is(completion.Err, &wire.Error{Code: wire.CodeTooLarge}))
+	}
+	require.Equal(t, "log", primary.log, []string{"a", "b"})
+	require.Equal(t, "refusals", isTooLarge, []bool{true, false, true, true, false})
+}
