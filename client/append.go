@@ -89,12 +89,9 @@ func (c *Client) appendAndWait(ctx context.Context, expectedOffset Offset, recor
 // buffer space. The caller holds the mutex.
 func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expectedOffset Offset, records [][]byte, done producer.Callback) (mustWait bool, err error) {
 	appends := c.session.Producer
-	switch {
-	case ctx.Err() != nil:
-		return false, producer.Refuse(getContextError(ctx))
-	case c.session.GetCloseCause() != nil:
-		return false, producer.Refuse(ErrClosed)
-	case !appends.CanAdmit(records):
+	if err := c.checkOpen(ctx); err != nil {
+		return false, err
+	} else if !appends.CanAdmit(records) {
 		return true, nil
 	}
 	wasIdle := appends.IsIdle()
@@ -102,6 +99,17 @@ func (c *Client) submitAppend(ctx context.Context, stream *producer.Stream, expe
 		c.session.BeginDemand()
 	}
 	return false, err
+}
+
+// checkOpen refuses an append once ctx or the Client has ended. The caller holds the mutex.
+func (c *Client) checkOpen(ctx context.Context) error {
+	switch {
+	case ctx.Err() != nil:
+		return producer.Refuse(getContextError(ctx))
+	case c.session.GetCloseCause() != nil:
+		return producer.Refuse(ErrClosed)
+	}
+	return nil
 }
 
 // cancelStream completes the appends of stream because ctx has ended.

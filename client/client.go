@@ -16,6 +16,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -40,6 +41,8 @@ type Bounds = wire.Bounds
 // and its clones have lost every connection, to keep following the members.
 type Client struct {
 	cluster *cluster
+	// element is that of cluster.clients, or nil before the first use.
+	element *list.Element
 	// lifetime ends when the Client is closed.
 	lifetime    context.Context //nolint:containedctx // It bounds read streams, which outlive any one call.
 	endLifetime context.CancelFunc
@@ -84,6 +87,7 @@ func newClient(shared *cluster) *Client {
 // Close fails the appends that have no outcome yet with [ErrClosed], and closes
 // the Client's connections. It does not wait: close each Pipeline first.
 func (c *Client) Close() {
+	defer c.cluster.removeClient(c)
 	c.mutex.Lock()
 	defer c.unlock()
 	if !c.isClosed() {
@@ -125,6 +129,7 @@ func (c *Client) runQuery(ctx context.Context, kind session.QueryKind) (bounds B
 		close(done)
 	}}
 	c.mutex.Lock()
+	c.cluster.addClient(c)
 	c.session.StartQuery(query)
 	c.unlock()
 	select {

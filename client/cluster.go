@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"container/list"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,37 @@ type cluster struct {
 	suspects    suspectTable
 	// parsedLocations maps a node's name to its latest *parsedLocation.
 	parsedLocations sync.Map
+
+	// clients holds each open *Client that has been used, oldest first.
+	clientsMutex sync.Mutex
+	clients      list.List
+}
+
+// addClient requires the mutex of used.
+func (c *cluster) addClient(used *Client) {
+	if used.element != nil || used.isClosed() {
+		return
+	}
+	c.clientsMutex.Lock()
+	defer c.clientsMutex.Unlock()
+	used.element = c.clients.PushBack(used)
+}
+
+// removeClient makes the oldest open Client connect if no other is connected, so that its readers keep following the members.
+func (c *cluster) removeClient(closed *Client) {
+	if closed.element == nil {
+		return
+	}
+	c.clientsMutex.Lock()
+	c.clients.Remove(closed.element)
+	front := c.clients.Front()
+	c.clientsMutex.Unlock()
+	if front != nil && c.HasLostContact() {
+		oldest, _ := front.Value.(*Client)
+		oldest.mutex.Lock()
+		defer oldest.unlock()
+		oldest.session.RestoreContact()
+	}
 }
 
 type parsedLocation struct {

@@ -29,6 +29,7 @@ func (d driver) OpenLink(link *session.Link) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{client: d.Client, link: link, close: cancel}
 	link.Connection = opened
+	d.cluster.addClient(d.Client)
 	go opened.run(ctx)
 }
 

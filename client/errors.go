@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
 	"github.com/epochlog/epochlog/internal/protocol/session"
@@ -59,6 +60,9 @@ type ConflictError = producer.ConflictError
 // isRejection reports whether a node and this client do not accept each other,
 // which no retry can change.
 func isRejection(err error) bool {
+	if _, ok := errors.AsType[*pki.WrongServerError](err); ok {
+		return false
+	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return true
 	}

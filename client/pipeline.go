@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -42,6 +43,27 @@ func (p *Pipeline) Append(done func(Offset, error), records ...[]byte) error {
 // AppendAt is like Append, with the condition of [Client.AppendAt].
 func (p *Pipeline) AppendAt(expectedOffset Offset, done func(Offset, error), records ...[]byte) error {
 	return p.submit(makeConditional(expectedOffset), done, records)
+}
+
+// AppendPayload serves `epochlog append --atomic`, whose records may be too many for a slice.
+// A nil expectedOffset sets no condition. Applications have no use for it.
+func (p *Pipeline) AppendPayload(expectedOffset *Offset, done func(Offset, error), payload record.Payload) error {
+	c, condition := p.client, wire.AnyOffset
+	if expectedOffset != nil {
+		condition = makeConditional(*expectedOffset)
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	err := c.checkOpen(p.ctx)
+	if err == nil {
+		err = c.session.Producer.SubmitPayload(&p.stream, condition, payload, done)
+	}
+	if err != nil {
+		p.stream.Reject(err)
+	} else {
+		c.session.BeginDemand()
+	}
+	return err
 }
 
 func (p *Pipeline) submit(expectedOffset Offset, done producer.Callback, records [][]byte) error {

@@ -46,7 +46,11 @@ func (g *readerGroup) add(conn *transport.Conn, handleClosed func(), read func()
 		if isOpen && !read() {
 			isOpen = false
 			conn.Close()
-			socket.Post(handleClosed)
+			if socket != nil {
+				socket.Post(handleClosed)
+			} else {
+				handleClosed()
+			}
 			g.release(&g.polledCount)
 		}
 	}

@@ -61,6 +61,7 @@ func TestShortDeadlinesDoNotKeepReadersOnASilentNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFakeCluster(t)
+			f.nodes[0].answerReads(func(fakeRead) {})
 			f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
 			c := f.newClient()
 			reader := c.NewReader(ReadOptions{Follow: true})

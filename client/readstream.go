@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,9 @@ import (
 // next, which spares a handshake in a search or a polling loop.
 const idleStreamLifetime = 2 * time.Second
 
+// partialFrameTimeout is the least timeout inside a frame, which the next connection would have to start again.
+const partialFrameTimeout = 5 * time.Second
+
 var errKeepalive = errors.New("the node is working on the next message")
 
 // readStream is one connection that carries one read at a time.
@@ -28,6 +32,8 @@ type readStream struct {
 	stopWatching func() bool
 	expiry       *time.Timer
 	deadline     transport.RollingDeadline
+	// isInFrame is true once a part of the current frame has arrived.
+	isInFrame bool
 	// requestTime is just before the latest request was sent.
 	requestTime time.Time
 	// watch is for the context of the latest readFrame, or nil.
@@ -48,12 +54,22 @@ func newReadStream(lifetime context.Context, node string, conn *transport.Conn) 
 	return stream
 }
 
-// Read times out on silence, however long a large frame takes on a slow link.
+// Read times out on silence, however long a large frame or one TLS record takes on a slow link.
 func (s *readStream) Read(buffer []byte) (int, error) {
-	if err := s.deadline.Extend(s.timeout, s.conn.SetReadDeadline); err != nil {
-		return 0, err
+	for {
+		if err := s.deadline.Extend(s.timeout, s.conn.SetReadDeadline); err != nil {
+			return 0, err
+		}
+		receivedBytes := s.conn.CountReceivedBytes()
+		switch byteCount, err := s.conn.Read(buffer); {
+		case byteCount > 0 || !errors.Is(err, os.ErrDeadlineExceeded):
+			s.isInFrame = true
+			return byteCount, err
+		case s.conn.CountReceivedBytes() == receivedBytes && (!s.isInFrame || s.timeout >= partialFrameTimeout):
+			return 0, err
+		}
+		s.timeout = max(s.timeout, partialFrameTimeout)
 	}
-	return s.conn.Read(buffer)
 }
 
 func (s *readStream) readFrame(ctx context.Context, timeout time.Duration) (wire.Type, []byte, error) {
@@ -71,7 +87,7 @@ func (s *readStream) readFrame(ctx context.Context, timeout time.Duration) (wire
 	if err := ctx.Err(); err != nil {
 		return 0, nil, err
 	}
-	s.timeout = timeout
+	s.timeout, s.isInFrame = timeout, false
 	return s.frames.ReadFrame(wire.MaxFrameBytes)
 }
 

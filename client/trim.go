@@ -10,19 +10,21 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
-	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
-	// httpTimeoutStep is added to the timeout of a request in each round, so that
+	// httpTimeoutStep is added to the timeout of a request in each attempt, so that
 	// a slow link or nameserver delays a trim and does not prevent it.
 	httpTimeoutStep = 5 * time.Second
 	trimRetryDelay  = 200 * time.Millisecond
+	// trimHedgeDelay is how long a witness may be silent before the next one is asked too.
+	trimHedgeDelay = 250 * time.Millisecond
 )
 
 // Trim discards the records before offset, which must not exceed the saved
@@ -41,43 +43,126 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	httpClient := c.cluster.dialer.NewHTTPClient()
-	defer httpClient.CloseIdleConnections()
-	outcome, lastErr := ErrRefused, errors.New("no witness is reachable")
-	for ; ctx.Err() == nil; c.refreshWitnesses(ctx) {
-		httpClient.Timeout += httpTimeoutStep
-		for _, witness := range c.cluster.GetView().Witnesses {
-			status, mayBeApplied, err := postTrim(ctx, httpClient, witness, body)
-			if err == nil {
-				return nil
-			}
-			if mayBeApplied {
-				outcome = ErrUnknown
-			}
-			if status/100 == 4 && status != http.StatusMisdirectedRequest || isRejection(err) {
-				return fmt.Errorf("%w: trim to offset %d: %w", outcome, offset, err)
-			}
-			if ctx.Err() == nil {
-				lastErr = err
-			}
-		}
-		wait.Sleep(ctx, trimRetryDelay)
+	call := &trimCall{
+		client: c, httpClient: c.cluster.dialer.NewHTTPClient(), body: body, results: make(chan trimResult),
+		witnesses: make(map[Endpoint]*trimWitness), outcome: ErrRefused, lastErr: errors.New("no witness is reachable"),
 	}
-	return fmt.Errorf("%w: trim to offset %d: %w: %w", outcome, offset, getContextError(ctx), lastErr)
-}
-
-// refreshWitnesses asks the known processes until one answers, since the witnesses may have been replaced.
-func (c *Client) refreshWitnesses(ctx context.Context) {
-	view := c.cluster.GetView()
-	for _, source := range slices.Concat(view.Candidates, view.Witnesses) {
-		if c.fetchConfiguration(ctx, source) {
-			return
-		}
+	defer call.httpClient.CloseIdleConnections()
+	switch call.askWitnesses(ctx); {
+	case call.isCommitted:
+		return nil
+	case call.refusal != nil:
+		return fmt.Errorf("%w: trim to offset %d: %w", call.outcome, offset, call.refusal)
+	default:
+		return fmt.Errorf("%w: trim to offset %d: %w: %w", call.outcome, offset, getContextError(ctx), call.lastErr)
 	}
 }
 
-func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, body []byte) (status int, mayBeApplied bool, err error) {
-	var wasConnected atomic.Bool
+// trimCall is one call of Trim. Its requests have one ID, so they may overlap.
+type trimCall struct {
+	client     *Client
+	httpClient *http.Client
+	body       []byte
+	results    chan trimResult
+	witnesses  map[Endpoint]*trimWitness
+
+	pendingCount int
+	isCommitted  bool
+	// refusal is an answer that no retry would change.
+	outcome, refusal, lastErr error
+}
+
+// trimWitness has at most one request in flight.
+type trimWitness struct {
+	timeout     time.Duration
+	isPending   bool
+	isConnected atomic.Bool
+}
+
+type trimResult struct {
+	witness      *trimWitness
+	status       int
+	mayBeApplied bool
+	err          error
+	// isCanceled is true if err may be only the end of the call's context.
+	isCanceled bool
+}
+
+// askWitnesses returns once there is a final answer or ctx has ended, and no request is in flight.
+func (t *trimCall) askWitnesses(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var refreshing sync.WaitGroup
+	isOpen := func() bool { return ctx.Err() == nil && !t.isCommitted && t.refusal == nil }
+	for round := 0; isOpen(); round++ {
+		view := t.client.cluster.GetView()
+		for _, endpoint := range view.Witnesses {
+			if isOpen() && t.startRequest(ctx, endpoint) {
+				t.awaitResult(ctx.Done(), trimHedgeDelay)
+			}
+		}
+		if sources := slices.Concat(view.Candidates, view.Witnesses); isOpen() {
+			refreshing.Go(func() { t.client.fetchConfiguration(ctx, sources[round%len(sources)]) }) // The witnesses may have been replaced.
+			t.awaitResult(ctx.Done(), trimRetryDelay)
+		}
+	}
+	// Canceling a request that a witness has received would turn a refusal into an unknown outcome.
+	for _, witness := range t.witnesses {
+		for witness.isPending && witness.isConnected.Load() && !t.isCommitted {
+			t.applyResult(<-t.results)
+		}
+	}
+	for cancel(); t.pendingCount > 0; {
+		t.applyResult(<-t.results)
+	}
+	refreshing.Wait()
+}
+
+// startRequest returns false if the witness has a request in flight.
+func (t *trimCall) startRequest(ctx context.Context, endpoint Endpoint) bool {
+	witness := t.witnesses[endpoint]
+	if witness == nil {
+		witness = new(trimWitness)
+		t.witnesses[endpoint] = witness
+	} else if witness.isPending {
+		return false
+	}
+	witness.isConnected.Store(false)
+	witness.isPending, witness.timeout = true, witness.timeout+httpTimeoutStep
+	t.pendingCount++
+	go func() {
+		requestCtx, cancel := context.WithTimeout(ctx, witness.timeout)
+		defer cancel()
+		status, mayBeApplied, err := postTrim(requestCtx, t.httpClient, endpoint, t.body, &witness.isConnected)
+		t.results <- trimResult{witness, status, mayBeApplied, err, ctx.Err() != nil}
+	}()
+	return true
+}
+
+func (t *trimCall) awaitResult(canceled <-chan struct{}, timeout time.Duration) {
+	select {
+	case result := <-t.results:
+		t.applyResult(result)
+	case <-time.After(timeout):
+	case <-canceled:
+	}
+}
+
+func (t *trimCall) applyResult(result trimResult) {
+	result.witness.isPending = false
+	if t.pendingCount--; result.mayBeApplied {
+		t.outcome = ErrUnknown
+	}
+	switch {
+	case result.err == nil:
+		t.isCommitted = true
+	case result.status/100 == 4 && result.status != http.StatusMisdirectedRequest || isRejection(result.err):
+		t.refusal = result.err
+	case !result.isCanceled:
+		t.lastErr = result.err
+	}
+}
+
+func postTrim(ctx context.Context, httpClient *http.Client, witness Endpoint, body []byte, wasConnected *atomic.Bool) (status int, mayBeApplied bool, err error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { wasConnected.Store(true) }})
 	var reply struct {
 		Message string `json:"message"`

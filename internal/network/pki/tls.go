@@ -7,6 +7,14 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// WrongServerError reports that an address leads to a revoked server of this cluster, or to another than
+// the expected one. It says nothing about the caller's certificate, or about other addresses.
+type WrongServerError struct{ cause error }
+
+func (e *WrongServerError) Error() string { return e.cause.Error() }
+
+func (e *WrongServerError) Unwrap() error { return e.cause }
+
 // NewServerTLS returns a configuration that requires a client certificate of this cluster.
 // It leaves revocation to TrackPeer, so that the client can be told the reason.
 func (c *Credentials) NewServerTLS() *tls.Config {
@@ -42,9 +50,12 @@ func (c *Credentials) NewClientTLS(serverName string) *tls.Config {
 		case !server.Role.IsServer():
 			return wire.NewError(wire.CodeForbidden, "the server's certificate %s has role %s, expected node or witness", server.Name, server.Role)
 		case serverName != "" && server.Name != serverName:
-			return wire.NewError(wire.CodeForbidden, "the server is %s %s, expected %s", server.Role, server.Name, serverName)
+			return &WrongServerError{wire.NewError(wire.CodeForbidden, "the server is %s %s, expected %s", server.Role, server.Name, serverName)}
 		}
-		return c.revocations.checkIdentity(server)
+		if err := c.revocations.checkIdentity(server); err != nil {
+			return &WrongServerError{err}
+		}
+		return nil
 	}
 	return config
 }

@@ -47,7 +47,7 @@ func (s *socket) writeSome(data []byte, mayWait bool) (int, error) {
 func (s *socket) writeAll(data []byte) (sentBytes int, err error) {
 	for sentBytes < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.writeSome(data[sentBytes:], true)
+		byteCount, err = s.writeWhileAdvancing(data[sentBytes:])
 		sentBytes += byteCount
 	}
 	return sentBytes, err

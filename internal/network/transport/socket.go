@@ -26,6 +26,9 @@ type socket struct {
 	input *bufio.Reader
 	// runQueue is set once the socket is known to be an HTTP client's.
 	runQueue *runQueueLimiter
+	// progressTimeout is the argument of AllowSlowPeer, or 0.
+	progressTimeout atomic.Int64
+	receivedBytes   atomic.Int64
 
 	// limiter and heldSlot are set only during a client's handshake, by its goroutine.
 	limiter  *handshakeLimiter
@@ -64,7 +67,11 @@ func (s *socket) getStream() io.Reader {
 // unbufferedSocket reads whichever stream the socket has at the time.
 type unbufferedSocket struct{ *socket }
 
-func (s unbufferedSocket) Read(buffer []byte) (int, error) { return s.getStream().Read(buffer) }
+func (s unbufferedSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.getStream().Read(buffer)
+	s.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
 
 // Read gives up the handshake's slot while it waits, so that a slow peer delays nobody else.
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -73,7 +80,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	if s.limiter == nil {
 		defer s.runQueue.yield()
-		return s.getStream().Read(buffer)
+		return unbufferedSocket{s}.Read(buffer)
 	}
 	s.releaseSlot()
 	byteCount, err := s.getStream().Read(buffer)

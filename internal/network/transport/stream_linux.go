@@ -57,6 +57,16 @@ func (s *runtimeStream) measureQueueDelay() (delay time.Duration) {
 	return delay
 }
 
+// measureDelivery returns what the peer has acknowledged, and the time since data was last sent. Both are 0 if unknown.
+func (s *runtimeStream) measureDelivery() (acknowledgedBytes uint64, idleTime time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			acknowledgedBytes, idleTime = info.Bytes_acked, time.Duration(info.Last_data_sent)*time.Millisecond
+		}
+	})
+	return acknowledgedBytes, idleTime
+}
+
 func (s *runtimeStream) Read(buffer []byte) (int, error) {
 	return s.reader.run(s.raw.Read, buffer, true)
 }

@@ -18,6 +18,8 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 
 func (s *runtimeStream) measureQueueDelay() time.Duration { return 0 }
 
+func (s *runtimeStream) measureDelivery() (uint64, time.Duration) { return 0, 0 }
+
 func (s *runtimeStream) WriteSome(data []byte, mayWait bool) (int, error) {
 	if !mayWait {
 		return 0, ErrWouldBlock

@@ -163,7 +163,7 @@ func TestTimeIsReleasedOnlyIfAllClaimedLogWasSearched(t *testing.T) {
 			}
 			catalog := makeCatalog(segmentsByPeer)
 			n.replica = &scriptedReplica{testNode: n, editView: func(view *readview.View) { view.Catalog = catalog }, answers: test.answers}
-			if offset, err := n.findEarlierTime(t.Context(), time.Unix(2, 0), errReleased); !errors.Is(err, test.expected) || err == nil && offset != 1 {
+			if offset, err := (&readStream{service: n.Service}).findEarlierTime(t.Context(), time.Unix(2, 0), errReleased); !errors.Is(err, test.expected) || err == nil && offset != 1 {
 				t.Fatalf("the result is offset %d and error %v, expected offset 1 or error %#v", offset, err, test.expected)
 			}
 		})

@@ -141,6 +141,7 @@ func (r *readStream) sendArchived(ctx context.Context, view *readview.View) erro
 // awaitArchived sends nothing before the archive has answered, unless the read has
 // started, so that a read of released log is refused like any other.
 func (r *readStream) awaitArchived(reader *archive.Reader) (batches []byte, err error) {
+	defer r.disk.startArchiveWait()()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -213,8 +214,8 @@ func (r *readStream) sendArchivedMessage(ctx context.Context, log *archive.Log, 
 			err = r.encodeLeased(ctx, batchBytes, func(buffer []byte) error {
 				ctx, cancel := context.WithTimeout(ctx, forwardTimeout) // Other readers wait for this lease.
 				defer cancel()
-				r.message.Batches = buffer
-				return log.Reread(ctx, first.Start, buffer)
+				r.message.Batches = make([]byte, len(buffer)) // After a failure the store may still write to it, so it cannot be pooled.
+				return log.Reread(ctx, first.Start, r.message.Batches)
 			})
 		}
 	}

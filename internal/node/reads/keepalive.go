@@ -21,6 +21,8 @@ type diskProgress struct {
 	// startedAt is when the current disk operation, or the wait for Limits.diskReads, began. It is nil in between.
 	startedAt atomic.Pointer[time.Time]
 	isQueued  atomic.Bool
+	// archiveProgressAt is when the archive last moved bytes for this read, or nil.
+	archiveProgressAt atomic.Pointer[time.Time]
 }
 
 // runOperation calls operation, within the limit on concurrent reads if isLimited.
@@ -42,10 +44,18 @@ func (p *diskProgress) runOperation(ctx context.Context, isLimited bool, operati
 	return operation()
 }
 
+// startArchiveWait treats the archive like a disk until stop is called.
+func (p *diskProgress) startArchiveWait() (stop func()) {
+	p.startedAt.Store(new(time.Now()))
+	return func() { p.startedAt.Store(nil) }
+}
+
+func (p *diskProgress) recordArchiveProgress() { p.archiveProgressAt.Store(new(time.Now())) }
+
 func (p *diskProgress) isStalled() bool {
-	startedAt, lastReadAt := p.startedAt.Load(), p.limits.lastDiskReadAt.Load()
-	isQueueMoving := p.isQueued.Load() && lastReadAt != nil && time.Since(*lastReadAt) < diskStallTimeout
-	return startedAt != nil && time.Since(*startedAt) >= diskStallTimeout && !isQueueMoving
+	isRecent := func(moment *time.Time) bool { return moment != nil && time.Since(*moment) < diskStallTimeout }
+	startedAt, isQueueMoving := p.startedAt.Load(), p.isQueued.Load() && isRecent(p.limits.lastDiskReadAt.Load())
+	return startedAt != nil && !isRecent(startedAt) && !isQueueMoving && !isRecent(p.archiveProgressAt.Load())
 }
 
 // watchedThrottle keeps the wait for a grant from counting as part of a disk operation.

@@ -16,9 +16,11 @@ import (
 	"github.com/epochlog/epochlog/internal/node/readview"
 
 	"github.com/epochlog/epochlog/internal/clock"
+	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/node/archiver"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -116,6 +118,7 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	defer s.streamCount.Add(-1)
 	s.metrics.StreamCount.Inc()
 	defer s.metrics.StreamCount.Dec()
+	transport.AllowSlowPeer(ctx, deliveryTimeout)
 	view, err := s.awaitReadable(ctx, &request)
 	if err == nil && !isForwarded {
 		err = s.awaitStart(ctx, &request, &view)
@@ -126,6 +129,7 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	scheduled := s.newScheduledSink(ctx, sink)
 	stream := &readStream{service: s, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes, disk: diskProgress{limits: s.limits}}
 	if frames, hasFrames := sink.(*frameSink); hasFrames && request.AcceptsKeepalives {
+		ctx = archive.WithProgress(ctx, stream.disk.recordArchiveProgress)
 		defer frames.startKeepalives(stream.disk.isStalled)()
 	}
 	if stream.cursor, err = stream.openCursor(ctx, request, &view, isForwarded); err != nil {

@@ -28,7 +28,7 @@ func (r *readStream) openCursor(ctx context.Context, request wire.ReadRequest, v
 	case request.IncludeArchive && isForwarded:
 		request.From = new(view.GetOldestStored())
 	case request.IncludeArchive:
-		err = s.findOldest(ctx, &request, view)
+		err = r.findOldest(ctx, &request, view)
 	}
 	if err != nil {
 		return nil, err
@@ -45,9 +45,10 @@ func (r *readStream) openCursor(ctx context.Context, request wire.ReadRequest, v
 }
 
 // findOldest sets request.From to the oldest record of any holder. It refuses to skip one that only an unreachable member has.
-func (s *Service) findOldest(ctx context.Context, request *wire.ReadRequest, view *readview.View) error {
+func (r *readStream) findOldest(ctx context.Context, request *wire.ReadRequest, view *readview.View) error {
+	s, stopWait := r.service, r.disk.startArchiveWait()
 	first, err := s.findFirstArchived(ctx, view)
-	if err != nil {
+	if stopWait(); err != nil {
 		return err
 	}
 	first = min(first, view.FirstOffset, view.GetOldestStored())
@@ -89,7 +90,7 @@ func (r *readStream) findTime(ctx context.Context, request *wire.ReadRequest, vi
 		if end := view.Saved.Offset; end != searchedEnd {
 			offset, err := r.seekTime(ctx, request.Since)
 			if errors.Is(err, errReleased) && !isForwarded {
-				offset, err = s.findEarlierTime(ctx, request.Since, err)
+				offset, err = r.findEarlierTime(ctx, request.Since, err)
 			}
 			if searchedEnd = end; err != nil || offset < end || !request.Follow {
 				request.From = new(min(offset, end))
@@ -144,7 +145,8 @@ func convertToUnixNano(since time.Time) int64 {
 
 // findEarlierTime asks the other holders for a time that the local log lacks, which absence reports. The time
 // may be in any range that the node lacks, so it is released only if all claimed log has been searched.
-func (s *Service) findEarlierTime(ctx context.Context, since time.Time, absence error) (ids.Offset, error) {
+func (r *readStream) findEarlierTime(ctx context.Context, since time.Time, absence error) (ids.Offset, error) {
+	s := r.service
 	if first := s.log.GetState().First.Offset; first > s.replica.GetReadView().GetStoredFirst() {
 		if err := s.awaitRelease(ctx, first-1); err != nil {
 			return 0, err
@@ -165,8 +167,9 @@ func (s *Service) findEarlierTime(ctx context.Context, since time.Time, absence 
 			forwardError = err
 		}
 	}
+	stopWait := r.disk.startArchiveWait()
 	offset, archiveError := s.findArchivedTime(ctx, since, &view)
-	if archiveError == nil {
+	if stopWait(); archiveError == nil {
 		return offset, nil
 	}
 	if extent := s.replica.GetArchiveView().Extent; extent != nil && errors.Is(archiveError, errReleased) {

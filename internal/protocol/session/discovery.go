@@ -8,7 +8,7 @@ import (
 )
 
 // A Cluster follows the members in three ways. Every node announces new processes on its links.
-// When the last link breaks, one Session connects again even if it is idle. And a search that the
+// When the last link ends, one Session connects again even if it is idle. And a search that the
 // known nodes cannot end asks the witnesses, since all of those nodes may have been replaced.
 
 // The Sessions of a Cluster ask one witness at a time. The interval grows with the stall, so that the
@@ -44,9 +44,14 @@ func (s *Session) askWitness(now time.Time) {
 	}
 }
 
-// restoreContact runs when a link that had answered has failed.
-func (s *Session) restoreContact() {
-	if s.cluster.answeredLinkCount.Load() == 0 && s.contactQuery.element == nil {
+// HasLostContact reports whether a node has answered some Session, and no link to one is left.
+func (c *Cluster) HasLostContact() bool {
+	return c.answeredLinkCount.Load() == 0 && len(c.GetView().Members) > 0
+}
+
+// RestoreContact must follow the closing of a link that had answered, by any Session of the Cluster.
+func (s *Session) RestoreContact() {
+	if s.cluster.HasLostContact() && s.contactQuery.element == nil {
 		s.contactQuery = Query{Kind: QueryConnection, Done: func(wire.Bounds, error) {}}
 		s.StartQuery(&s.contactQuery)
 	}

@@ -138,7 +138,7 @@ func (s *Session) HandleLinkError(l *Link, err error, isRejection bool) {
 	if !l.isClosed {
 		now := s.driver.ReadClock()
 		if s.failLink(l, now, err, isRejection); l.hasAnswered && !isRejection {
-			s.restoreContact()
+			s.RestoreContact()
 		}
 		s.reconcile(now)
 	}

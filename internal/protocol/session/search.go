@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/backoff"
@@ -16,6 +17,8 @@ const (
 	switchoverSpread = 800 * time.Millisecond
 	// maxWatchers bounds the nodes at which a Session waits for the next term.
 	maxWatchers = 3
+	// rejectionGrace is how long a silent node or a witness has to lead to a primary after other nodes have rejected the Session.
+	rejectionGrace = 1500 * time.Millisecond
 )
 
 var redialBackoff = backoff.Policy{Min: 50 * time.Millisecond, Max: time.Second}
@@ -36,6 +39,8 @@ type search struct {
 	switchoverTime time.Time
 	// lastSearchTime is when the Session last needed a watcher.
 	lastSearchTime time.Time
+	// rejectionTime is when the rejectionGrace began, or zero.
+	rejectionTime  time.Time
 	silenceTimeout time.Duration
 	lastErr        error
 }
@@ -147,21 +152,37 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 	}
 }
 
-// checkExhaustion turns to the witnesses if no node is left to ask. It fails all waiting
-// calls if one of the nodes rejected the Session's certificate, cluster or protocol.
+// checkExhaustion turns to the witnesses if no node is left to ask. It fails all waiting calls if one
+// of the nodes then rejected the Session's certificate, cluster or protocol, or if most have and no other answers.
 func (s *Session) checkExhaustion(now time.Time) {
+	view, search := s.cluster.GetView(), &s.search
 	var rejection error
-	for _, candidate := range s.cluster.GetView().Candidates {
-		failed, hasFailed := s.search.failures[candidate.Name]
-		if !hasFailed {
-			return
+	var failedCount, rejectionCount int
+	for _, candidate := range view.Candidates {
+		failed, hasFailed := search.failures[candidate.Name]
+		if hasFailed {
+			failedCount++
 		}
 		if failed.isRejection {
 			rejection = failed.err
+			rejectionCount++
 		}
 	}
-	if s.askWitness(now); rejection != nil {
-		s.search.lastErr, s.search.failures = rejection, nil
+	isExhausted := failedCount == len(view.Candidates)
+	if isExhausted {
+		s.askWitness(now)
+	}
+	if rejection == nil || !isExhausted && (2*rejectionCount <= len(view.Candidates) || slices.ContainsFunc(s.links, func(l *Link) bool { return l.hasAnswered })) {
+		search.rejectionTime = time.Time{}
+		return
+	}
+	if search.rejectionTime.IsZero() {
+		search.rejectionTime = now
+	}
+	// Another cluster may have taken over the address of a retired node.
+	mayHaveMoved := len(view.Witnesses) > 0 && HasCode(rejection, wire.CodeWrongCluster)
+	if search.lastErr = rejection; isExhausted && !mayHaveMoved || s.hasPassed(now, search.rejectionTime.Add(rejectionGrace)) {
+		search.failures, search.rejectionTime = nil, time.Time{}
 		s.Producer.Cancel(nil, rejection)
 		s.queries.failAll(rejection)
 	}

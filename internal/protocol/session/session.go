@@ -156,7 +156,9 @@ func (s *Session) reconcile(now time.Time) {
 		s.Producer.Resume()
 	}
 	s.advanceQueries(now, view)
-	s.expireLinks(now)
+	if s.expireLinks(now); !s.search.rejectionTime.IsZero() {
+		s.checkExhaustion(now)
+	}
 	if watcherCount, isStalled := s.getWatcherCount(now, view); watcherCount > 0 {
 		s.search.lastSearchTime = now
 		s.extendSearch(now, view, watcherCount, isStalled)

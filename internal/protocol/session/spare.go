@@ -43,6 +43,7 @@ func (s *Session) maintainLinks(now time.Time, view *View) {
 	expiry := s.search.lastSearchTime.Add(s.addJitter(s.getSurplusLifetime()))
 	if slices.ContainsFunc(s.links, isSurplus) && s.hasPassed(now, expiry) {
 		s.closeLinks(isSurplus)
+		s.RestoreContact()
 	}
 	switch {
 	case !hasSuccessor || s.findLink(successor.Name) != nil:

@@ -80,7 +80,7 @@ func Open(ctx context.Context, store Store, cluster ids.ClusterID) (*Archive, er
 // second time, and so refuses a store that ignores the condition.
 func Create(ctx context.Context, store Store, identity Identity) (*Archive, error) {
 	cluster := identity.Cluster
-	if directory, isDirectory := store.(*fileStore); isDirectory {
+	if directory, isDirectory := store.(interface{ createRoot() error }); isDirectory {
 		if err := directory.createRoot(); err != nil {
 			return nil, err
 		}

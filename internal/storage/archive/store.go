@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,14 +102,15 @@ func OpenStore(location string, options StoreOptions) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	var store Store = &fileStore{root: parsed.Path, limit: options.LimitFile}
-	if parsed.Scheme != "file" {
-		if store, err = openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options); err != nil {
-			return nil, err
-		}
+	if parsed.Scheme == "file" {
+		directory := &fileStore{root: parsed.Path, limit: options.LimitFile}
+		return directoryStore{timeoutStore{limitFileCalls(directory, parsed.Path), cmp.Or(options.Timeout, defaultFileTimeout)}, directory}, nil
 	}
-	if options.Timeout > 0 {
-		store = timeoutStore{store, options.Timeout}
+	store, err := openS3Store(parsed.Host, strings.Trim(parsed.Path, "/"), options)
+	if err != nil {
+		return nil, err
+	} else if options.Timeout > 0 {
+		return timeoutStore{store, options.Timeout}, nil
 	}
 	return store, nil
 }

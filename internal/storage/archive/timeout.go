@@ -21,8 +21,8 @@ func (s timeoutStore) List(ctx context.Context, directory, after string, limit i
 	return callWithTimeout(ctx, s.timeout, func(ctx context.Context) ([]Entry, error) { return s.Store.List(ctx, directory, after, limit) })
 }
 
-func callWithTimeout[T any](ctx context.Context, timeout time.Duration, call func(context.Context) (T, error)) (zero T, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+func callWithTimeout[T any](parent context.Context, timeout time.Duration, call func(context.Context) (T, error)) (zero T, _ error) {
+	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the archive's store has not answered for %v", timeout)) })
 	defer timer.Stop()
@@ -33,6 +33,7 @@ func callWithTimeout[T any](ctx context.Context, timeout time.Duration, call fun
 		result, err = call(observeProgress(ctx, func() {
 			if ctx.Err() == nil {
 				timer.Reset(timeout)
+				noteProgress(parent)
 			}
 		}))
 		done <- err
