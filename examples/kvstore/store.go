@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -55,6 +56,9 @@ func (s *Store) Update(ctx context.Context, key string, compute func(current *st
 		value, err := compute(s.findValue(key))
 		if err != nil {
 			return err
+		}
+		if !utf8.ValidString(key) || value != nil && !utf8.ValidString(*value) { // JSON would replace the invalid bytes.
+			return fmt.Errorf("key %q or its value is not valid UTF-8", key)
 		}
 		data, err := json.Marshal(mutation{Version: mutationVersion, Key: key, Value: value})
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -122,7 +121,8 @@ func (j *appendJob) submitAtomically(input io.Reader) error {
 	if err != nil || recordCount == 0 {
 		return err
 	}
-	return j.submit(j.results.newCallback(recordCount), slices.AppendSeq(make([][]byte, 0, recordCount), payload.Records())...)
+	j.results.submittedCount.Add(int64(recordCount))
+	return j.pipeline.AppendPayload(j.expectedOffset, j.results.newCallback(recordCount), payload)
 }
 
 func (j *appendJob) scanRecords(input io.Reader, handleRecord func([]byte) error) error {
@@ -139,12 +139,12 @@ func (j *appendJob) scanRecords(input io.Reader, handleRecord func([]byte) error
 	return nil
 }
 
-func (j *appendJob) submit(done func(client.Offset, error), records ...[]byte) error {
-	j.results.submittedCount.Add(int64(len(records)))
+func (j *appendJob) submit(done func(client.Offset, error), data []byte) error {
+	j.results.submittedCount.Add(1)
 	if j.expectedOffset == nil {
-		return j.pipeline.Append(done, records...)
+		return j.pipeline.Append(done, data)
 	}
 	expectedOffset := *j.expectedOffset
-	*j.expectedOffset += client.Offset(len(records))
-	return j.pipeline.AppendAt(expectedOffset, done, records...)
+	*j.expectedOffset++
+	return j.pipeline.AppendAt(expectedOffset, done, data)
 }

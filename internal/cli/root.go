@@ -92,6 +92,7 @@ func NewRootCommand() *cobra.Command {
 		newDemoCommand(), newDevCommand(), newFaultsCommand(),
 	})
 	classifyErrors(root)
+	useDecimalFlags(root)
 	return root
 }
 

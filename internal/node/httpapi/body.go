@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -56,45 +57,60 @@ func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body *chec
 	if request.ContentLength > maxAppendBodyBytes {
 		return nil, nil, tooLarge()
 	}
-	body, release = new(checkedBody), func() {}
-	for _, class := range b {
-		// A chunked body has no known size. It moves through the classes, and
-		// one byte beyond a limit shows that it does not fit.
-		limit := request.ContentLength
-		if limit < 0 {
-			limit = class.maxBodyBytes
-		} else if limit > class.maxBodyBytes {
-			continue
+	body, held := new(checkedBody), new(reservation)
+	// A chunked body has no known size. Its limit doubles whenever one more byte shows that it does not fit.
+	limit := request.ContentLength
+	if limit < 0 {
+		limit = b[0].maxBodyBytes
+	}
+	for ; err == nil; limit = min(2*limit, maxAppendBodyBytes) {
+		class := b[slices.IndexFunc(b, func(class sizeClass) bool { return limit <= class.maxBodyBytes })]
+		if err = class.reserve(request.Context(), held, limit, copyCount); err != nil {
+			break
 		}
-		releaseNext, err := class.reserve(request.Context(), limit, copyCount)
-		release()
-		if err != nil {
-			return nil, nil, err
-		}
-		release = releaseNext
 		body.data = append(make([]byte, 0, limit+1), body.data...)
-		if err = body.fillBuffer(request.Body); errors.Is(err, io.EOF) {
-			return body, release, nil
-		}
-		if err != nil {
-			release()
-			return nil, nil, convertBodyError(err)
+		switch err = body.fillBuffer(request.Body); {
+		case errors.Is(err, io.EOF):
+			return body, held.release, nil
+		case err != nil:
+			err = convertBodyError(err)
+		case limit == maxAppendBodyBytes:
+			err = tooLarge()
 		}
 	}
-	release()
-	return nil, nil, tooLarge()
+	held.release()
+	return nil, nil, err
 }
 
-func (c sizeClass) reserve(ctx context.Context, bodyBytes, copyCount int64) (release func(), err error) {
-	budget, weight := c.memory, (bodyBytes+1)*copyCount
-	if !budget.TryAcquire(weight) {
+// reservation is what one request holds of one class's memory.
+type reservation struct {
+	memory    *semaphore.Weighted
+	byteCount int64
+}
+
+func (r *reservation) release() {
+	if r.memory != nil {
+		r.memory.Release(r.byteCount)
+	}
+}
+
+// reserve grows held, or moves it to this class. A failure leaves it unchanged.
+func (c sizeClass) reserve(ctx context.Context, held *reservation, bodyBytes, copyCount int64) error {
+	weight, keptBytes := (bodyBytes+1)*copyCount, int64(0)
+	if held.memory == c.memory {
+		keptBytes = held.byteCount
+	}
+	if !c.memory.TryAcquire(weight - keptBytes) {
 		ctx, cancel := context.WithTimeout(ctx, maxBudgetWait)
 		defer cancel()
-		if err := budget.Acquire(ctx, weight); err != nil {
-			return nil, wire.NewError(wire.CodeOverloaded, "no memory for a body of %d bytes became free within %s", bodyBytes, maxBudgetWait)
+		if err := c.memory.Acquire(ctx, weight-keptBytes); err != nil {
+			return wire.NewError(wire.CodeOverloaded, "no memory for a body of %d bytes became free within %s", bodyBytes, maxBudgetWait)
 		}
 	}
-	return func() { budget.Release(weight) }, nil
+	held.byteCount -= keptBytes
+	held.release()
+	*held = reservation{c.memory, weight}
+	return nil
 }
 
 // fillBuffer reads until data is at its capacity or source fails. Unlike
