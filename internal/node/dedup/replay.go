@@ -46,8 +46,11 @@ func (r *Replay) Advance(log *wal.Log) (err error) {
 }
 
 func (r *Replay) replayBatch(batch record.Batch) error {
+	unixSeconds := batch.UnixNano / int64(time.Second)
 	if batch.Kind == record.KindCheckpoint {
-		return r.restoreCheckpoint(record.NewCheckpointReader(batch.Body()))
+		err := r.restoreCheckpoint(record.NewCheckpointReader(batch.Body()))
+		r.table.unixSeconds = unixSeconds
+		return err
 	}
 	if r.table == nil {
 		return errors.New("the last segment does not start with a checkpoint")
@@ -57,7 +60,11 @@ func (r *Replay) replayBatch(batch record.Batch) error {
 		if err != nil {
 			return err
 		}
-		r.table.Add(&entry, entry.Payload.ComputeChecksum(), offset, batch.UnixNano/int64(time.Second))
+		if entry.RecordCount == 0 {
+			r.table.Release(entry.Producer)
+		} else {
+			r.table.Add(&entry, entry.Payload.ComputeChecksum(), offset, unixSeconds)
+		}
 		offset += ids.Offset(entry.RecordCount)
 	}
 	return nil

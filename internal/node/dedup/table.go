@@ -19,6 +19,8 @@ const (
 	retainedProducerCount = 1 << 16
 	// maxProducerCount leaves room, so that eviction scans the table rarely.
 	maxProducerCount = retainedProducerCount + retainedProducerCount/16
+	// A longer step between two batches than maxClockStep is not idle time: it may be another clock, or one that was set.
+	maxClockStep = time.Minute
 	// maxCheckpointBytes bounds the table in a checkpoint.
 	maxCheckpointBytes = 16 << 20
 )
@@ -31,6 +33,8 @@ type Table struct {
 	producers     []record.Producer
 	indexes       map[ids.ProducerID]int
 	expiredBefore ids.Offset
+	// unixSeconds is the time of the last append or checkpoint.
+	unixSeconds int64
 }
 
 // NewTable returns the table of an empty log.
@@ -73,10 +77,12 @@ func (t *Table) remove(index int) {
 // Release forgets a producer of which no transmission can arrive any more.
 // Unlike an expiry it leaves expiredBefore alone, which would make the retries
 // of other producers' first appends end as unknown.
-func (t *Table) Release(id ids.ProducerID) {
-	if index, isKnown := t.indexes[id]; isKnown {
+func (t *Table) Release(id ids.ProducerID) (wasKnown bool) {
+	index, wasKnown := t.indexes[id]
+	if wasKnown {
 		t.remove(index)
 	}
+	return wasKnown
 }
 
 // ClassifyAppend looks up a request. With CodeOK it is new, unless isDuplicate says
@@ -119,7 +125,7 @@ func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids
 
 // Add records that entry, whose payload has checksum, was stored at offset.
 func (t *Table) Add(entry *record.Entry, checksum record.Checksum, offset ids.Offset, unixSeconds int64) {
-	if entry.Producer == (ids.ProducerID{}) {
+	if t.advanceClock(unixSeconds); entry.Producer == (ids.ProducerID{}) {
 		return
 	}
 	index, isKnown := t.indexes[entry.Producer]
@@ -135,6 +141,15 @@ func (t *Table) Add(entry *record.Entry, checksum record.Checksum, offset ids.Of
 		return entry.Sequence-stored.Sequence > ids.Sequence(entry.UnresolvedCount)
 	})
 	producer.Appends = append(producer.Appends, record.ProducerAppend{Sequence: entry.Sequence, Offset: offset})
+}
+
+func (t *Table) advanceClock(unixSeconds int64) {
+	if step := unixSeconds - t.unixSeconds; max(step, -step) > int64(maxClockStep/time.Second) {
+		for index := range t.producers {
+			t.producers[index].LastActive += step
+		}
+	}
+	t.unixSeconds = unixSeconds
 }
 
 // expireIdle forgets idle producers. A wrong clock cannot cause a duplicate,
@@ -181,6 +196,7 @@ func getLastAppend(producer *record.Producer) record.ProducerAppend {
 
 // AppendCheckpoint expires the producers that are idle or do not fit, and appends a checkpoint's body to buffer.
 func (t *Table) AppendCheckpoint(now time.Time, buffer []byte, terms record.TermHistory) []byte {
+	t.advanceClock(now.Unix())
 	t.expireIdle(now)
 	for start := len(buffer); ; t.keepMostRecent(len(t.producers) / 2) {
 		checkpoint := record.Checkpoint{Terms: terms, ExpiredBefore: t.expiredBefore, Producers: t.producers}

@@ -62,10 +62,10 @@ func (p *primary) loadProducers() {
 	}
 }
 
-// ReleaseProducer handles a wire.CloseProducer. It is not logged: a successor may keep
-// the entry until it expires, which costs only space.
+// ReleaseProducer handles a wire.CloseProducer. A later append's batch logs it, so that closed
+// producers do not displace live ones from a successor's table.
 func (n *Node) ReleaseProducer(id ids.ProducerID) {
-	if n.primary != nil && n.primary.sequencer.producers != nil {
-		n.primary.sequencer.producers.Release(id)
+	if n.primary != nil && n.primary.sequencer.producers != nil && n.primary.sequencer.producers.Release(id) {
+		n.primary.sequencer.released = append(n.primary.sequencer.released, id)
 	}
 }

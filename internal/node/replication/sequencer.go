@@ -31,6 +31,8 @@ type sequencer struct {
 	term ids.Term
 	// producers is nil until the primary has replayed the last segment.
 	producers *dedup.Table
+	// released holds the producers whose release is not in the log yet.
+	released []ids.ProducerID
 	// open is the batch being filled: room for the header, then entries.
 	open            []byte
 	openRecordCount int
@@ -74,6 +76,11 @@ func (s *sequencer) getNextOffset() ids.Offset { return s.end.Offset + ids.Offse
 // add puts entry into the open batch. If that is then full, it may alias the
 // payload, and must be sealed at once.
 func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Checksum) {
+	// A producer has appended before its release, so two for each append keep up with any rate.
+	for count := 0; count < 2 && len(s.released) > 0; count++ {
+		s.open, s.openChecksums = (&record.Entry{Producer: s.released[0]}).AppendTo(s.open), append(s.openChecksums, 0)
+		s.released = s.released[1:]
+	}
 	s.producers.Add(entry, checksum, s.getNextOffset(), now.Unix())
 	s.openRecordCount += entry.RecordCount
 	if len(entry.Payload) >= minTailBytes {
@@ -101,7 +108,7 @@ func (s *sequencer) seal(now time.Time, segmentBytes int64) error {
 
 func (s *sequencer) writeCheckpoint(now time.Time) error {
 	s.open = s.producers.AppendCheckpoint(now, s.open[:record.HeaderSize], s.log.GetState().Terms)
-	s.checkpointBytes = int64(len(s.open))
+	s.checkpointBytes, s.released = int64(len(s.open)), nil
 	err := s.writeBatch(now, record.KindCheckpoint)
 	s.segmentStart = s.end.Position
 	return err

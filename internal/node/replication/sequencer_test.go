@@ -71,7 +71,7 @@ func TestReplayInStepsRebuildsThePrimarysTable(t *testing.T) {
 	var replay dedup.Replay
 	for _, producerCount := range []int{500, 100, 900} {
 		addProducers(t, s, producerCount)
-		require.NoError(t, s.writeCheckpoint(time.Now().Add(24*time.Hour))) // Expires them all.
+		require.NoError(t, s.writeCheckpoint(appendEachMinute(t, s, time.Now(), 2*time.Hour))) // Expires them all.
 		addProducers(t, s, producerCount/2)
 		require.NoError(t, s.writeCheckpoint(time.Now()))
 		addProducers(t, s, producerCount/4)
