@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -24,6 +25,8 @@ type budget struct {
 	waiterCount atomic.Int64
 	// hasProgress is set by any sign that the bytes in use will be returned.
 	hasProgress atomic.Bool
+	// classBytes, if not nil, splits usedBytes by getSizeClass. Each release must then match one grant.
+	classBytes []atomic.Int64
 
 	mutex sync.Mutex
 	// waiters is sorted by finishTag.
@@ -40,18 +43,37 @@ type budgetWaiter struct {
 
 func newBudget(capacity int64) *budget { return &budget{capacity: capacity} }
 
+// newUploadBudget returns a budget whose holders may be slow. A waiter therefore does not block
+// smaller ones while it would not fit even if none of those held any bytes.
+func newUploadBudget(capacity int64) *budget {
+	return &budget{capacity: capacity, classBytes: make([]atomic.Int64, getSizeClass(capacity)+1)}
+}
+
+func getSizeClass(byteCount int64) int { return bits.Len64(uint64(byteCount)) }
+
 // tryAcquire takes byteCount, which release gives back, if nobody waits and it fits.
 func (b *budget) tryAcquire(byteCount int64) bool { return !b.isAwaited() && b.take(byteCount) }
 
 func (b *budget) isAwaited() bool { return b.waiterCount.Load() > 0 }
 
+func (b *budget) hasRoom(usedBytes, byteCount int64) bool {
+	return usedBytes+2*byteCount <= b.capacity || usedBytes <= b.capacity/4 && usedBytes+byteCount <= b.capacity
+}
+
+func (b *budget) countClassBytes(byteCount, sign int64) {
+	if b.classBytes != nil {
+		b.classBytes[getSizeClass(byteCount)].Add(sign * byteCount)
+	}
+}
+
 func (b *budget) take(byteCount int64) bool {
 	for {
 		usedBytes := b.usedBytes.Load()
-		if usedBytes+2*byteCount > b.capacity && (usedBytes > b.capacity/4 || usedBytes+byteCount > b.capacity) {
+		if !b.hasRoom(usedBytes, byteCount) {
 			return false
 		}
 		if b.usedBytes.CompareAndSwap(usedBytes, usedBytes+byteCount) {
+			b.countClassBytes(byteCount, 1)
 			return true
 		}
 	}
@@ -73,6 +95,7 @@ func (b *budget) enqueue(byteCount int64, done func(isGranted bool)) {
 
 func (b *budget) release(byteCount int64) {
 	b.usedBytes.Add(-byteCount)
+	b.countClassBytes(byteCount, -1)
 	if b.isAwaited() {
 		b.hasProgress.Store(true)
 		b.mutex.Lock()
@@ -90,9 +113,32 @@ func (b *budget) grantWaiters() {
 		b.waiterCount.Add(-1)
 		granted.done(true)
 	}
+	if len(b.waiters) > 1 {
+		b.grantSmallerWaiters()
+	}
 	if len(b.waiters) == 0 && b.stallTimer != nil && b.stallTimer.Stop() {
 		b.stallTimer = nil
 	}
+}
+
+// grantSmallerWaiters serves the size classes below those whose bytes alone block the first waiter.
+func (b *budget) grantSmallerWaiters() {
+	blockingClass := len(b.classBytes)
+	for usedBytes := int64(0); blockingClass > 0 && b.hasRoom(usedBytes, b.waiters[0].byteCount); {
+		blockingClass--
+		usedBytes += b.classBytes[blockingClass].Load()
+	}
+	if blockingClass == 0 {
+		return
+	}
+	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *budgetWaiter) bool {
+		if getSizeClass(waiter.byteCount) >= blockingClass || !b.take(waiter.byteCount) {
+			return false
+		}
+		b.waiterCount.Add(-1)
+		waiter.done(true)
+		return true
+	})
 }
 
 func (b *budget) refuseIfStalled() {

@@ -92,7 +92,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		logChanges:     make(chan struct{}, 1),
 		idleLogTimeout: defaultIdleLogTimeout,
 		committerDone:  make(chan struct{}),
-		uploads:        newBudget(maxUploadBytes),
+		uploads:        newUploadBudget(maxUploadBytes),
 		unsaved:        newBudget(maxUnsavedBytes),
 		bandwidth:      traffic.NewLimiters(),
 	}

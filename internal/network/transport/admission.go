@@ -32,6 +32,8 @@ const (
 // connectionTable holds a server's open sockets, and enforces the limits on their number.
 type connectionTable struct {
 	maxClients int
+	// reserveDivisor, if above 1, shrinks adminReserve and handshakeReserve for a low RLIMIT_NOFILE.
+	reserveDivisor int
 
 	mutex sync.Mutex
 	// pending holds the sockets that are not admitted yet, oldest first.
@@ -52,13 +54,19 @@ func computeConnectionLimit(configured int) (int, error) {
 	return min(cmp.Or(configured, DefaultMaxConnections), max(descriptorCount-reservedDescriptors, descriptorCount/4)), err
 }
 
+// computeReserveDivisor keeps the reserves at the share of RLIMIT_NOFILE that they have of reservedDescriptors.
+func computeReserveDivisor() int {
+	descriptorCount, _ := getDescriptorLimit() // computeConnectionLimit reports its error.
+	return 1 + (reservedDescriptors-1)/max(descriptorCount, 1)
+}
+
 // addSocket records a new socket. In a full table it closes the oldest pending one instead of
 // refusing the new one, so that idle sockets cannot keep an authenticated peer out.
 func (t *connectionTable) addSocket(accepted *socket) {
 	t.mutex.Lock()
 	t.entries[accepted] = tableEntry{pending: t.pending.PushBack(accepted)}
 	oldest := t.pending.Front().Value.(*socket)
-	isFull := t.pending.Len()+t.clientCount > t.maxClients+adminReserve+handshakeReserve
+	isFull := t.pending.Len()+t.clientCount > t.maxClients+(adminReserve+handshakeReserve)/t.reserveDivisor
 	t.mutex.Unlock()
 	if isFull {
 		_ = oldest.Close()
@@ -70,7 +78,7 @@ func (t *connectionTable) admitSocket(accepted *socket, class connectionClass) *
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry, isOpen := t.entries[accepted]
-	if !isOpen || class == classClient && t.clientCount >= t.maxClients || class == classAdmin && t.clientCount >= t.maxClients+adminReserve {
+	if !isOpen || class == classClient && t.clientCount >= t.maxClients || class == classAdmin && t.clientCount >= t.maxClients+adminReserve/t.reserveDivisor {
 		return wire.NewError(wire.CodeOverloaded, "the server is at its limit of %d client connections (max_connections)", t.maxClients)
 	}
 	t.pending.Remove(entry.pending)

@@ -90,7 +90,7 @@ func (s *Server) newAcceptor() (*acceptor, error) {
 	a := &acceptor{
 		Server: s, logger: cmp.Or(s.Logger, slog.Default()), logLimiter: rate.Sometimes{First: 20, Interval: time.Second},
 		runQueue:  newRunQueueLimiter(),
-		tlsConfig: s.Credentials.NewServerTLS(), table: connectionTable{maxClients: maxClients, entries: map[*socket]tableEntry{}},
+		tlsConfig: s.Credentials.NewServerTLS(), table: connectionTable{maxClients: maxClients, reserveDivisor: computeReserveDivisor(), entries: map[*socket]tableEntry{}},
 	}
 	if maxClients < cmp.Or(s.MaxConnections, DefaultMaxConnections) {
 		a.logger.Info("the open file limit (ulimit -n) lowers max_connections", "max_connections", maxClients)
