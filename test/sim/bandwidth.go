@@ -36,7 +36,7 @@ func (q *egressQueue) enqueue(now time.Duration, byteCount int) time.Duration {
 
 // sendCharged sends a frame of which the scheduler has granted grantedBytes, and then calls onSent.
 // As on a host, a large excess over a grant enters the interface in further granted pieces.
-func (n *nodeShell) sendCharged(output *socket, frame []byte, grantedBytes int, onSent func()) {
+func (n *nodeShell) sendCharged(output *socket, frame []byte, grantedBytes int, priority *traffic.Priority, onSent func()) {
 	egress, unsentBytes := &n.host.egress, len(frame)
 	var sendPiece func(byteCount int)
 	sendPiece = func(byteCount int) {
@@ -45,14 +45,24 @@ func (n *nodeShell) sendCharged(output *socket, frame []byte, grantedBytes int, 
 		}
 		egress.isLowerClass = grantedBytes > 0 || !n.isCommitSetPeer(output)
 		defer func() { egress.isLowerClass, egress.enqueuedBytes = false, 0 }()
-		if unsentBytes -= byteCount; unsentBytes == 0 {
+		unsentBytes -= byteCount
+		if _, isLink := output.handler.(*linkEnd); isLink {
+			output.peer.process.host.ungrantedBytes = unsentBytes
+		}
+		if unsentBytes == 0 {
 			egress.enqueuedBytes = len(frame) - byteCount
 			output.send(frame, len(frame))
 			onSent()
 			return
 		}
 		egress.enqueue(n.sim.now, byteCount)
-		request := &traffic.Request{Class: traffic.ClassStandby, ByteCount: unsentBytes}
+		class, isAwaited := priority.Get()
+		if isAwaited {
+			n.scheduler.Charge(n.readClock(), unsentBytes)
+			sendPiece(unsentBytes)
+			return
+		}
+		request := &traffic.Request{Class: class, ByteCount: unsentBytes}
 		request.OnGrant = func() { sendPiece(request.ByteCount) }
 		n.scheduler.Submit(n.readClock(), request)
 	}

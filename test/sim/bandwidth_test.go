@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -89,6 +90,31 @@ func TestFullInterfaceLeavesACandidateForTheCommitSet(t *testing.T) {
 		c.sync1.killProcess()
 		c.runFor(time.Second)
 		c.require(c.measureWorstPause(since) <= maxPause, "writes paused for %v, expected at most %v", c.measureWorstPause(since), maxPause)
+		c.n1.egress.bytesPerSecond = 0
+	})
+}
+
+// A batch of large records exceeds its grant many times.
+func TestCommitsDoNotWaitForTheGrantsOfAStartedFrame(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		configureBulkLoad(p)
+		p.policy.ForbidsAutomaticRelay, p.appendInterval, p.maxRecordBytes = true, 64*time.Millisecond, 64<<10
+	}, func(c *scenario) {
+		c.limitInterface(4)
+		c.runFor(time.Second)
+		candidate := slices.MinFunc(c.listAsyncHosts(), func(left, right *host) int {
+			return cmp.Compare(c.findStandbyStatus(left).Lag.Bytes, c.findStandbyStatus(right).Lag.Bytes)
+		})
+		c.waitFor("most of a frame waits for grants", func() bool { return candidate.ungrantedBytes > 64<<10 })
+		c.sync1.killProcess()
+		c.waitFor("commits wait for an async standby", func() bool {
+			index := slices.IndexFunc(c.listAsyncHosts(), func(h *host) bool { return c.findStandbyStatus(h).InWaitSet })
+			candidate = c.listAsyncHosts()[max(index, 0)]
+			return index >= 0
+		})
+		pendingBytes := candidate.ungrantedBytes
+		c.waitFor("the pending grant is used", func() bool { return pendingBytes == 0 || candidate.ungrantedBytes != pendingBytes })
+		c.require(candidate.ungrantedBytes == 0, "commits wait behind %d bytes that need further grants", candidate.ungrantedBytes)
 		c.n1.egress.bytesPerSecond = 0
 	})
 }

@@ -50,6 +50,8 @@ type host struct {
 	// historyBytesPerSecond is bytesPerSecond for the streams of its backfill alone.
 	historyBytesPerSecond int
 	egress                egressQueue
+	// ungrantedBytes is the unsent part of the frame that a link is sending to this host.
+	ungrantedBytes int
 	// shippedBytes counts the log, as encoded, that primaries have sent to it.
 	shippedBytes int
 	// fetchedBytes counts the history that it has received, by source.

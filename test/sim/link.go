@@ -94,7 +94,7 @@ func (e *linkEnd) sendFrame(frame *replication.Frame) {
 	n.sim.frameBuffer = encoded
 	e.checkFrame(encoded)
 	startedAt := n.sim.now
-	n.sendCharged(e.socket, slices.Clone(encoded), frame.GrantedBytes, func() {
+	n.sendCharged(e.socket, slices.Clone(encoded), frame.GrantedBytes, frame.Priority, func() {
 		e.unsent, frame.GrantWait = frame, n.sim.now-startedAt
 		e.handleWritable()
 	})

@@ -178,7 +178,7 @@ func (u *supplier) sendFrame() {
 		return
 	}
 	u.checkFrame(frame)
-	n.sendCharged(u.socket, frame, grantedBytes, func() {
+	n.sendCharged(u.socket, frame, grantedBytes, traffic.NewPriority(u.grant.Class), func() {
 		u.grant = nil
 		u.handleWritable()
 	})

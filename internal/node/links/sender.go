@@ -169,7 +169,7 @@ func (c *connection) writeRemainder(ch *channel, encoded frames.Encoded, sentByt
 	network := c.hub.Bandwidth.Network
 	if ch.hasGrant() {
 		defer func(startedAt time.Time) { ch.frame.GrantWait = time.Since(startedAt) }(time.Now())
-		output = network.NewWriter(ch.lifetime, traffic.ClassStandby, output)
+		output = network.NewPriorityWriter(ch.lifetime, ch.frame.Priority, output)
 		if _, err := output.Write(encoded.Bytes[sentBytes:]); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -15,6 +16,8 @@ type Frame struct {
 	Link *Link
 	// GrantedBytes is 0 unless the frame carries log under a grant. Only a single batch exceeds it.
 	GrantedBytes int
+	// Priority applies to what exceeds GrantedBytes.
+	Priority *traffic.Priority
 	// GrantWait is set by the host to how long that excess took.
 	GrantWait time.Duration
 	// Message is nil for a Ship.

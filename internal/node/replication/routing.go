@@ -33,6 +33,7 @@ func (p *primary) reviewRoutes(now time.Time) {
 	p.router.Logger = node.logger
 	p.router.Review(now, description, p.routes)
 	for _, s := range p.standbys {
+		s.updatePriority()
 		if s.attached && s.isWarm {
 			s.link.wake() // It may have left its relay.
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/routing"
+	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -24,7 +25,11 @@ type shippingState struct {
 	// announcedSaved is the saved position in the last Ship, sent at shippedAt.
 	announcedSaved ids.Position
 	shippedAt      time.Time
+	priority       traffic.Priority
 }
+
+// updatePriority also reaches the frame that the host is sending.
+func (s *standby) updatePriority() { s.priority.Set(s.route.GetClass(), s.isAwaited) }
 
 // wakeWaitSet wakes the warm candidates too.
 func (p *primary) wakeWaitSet() {
@@ -99,6 +104,8 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 		frame.Limit = s.limit
 	}
 	if !s.isAwaited {
+		s.updatePriority()
+		frame.Priority = &s.priority
 		if frame.GrantedBytes = link.takeGrant(now, frame.Limit, route.GetClass()); frame.GrantedBytes == 0 {
 			frame.Limit = 0
 		}

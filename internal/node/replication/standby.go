@@ -200,6 +200,7 @@ func (s *standby) setAwaited(now time.Time, isAwaited bool) {
 		s.sendLedger()
 		s.link.markDue()
 	}
+	s.updatePriority()
 }
 
 // isCandidate reports whether writes wait for a process that is not in the commit set yet.

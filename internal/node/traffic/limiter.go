@@ -144,10 +144,20 @@ func (l *Limiter) GetUsage(class Class) Usage {
 
 // NewWriter returns a writer that passes data to output in granted pieces.
 func (l *Limiter) NewWriter(ctx context.Context, class Class, output io.Writer) io.Writer {
+	return l.NewPriorityWriter(ctx, NewPriority(class), output)
+}
+
+// NewPriorityWriter is NewWriter for a class that can change between two pieces.
+func (l *Limiter) NewPriorityWriter(ctx context.Context, priority *Priority, output io.Writer) io.Writer {
 	return transferFunc(func(data []byte) (writtenBytes int, err error) {
 		for writtenBytes < len(data) && err == nil {
-			var byteCount int
-			if byteCount, err = l.AcquireUpTo(ctx, class, len(data)-writtenBytes); err == nil {
+			byteCount := len(data) - writtenBytes
+			if class, isAwaited := priority.Get(); isAwaited {
+				l.Charge(byteCount)
+			} else {
+				byteCount, err = l.AcquireUpTo(ctx, class, byteCount)
+			}
+			if err == nil {
 				byteCount, err = output.Write(data[writtenBytes:][:byteCount])
 				writtenBytes += byteCount
 			}
