@@ -67,6 +67,10 @@ func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provis
 }
 
 func writeBundleTable(output io.Writer, bundles []provision.Bundle) {
+	writeTable(output, buildBundleRows(bundles))
+}
+
+func buildBundleRows(bundles []provision.Bundle) [][]string {
 	rows := [][]string{{"NAME", "ROLE", "SERIAL", "EXPIRES", "BUNDLE"}}
 	for _, bundle := range bundles {
 		serial, expiry := "-", "-"
@@ -75,7 +79,7 @@ func writeBundleTable(output io.Writer, bundles []provision.Bundle) {
 		}
 		rows = append(rows, []string{bundle.Name, string(bundle.Role), serial, expiry, bundle.Directory})
 	}
-	writeTable(output, rows)
+	return rows
 }
 
 // writeBundleInstructions says what remains to be done with a new bundle.

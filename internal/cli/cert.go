@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/operations/provision"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/units"
@@ -93,23 +95,54 @@ directory that works wherever it is copied. Each role includes those below it:
 func newCertListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "Show the certificates in the cluster directory",
-		Long:  "Show the certificates of the bundles in the cluster directory. 'check' warns of those in use that expire soon.",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			issuer, err := openIssuer(command)
-			if err != nil {
-				return err
-			}
-			bundles, err := issuer.ListBundles()
-			if err != nil {
-				return err
-			}
-			return printReport(command, bundles, func(output io.Writer) { writeBundleTable(output, bundles) })
-		},
+		Short: "Show the certificates that were issued",
+		Long: `Show the latest certificate of each bundle, in the cluster directory or written elsewhere.
+EXPIRES includes its issuers. REVOKED is ? (null) if no witness majority answers.
+'check' warns before the certificate of a process, or your own, expires.`,
+		Args: cobra.NoArgs,
+		RunE: listCertificates,
 	}
 	addJSONFlag(command)
 	return command
+}
+
+type listedCertificate struct {
+	provision.Bundle
+	// Revoked is nil if unknown.
+	Revoked *bool `json:"revoked"`
+}
+
+func listCertificates(command *cobra.Command, _ []string) error {
+	issuer, err := openIssuer(command)
+	if err != nil {
+		return err
+	}
+	var isCurrent bool
+	// The list is needed most when the cluster or the caller's own certificate does not work.
+	err = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(command.Context())
+		if err == nil {
+			issuer.Revocations, isCurrent = status.Configuration.Revocations, status.WitnessMajority
+		}
+		return err
+	})(command, nil)
+	if err != nil {
+		printProgress(command, "warning: the revocations are unknown: %v", err)
+	}
+	bundles, err := issuer.ListBundles()
+	if err != nil {
+		return err
+	}
+	listed, rows := make([]listedCertificate, len(bundles)), buildBundleRows(bundles)
+	rows[0] = append(rows[0], "REVOKED")
+	for index, bundle := range bundles {
+		text := "?"
+		if listed[index].Bundle = bundle; bundle.IsRevoked() || isCurrent {
+			listed[index].Revoked, text = new(bundle.IsRevoked()), strconv.FormatBool(bundle.IsRevoked())
+		}
+		rows[index+1] = append(rows[index+1], text)
+	}
+	return printReport(command, listed, func(output io.Writer) { writeTable(output, rows) })
 }
 
 func newCertRenewCommand() *cobra.Command {
@@ -130,10 +163,16 @@ ones. The old certificate stays valid until it expires or is revoked.`,
 	return defineIssuance(command, func(issuer *provision.Issuer, arguments []string) error {
 		renewed := []provision.Bundle{}
 		var failures error
-		for _, directory := range arguments {
-			if !strings.ContainsRune(directory, filepath.Separator) && directory != "." {
-				directory = issuer.GetBundleDirectory(directory)
+		var directories []string
+		for _, argument := range arguments {
+			if strings.ContainsRune(argument, filepath.Separator) || argument == "." {
+				directories = append(directories, argument)
+				continue
 			}
+			found, err := issuer.FindBundleDirectories(argument)
+			directories, failures = append(directories, found...), errors.Join(failures, err)
+		}
+		for _, directory := range directories {
 			if bundle, err := issuer.Renew(directory, hosts); err != nil {
 				failures = errors.Join(failures, err)
 			} else {

@@ -228,15 +228,11 @@ func (f *changeFlags) awaitChange(command *cobra.Command, client *admin.Client, 
 	switch {
 	case progress.Abandoned:
 		return errors.New(progress.Message)
-	case err != nil && (f.wait || !progress.OnlyPropagating):
+	case err != nil:
 		return withExitStatus(exitUnknown, fmt.Errorf("stopped waiting, but epoch %d is committed and the change continues: %s", report.Epoch, progress.Message))
 	}
 	return printText(command, func(output io.Writer) {
-		label := "Done"
-		if !progress.Done {
-			label = "Pending"
-		}
-		fmt.Fprintf(output, "%s: %s\n", label, sanitizeText(progress.Message))
+		fmt.Fprintf(output, "Done: %s\n", sanitizeText(progress.Message))
 	})
 }
 

@@ -85,9 +85,8 @@ the policy's window has sync_standbys + 1 other copies, which their nodes have r
 from disk to find any damage. A stopped one goes at once.
 
 The command returns once the removal is committed and the primary has dropped the
-node's hold. Without --wait it gives that 15 seconds: it then says so and exits
-with 0 if only the hold is unconfirmed, or with 4 if the node is still
-retiring. Repeating the command is safe.`,
+node's hold. Without --wait it gives that 15 seconds: it then says what is pending,
+and exits with 4. Repeating the command is safe.`,
 		Example: "  epochlog standby remove east-1 --reason 'end of lease' --yes",
 		Args:    cobra.ExactArgs(1),
 	}

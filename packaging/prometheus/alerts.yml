@@ -97,6 +97,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} of the witnesses cannot vote"
+      - alert: EpochlogWitnessNeedsOperator
+        expr: max by (job) (epochlog_witness_needs_operator) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Changes and failover wait for a command; epochlog status names it"
+      - alert: EpochlogFlushStalled
+        expr: epochlog_node_flush_stalled == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A write to the disk of {{ $labels.instance }} does not complete"
       - alert: EpochlogProcessDown
         expr: up{job=~"epochlog.*"} == 0
         for: 5m

@@ -331,3 +331,25 @@ tests:
               summary: "Log that a history window covered has lost its last copy; take a base backup"
       - {eval_time: 23h, alertname: EpochlogHistoryLost, exp_alerts: *history_lost}
       - {eval_time: 25h, alertname: EpochlogHistoryLost}
+
+  - name: halted witnesses and a hung disk
+    interval: 1m
+    input_series:
+      - {series: 'epochlog_witness_needs_operator{job="epochlog",instance="witness-1"}', values: 0 0 1x3}
+      - {series: 'epochlog_witness_needs_operator{job="epochlog",instance="witness-2"}', values: 0x5}
+      - {series: 'epochlog_node_flush_stalled{job="epochlog",instance="east-1"}', values: 0 0 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EpochlogWitnessNeedsOperator}
+      - {eval_time: 1m, alertname: EpochlogFlushStalled}
+      - eval_time: 4m
+        alertname: EpochlogWitnessNeedsOperator
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: critical}
+            exp_annotations:
+              summary: "Changes and failover wait for a command; epochlog status names it"
+      - eval_time: 4m
+        alertname: EpochlogFlushStalled
+        exp_alerts:
+          - exp_labels: {job: epochlog, instance: east-1, severity: warning}
+            exp_annotations:
+              summary: "A write to the disk of east-1 does not complete"

@@ -121,7 +121,16 @@ func TestInitAndRunProcesses(t *testing.T) {
 	requireResult(t, w.runCommand("", "read"), 0, "record\n")
 }
 
-// The signing command is the one in docs/security.md.
+// signRequests runs the command in docs/security.md.
+func (w *workspace) signRequests() {
+	w.t.Helper()
+	w.runScript(`
+for tls in .epochlog/*/tls; do
+	openssl x509 -req -in $tls/request.csr -CA issuing.pem -CAkey issuing.key -days 365 -copy_extensions copy |
+		cat - issuing.pem > $tls/certificate.pem
+done`)
+}
+
 func TestExternalAuthorityWithAnIntermediate(t *testing.T) {
 	t.Parallel()
 	testenv.FindProgram(t, "openssl")
@@ -135,11 +144,7 @@ openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-384 -noenc -keyout iss
 	requireResult(t, w.runCommand("", "cert", "issue", "--role", "reader", "app"), 0, "request.csr")
 	requireResult(t, w.runCommand("", "cert", "renew", "app"), 1, "external authority")
 	requireResult(t, w.runCommand("", "node", "--config", ".epochlog/main-1/config.toml"), 1, "certificate.pem: no such file")
-	w.runScript(`
-for tls in .epochlog/*/tls; do
-	openssl x509 -req -in $tls/request.csr -CA issuing.pem -CAkey issuing.key -days 365 -copy_extensions copy |
-		cat - issuing.pem > $tls/certificate.pem
-done`)
+	w.signRequests()
 
 	w.startProcess("witness", "witness-1")
 	w.startProcess("node", "main-1")

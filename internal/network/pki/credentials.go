@@ -66,7 +66,7 @@ func NewCredentials(bundle Bundle) (*Credentials, error) {
 	return credentials, nil
 }
 
-// GetIdentity returns the identity in the current certificate.
+// GetIdentity returns the identity in the current certificate. Its NotAfter is that of the whole chain.
 func (c *Credentials) GetIdentity() Identity { return c.getSnapshot().identity }
 
 // HasHosts reports whether the current certificate names a host, by which a client of
@@ -132,6 +132,7 @@ func parseBundle(bundle Bundle) (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
+	identity.NotAfter = FindExpiry(chain, roots)
 	parsed := &snapshot{bundle: bundle, identity: identity, verifier: newVerifier(roots)}
 	if parsed.certificate, err = tls.X509KeyPair(trimByteOrderMark(bundle.Certificate), trimByteOrderMark(bundle.Key)); err != nil {
 		return nil, err

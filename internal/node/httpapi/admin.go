@@ -100,7 +100,7 @@ func (a *clusterAPI) handleCheck(writer http.ResponseWriter, request *http.Reque
 	options := admin.CheckOptions{
 		MaxLag:                  query.getDuration("max_lag"),
 		CertificateWarning:      admin.DefaultCertificateWarning,
-		ClientCertificateExpiry: getIdentity(request).NotAfter,
+		ClientCertificateExpiry: pki.FindExpiry(request.TLS.PeerCertificates, nil),
 	}
 	if query.err != nil {
 		return query.err

@@ -41,6 +41,38 @@ func (m *rateMeter) observe(now time.Time, position ids.Position) {
 	m.position, m.sampledAt = position, now
 }
 
+// An averageMeter covers from one to two averagePeriods, and gives no result before minAverageTime.
+const (
+	averagePeriod  = 5 * time.Minute
+	minAverageTime = time.Minute
+)
+
+// averageMeter measures a rate for forecasts of hours, which bursts and pauses must not sway.
+type averageMeter struct {
+	start, nextStart positionSample
+}
+
+type positionSample struct {
+	position  ids.Position
+	sampledAt time.Time
+}
+
+func (m *averageMeter) observe(now time.Time, position ids.Position) {
+	if sample := (positionSample{position, now}); m.start.sampledAt.IsZero() {
+		m.start, m.nextStart = sample, sample
+	} else if now.Sub(m.nextStart.sampledAt) >= averagePeriod {
+		m.start, m.nextStart = m.nextStart, sample
+	}
+}
+
+func (m *averageMeter) measureRate(now time.Time, position ids.Position) (bytesPerSecond *int64) {
+	elapsed := now.Sub(m.start.sampledAt)
+	if m.start.sampledAt.IsZero() || elapsed < minAverageTime {
+		return nil
+	}
+	return new(int64(float64(measureDistance(m.start.position, position)) / elapsed.Seconds()))
+}
+
 // getFlushTime returns the longest of the last two flushes and the write in progress.
 func (n *Node) getFlushTime(now time.Time) time.Duration {
 	return max(n.disk.flushTimes[0], n.disk.flushTimes[1], n.getWriteDuration(now))

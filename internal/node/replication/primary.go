@@ -40,7 +40,8 @@ type primary struct {
 	// copyStart is the result of findCopyStart after the last release of log.
 	copyStart ids.Point
 
-	writeRate rateMeter
+	writeRate        rateMeter
+	averageWriteRate averageMeter
 	// sealedAt is the time of the latest batch.
 	sealedAt   time.Time
 	kindGuard  logkind.Guard
@@ -129,6 +130,7 @@ func (p *primary) stepDown() {
 
 func (p *primary) tick(now time.Time) {
 	p.writeRate.observe(now, p.sequencer.end.Position)
+	p.averageWriteRate.observe(now, p.sequencer.end.Position)
 	p.discountSharedStall(now)
 	p.reviewRoutes(now)
 	for _, s := range p.standbys {

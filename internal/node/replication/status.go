@@ -53,11 +53,12 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 
 func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 	status := &wire.PrimaryStatus{
-		Writable:            p.refusal == nil && p.isSavedKnown(),
-		SavedKnown:          p.isSavedKnown(),
-		WriteBytesPerSecond: p.writeRate.bytesPerSecond,
-		Archive:             p.getArchiveStatus(now),
-		Bottleneck:          p.selector.FindBottleneck(now),
+		Writable:              p.refusal == nil && p.isSavedKnown(),
+		SavedKnown:            p.isSavedKnown(),
+		WriteBytesPerSecond:   p.writeRate.bytesPerSecond,
+		AverageBytesPerSecond: p.averageWriteRate.measureRate(now, p.sequencer.end.Position),
+		Archive:               p.getArchiveStatus(now),
+		Bottleneck:            p.selector.FindBottleneck(now),
 	}
 	if p.refusal != nil {
 		status.Reason = p.refusal.Message

@@ -176,10 +176,14 @@ func (l *findingList) diagnoseArchiveAccess(name string, report *wire.ArchiveRep
 	}
 }
 
+func isArchiveKeepingUp(view *wire.ArchiveStatus, policy topology.ArchivePolicy) bool {
+	return view.Failure.Fault == "" && view.Lag <= policy.GetLagLimit()
+}
+
 // diagnoseUploads is critical once the archive's hold would fill a disk within criticalTimeLeft.
 func (l *findingList) diagnoseUploads(status *Status, view *wire.ArchiveStatus) {
 	policy := status.Configuration.Policy.Archive
-	if view.Failure.Fault == "" && view.Lag <= policy.GetLagLimit() {
+	if isArchiveKeepingUp(view, policy) {
 		return
 	}
 	severity, command, outlook := SeverityWarning, "", "the nodes hold "+units.FormatBytes(view.HeldBytes)+" for it"

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,9 +53,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 		member := &status.Members[index]
 		findings.checkTornTails(member)
 		findings.checkDisk(status, member)
-		if options.MaxLag > 0 && member.Role == topology.RoleAsync && member.LagSeconds != nil && *member.LagSeconds > options.MaxLag.Seconds() {
-			findings.add(SeverityWarning, "lagging", "", "%s lags by %s, more than %s", member.Name, FormatSeconds(*member.LagSeconds), options.MaxLag)
-		}
+		findings.checkLag(member, options.MaxLag)
 	}
 	report := CheckReport{Severity: SeverityOK, Findings: sortFindings(findings)}
 	report.Summary = fmt.Sprintf("%s accepts writes in epoch %d, with %d data nodes and %d witnesses",
@@ -66,6 +65,17 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 		report.Severity, report.Summary = findings[0].Severity, findings[0].Message
 	}
 	return report
+}
+
+// checkLag passes an async standby only if its lag is known. One that is unreachable has a finding already.
+func (l *findingList) checkLag(member *MemberStatus, maxLag time.Duration) {
+	switch {
+	case maxLag <= 0 || member.Role != topology.RoleAsync:
+	case member.LagSeconds == nil && member.Reachable:
+		l.add(SeverityWarning, "lagging", "", "the lag of %s is unknown until it has caught up, so it may be more than %s", member.Name, maxLag)
+	case member.LagSeconds != nil && *member.LagSeconds > maxLag.Seconds():
+		l.add(SeverityWarning, "lagging", "", "%s lags by %s, more than %s", member.Name, FormatSeconds(*member.LagSeconds), maxLag)
+	}
 }
 
 // CheckWitnessPlacement warns of too few or badly spread witnesses. It
@@ -146,10 +156,13 @@ func (l *findingList) checkContext(configuration *topology.Configuration, client
 
 // checkDisk warns if the history window, rather than a hold, outgrows a disk.
 func (l *findingList) checkDisk(status *Status, member *MemberStatus) {
-	if !member.Reachable || *member.FreeBytes <= 0 || status.primary == nil || *status.WriteBytesPerSecond <= 0 {
+	if !member.Reachable || *member.FreeBytes <= 0 || status.primary == nil {
 		return
 	}
-	rate := float64(*status.WriteBytesPerSecond)
+	rate := float64(*cmp.Or(status.primary.Primary.AverageBytesPerSecond, status.WriteBytesPerSecond))
+	if rate <= 0 {
+		return
+	}
 	capacity := float64(*member.RetainedBytes + *member.FreeBytes)
 	fits := func(window topology.HistoryWindow) bool {
 		return !window.UntilTrim && max(float64(window.Bytes), window.Age.Seconds()*rate) < capacity
@@ -164,5 +177,5 @@ func (l *findingList) checkDisk(status *Status, member *MemberStatus) {
 		severity = SeverityCritical
 	}
 	l.add(severity, "disk_filling", suggestSpaceCommand(status), "the history window fills the disk of %s in about %s: %s free at %s",
-		member.Name, FormatSeconds(secondsLeft), units.FormatBytes(*member.FreeBytes), FormatRate(*status.WriteBytesPerSecond))
+		member.Name, FormatSeconds(secondsLeft), units.FormatBytes(*member.FreeBytes), FormatRate(int64(rate)))
 }

@@ -73,7 +73,7 @@ func newFakeCluster(t *testing.T, memberNames ...string) *fakeCluster {
 				PolicyStart: firstPoint, IsCurrent: configuration.IsInCommitSet(member.ID),
 			},
 			Report: topology.Report{
-				Process: topology.Process{Member: member.ID, Boot: "boot"}, Epoch: 2, LastTerm: 2,
+				Process: topology.Process{Member: member.ID, Boot: "boot"}, Epoch: 2, LastTerm: 2, Healthy: true,
 				First: firstPoint, End: savedPoint, Saved: savedPoint,
 			},
 		}

@@ -116,6 +116,11 @@ func (l *findingList) diagnoseDisk(status *Status, member *MemberStatus) {
 	if !member.Reachable {
 		return
 	}
+	// A primary is also unhealthy while it is stuck at damage.
+	if report := member.node.Report; !report.Healthy && (member.Role != topology.RolePrimary || !report.Damaged) {
+		l.add(SeverityWarning, "flush_stalled", "", "a write to the disk of %s has lasted longer than failure_timeout, and its durable log ends at offset %d; repair the disk, or retire the node",
+			member.Name, member.node.Durable.Offset)
+	}
 	if member.node.Report.Damaged {
 		l.add(SeverityWarning, "damaged", "epochlog verify", "%s has damaged log, which it repairs from a peer", member.Name)
 	}

@@ -24,11 +24,17 @@ func (s *Status) addForecasts() {
 		}
 		if growthRate < 0 {
 			member.CatchUpSeconds = new(float64(*member.LagBytes) / -growthRate)
-		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" {
+		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" && !s.isHoldMovingToArchive(member) {
 			member.HoldSecondsLeft = new(float64(max(limitBytes-*member.HeldBytes, 0)) / growthRate)
 			member.HoldLimit = limit
 		}
 	}
+}
+
+// isHoldMovingToArchive reports whether the archive takes the hold of member off the nodes as it grows.
+func (s *Status) isHoldMovingToArchive(member *MemberStatus) bool {
+	archive := s.getArchiveView()
+	return s.findStandbyView(member.ID).IsHeldInArchive && archive != nil && isArchiveKeepingUp(archive, s.Configuration.Policy.Archive)
 }
 
 // isBehind reports whether the primary holds more for member than is in flight.

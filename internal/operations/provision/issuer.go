@@ -44,6 +44,9 @@ type Bundle struct {
 	issuedAt  time.Time
 }
 
+// IsRevoked reports whether Issuer.Revocations covered the certificate when it was read.
+func (b Bundle) IsRevoked() bool { return b.isRevoked }
+
 // Issuer writes bundles for an existing cluster.
 type Issuer struct {
 	// Validity is the lifetime of the certificates, or zero for pki.DefaultValidity.
@@ -227,7 +230,7 @@ func (i *Issuer) Renew(directory string, extraHosts []string) (Bundle, error) {
 	return bundle, err
 }
 
-// ListBundles returns the bundles in the cluster directory that have a certificate.
+// ListBundles returns the bundles in the cluster directory that have a certificate, and then those written elsewhere.
 func (i *Issuer) ListBundles() ([]Bundle, error) {
 	names, err := vfs.OS.List(i.GetBundleDirectory("."))
 	if err != nil {
@@ -242,7 +245,8 @@ func (i *Issuer) ListBundles() ([]Bundle, error) {
 			return nil, err
 		}
 	}
-	return bundles, nil
+	external, err := i.listExternalBundles()
+	return append(bundles, external...), err
 }
 
 // readBundle describes the certificate in a bundle of this cluster, and lists its hosts.
@@ -259,12 +263,16 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	if identity.Cluster != i.context.Cluster {
 		return Bundle{}, nil, fmt.Errorf("%s belongs to cluster %q, but the authority to cluster %q", path, identity.Cluster, i.context.Cluster)
 	}
+	roots, err := pki.ParseCertificates(i.rootsPEM)
+	if err != nil {
+		return Bundle{}, nil, fmt.Errorf("authority %s: %w", i.context.AuthorityDirectory, err)
+	}
 	hosts = chain[0].DNSNames
 	for _, address := range chain[0].IPAddresses {
 		hosts = append(hosts, address.String())
 	}
 	return Bundle{
-		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: identity.NotAfter,
+		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: pki.FindExpiry(chain, roots),
 		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt,
 	}, hosts, nil
 }
@@ -282,6 +290,9 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
 	bundle.Serial, bundle.NotAfter, bundle.issuedAt = identity.Serial, identity.NotAfter, identity.IssuedAt
+	if err == nil {
+		err = i.recordExternalBundle(bundle, issued.Certificate)
+	}
 	// A running process that reads between these writes finds a mismatch, and reads again.
 	return bundle, errors.Join(err, writeFile(files.Authority, i.rootsPEM), writeFile(files.Key, issued.Key), writeFile(files.Certificate, issued.Certificate))
 }

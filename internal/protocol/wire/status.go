@@ -61,6 +61,8 @@ type PrimaryStatus struct {
 	WriteBytesPerSecond int64           `json:"write_bytes_per_second"`
 	Standbys            []StandbyStatus `json:"standbys"`
 	Archive             *ArchiveStatus  `json:"archive,omitempty"`
+	// AverageBytesPerSecond is the write rate of the last minutes. It is nil in a term's first minute.
+	AverageBytesPerSecond *int64 `json:"average_bytes_per_second,omitempty"`
 	// ArchiveCopy is the archive as a holder of log.
 	ArchiveCopy *topology.Copy `json:"archive_copy,omitempty"`
 	// Unavailable is log of a window that only a silent holder can have. Lost is what
