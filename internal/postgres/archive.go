@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/client"
-	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 var (
@@ -74,18 +73,10 @@ func openArchiveOf(ctx context.Context, log logReader, source Source) (*archive,
 
 // openSuffix is openArchiveOf for the records that the log's primary stores itself, if they include WAL.
 // A primary that still copies its history may reach no holder of the others, and commits must not wait for one.
-func openSuffix(ctx context.Context, log receiverLog) (*archive, error) {
-	bounds, err := log.GetBounds(ctx)
-	var primary *wire.ReceiverStatus
-	if err == nil {
-		primary, err = log.describePrimary(ctx)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("ask the primary where the log ends: %w", err)
-	}
-	if primary.FirstStoredOffset > bounds.FirstOffset {
+func openSuffix(ctx context.Context, log logReader, bounds client.Bounds, firstStoredOffset client.Offset) (_ *archive, err error) {
+	if firstStoredOffset > bounds.FirstOffset {
 		a := &archive{log: log, probes: &probeCache{}, endOffset: bounds.SavedOffset, isSuffix: true}
-		if a.first, a.firstOffset, err = a.readNextChunk(ctx, primary.FirstStoredOffset); err == nil {
+		if a.first, a.firstOffset, err = a.readNextChunk(ctx, firstStoredOffset); err == nil {
 			return a.readEnd(ctx)
 		} else if !errors.Is(err, errEmptyLog) {
 			return nil, err

@@ -21,7 +21,12 @@ const (
 
 var (
 	// omittedNames are not copied. tablespace_map would send the recovery into the original's tablespaces.
-	omittedNames = []string{manifestName, "tablespace_map", standbySignalName, recoverySignalName, promoteSignalName, "postmaster.pid", optionsName, controlPath}
+	omittedNames = []string{manifestName, "tablespace_map", standbySignalName, recoverySignalName, promoteSignalName, "postmaster.pid", optionsName, controlPath, resumeName}
+	// requiredDirectories may be empty, so a manifest does not show them, and a copy through an object store drops them.
+	requiredDirectories = []string{
+		walDirectory, tablespaceLinkDirectory, "pg_commit_ts", "pg_dynshmem", "pg_logical/mappings", "pg_logical/snapshots", "pg_multixact/members", "pg_multixact/offsets",
+		"pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat", "pg_stat_tmp", "pg_subtrans", "pg_twophase",
+	}
 	// inheritedNames are the parameters that describe an earlier recovery, or the server that was copied.
 	inheritedNames = append([]string{
 		"restore_command", "archive_cleanup_command", "recovery_end_command", "recovery_target_action", "recovery_target_inclusive", targetTimelineName,
@@ -59,8 +64,11 @@ func (e extractor) listRoots() []string {
 	return append(slices.Sorted(maps.Values(e.tablespaces)), e.directory)
 }
 
-// checkTablespaceLinks fails unless an earlier copy has used the same directories, since a failed replay clears them.
-func (e extractor) checkTablespaceLinks() error {
+// checkResumable fails unless the directories are still those of an incomplete recovery, since a failed replay clears them.
+func (e extractor) checkResumable() error {
+	if !isArchiveRecovery(e.directory) || hasFile(e.directory, "postmaster.pid") {
+		return fmt.Errorf("%s is not empty: its recovery was completed by other means, or its postmaster.pid shows a server", e.directory)
+	}
 	for oid, directory := range e.tablespaces {
 		if !isSameFile(filepath.Join(e.directory, tablespaceLinkDirectory, oid), directory) {
 			return fmt.Errorf("the incomplete recovery in %s does not have the tablespace %s in %s; repeat its --tablespace flags, or delete it first", e.directory, oid, directory)
@@ -81,7 +89,10 @@ func (e extractor) extractBackup(ctx context.Context, backupDirectory string) (*
 			return nil, fmt.Errorf("the backup has no tablespace with the OID %s", oid)
 		}
 	}
-	err = errors.Join(os.MkdirAll(filepath.Join(e.directory, walDirectory), 0o700), removeInheritedSettings(e.directory),
+	for _, name := range requiredDirectories {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(e.directory, name), 0o700))
+	}
+	err = errors.Join(err, removeInheritedSettings(e.directory),
 		os.WriteFile(filepath.Join(e.directory, recoverySignalName), nil, 0o600))
 	if err != nil {
 		return nil, err

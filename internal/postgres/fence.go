@@ -103,7 +103,11 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 
 // openLastSection is openArchive, but needs no other node than the primary if that stores the whole last section.
 func openLastSection(ctx context.Context, logClient *client.Client) (*archive, error) {
-	a, err := openSuffix(ctx, remoteLog{logClient})
+	bounds, primary, err := describeLog(ctx, remoteLog{logClient})
+	if err != nil {
+		return nil, err
+	}
+	a, err := openSuffix(ctx, remoteLog{logClient}, bounds, primary.FirstStoredOffset)
 	if a != nil && a.isSuffix && a.last.sectionOffset < a.firstOffset {
 		return openArchive(ctx, logClient, Source{})
 	}
@@ -209,7 +213,7 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 		return nil, err
 	}
 	config.RuntimeParams["application_name"], config.ValidateConnect = "epochlog fence", nil
-	connected, err := connectSQL(ctx, databaseHost{config, dsn})
+	connected, err := connectSQL(ctx, databaseHost{Config: config, dsn: dsn})
 	return &replica{server: *connected}, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,6 +26,15 @@ type databaseHost struct {
 	*pgconn.Config
 	// dsn is the source of Config, for reading the password file and the TLS files again.
 	dsn string
+	// input, which parseHosts sets, counts the bytes that the connections have received.
+	input *byteCounter
+}
+
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
 }
 
 // splitHosts returns a configuration for each host of a DSN, in order. pgconn lists

@@ -111,7 +111,10 @@ func (l backfillingLog) NewReader(options client.ReadOptions) recordReader {
 func TestReceiverFindsTheLogsEndWithoutItsOldestRecord(t *testing.T) {
 	wal, records := newLargeRecordLog(3<<20 + 500<<10)
 	for first := 1; first < len(records); first++ {
-		a, err := openSuffix(t.Context(), backfillingLog{t: t, records: records, firstStoredOffset: client.Offset(first)})
+		log := backfillingLog{t: t, records: records, firstStoredOffset: client.Offset(first)}
+		bounds, primary, err := describeLog(t.Context(), log)
+		require.NoError(t, err)
+		a, err := openSuffix(t.Context(), log, bounds, primary.FirstStoredOffset)
 		require.NoError(t, err)
 		_, _, err = a.readSourceState(t.Context())
 		require.NoError(t, err)

@@ -74,9 +74,20 @@ type receiverLog interface {
 	describePrimary(context.Context) (*wire.ReceiverStatus, error)
 }
 
+// describeLog asks for the bounds first, since that finds the current primary.
+func describeLog(ctx context.Context, log receiverLog) (bounds client.Bounds, primary *wire.ReceiverStatus, err error) {
+	if bounds, err = log.GetBounds(ctx); err == nil {
+		primary, err = log.describePrimary(ctx)
+	}
+	if err != nil {
+		err = fmt.Errorf("ask the primary where the log ends: %w", err)
+	}
+	return bounds, primary, err
+}
+
 // withProgressTimeout returns a context that ends once the returned log has delivered no record for timeout.
 // A fixed deadline would never suffice to read a WAL record of 1 GB over a slow link.
-func withProgressTimeout(ctx context.Context, log receiverLog, timeout time.Duration) (context.Context, receiverLog, context.CancelFunc) {
+func withProgressTimeout(ctx context.Context, log receiverLog, timeout time.Duration) (context.Context, progressLog, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %s: %w", timeout, context.DeadlineExceeded)) })
 	return ctx, progressLog{log, func() { timer.Reset(timeout) }}, func() {

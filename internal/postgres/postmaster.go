@@ -143,6 +143,9 @@ func (p *postmaster) runRecovery(ctx context.Context) (lastCommitTime time.Time,
 		}
 	}
 	_ = command.Wait() // ProcessState has the result.
+	if strings.HasPrefix(readPostmasterIdentity(p.dataDirectory), fmt.Sprintln(command.Process.Pid)) {
+		_ = os.Remove(filepath.Join(p.dataDirectory, "postmaster.pid")) // The server was killed. If the file stays, the next restore says so.
+	}
 	// pg_ctl restart would repeat the command line that this file records.
 	if err := ignoreNotExist(os.Remove(filepath.Join(p.dataDirectory, optionsName))); err != nil || isReady && command.ProcessState.Success() {
 		return lastCommitTime, err

@@ -85,8 +85,7 @@ func (s *server) hasConfirmed(shared Position) bool {
 // compareWAL compares the WAL backward from shared, and fails at a difference. It stops at a record
 // that no two servers write alike, or where either side has no more.
 func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (found evidence, err error) {
-	var recordBytes LSN
-	var hasCompared bool
+	var comparedBytes LSN
 	for to, windowBytes := shared.LSN, LSN(minComparedBytes); to > 0; windowBytes = min(4*windowBytes, maxComparedBytes) {
 		from := max(a.getSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (Position{Timeline: source.history.findOwner(to - 1).timeline, LSN: to - 1}); a.isInFirstSection(last) {
@@ -114,19 +113,18 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 			return evidenceNone, newDivergenceError(shared)
 		}
 		for record := range source.listRecords(from, stored) {
-			switch recordBytes += record.length; record.recordType {
+			switch record.recordType {
 			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
 				return evidenceUnique, nil // It holds the time in microseconds.
 			case typeShutdownCheckpoint, typeOnlineCheckpoint:
 				found = evidenceCheckpoint
 			}
 		}
-		if recordBytes >= maxComparedBytes {
+		if comparedBytes += LSN(len(stored)); comparedBytes >= maxComparedBytes {
 			return evidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
 		}
-		hasCompared = true
 	}
-	if hasCompared {
+	if comparedBytes > 0 {
 		found = max(found, evidenceComplete)
 	}
 	return found, nil

@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// setupTimeout bounds the time in which the steps before streaming read no record of the log. They are then retried.
+	// setupTimeout bounds the time in which the steps before streaming read no WAL. They are then retried.
 	setupTimeout  = 30 * time.Second
 	minRetryDelay = 5 * time.Millisecond
 	// maxRetryDelay bounds how long the commits of a promoted server wait for the next attempt.
@@ -59,6 +59,8 @@ var errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismat
 
 var errUnidentified = errors.New("the server accepted the login, but did not identify itself")
 
+var errRecordLimit = errors.New("a record of the log cannot hold a page of WAL")
+
 // ReceiveOptions configures Receive.
 type ReceiveOptions struct {
 	// DSN is a libpq connection string. The PG* environment variables apply.
@@ -87,12 +89,13 @@ func parseHosts(dsns []string, applicationName string) (hosts []databaseHost, er
 		}
 		config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", applicationName
 		config.DialFunc = wrapDialer(config.DialFunc)
-		config.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-			return pgproto3.NewFrontend(bufio.NewReaderSize(reader, receiveBufferBytes), writer)
-		}
 		for _, host := range splitHosts(config) {
 			host.Password = findPassword(dsn, host, replicationDatabase, host.Database)
-			hosts = append(hosts, databaseHost{host, dsn})
+			input := new(byteCounter)
+			host.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+				return pgproto3.NewFrontend(bufio.NewReaderSize(io.TeeReader(reader, input), receiveBufferBytes), writer)
+			}
+			hosts = append(hosts, databaseHost{host, dsn, input})
 		}
 	}
 	return hosts, nil
@@ -215,7 +218,7 @@ func isPermanent(err error) bool {
 		return false // With sslmode=prefer, a refused login without TLS may have followed.
 	}
 	return hasSQLState(err, classInvalidAuthorization, stateInsufficientPrivilege, stateSyntaxError, stateFeatureNotSupported) ||
-		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) || errors.Is(err, client.ErrTooLarge)
+		errors.Is(err, ErrMismatch) || errors.Is(err, errNotSynchronous) || errors.Is(err, client.ErrForbidden) || errors.Is(err, client.ErrWrongKind) || errors.Is(err, errRecordLimit)
 }
 
 // hasSQLState reports whether err is PostgreSQL's, with one of the codes or classes.
@@ -259,6 +262,7 @@ func (r *receiver) runSessions(ctx context.Context, source *server) error {
 func (r *receiver) runSession(ctx context.Context, source *server) error {
 	setupCtx, log, cancel := withProgressTimeout(ctx, r.log, setupTimeout)
 	defer cancel()
+	source.onProgress = log.onRecord
 	start, state, err := r.findStart(setupCtx, log, source)
 	if err != nil {
 		return err
@@ -313,11 +317,20 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 // findStart reads the log's end before the server's, which is then never
 // behind it merely because another receiver has appended. It also returns the log's state of the server's timeline.
 func (r *receiver) findStart(ctx context.Context, log receiverLog, source *server) (cursor, sourceState, error) {
-	a, err := openSuffix(ctx, log)
+	bounds, primary, err := describeLog(ctx, log)
+	if err != nil {
+		return cursor{}, sourceState{}, logError{err}
+	}
+	a, err := openSuffix(ctx, log, bounds, primary.FirstStoredOffset)
 	start, state, err := r.findStartIn(ctx, a, err, source)
 	if errors.Is(err, errUnproven) && a.isSuffix {
 		a, err = openArchiveOf(ctx, log, Source{})
-		return r.findStartIn(ctx, a, err, source)
+		start, state, err = r.findStartIn(ctx, a, err, source)
+	}
+	if limit := LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
+		if start.pageBytes, start.maxWALBytes = source.pageBytes, limit-headerBytes; limit < headerBytes+source.pageBytes {
+			err = fmt.Errorf("%w: max_record_bytes is %d, expected at least %d", errRecordLimit, limit, headerBytes+source.pageBytes)
+		}
 	}
 	return start, state, err
 }

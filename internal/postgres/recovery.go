@@ -94,7 +94,7 @@ func RecoverBackup(ctx context.Context, logClient *client.Client, options Recove
 	}
 	resumePath := filepath.Join(output.directory, resumeName)
 	if previous, err := os.ReadFile(resumePath); err == nil && string(previous) == description {
-		if err := output.checkTablespaceLinks(); err != nil {
+		if err := output.checkResumable(); err != nil {
 			return Recovery{}, fmt.Errorf("%w: %w", ErrNotRestored, err)
 		}
 		options.Report("Continuing the recovery in %s.", output.directory)
@@ -146,7 +146,7 @@ func (o *RecoveryOptions) prepareCopy(ctx context.Context, logClient *client.Cli
 		switch {
 		case ignoreNotExist(err) != nil:
 			return err
-		case hasFile(root, resumeName):
+		case hasFile(root, resumeName) && isArchiveRecovery(root):
 			return fmt.Errorf("%s holds an incomplete recovery of another backup, or to another target; delete it first", root)
 		case slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != "lost+found" }):
 			return fmt.Errorf("%s is not empty", root)

@@ -35,6 +35,8 @@ type cursor struct {
 	fence fence
 	// isCompressing stores WAL as kindCompressedWAL.
 	isCompressing bool
+	// maxWALBytes, if positive, bounds the WAL of one record. It is split only between pages of pageBytes, as a walsender does.
+	maxWALBytes, pageBytes LSN
 	// state is the encoded sourceState, storedState that at the log's end, and sectionState that of the last section.
 	state, storedState, sectionState string
 }
@@ -185,6 +187,9 @@ func (c *cursor) advance(buffer *[]byte, data []byte) (records [][]byte, rest []
 		records = append(records, encoded.appendTo(nil))
 	}
 	count := min(LSN(len(data)), c.segmentBytes-c.next.LSN%c.segmentBytes)
+	if c.maxWALBytes > 0 && count > c.maxWALBytes {
+		count = c.maxWALBytes - (c.next.LSN+c.maxWALBytes)%c.pageBytes
+	}
 	encoded.kind, encoded.sectionOffset, encoded.data = kindWAL, c.sectionOffset, data[:count]
 	if c.isCompressing {
 		*buffer = encoded.appendCompressedTo((*buffer)[:0])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -13,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // binaryUnits rewrites PostgreSQL's units, which are powers of 1024.
@@ -33,6 +35,8 @@ type server struct {
 	slotStart LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. readWAL sets it.
 	maxClockOffset time.Duration
+	// onProgress, if set, is called for each message of WAL that readWAL receives.
+	onProgress func()
 }
 
 func (s *server) describe(ctx context.Context) error {
@@ -96,6 +100,8 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 	// pglogrepl cannot stream without a slot.
 	frontend, requestedAt := s.conn.Frontend(), time.Now()
 	frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", from, s.getFileTimeline(from))})
+	stopStatusUpdates := func() {}
+	defer func() { stopStatusUpdates() }()
 	for isEnding := false; ; {
 		if err := frontend.Flush(); err != nil {
 			return nil, err
@@ -106,11 +112,16 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 		}
 		_, mustEnd := received.(*pgproto3.CopyDone)
 		switch message := received.(type) {
+		case *pgproto3.CopyBothResponse:
+			stopStatusUpdates = s.startStatusUpdates(ctx)
 		case *pgproto3.CopyData:
 			if !isEnding && len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
 				data, parseErr := pglogrepl.ParseXLogData(message.Data[1:])
 				wal, err, s.maxClockOffset = append(wal, data.WALData...), parseErr, data.ServerTime.Sub(requestedAt)
 				mustEnd = err != nil || LSN(len(wal)) >= to-from
+				if s.onProgress != nil {
+					s.onProgress()
+				}
 			}
 		case *pgproto3.ErrorResponse:
 			err = pgconn.ErrorResponseToPgError(message)
@@ -121,9 +132,27 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 			return nil, cmp.Or(err, fmt.Errorf("the server sent %d bytes of WAL from %s, expected %d", len(wal), from, to-from))
 		}
 		if mustEnd && !isEnding {
+			stopStatusUpdates()
 			frontend.Send(&pgproto3.CopyDone{})
 			isEnding = true
 		}
+	}
+}
+
+// startStatusUpdates keeps wal_sender_timeout from ending a slow readWAL. The updates confirm no position.
+func (s *server) startStatusUpdates(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sending sync.WaitGroup
+	socket := s.conn.Conn()
+	sending.Go(func() {
+		for wait.Sleep(ctx, minEmbeddedTimeout/4) == nil {
+			message, _ := newStatusUpdate(0, time.Now(), false).Encode(nil) // It fails only for a gigabyte.
+			_, _ = socket.Write(message)                                    // If it fails, so does the read.
+		}
+	})
+	return func() {
+		cancel()
+		sending.Wait()
 	}
 }
 

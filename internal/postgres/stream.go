@@ -58,6 +58,9 @@ type stream struct {
 	reports  *reporter
 	// isAwaitingMessage is true once the read deadline of the next message is set.
 	isAwaitingMessage bool
+	// input counts what the server has sent, and deadlineByteCount is that count when the deadline was set.
+	input             *byteCounter
+	deadlineByteCount int64
 	// serverTimeout holds the time.Duration for which the server may be silent.
 	serverTimeout *atomic.Int64
 	// pendingCount is the number of appends without a result.
@@ -87,7 +90,7 @@ func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor, 
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{
 		cursor: start, conn: hijacked.Conn, frontend: hijacked.Frontend, pipeline: r.log.NewPipeline(ctx, getSocket(hijacked.Conn)),
-		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel,
+		reports: r.reports, serverTimeout: &r.serverTimeout, cancelAppends: cancel, input: source.host.input,
 	}
 	if s.hasPrefix {
 		s.reportSaved(s.next.LSN, false)
@@ -147,6 +150,7 @@ func (s *stream) getServerTimeout() time.Duration { return time.Duration(s.serve
 // receiveMessage continues a partial message after transport.ErrWouldBlock.
 func (s *stream) receiveMessage() error {
 	if !s.isAwaitingMessage {
+		s.deadlineByteCount = s.input.Load()
 		err := s.conn.SetReadDeadline(time.Now().Add(s.getServerTimeout()))
 		if err == nil && s.logFailure.Load() != nil {
 			err = s.conn.SetReadDeadline(time.Now().Add(endTimeout))
@@ -159,6 +163,9 @@ func (s *stream) receiveMessage() error {
 	if s.isAwaitingMessage = errors.Is(err, transport.ErrWouldBlock); s.isAwaitingMessage {
 		return err
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		if s.input.Load() > s.deadlineByteCount {
+			return nil // The message is still arriving.
+		}
 		return fmt.Errorf("PostgreSQL sent nothing for %s, its wal_sender_timeout", s.getServerTimeout())
 	} else if err != nil {
 		return fmt.Errorf("receive from PostgreSQL: %w", err)
@@ -310,15 +317,19 @@ func (s *stream) reportSaved(lsn LSN, requestReply bool) LSN {
 		s.reports.savedLSN.Store(uint64(lsn))
 	}
 	now := time.Now()
+	s.sendMessage(now, newStatusUpdate(s.saved, now, requestReply))
+	return s.saved
+}
+
+func newStatusUpdate(saved LSN, now time.Time, requestReply bool) *pgproto3.CopyData {
 	status := append(make([]byte, 0, 34), pglogrepl.StandbyStatusUpdateByteID)
-	for _, field := range [...]uint64{uint64(s.saved), uint64(s.saved), 0, uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
+	for _, field := range [...]uint64{uint64(saved), uint64(saved), 0, uint64(now.UnixMicro() - postgresEpochMicroseconds)} {
 		status = binary.BigEndian.AppendUint64(status, field)
 	}
 	if status = append(status, 0); requestReply {
 		status[len(status)-1] = 1
 	}
-	s.sendMessage(now, &pgproto3.CopyData{Data: status})
-	return s.saved
+	return &pgproto3.CopyData{Data: status}
 }
 
 // sendMessage needs the mutex.

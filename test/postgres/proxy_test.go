@@ -15,6 +15,10 @@ import (
 type proxy struct {
 	address   string
 	isBlocked atomic.Bool
+	// bytesPerSecond, if positive, limits each direction of each connection.
+	bytesPerSecond atomic.Int64
+	// connectDelay is the time.Duration by which each connection is delayed.
+	connectDelay atomic.Int64
 }
 
 func startProxy(t testing.TB, target string) *proxy {
@@ -30,8 +34,11 @@ func startProxy(t testing.TB, target string) *proxy {
 	}
 	forward := func(from, to net.Conn) {
 		defer to.Close()
-		for buffer := make([]byte, 64<<10); ; {
+		for buffer := make([]byte, 16<<10); ; {
 			byteCount, err := from.Read(buffer)
+			if rate := p.bytesPerSecond.Load(); rate > 0 {
+				wait.Sleep(t.Context(), time.Duration(byteCount)*time.Second/time.Duration(rate))
+			}
 			if !awaitUnblocked() || err != nil {
 				return
 			}
@@ -48,7 +55,7 @@ func startProxy(t testing.TB, target string) *proxy {
 			}
 			go func() {
 				defer accepted.Close()
-				if !awaitUnblocked() {
+				if wait.Sleep(t.Context(), time.Duration(p.connectDelay.Load())); !awaitUnblocked() {
 					return
 				}
 				if dialed, err := net.Dial("tcp", target); err == nil {

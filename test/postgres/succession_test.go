@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -98,7 +99,9 @@ func TestPostgresReceiverPassesAHostThatHangsAfterTheLogin(t *testing.T) {
 			context.AfterFunc(t.Context(), func() { conn.Close() })
 		}
 	}()
-	f.startReceiver(joinHosts("connect_timeout=2", listener.Addr().(*net.TCPAddr).Port, primary.getPort()))
+	link := startProxy(t, primary.getAddress())
+	link.connectDelay.Store(int64(500 * time.Millisecond)) // The host that hangs always answers first.
+	f.startReceiver(&server{dsn: fmt.Sprintf("postgres://postgres@%s,%s?sslmode=disable&connect_timeout=3", listener.Addr(), link.address)})
 	primary.execute("INSERT INTO commits VALUES (1)")
 }
 
@@ -114,4 +117,30 @@ func TestPostgresRestoreAtTheOldAddressCommitsAfterThePrintedSteps(t *testing.T)
 	}
 	f.cluster.MustRun("", "postgres", "fence")
 	primary.restart("restored", synchronousSetting).execute("INSERT INTO commits VALUES (2)")
+}
+
+// One message of 128 KiB takes longer than wal_sender_timeout, both in the comparison and in the stream.
+func TestPostgresReceiverResumesABulkLoadOverASlowLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	const emitMessage = "SELECT pg_logical_emit_message(false, '', repeat('x', 140000))"
+	primary.execute("SELECT pg_switch_wal()", "INSERT INTO commits VALUES (1)", emitMessage)
+	primary.awaitCondition("pg_current_wal_insert_lsn() - flush_lsn < 8192 FROM pg_stat_replication WHERE application_name = 'epochlog'")
+	receiver.stop(syscall.SIGTERM)
+	link := startProxy(t, primary.getAddress())
+	link.bytesPerSecond.Store(55000)
+	f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable&wal_sender_timeout=2000"}).awaitOutput("streaming WAL")
+	primary.execute(emitMessage, "INSERT INTO commits VALUES (2)")
+}
+
+func TestPostgresReceiverSplitsWALToTheRecordLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	f.expectStatus(3, "for a log of PostgreSQL WAL", "", "policy", "set", "max_record_bytes", "8KiB", "--yes")
+	f.cluster.MustRun("", "policy", "set", "max_record_bytes", "20KiB", "--yes", "--wait")
+	primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 2000000))", "INSERT INTO commits VALUES (1)")
+	f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0").startReplica("backup", "replica").awaitCondition("count(*) = 1 FROM commits")
 }

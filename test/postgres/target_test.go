@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -108,4 +110,33 @@ func TestPostgresRecoveryAbortsIfRestoreWALCannotStart(t *testing.T) {
 	f.writeFile("restored/postgresql.conf", "restore_command = "+strings.Replace(example, "epochlog postgres", "sh ../failing", 1)+"\n")
 	f.writeFile("restored/recovery.signal", "")
 	f.startServer("restored").expectFailure("exit code 200")
+}
+
+func TestPostgresRestoreLeavesADatabaseThatWasRecoveredByOtherMeans(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	// A copy through an object store has no empty directory.
+	require.NoError(t, exec.CommandContext(t.Context(), "find", f.getPath("backup"), "-type", "d", "-empty", "-delete").Run())
+	arguments := []string{"backup", "restored", "--target-name", "absent"}
+	f.expectRestoreFailure(1, "before configured recovery target", arguments...)
+	restored := f.startServer("restored", "restore_command="+f.formatRestoreCommand("")).awaitWritable()
+	f.expectRestoreFailure(3, "is not empty", arguments...)
+	restored.stop(syscall.SIGINT)
+	f.expectRestoreFailure(3, "is not empty", arguments...)
+	restored.restart("restored").expectOnlyCommits("1")
+}
+
+func TestPostgresRestoreWALAppliesItsTimeoutToAHungStore(t *testing.T) {
+	t.Parallel()
+	silent, directory := startProxy(t, ""), t.TempDir()
+	silent.setBlocked(true)
+	settings := fmt.Sprintf("version = 1\nendpoint = 'http://%s'\nregion = 'test'\naccess_key_id = 'id'\nsecret_access_key = 'key'\n", silent.address)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "archive.toml"), []byte(settings), 0o600))
+	result := clustertest.RunBinary(t, directory, "", "postgres", "restore-wal", "--archive", "s3://bucket/wal", "--archive-settings", "archive.toml", "--timeout", "200ms", "00000002.history", "output")
+	if result.Status != 200 || !strings.Contains(result.Stderr, "has not answered for 200ms") {
+		t.Fatalf("restore-wal gave %v, expected status 200 after its own timeout", result)
+	}
 }

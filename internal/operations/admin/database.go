@@ -142,7 +142,7 @@ func assessDatabase(status *Status, committed *topology.Configuration) Progress 
 		return newPending("the database to attach: %s", status.Database.Detail)
 	case status.Database.embedded == nil:
 		return newPending("the receiver in %s to start", status.Primary)
-	case !status.Database.IsEmbedded && status.Database.embedded.State != wire.ReceiverSpare:
+	case !status.Database.IsEmbedded && (status.Database.embedded.State != wire.ReceiverSpare || status.Database.embedded.Problem == ""): // A spare names the busy slot.
 		return newPending("the database to attach: the receiver in %s reports: %s", status.Primary, cmp.Or(status.Database.embedded.Problem, "connecting"))
 	case !status.Database.IsEmbedded:
 		return newDone("%s takes over when the receiver %s stops", status.Primary, status.Database.Receiver)

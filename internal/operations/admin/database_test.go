@@ -21,7 +21,7 @@ func TestAttachIsDoneOnlyOnceTheNewSettingsHaveConnected(t *testing.T) {
 		"the previous settings stream": {[]wire.ReceiverStatus{{IsEmbedded: true, State: wire.ReceiverStreaming, Database: previous}}, false},
 		"the new settings stream":      {[]wire.ReceiverStatus{{IsEmbedded: true, State: wire.ReceiverStreaming, Database: next}}, true},
 		"only a process has connected": {[]wire.ReceiverStatus{external, {IsEmbedded: true, State: wire.ReceiverDetached, Database: next}}, false},
-		"the node is a spare":          {[]wire.ReceiverStatus{external, {IsEmbedded: true, State: wire.ReceiverSpare, Database: next}}, true},
+		"the node is a spare":          {[]wire.ReceiverStatus{external, {IsEmbedded: true, State: wire.ReceiverSpare, Problem: "the slot is active", Database: next}}, true},
 	} {
 		cluster.processes["main-1"].Receivers = test.receivers
 		expectEqual(t, name, test.isDone, assessDatabase(cluster.getStatus(), cluster.configuration).Done)

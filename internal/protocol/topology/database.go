@@ -81,6 +81,15 @@ func setDatabase(c *Configuration, change Change) error {
 	return c.Database.Validate()
 }
 
+// checkRecordLimit refuses a max_record_bytes that cannot hold a page of WAL and its header.
+func (c *Configuration) checkRecordLimit() error {
+	const minBytes = 9 << 10
+	if c.HasDatabase() && c.Policy.MaxRecordBytes < minBytes {
+		return Refuse("max_record_bytes is %d, expected at least %d for a log of PostgreSQL WAL", c.Policy.MaxRecordBytes, minBytes)
+	}
+	return nil
+}
+
 // HasDatabase reports whether the log holds a database's WAL, or is about to.
 func (c *Configuration) HasDatabase() bool { return c.LogKind == LogKindPostgres || c.Database != nil }
 

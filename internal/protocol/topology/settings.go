@@ -77,6 +77,9 @@ func setPolicy(c *Configuration, change Change) error {
 	if err := c.checkHistoryWindow(); err != nil {
 		return err
 	}
+	if err := c.checkRecordLimit(); err != nil {
+		return err
+	}
 	if c.Policy == previous {
 		return ErrAlreadyDone
 	}

@@ -43,7 +43,7 @@ const (
 	// A reply in this state means that the server answers, and that the check is still running. A query with
 	// the reply's CheckID continues the wait.
 	ReceiverQuery ReceiverState = "query"
-	// ReceiverNodeQuery is not a receiver's state either. The node answers at once with NodeTime and FirstStoredOffset.
+	// ReceiverNodeQuery is not a receiver's state either. The node answers at once with NodeTime and the fields after it.
 	ReceiverNodeQuery ReceiverState = "node_query"
 )
 
@@ -92,6 +92,7 @@ type ReceiverStatus struct {
 	// NodeTime is the node's wall clock. From FirstStoredOffset on, it serves reads without another node.
 	NodeTime          time.Time  `json:"node_time,omitzero"`
 	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
+	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
 }
 
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.
