@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -136,7 +135,7 @@ var errStopped = errors.New("the node is stopping")
 
 // Serve runs the node until ctx ends or a replica halts, and closes the logs.
 func (h *Host) Serve(ctx context.Context, handler http.Handler) error {
-	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", h.process.ListenAddress)
+	socket, err := h.process.Listen(ctx)
 	if err != nil {
 		h.pollers.Stop()
 		h.runPollers()

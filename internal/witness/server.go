@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -72,7 +71,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	defer context.AfterFunc(ctx, func() { s.stop(nil) })()
 	var ticks sync.WaitGroup
-	socket, err := new(net.ListenConfig).Listen(ctx, "tcp", s.process.ListenAddress)
+	socket, err := s.process.Listen(ctx)
 	if err == nil {
 		s.logger.Info("witness started", "address", s.process.Address)
 		ticks.Go(s.runTicks)

@@ -11,19 +11,30 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
+func TestArchiveHoldAndDetachedRangeOfEachReleaseOpenWhole(t *testing.T) {
+	for _, release := range []string{"9caaa5da337e", "12a52cf4b6b3"} {
+		t.Run(release, func(t *testing.T) { expectHistoryOpensWhole(t, "testdata/"+release+"-history.tar.gz") })
+	}
+}
+
 // In the fixture, east-1 has a detached range, and the hold of east-2 is in the archive.
-func TestArchiveHoldAndDetachedRangeOfRelease9caaa5dOpenWhole(t *testing.T) {
+func expectHistoryOpensWhole(t *testing.T, fixturePath string) {
 	const detachedEnd, holdStart, savedEnd = 600, 3500, 6000
 	lockAddresses(t)
-	directory := unpackCluster(t, "testdata/9caaa5da337e-history.tar.gz")
+	directory := unpackCluster(t, fixturePath)
 	clustertest.GetBinary(t)
 	t.Chdir(directory) // The archive is in the working directory of the nodes.
 	var before admin.Status
 	encoded, err := os.ReadFile("status.json")
 	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &before)))
-	archiveFirst, longFirst := int(*before.Archive.FirstOffset), int(*before.FindMember("east-1").FirstOffset)
+	archived, longFirst := before.Archive.Ranges, int(*before.FindMember("east-1").FirstOffset)
+	if archived == nil { // 9caaa5da337e archived no detached range.
+		archived = []topology.OffsetRange{{First: *before.Archive.FirstOffset, End: savedEnd}}
+	}
 
 	c := clustertest.Reopen(t, directory)
 	expectRecords := func(first, end int, arguments ...string) {
@@ -42,7 +53,10 @@ func TestArchiveHoldAndDetachedRangeOfRelease9caaa5dOpenWhole(t *testing.T) {
 		expectRecords(0, detachedEnd, "--node", "east-1", "--from", "0")
 		expectRecords(longFirst, end, "--node", "east-1", "--from", fmt.Sprint(longFirst))
 		expectRecords(holdStart, end, "--node", "east-2", "--from", fmt.Sprint(holdStart))
-		expectRecords(archiveFirst, end, "--node", "main-2", "--from", fmt.Sprint(archiveFirst))
+		archived[len(archived)-1].End = ids.Offset(end)
+		for _, part := range archived {
+			expectRecords(int(part.First), int(part.End), "--node", "main-2", "--from", fmt.Sprint(part.First))
+		}
 		c.MustRun("", "verify")
 	}
 	expectEverything(savedEnd)

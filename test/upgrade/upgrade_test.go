@@ -132,7 +132,7 @@ func expectHistory(t *testing.T, c *clustertest.Cluster) {
 }
 
 func TestKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
-	for _, release := range []string{"c337096ee795", "9caaa5da337e"} {
+	for _, release := range []string{"c337096ee795", "9caaa5da337e", "12a52cf4b6b3"} {
 		t.Run(release, func(t *testing.T) { expectClusterOpensWhole(t, "testdata/"+release+".tar.gz") })
 	}
 }
