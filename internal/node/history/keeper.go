@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -156,17 +157,15 @@ func (k *Keeper) locateStart(r *Replica, position ids.Position, trimOffset ids.O
 
 // DescribeHolding returns what the node reports of its log. The caller adds what it is copying.
 func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
-	state := k.log.GetState()
+	state, detached := k.log.GetState(), k.log.ListDetached() // These precede Ranges, so that a concurrent adoption does not look like damage.
 	limit := min(r.Saved.Position, state.Stored.Position)
 	holding := &wire.Holding{
 		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
 		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
 		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified,
 	}
-	holding.First = state.First.Position
-	if detached := k.log.ListDetached(); len(detached) > 0 {
-		holding.First = detached[0].First.Position
-	}
+	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
+	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)
 	_, _, holding.IsTailDamaged = k.log.GetDamageAfter(holding.Tail.Position)
 	// No hold protects what a member that needs a resync has yet to acknowledge.
 	if holding.IsTailDamaged || r.Member != nil && r.Member.State == topology.StateNeedsResync {
@@ -191,8 +190,7 @@ func (k *Keeper) ListStored(r *Replica, end ids.Point) ids.RangeSet {
 // IsAllDamageAbandoned reports whether the configuration has given up each damaged part of the finished segments.
 func (k *Keeper) IsAllDamageAbandoned(r *Replica) bool {
 	holding := k.DescribeHolding(r)
-	finished := ids.NewRangeSet(append(k.log.ListDetached(), ids.Range{First: k.log.GetState().First, End: holding.Tail})...)
-	return r.Configuration != nil && !holding.IsTailDamaged && len(finished.Subtract(holding.Ranges).Subtract(r.Configuration.GetAbandonedRanges())) == 0
+	return r.Configuration != nil && !holding.IsTailDamaged && len(holding.Damaged.Subtract(r.Configuration.GetAbandonedRanges())) == 0
 }
 
 // DescribeCopy returns this member's evidence for a change. A window in bytes is measured

@@ -69,7 +69,7 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		member := c.Configuration.FindMember(source.Member)
 		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			if source.Pending, source.Unusable, source.Unverified = nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
+			if source.Pending, source.Damaged, source.Unusable, source.Unverified = nil, nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}
 			directory.Sources = append(directory.Sources, source)

@@ -121,7 +121,7 @@ func (p *Planner) HandleAttached(r *Replica, s *Standby, ages []wire.LogAge) {
 // findDestroyedLog returns what s had by its earlier account, and neither has nor can have released.
 func findDestroyedLog(earlier *wire.Account, s *Standby) ids.RangeSet {
 	holding := s.Holding
-	lacked := earlier.Has.Subtract(describeReport(holding, s.GetTail(), s.Ack.First, s.Ack.Received).Has)
+	lacked := earlier.Has.Subtract(describeReport(holding, s.GetTail(), s.Ack.Received).Has)
 	if isEmpty := holding.First == 0 && len(holding.Ranges) == 0 && s.Ack.Received.Position == 0; !isEmpty && earlier.EmptyEpoch == holding.EmptyEpoch {
 		return lacked.Intersect(ids.NewSuffix(ids.Point{Position: holding.First})) // Log is released from the start only.
 	}
@@ -139,7 +139,7 @@ func (p *Planner) HandleArchiveReport(member ids.MemberID, report *wire.ArchiveR
 // c.Standbys. own is the primary's report, and ownArchive the archive that it reads. archive is nil if there is none.
 func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.ArchiveID, archive *retention.Holder) []Order {
 	p.updateMembers(c)
-	self := describeReport(own, own.Tail, p.keeper.log.GetState().First, c.Saved)
+	self := describeReport(own, own.Tail, c.Saved)
 	self.Member, self.Name, self.Archive, self.Contact = c.Member.ID, c.Member.Name, ownArchive, retention.Confirmed
 	holders := []retention.Holder{self}
 	for index := range c.Standbys {
@@ -149,9 +149,13 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 		holders = append(holders, *archive)
 	}
 	ledger := &wire.Ledger{Epoch: c.getEpoch(), Saved: c.Saved.Position}
+	observed := p.plan.Observed.Union(p.destroyed)
 	for _, holder := range holders {
 		if holder.Contact != retention.Unknown || holder.IsUnknown {
 			ledger.Accounts = append(ledger.Accounts, holder.Account)
+		}
+		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
+			observed = observed.Union(holder.Damaged)
 		}
 	}
 	later := c.Saved // The primary also has all later log.
@@ -160,7 +164,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	}
 	holders[0].Has = self.Has.Union(ids.NewSuffix(later))
 	p.plan = retention.Decide(&retention.Input{
-		Configuration: c.Configuration, Holders: holders, Observed: p.plan.Observed.Union(p.destroyed),
+		Configuration: c.Configuration, Holders: holders, Observed: observed,
 		Locate:     p.keeper.newLocator(&c.Replica, c.Now, c.Saved.Position),
 		LocateLate: p.newLateLocator(c),
 	})
@@ -225,13 +229,12 @@ func mayHaveBeenRemoved(configuration *topology.Configuration, name string) bool
 	return configuration.FindTombstone(name) != nil || len(configuration.Tombstones) == topology.MaxTombstones
 }
 
-// describeReport returns the account of a log that starts at first, and is finished up to tail. After a restart,
-// end, up to which the primary knows it to be saved, may precede both.
-func describeReport(holding *wire.Holding, tail, first, end ids.Point) retention.Holder {
+// describeReport returns the account of a log that is finished up to tail. After a restart,
+// end, up to which the primary knows it to be saved, may precede tail.
+func describeReport(holding *wire.Holding, tail, end ids.Point) retention.Holder {
 	holder := retention.Holder{
 		Account: wire.Account{Epoch: holding.Epoch, EmptyEpoch: holding.EmptyEpoch, Has: holding.Ranges, Pending: holding.Pending, End: max(end.Position, tail.Position)},
-		Contact: retention.Silent, Unusable: holding.Unusable,
-		Damaged: ids.NewRangeSet(ids.Range{First: first, End: holding.Tail}).Subtract(holding.Ranges),
+		Contact: retention.Silent, Damaged: holding.Damaged, Unusable: holding.Unusable,
 	}
 	if !holding.IsTailDamaged {
 		holder.Has = holder.Has.Union(ids.NewRangeSet(ids.Range{First: tail, End: end}))
@@ -247,7 +250,7 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 		if end.Position > c.Saved.Position {
 			end = c.Saved
 		}
-		holder = describeReport(s.Holding, s.GetTail(), s.Ack.First, end)
+		holder = describeReport(s.Holding, s.GetTail(), end)
 		holder.End = max(holder.End, s.Start.Position)
 	case p.members[s.ID].isNew:
 		holder.IsUnknown, holder.IsNew, holder.End = true, true, c.Start.Position

@@ -197,3 +197,15 @@ func TestArchivedHoldOfAnEarlierReleaseStaysInTheArchive(t *testing.T) {
 		t.Errorf("the archive keeps the log from position %d, expected 4000", keepFrom)
 	}
 }
+
+func TestDamageThatPrecedesTheBaselineIsALoss(t *testing.T) {
+	term := startTerm(func(c *topology.Configuration) {
+		c.Members, c.Baseline = c.Members[:2], topology.Baseline{}
+		c.Members[1].History = &topology.HistoryWindow{UntilTrim: true}
+	})
+	damaged := makeRanges(300, 400)
+	term.attach(0, &fakeLog{first: 200, end: 1050, damaged: damaged}, 1)
+	if change, _ := term.FindChange(&term.Cluster); !slices.Equal(term.plan.Lost, damaged) || len(change.Absent.Intersect(damaged)) > 0 {
+		t.Errorf("%v is lost and %v is absent from the baseline, expected the loss of %v", term.plan.Lost, change.Absent, damaged)
+	}
+}

@@ -16,6 +16,8 @@ type Holding struct {
 	First ids.Position `json:"first,omitempty"`
 	// Ranges holds the intact and saved segments that a peer can copy.
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
+	// Damaged holds its other finished segments.
+	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	// Tail starts the log after them, which ends where its acknowledgements say.
 	Tail ids.Point `json:"tail,omitzero"`
 	// IsTailDamaged is true while that log awaits a repair, and so counts as no copy.
