@@ -10,7 +10,9 @@ import (
 func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 	described := topology.Copy{Member: a.Member, Epoch: epoch, Ranges: a.Has, Saved: a.Has.GetEnd(), IsSilent: a.Contact < Reachable}
 	described.Saved.Position = max(described.Saved.Position, a.End)
-	if a.Member != topology.ArchiveHolder {
+	if a.Member == topology.ArchiveHolder {
+		described.OwnStart.Position = a.KeepFrom
+	} else {
 		if described.PolicyStart = a.Windows[0]; len(a.Windows) > 1 {
 			described.OwnStart = a.Windows[1]
 		}

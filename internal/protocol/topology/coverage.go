@@ -23,7 +23,7 @@ type Copy struct {
 	IsCurrent bool `json:"current,omitempty"`
 	// IsSilent is true if Ranges is only what the holder may have.
 	IsSilent bool `json:"silent,omitempty"`
-	// PolicyStart starts the policy's window, and OwnStart the member's own if it has one.
+	// PolicyStart starts the policy's window, and OwnStart the member's own if it has one, or the log that the archive may not expire.
 	PolicyStart ids.Point `json:"policy_start,omitzero"`
 	OwnStart    ids.Point `json:"own_start,omitzero"`
 	// LatestPolicyStart is an upper bound for the start of the log that the policy's window keeps.
@@ -150,6 +150,11 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		a.subject.Held = a.subject.Held.Union(c.selectOwnWindows(a.subject.Ranges, subject, copies))
 	default:
 		a.subject.Held = a.subject.Ranges
+	}
+	if subject == ArchiveHolder { // Log that a member still has loses no last copy.
+		if a.ownStart, a.hasSuccessor = (ids.Point{Offset: c.ForcedTrimOffset}), true; a.subject.Epoch == c.Epoch {
+			raisePoint(&a.ownStart, a.subject.OwnStart)
+		}
 	}
 	var window *HistoryWindow
 	if member := c.FindMember(subject); member != nil && member.History != nil && !member.Retiring { // The request to retire ended it.

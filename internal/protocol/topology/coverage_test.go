@@ -251,3 +251,17 @@ func TestReportOfAnEarlierEpochIsNoCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeOfArchiveKeepsTheLastCopyOfItsOwnWindow(t *testing.T) {
+	current := newHistoryConfiguration(t)
+	current.Policy.Archive.URL, current.Archive.ID = "s3://old", "archive-1"
+	archived := editCopy(makeCopy(ArchiveHolder, 100, 950), func(c *Copy) { c.PolicyStart, c.OwnStart = ids.Point{}, makePoint(200) })
+	change := Change{Kind: KindSetPolicy, Key: "archive_url", Value: "s3://new", Copies: []Copy{archived, makeCopy(1, 900, 1000)}}
+	if _, err := Apply(current, change); err == nil || formatLoss(current, change) != "200 to 899" {
+		t.Errorf("the change ends with %v and loses %q, expected a refusal for offsets 200 to 899", err, formatLoss(current, change))
+	}
+	change.AllowHistoryLoss = true
+	if next, err := Apply(current, change); err != nil || !slices.Equal(next.GetLostRanges(), makeRanges(200, 900)) {
+		t.Errorf("the allowed change ends with %v and the configuration %+v, expected the loss of offsets 200 to 899", err, next)
+	}
+}
