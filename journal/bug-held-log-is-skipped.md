@@ -10,6 +10,8 @@ after 3 s without progress, and while the holders were down. The checks compared
 **Fix.** The decision uses the account of history. The standby waits while any member has the gap, reachable or not, and `check` names silent holders.
 The simulator checks every skip.
 
-**Cost.** A standby stays behind while all holders of its next log are down, until one starts or they are removed. If writes need that standby, it skips after they have been refused for 10 s.
+**Failed attempt.** At first the peers were still offered only once the term's start marker was saved. Writes never resumed if that needed the waiting standby.
 
-**Test.** `sim.TestHeldLogIsDeliveredInOrderUnderAnIncompletePrimary`, `sim.TestStandbyThatWritesNeedSkipsTheLogOfSilentHolders`.
+**Cost.** A standby stays behind while all holders of its next log are down, until one starts or they are removed. If writes need that standby, it skips after 10 s without progress.
+
+**Test.** `sim.TestHeldLogIsDeliveredInOrderUnderAnIncompletePrimary`, `sim.TestStandbyThatWritesNeedSkipsTheLogOfSilentHolders`, `sim.TestGapIsFilledBeforeTheTermHasSavedAnything`.

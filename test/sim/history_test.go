@@ -311,7 +311,9 @@ func TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog(t *testing.T
 	runScenario(t, keepHistory, func(c *scenario) {
 		incomplete, holders := c.replaceCommitSet()
 		for _, h := range holders[:3] {
-			c.require(c.tryRemoval(h), "the removal of %s is refused", h)
+			if c.require(c.tryRemoval(h), "the removal of %s is refused", h); h != holders[2] {
+				c.waitForRemoval(h)
+			}
 			c.runFor(200 * time.Millisecond)
 		}
 		retiring := holders[2]

@@ -41,6 +41,7 @@ func TestLastCopyOfHeldLogIsNotRemoved(t *testing.T) {
 		incomplete, holders := c.replaceCommitSet()
 		for _, h := range holders[1:] {
 			c.require(c.tryRemoval(h), "%s cannot be removed, although n1 has the held log", h)
+			c.waitForRemoval(h)
 			c.runFor(200 * time.Millisecond)
 		}
 		c.require(!c.tryRemoval(c.n1), "n1 was removed with the last copy of the log that is held for n6")
@@ -123,6 +124,18 @@ func TestStandbyThatWritesNeedSkipsTheLogOfSilentHolders(t *testing.T) {
 		applyToEach(append(holders, incomplete[2]), (*host).killProcess)
 		c.n6.startProcess()
 		c.waitForWrites()
+		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}
+
+func TestGapIsFilledBeforeTheTermHasSavedAnything(t *testing.T) {
+	runScenario(t, keepOnlyHeldLog, func(c *scenario) {
+		incomplete, _ := c.replaceCommitSet()
+		incomplete[0].killProcess()
+		c.waitForNewTerm()
+		c.n6.startProcess()
+		c.waitForWrites()
+		c.requireCount("log was detached", 0)
 		applyToEach(incomplete, removeBandwidthLimit)
 	})
 }

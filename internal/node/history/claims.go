@@ -55,7 +55,7 @@ func (p *Planner) findHoldStart(s *Standby) ids.Position {
 
 // FindDeliverableStart returns the position from which the other standbys have all log up to limit, where the primary's starts.
 // A gap that was left to the archive does not count: member would copy log that no window covers, and the archive serves its readers.
-func (p *Planner) FindDeliverableStart(now time.Time, member ids.MemberID, limit ids.Position, includesSilent bool) ids.Position {
+func (p *Planner) FindDeliverableStart(now time.Time, member ids.MemberID, limit ids.Position) ids.Position {
 	recipient := p.plan.Find(member)
 	if recipient == nil {
 		return 0 // There is no plan yet.
@@ -76,10 +76,7 @@ func (p *Planner) FindDeliverableStart(now time.Time, member ids.MemberID, limit
 			silent = everything
 		}
 	}
-	if includesSilent {
-		reachable = reachable.Union(silent.Subtract(archived))
-	}
-	if deliverable, found := reachable.Find(limit - min(limit, 1)); found {
+	if deliverable, found := reachable.Union(silent.Subtract(archived)).Find(limit - min(limit, 1)); found {
 		return deliverable.First.Position
 	}
 	return limit

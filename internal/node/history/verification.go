@@ -72,7 +72,7 @@ func (k *Keeper) FindNextVerification(r *Replica, maxBytes int64) (next ids.Rang
 		return ids.Range{}, 0, false
 	}
 	findSegment := func(position ids.Position) ids.Range {
-		if segment, isFinished := k.log.FindSegment(position); isFinished {
+		if segment, isFinished := k.log.FindSegment(position); isFinished && segment.End.Position <= state.Stored.Position {
 			return segment
 		}
 		return ids.Range{First: k.log.FindSegmentStart(position), End: state.Stored}

@@ -9,7 +9,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// maxRefusalForHold is for how long writes are refused while a standby that could complete the commit set waits for a silent holder.
+// maxRefusalForHold is for how long writes are refused while a standby that could complete the commit set gets none of its held log.
 const maxRefusalForHold = 10 * time.Second
 
 // shippingPeriods is for how long the primary ships to a standby whose catch-up has stalled.
@@ -25,6 +25,8 @@ type catchUpState struct {
 	stalledPosition ids.Position
 	stalledAt       time.Time
 	shippingPeriod  time.Duration
+	// advancedAt is when stalledPosition last changed.
+	advancedAt time.Time
 	// isWithheld is true while its fetcher alone supplies it.
 	isWithheld bool
 	shipUntil  time.Time
@@ -51,9 +53,10 @@ func (p *primary) reviewOffer(now time.Time, s *standby) (offer wire.Offer) {
 	s.hasLogGap = s.hasLogGap && end < p.copyStart.Position
 	mayFetchLocally := s.isShippable() && !s.isFedAtOnce() && !s.isFull() && !s.getRoute().IsRelayed() && (policy.SiteRelay || !policy.ForbidsAutomaticRelay)
 	mayFillGap := s.hasLogGap && end >= p.findSkipLimit(now, s)
-	offer.Logs = p.listLogs(p.node.saved.Position, func(peer *standby) bool {
+	// The log before the primary's is saved, also before the term's start marker is.
+	offer.Logs = p.listLogs(max(p.node.saved.Position, p.copyStart.Position), func(peer *standby) bool {
 		isLocal := peer.member.Site == s.member.Site && !peer.ack.Impaired && now.Sub(peer.ackedAt) <= 2*(keepaliveInterval+peer.roundTrip)
-		return peer != s && p.isSavedKnown() && peer.ack.First.Position <= end && (mayFillGap || mayFetchLocally && isLocal)
+		return peer != s && peer.ack.First.Position <= end && (mayFillGap || p.isSavedKnown() && mayFetchLocally && isLocal)
 	})
 	var peerEnd ids.Position
 	for _, log := range offer.Logs {
@@ -61,6 +64,9 @@ func (p *primary) reviewOffer(now time.Time, s *standby) (offer wire.Offer) {
 	}
 	// An offer is a period and a round trip old when it arrives, so a standby never gets closer than that.
 	minLeadBytes := 2*p.node.getBatchStripeBytes() + int64(float64(p.writeRate.bytesPerSecond)*(maintenanceInterval+2*s.roundTrip).Seconds())
+	if end != c.stalledPosition {
+		c.advancedAt = now
+	}
 	if end != c.stalledPosition || end >= c.offerEnd || s.ack.Durable != s.ack.Received || !c.isWithheld {
 		c.stalledPosition, c.stalledAt = end, now
 	}
@@ -89,9 +95,15 @@ func (p *primary) findSkipLimit(now time.Time, s *standby) ids.Position {
 	switch {
 	case s.isRestartDue:
 		return p.findStart().Position
-	case s.member.State != topology.StateActive:
+	case s.member.State != topology.StateActive, p.isBlockedByGap(now, s):
 		return p.copyStart.Position
+	default:
+		return p.planner.FindDeliverableStart(now, s.member.ID, p.copyStart.Position)
 	}
-	isNeeded := s.member.CanEnterCommitSet() && p.refusal != nil && now.Sub(p.blockedSince) >= maxRefusalForHold && p.proposal == nil && p.checkWaitSet(now) != nil
-	return p.planner.FindDeliverableStart(now, s.member.ID, p.copyStart.Position, !isNeeded)
+}
+
+// isBlockedByGap reports whether s could complete the commit set, and has got no log during maxRefusalForHold of refused writes.
+func (p *primary) isBlockedByGap(now time.Time, s *standby) bool {
+	return s.member.CanEnterCommitSet() && p.refusal != nil && s.hasLogGap && s.ackedAt.Sub(findLatest(s.catchUp.advancedAt, p.blockedSince)) >= maxRefusalForHold &&
+		p.proposal == nil && p.checkWaitSet(now) != nil
 }
