@@ -10,4 +10,4 @@
 
 **Cost.** Until that member reports, reads of old log that no longer exists are `unavailable` too.
 
-**Test.** `sim.TestLogOfAReturningMemberIsNotReleasedBeforeItReports`.
+**Test.** `sim.TestLogOfAReturningMemberIsNotReleasedBeforeItReports`, `history.TestNodeIsNotCompleteByADirectoryThatPrecedesANewMember`.

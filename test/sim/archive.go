@@ -268,10 +268,13 @@ func (s *simulation) isHeldInArchive(durable ids.Position, last *batch) bool {
 // releaseArchiveHold follows the runbook for log that the archive needs and no node has any more.
 func (s *simulation) releaseArchiveHold() {
 	n := s.getPrimaryHost().getNode()
-	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" || !s.hasLostDisk && len(s.timelines) == 1 && !s.ledger.isLossAllowed {
+	if n == nil || !n.isPrimary || s.policy.Archive.URL == "" {
 		return
 	}
-	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && len(status.Extent.Missing) > 0 || strings.Contains(status.Failure.Message, "log is damaged")) {
+	isLost := func(missing ids.RangeSet) bool {
+		return (s.hasLostDisk || s.ledger.isLossAllowed) && len(s.selectGone(missing, s.getNewest())) > 0
+	}
+	if status := n.getStatus().Primary.Archive; status != nil && (status.Extent != nil && isLost(status.Extent.Missing) || s.hasLostDisk && strings.Contains(status.Failure.Message, "log is damaged")) {
 		s.count("operator released the archive's hold")
 		s.submitChange(s.drawRunningWitness(), topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
 	}

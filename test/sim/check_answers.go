@@ -10,11 +10,16 @@ import (
 func (n *nodeShell) selectKept(set ids.RangeSet) (kept ids.RangeSet) {
 	s := n.sim
 	for _, h := range s.listMemberHosts(s.getNewest()) {
-		if findMemberAt(n.configuration, h) != nil {
-			kept = kept.Union(set.Intersect(s.getCopy(h)).Subtract(h.getUnknownTo(n.host)))
+		if findMemberAt(n.configuration, h) == nil {
+			continue
 		}
+		exempt := h.getUnknownTo(n.host).Union(s.ledger.gone)
+		if n.configuration.Epoch >= h.admittedIn { // It must expect that h has brought log along.
+			exempt = exempt.Subtract(h.admitted)
+		}
+		kept = kept.Union(set.Intersect(s.getCopy(h)).Subtract(exempt))
 	}
-	return s.selectFollowed(kept).Subtract(s.ledger.gone)
+	return s.selectFollowed(kept)
 }
 
 // getUnknownTo returns the log of h of which observer need not have heard yet.
@@ -63,7 +68,7 @@ func (n *nodeShell) checkFirstOffset(first ids.Offset) {
 	}
 	skipped := s.findRecordRange(first - 1)
 	if !n.isReadable {
-		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1])).Intersect(s.getStoredCopy(n.host.disk))
+		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1]))
 	}
 	if s.findRecords(s.selectCoveredSince(n.selectKept(skipped), n.host, n.configuration.Epoch)) != nil {
 		s.fail(checkAnswers, "%s starts a read at offset %d, but a member has the record before it, and its window covers that", n.boot, first)

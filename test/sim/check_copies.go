@@ -55,17 +55,13 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	if !isExtension(d.stored, n.stored) {
 		before = s.getCopy(n.host)
 	}
-	isReplaced := d.stored == nil
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
 	}
 	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.host.lastStored...)); mayBeDamage {
 		n.host.unreported = n.host.unreported.Union(revived)
 	}
-	if n.host.lastStored = d.stored; isReplaced { // An old image may bring back log of which nobody knows.
-		s.ledger.gone = s.ledger.gone.Union(s.getStoredCopy(d))
-	}
-	if len(before) == 0 {
+	if n.host.lastStored = d.stored; len(before) == 0 {
 		return
 	}
 	switch dropped := before.Subtract(s.getStoredCopy(d)); {
@@ -208,7 +204,8 @@ func (s *simulation) observeDisturbances() {
 	members := s.listMemberHosts(s.getNewest())
 	for _, h := range members {
 		if h.unreported != nil && !slices.ContainsFunc(members, func(observer *host) bool { return h.getUnknownTo(observer) != nil }) {
-			h.unreported = nil
+			s.ledger.gone = s.ledger.gone.Subtract(s.getCopy(h).Intersect(h.unreported))
+			h.unreported, h.admitted = nil, nil
 		}
 	}
 }

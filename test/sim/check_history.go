@@ -12,7 +12,9 @@ import (
 
 // storedRange is the log on one disk.
 type storedRange struct {
-	log          storedLog
+	log storedLog
+	// intact is log without the segments that have a flipped bit.
+	intact       ids.RangeSet
 	savedSamples []moment
 }
 
@@ -39,7 +41,7 @@ func (s *simulation) surveyDisks() diskSurvey {
 	survey := diskSurvey{moment{s.now, s.getNewestTimeline().getTip().getEnd().Position}, map[*host]storedRange{}}
 	for _, h := range s.listHosts(kindNode) {
 		if n := s.nodesByBoot[h.getBoot()]; n != nil {
-			survey.stored[h] = storedRange{n.stored, n.savedSamples}
+			survey.stored[h] = storedRange{h.disk.stored, ids.NewRangeSet(h.disk.stored...).Subtract(s.getFlipped(h)), n.savedSamples}
 		}
 	}
 	return survey
@@ -78,14 +80,16 @@ func getOwnTrimOffset(configuration *topology.Configuration, member *topology.Me
 // covers, and that no other member of configuration stored in survey.
 func (s *simulation) findLastCopy(configuration *topology.Configuration, name string, survey diskSurvey) *batch {
 	subject, t := configuration.FindMemberByName(name), s.getNewestTimeline()
-	if subject == nil || subject.Retiring || s.hasLostDisk { // The request to retire ended its window.
+	if subject == nil || subject.Retiring { // The request to retire ended its window.
 		return nil
 	}
 	stores := func(member *topology.Member, b *batch) bool {
 		return survey.stored[s.hostsByAddress[member.Address]].log.contains(b)
 	}
+	intact := s.selectFollowed(survey.stored[s.hostsByAddress[subject.Address]].intact)
 	for _, b := range t.batches {
-		if b.RecordCount > 0 && b.End().Position <= survey.saved && stores(subject, b) && s.isCovered(configuration, subject, b, survey.moment) && !s.isArchived(b) &&
+		_, isIntact := intact.Find(b.Start.Position)
+		if b.RecordCount > 0 && b.End().Position <= survey.saved && isIntact && s.isCovered(configuration, subject, b, survey.moment) && !s.isArchived(b) &&
 			!slices.ContainsFunc(configuration.Members, func(other topology.Member) bool { return other.ID != subject.ID && stores(&other, b) }) {
 			return b
 		}

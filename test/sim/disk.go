@@ -160,7 +160,7 @@ func (h *host) flipBit(path string, bitIndex int64) {
 		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
 		if h.kind == kindNode {
 			segment := h.sim.findDamagedSegment(d.flips[len(d.flips)-1])
-			h.destroyed, h.sim.ledger.gone = h.destroyed.Union(segment), h.sim.ledger.gone.Union(segment) // The file may yet grow.
+			h.destroyed = h.destroyed.Union(segment) // The file may yet grow.
 			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))
 		}
 	}

@@ -67,6 +67,9 @@ type host struct {
 	// found it again at a start, on an old image or after a release that was not durable. lastStored is what it had before.
 	unreported ids.RangeSet
 	lastStored storedLog
+	// admitted is the part of unreported that it brought along in epoch admittedIn.
+	admitted   ids.RangeSet
+	admittedIn ids.Epoch
 	admittedAt time.Duration
 	// disturbedAt is the last time at which a fault may have kept it from answering.
 	disturbedAt time.Duration

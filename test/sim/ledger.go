@@ -20,7 +20,7 @@ import (
 type ledger struct {
 	// floor ends the log that the newest override inherited. The ledger does not follow losses before it.
 	floor ids.Point
-	// gone is all log that ever lost its last copy, or that a fault took from a disk or put back on one.
+	// gone is the log that has lost its last known copy, until a member has brought it back and reported it.
 	gone ids.RangeSet
 	// lost holds, for each current window, the part of gone that it covered then. A new window is owed only the log that exists when it is set.
 	lost map[topology.HistoryWindow]ids.RangeSet
@@ -143,7 +143,7 @@ func (s *simulation) getFlipped(h *host) (flipped ids.RangeSet) {
 		return nil
 	}
 	for _, flip := range h.disk.flips {
-		if !h.disk.hasFailedSync || h.disk.readByte(flip.path, flip.offset) == int(flip.value) {
+		if h.disk.readByte(flip.path, flip.offset) == int(flip.value) {
 			flipped = flipped.Union(s.findDamagedSegment(flip))
 		}
 	}
@@ -201,6 +201,14 @@ func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.Config
 	return set
 }
 
+// selectUnknown returns the part of set that no holder has, other than a member that has yet to report it.
+func (s *simulation) selectUnknown(set ids.RangeSet) ids.RangeSet {
+	for _, h := range s.listMemberHosts(s.getNewest()) {
+		set = set.Subtract(s.getCopy(h).Subtract(h.unreported))
+	}
+	return set.Subtract(s.getArchivedCopy(s.getNewest()))
+}
+
 // getDestroyed returns the log that faults took from h, and that it has not copied again.
 func (s *simulation) getDestroyed(h *host) ids.RangeSet {
 	if len(h.destroyed) == 0 {
@@ -219,7 +227,7 @@ func (s *simulation) getAllDestroyed() (destroyed ids.RangeSet) {
 // recordDestruction runs after a fault has taken destroyed from the disk of h.
 func (s *simulation) recordDestruction(h *host, destroyed ids.RangeSet) {
 	h.destroyed = h.destroyed.Union(destroyed)
-	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(destroyed), true
+	s.ledger.gone, s.ledger.hasCauseOfLoss = s.ledger.gone.Union(s.selectUnknown(destroyed)), true
 	if s.findMember(h) != nil {
 		s.recordLoss(s.selectGone(destroyed, s.getNewest()).Subtract(h.getUnknownTo(s.getPrimaryHost())), s.getNewest())
 	}
@@ -252,6 +260,8 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 			unreported := s.getCopy(h)
 			if before := findMemberAt(previous, h); before != nil { // A resync changes nothing about what its windows were owed.
 				unreported = unreported.Subtract(s.selectCovered(unreported, listClaims(previous, before)...)).Union(h.unreported)
+			} else {
+				h.admitted, h.admittedIn = unreported, next.Epoch
 			}
 			h.unreported, h.admittedAt = unreported, s.now
 		}

@@ -244,8 +244,11 @@ func (k *Keeper) UpdateNeeds(r *Replica) Needs {
 		Missing:     append(windows, ids.Point{Position: k.directory.SharedFrom}).Select(offered.Intersect(lacked)),
 		Unavailable: windows.Select(k.directory.Unavailable.Intersect(lacked)).SelectRecords(),
 	}
+	if k.directory.Epoch >= r.Configuration.GetWindowsEpoch() { // A member that was added since may have brought absent log.
+		lacked = lacked.Subtract(k.directory.Absent)
+	}
 	needs.IsComplete = len(needs.Missing) == 0 && len(needs.Unavailable) == 0 && k.directory.Epoch >= r.Member.WindowsEpoch &&
-		len(windows.Select(lacked.Subtract(k.directory.Absent)).SelectRecords()) == 0
+		len(windows.Select(lacked).SelectRecords()) == 0
 	return needs
 }
 

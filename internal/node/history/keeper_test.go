@@ -171,3 +171,15 @@ func TestOnlyAFirstReportIsStoredAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeIsNotCompleteByADirectoryThatPrecedesANewMember(t *testing.T) {
+	for first, expected := range map[ids.Offset]bool{700: true, 900: false} {
+		r := newReplica()
+		r.Configuration.Members[2].WindowsEpoch = 5
+		k := newKeeper(r, &fakeLog{first: first, end: 1050})
+		k.SetDirectory(&wire.Directory{Epoch: 4, SharedFrom: ids.UnboundedPoint.Position, Absent: makeRanges(0, first)})
+		if actual := k.UpdateNeeds(r).IsComplete; actual != expected {
+			t.Errorf("a log that starts at offset %d is complete: %t, expected %t", first, actual, expected)
+		}
+	}
+}
