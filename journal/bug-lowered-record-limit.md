@@ -6,8 +6,8 @@
 
 **Cause.** The client learns the limit when it connects, so an oversized append shared a request, and its refusal, with others.
 
-**Fix.** On `too_large` the producer lowers its limit, and resends the request's calls one by one under new sequences. If an earlier transmission may still be stored it cannot renumber them; the valid calls then fail without `ErrTooLarge`.
+**Fix.** On `too_large` the producer lowers its limit, and resends the request's calls one by one under new sequences. If an earlier transmission may still be stored it cannot renumber them; the valid calls then fail without `ErrTooLarge`. The primary also answers the retry of a stored append with its offset, whatever the limit is now.
 
 **Cost.** One more round trip for those calls.
 
-**Test.** `producer.TestLoweredRecordLimitFailsOnlyTheOversizedAppends`, `producer.TestOutcomesMatchTheLogAfterTheRecordLimitIsLowered`
+**Test.** `producer.TestLoweredRecordLimitFailsOnlyTheOversizedAppends`, `producer.TestOutcomesMatchTheLogAfterTheRecordLimitIsLowered`, `httpapi.TestRetryGetsItsOffsetAfterTheRecordLimitIsLowered`

@@ -37,3 +37,16 @@ func TestReusedSequenceIsRefusedOnEveryPrimary(t *testing.T) {
 	cluster.MustRun("", "switchover", "--yes")
 	checkRetries(awaitSuccessor(cluster, "main-1"))
 }
+
+func TestRetryGetsItsOffsetAfterTheRecordLimitIsLowered(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, nil)
+	path := "/v1/records?producer=" + callProcess(t, cluster, "main-1", http.MethodPost, "/v1/producers", "").Producer
+	sendSequence := func(sequence string, expected int) error {
+		return expectStatus("sequence "+sequence, callProcess(t, cluster, "main-1", http.MethodPost, path+"&sequence="+sequence, strings.Repeat("x", 1<<20)), expected)
+	}
+	require.NoError(t, sendSequence("1", http.StatusOK))
+	cluster.MustRun("", "policy", "set", "max_record_bytes", "512KiB", "--yes", "--wait")
+	require.NoError(t, sendSequence("2", http.StatusRequestEntityTooLarge))
+	require.NoError(t, sendSequence("1", http.StatusOK))
+}

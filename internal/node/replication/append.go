@@ -59,9 +59,8 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 	switch p := n.primary; {
 	case p == nil:
 		n.refuseAppend(request, n.newNotPrimaryError())
-	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes:
-		n.refuseAppend(request, wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
-			request.largestRecordBytes, n.getPolicy().MaxRecordBytes))
+	case int64(request.largestRecordBytes) > n.getPolicy().MaxRecordBytes && !p.mayBeDuplicate(request):
+		n.refuseOversizedAppend(request)
 	case p.maySequence:
 		p.sequenceAppend(now, request)
 	case now.Sub(p.blockedSince) < maxDeferral:
@@ -74,6 +73,20 @@ func (n *Node) Submit(now time.Time, request *Request) (isPayloadKept bool) {
 		n.refuseAppend(request, p.refusal)
 	}
 	return isPayloadKept
+}
+
+func (n *Node) refuseOversizedAppend(request *Request) {
+	n.refuseAppend(request, wire.NewError(wire.CodeTooLarge, "record of %d bytes exceeds max_record_bytes, which is %d",
+		request.largestRecordBytes, n.getPolicy().MaxRecordBytes))
+}
+
+// mayBeDuplicate reports whether request may be stored already, perhaps under a higher max_record_bytes.
+func (p *primary) mayBeDuplicate(request *Request) bool {
+	if p.sequencer.producers == nil {
+		return true
+	}
+	_, _, isDuplicate := p.sequencer.producers.ClassifyAppend(&request.Append)
+	return isDuplicate
 }
 
 // sequenceAppend gives an append its offsets, unless it is a retry or its condition
@@ -94,6 +107,8 @@ func (p *primary) sequenceAppend(now time.Time, request *Request) {
 		p.refuseWhenConfirmed(now, request, wire.NewError(wire.CodeExpired, "the producer's deduplication state has expired"))
 	case code != wire.CodeOK:
 		p.node.refuseAppend(request, wire.NewError(code, "sequence %d cannot be stored: %s", request.Sequence, code))
+	case int64(request.largestRecordBytes) > p.node.getPolicy().MaxRecordBytes:
+		p.node.refuseOversizedAppend(request)
 	case kindRefusal != nil:
 		p.node.refuseAppend(request, kindRefusal)
 	case request.ExpectedOffset != wire.AnyOffset && request.ExpectedOffset != nextOffset:
