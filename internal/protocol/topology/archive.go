@@ -39,7 +39,11 @@ type Archive struct {
 	StartOffset ids.Offset `json:"start_offset,omitempty"`
 	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
 	Ancestors []Ancestor `json:"ancestors,omitempty"`
+	// FormerAncestors holds the Ancestors of an earlier URL. Their cursors stay valid, although their objects are out of reach.
+	FormerAncestors []Ancestor `json:"former_ancestors,omitempty"`
 }
+
+func (a *Archive) listAllAncestors() []Ancestor { return slices.Concat(a.FormerAncestors, a.Ancestors) }
 
 // Ancestor is a cluster whose archived log, up to End, is the start of another's.
 type Ancestor struct {
@@ -57,7 +61,7 @@ func (a *Archive) getInheritedEnd() ids.Offset {
 
 // SharesLog reports whether the records before end are known to be the same in this cluster and in cluster.
 func (c *Configuration) SharesLog(cluster ids.ClusterID, end ids.Offset) bool {
-	return cluster == c.Cluster || slices.ContainsFunc(c.Archive.Ancestors, func(ancestor Ancestor) bool {
+	return cluster == c.Cluster || slices.ContainsFunc(c.Archive.listAllAncestors(), func(ancestor Ancestor) bool {
 		return ancestor.Cluster == cluster && end <= ancestor.End.Offset
 	})
 }

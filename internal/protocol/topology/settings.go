@@ -91,7 +91,7 @@ func setPolicy(c *Configuration, change Change) error {
 	}
 	c.clearUnusableSwitchoverTarget()
 	if c.Policy.Archive.URL != previous.Archive.URL {
-		c.Archive = Archive{Generation: c.Epoch + 1}
+		c.Archive = Archive{Generation: c.Epoch + 1, FormerAncestors: c.Archive.listAllAncestors()}
 		for index := range c.Members {
 			c.Members[index].ArchiveHold = nil
 		}
