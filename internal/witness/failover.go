@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -87,7 +88,8 @@ func (c *Core) attemptAppointment(active *round) blocker {
 }
 
 // chooseSuccessor returns the first synchronous standby whose process still runs
-// and is fit to lead, or the zero Process if there is none.
+// and is fit to lead, or the zero Process if there is none. One that is
+// no longer sync_eligible comes last, and hands over as soon as it can.
 func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDecided bool) {
 	current := c.getConfiguration()
 	for _, process := range current.CommitSet[1:] {
@@ -98,10 +100,13 @@ func (c *Core) chooseSuccessor(active *round) (successor topology.Process, isDec
 		case !hasReported && !active.refused[name] && !c.hasElapsed(active.since, successorTimeout):
 			return topology.Process{}, false
 		case report.Process == process && report.CanLead() && report.End.Offset >= c.replica.RecordedSaved:
-			return process, true
+			if current.FindMember(process.Member).SyncEligible {
+				return process, true
+			}
+			successor = cmp.Or(successor, process)
 		}
 	}
-	return topology.Process{}, true
+	return successor, true
 }
 
 // attemptRecovery compares the disks of the whole commit set. It first gives the

@@ -152,7 +152,7 @@ func (s *simulation) checkAppointment(previous *epoch, next *topology.Configurat
 		return
 	}
 	if change.Kind == topology.KindSwitchover {
-		if before.SwitchoverTarget == 0 && !before.FindMember(before.Primary().Member).Retiring {
+		if before.SwitchoverTarget == 0 && !before.FindMember(before.Primary().Member).MustLeaveCommitSet() {
 			s.fail(checkFailover, "the primary handed over in epoch %d, and no operator had asked", before.Epoch)
 		}
 		return

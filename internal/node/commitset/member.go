@@ -86,7 +86,7 @@ type Member struct {
 
 // assessStandby judges the Status alone.
 func (s *Selector) assessStandby(m *Member) assessment {
-	isLeaving := m.Member.Retiring || !m.Member.SyncEligible
+	isLeaving := m.Member.MustLeaveCommitSet()
 	// An incumbent that exceeds sync_timeout but answers may be no slower than the others, which only a trial shows.
 	isOnlySlow := m.isIncumbent && m.IsResponsive && m.LinkDelay+m.FlushTime > s.cluster.Configuration.Policy.SyncTimeout/2
 	mayEnter := (!isLeaving || m.isInCommitSet) && m.Member.State == topology.StateActive && !m.IsImpaired &&

@@ -14,7 +14,7 @@ const (
 	switchoverTimeout = 30 * time.Second
 )
 
-// Switchover hands the term over when an operator asked for that or retired the primary.
+// Switchover hands the term over when an operator asked for that, or the primary is retiring or not sync_eligible.
 // Writes go on meanwhile: the successor fences the primary just as in a failover.
 type Switchover struct {
 	requestedAt time.Time
@@ -22,7 +22,7 @@ type Switchover struct {
 
 // ObserveConfiguration takes each epoch of the term.
 func (s *Switchover) ObserveConfiguration(now time.Time, configuration *topology.Configuration) {
-	if configuration.SwitchoverTarget == 0 && !configuration.FindMember(configuration.Primary().Member).Retiring {
+	if configuration.SwitchoverTarget == 0 && !configuration.FindMember(configuration.Primary().Member).MustLeaveCommitSet() {
 		s.requestedAt = time.Time{}
 	} else if !s.IsPending() {
 		s.requestedAt = now
@@ -39,7 +39,7 @@ func (s *Switchover) FindChange(now time.Time, configuration *topology.Configura
 		return topology.Change{}, false
 	}
 	for _, process := range configuration.CommitSet[1:] {
-		if (target == 0 || target == process.Member) && !configuration.FindMember(process.Member).Retiring && canLead(process) {
+		if (target == 0 || target == process.Member) && !configuration.FindMember(process.Member).MustLeaveCommitSet() && canLead(process) {
 			return topology.Change{Kind: topology.KindSwitchover, Successor: process}, true
 		}
 	}

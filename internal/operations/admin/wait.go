@@ -131,6 +131,11 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		return assessWrites(status)
 	case topology.KindSetDatabase:
 		return assessDatabase(status, committed)
+	case topology.KindSetMember:
+		member := status.Configuration.FindMemberByName(change.Name)
+		if change.Key == "sync_eligible" && member != nil && !member.SyncEligible && status.Configuration.IsInCommitSet(member.ID) {
+			return newPending("another node to replace %s in the commit set", member.Name)
+		}
 	case topology.KindTrim:
 		return assessAdoption(status, committed.Epoch)
 	}

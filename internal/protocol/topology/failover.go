@@ -179,6 +179,7 @@ func (c *Configuration) compareReports(left, right *Report) int {
 		cmp.Compare(left.End.Position, right.End.Position),
 		compareBools(left.Healthy, right.Healthy),
 		compareBools(!left.Damaged, !right.Damaged),
+		compareBools(c.FindMember(left.Process.Member).SyncEligible, c.FindMember(right.Process.Member).SyncEligible),
 	)
 }
 

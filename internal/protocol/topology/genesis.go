@@ -5,7 +5,7 @@ import (
 )
 
 // NewGenesis returns the configuration of epoch 1, and assigns every ID. The
-// first member is the intended primary. Its synchronous standbys are the
+// first sync-eligible member is the intended primary. Its synchronous standbys are the
 // earliest sync-eligible members, those in its own site first.
 func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, policy Policy) (*Configuration, error) {
 	if cluster == "" || len(members) == 0 || len(witnesses) == 0 {
@@ -27,11 +27,14 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 		}
 	}
 	genesis.Baseline.Windows = genesis.listWindows()
-	primary := genesis.Members[0]
+	primary := findElement(genesis.Members, func(member Member) bool { return member.SyncEligible })
+	if primary == nil {
+		return nil, Refuse("no data node is sync_eligible, so none can be the primary")
+	}
 	genesis.CommitSet = []Process{{Member: primary.ID}}
 	for _, local := range []bool{true, false} {
-		for _, member := range genesis.Members[1:] {
-			if member.SyncEligible && (member.Site == primary.Site) == local && len(genesis.CommitSet) <= policy.SyncStandbys {
+		for _, member := range genesis.Members {
+			if member.SyncEligible && member.ID != primary.ID && (member.Site == primary.Site) == local && len(genesis.CommitSet) <= policy.SyncStandbys {
 				genesis.CommitSet = append(genesis.CommitSet, Process{Member: member.ID})
 			}
 		}

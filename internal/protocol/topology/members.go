@@ -9,8 +9,11 @@ import (
 
 // CanEnterCommitSet reports whether the member may become a synchronous standby.
 func (m *Member) CanEnterCommitSet() bool {
-	return m.State == StateActive && m.SyncEligible && !m.Retiring
+	return m.State == StateActive && !m.MustLeaveCommitSet()
 }
+
+// MustLeaveCommitSet reports whether an operator has excluded the member from being the primary or a synchronous standby.
+func (m *Member) MustLeaveCommitSet() bool { return m.Retiring || !m.SyncEligible }
 
 func addStandby(c *Configuration, change Change) error {
 	existing := c.FindMemberByName(change.Member.Name)
@@ -122,6 +125,9 @@ func (c *Configuration) setSyncEligible(member *Member, value string) error {
 		return ErrAlreadyDone
 	}
 	if !eligible {
+		if member.ID == c.Primary().Member && c.Policy.SyncStandbys == 0 {
+			return errNoSuccessor
+		}
 		if err := c.checkSyncSetWithout(member); err != nil {
 			return err
 		}
