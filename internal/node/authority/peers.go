@@ -143,11 +143,15 @@ func (p *Peers) RecordContact(now time.Time, witnessName string) { p.contacts[wi
 
 // HasWitnessContact reports whether a majority has said so lately.
 func (p *Peers) HasWitnessContact(now time.Time) bool {
-	count := 0
+	return p.CountContacts(now) >= p.configuration.GetMajority()
+}
+
+// CountContacts returns the number of voting witnesses that have said so lately.
+func (p *Peers) CountContacts(now time.Time) (count int) {
 	for _, witness := range p.configuration.Witnesses {
 		if !witness.Learner && now.Sub(p.contacts[witness.Name]) < witnessContactTimeout {
 			count++
 		}
 	}
-	return count >= p.configuration.GetMajority()
+	return count
 }

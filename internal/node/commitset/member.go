@@ -144,8 +144,9 @@ func (m *Member) setInCommitSet(now time.Time, isInCommitSet bool) {
 	m.isInCommitSet, m.verdictUntil = isInCommitSet, time.Time{}
 }
 
-// updateFitness combines current with what the standby has done lately.
-func (m *Member) updateFitness(now time.Time, current assessment) {
+// updateFitness combines current with what the standby has done lately. isSwapRequired
+// is true if an operator's change needs a candidate, however slow its disk.
+func (m *Member) updateFitness(now time.Time, current assessment, isSwapRequired bool) {
 	if current.fitness > reserve || !now.Before(m.verdictUntil) {
 		m.assessment, m.verdictUntil = current, time.Time{}
 	}
@@ -155,7 +156,11 @@ func (m *Member) updateFitness(now time.Time, current assessment) {
 	if m.fitness == unfit || m.fitness == full || m.Stall > maxStall+m.RoundTrip {
 		m.healthySince = now
 	}
-	if m.IsAwaited && !m.isIncumbent && m.fitness != unfit && m.Stall > candidateTimeout+2*m.RoundTrip {
+	timeout := candidateTimeout + 2*m.RoundTrip
+	if isSwapRequired {
+		timeout += 2 * m.FlushTime // A flush may be running when the log arrives.
+	}
+	if m.IsAwaited && !m.isIncumbent && m.fitness != unfit && m.Stall > timeout {
 		m.healthySince, m.droppedUntil = now, now.Add(probationBackoff.Min)
 	}
 	if m.isIncumbent || !now.Before(m.droppedUntil) {

@@ -111,7 +111,7 @@ func (s *Selector) observeCluster(now time.Time, cluster Cluster) {
 		s.isBlocked = s.isBlocked || m.isInCommitSet && (!m.isIncumbent || !m.IsServing)
 	}
 	for _, m := range cluster.Standbys {
-		m.updateFitness(now, s.assessStandby(m))
+		m.updateFitness(now, s.assessStandby(m), configuration.IsCandidateNeeded(m.Member.ID))
 	}
 }
 

@@ -74,13 +74,19 @@ func (p *primary) proposeIfReady(now time.Time, selected []topology.Process) {
 		}
 		isChanged = true
 	}
-	if isChanged {
+	if isChanged && p.canWitnessesCommit(now) {
 		reason := p.reason[:min(len(p.reason), topology.MaxTextBytes)]
 		p.node.logger.Info("proposing a commit set", "reason", reason)
 		p.proposal = p.proposeChange(topology.Change{
 			Kind: topology.KindSetCommitSet, CommitSet: slices.Concat(current[:1], selected), Retained: p.planner.ListRetained(p.describeHistory(now)), Reason: reason,
 		})
 	}
+}
+
+// canWitnessesCommit reports whether a witness, or the appointment itself, has lately shown that the witnesses can commit.
+// A proposal cannot be withdrawn, so without them it would make writes depend on its candidates too.
+func (p *primary) canWitnessesCommit(now time.Time) bool {
+	return p.node.peers.CountContacts(now) > 0 || now.Sub(p.startedAt) < maxEarlySequencing
 }
 
 // selectStandbys runs package commitset.

@@ -171,7 +171,7 @@ func (f *follower) makeAck(now time.Time) wire.Ack {
 		Durable:   state.Durable,
 		FreeBytes: node.log.GetFreeBytes(),
 		Staleness: f.freshness.GetStaleness(now),
-		Impaired:  node.isDamaged() || node.getWriteDuration(now) > slowFlushThreshold,
+		Impaired:  node.isDamaged() || node.getWriteDuration(now) > f.getSlowFlushThreshold(),
 
 		EchoDelay:       now.Sub(f.echoedAt),
 		FlushTime:       node.getFlushTime(now),
@@ -197,4 +197,12 @@ func (f *follower) tick(now time.Time) {
 	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.getUnflushedBytes() > 0 {
 		f.node.requestFlush()
 	}
+}
+
+// getSlowFlushThreshold allows sync_timeout while an operator's change waits for a candidate, since an impaired standby is none.
+func (f *follower) getSlowFlushThreshold() time.Duration {
+	if configuration := f.node.GetConfiguration(); configuration.IsCandidateNeeded(f.member) {
+		return max(slowFlushThreshold, configuration.Policy.SyncTimeout)
+	}
+	return slowFlushThreshold
 }

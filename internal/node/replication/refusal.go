@@ -133,9 +133,10 @@ func (p *primary) checkWaitSet(now time.Time) *wire.Error {
 			continue
 		}
 		remedy := "no other standby can replace it yet; " + addStandbyAdvice
-		if p.proposal != nil {
+		hasCandidate := len(p.waitSet) >= len(p.node.GetConfiguration().CommitSet)
+		if p.proposal != nil || hasCandidate && !p.canWitnessesCommit(now) {
 			remedy = "its replacement waits for a majority of the witnesses"
-		} else if len(p.waitSet) >= len(p.node.GetConfiguration().CommitSet) {
+		} else if hasCandidate {
 			remedy = "its replacement is catching up"
 		}
 		return wire.NewError(wire.CodeUnavailable, "the synchronous set is not met: %s %s, and %s",

@@ -38,6 +38,12 @@ func setCommitSet(c *Configuration, change Change) error {
 	return nil
 }
 
+// IsCandidateNeeded reports whether an operator's change waits for the member id, or for any member, to enter the commit set.
+func (c *Configuration) IsCandidateNeeded(id ids.MemberID) bool {
+	return id == c.SwitchoverTarget || len(c.CommitSet) <= c.Policy.SyncStandbys ||
+		slices.ContainsFunc(c.CommitSet, func(process Process) bool { return c.FindMember(process.Member).MustLeaveCommitSet() })
+}
+
 func requestSwitchover(c *Configuration, change Change) error {
 	target, err := c.chooseSwitchoverTarget(change.Name)
 	switch {
