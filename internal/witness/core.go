@@ -63,9 +63,11 @@ type Core struct {
 	authority     authority
 
 	// announced is the configuration that reactToConfiguration last handled.
-	announced   *topology.Configuration
-	detector    detector
-	heldVote    *heldVoteRequest
+	announced *topology.Configuration
+	detector  detector
+	heldVote  *heldVoteRequest
+	// relays holds the rounds of other witnesses for which this one probes members.
+	relays      map[wire.Nonce]*heldVoteRequest
 	reads       []*read
 	submissions []*submission
 	// storedEpochs holds the epoch on each member's disk, as of its last reply.
@@ -79,7 +81,7 @@ type Core struct {
 // NewCore locks and reads the data directory. The witness takes part in the
 // group once the restart rule allows it.
 func NewCore(options CoreOptions, now time.Time) (*Core, error) {
-	c := &Core{options: options, logger: options.Logger, now: now, storedEpochs: map[ids.MemberID]ids.Epoch{}}
+	c := &Core{options: options, logger: options.Logger, now: now, storedEpochs: map[ids.MemberID]ids.Epoch{}, relays: map[wire.Nonce]*heldVoteRequest{}}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}

@@ -75,12 +75,16 @@ type admission struct {
 type voteRequest struct {
 	Nonce wire.Nonce `json:"nonce"`
 	Epoch ids.Epoch  `json:"epoch"`
+	// Unreached names the members that have not answered the sender. The recipient probes them for it.
+	Unreached []string `json:"unreached,omitempty"`
 }
 
 // voteReply answers a voteRequest. An empty Reason means that the primary is reachable.
 type voteReply struct {
 	Nonce wire.Nonce    `json:"nonce"`
 	Vote  topology.Vote `json:"vote"`
+	// Reports holds, by name, the answers of unreached members to probes with Nonce.
+	Reports map[string]topology.Report `json:"reports,omitempty"`
 }
 
 func getWitnessEndpoint(witness topology.Witness) wire.Endpoint {

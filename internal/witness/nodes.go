@@ -18,6 +18,8 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 		c.handleProposal(from, *control.Propose)
 	case control.ProbeReply != nil && control.ProbeReply.Nonce.Boot == c.options.Boot:
 		c.handleProbeReply(from.Endpoint, control.ProbeReply)
+	case control.ProbeReply != nil:
+		c.relayReport(from.Name, control.ProbeReply)
 	case control.Announce != nil && control.Announce.Configuration != nil:
 		c.recordNodeConfiguration(control.Announce.Configuration)
 		c.applyUnanimousEntry(control.Announce.Configuration)
@@ -68,7 +70,7 @@ func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 	}
 	for _, active := range c.listRounds() {
 		if active.nonce == reply.Nonce {
-			active.reports[from.Name] = reply.Report
+			active.reports[from.Name], active.reached[from.Name] = reply.Report, true
 		}
 	}
 }

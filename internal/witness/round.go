@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -27,6 +28,8 @@ type round struct {
 	votes   map[ids.WitnessID]topology.Vote
 	reports map[string]topology.Report
 	refused map[string]bool
+	// reached holds the members that answered this witness itself.
+	reached map[string]bool
 	// widenedAt is when it began to probe members outside the commit set too.
 	widenedAt time.Time
 	// nodeConfiguration is the newest one that a data node sent during a halt.
@@ -44,7 +47,7 @@ type heldVoteRequest struct {
 func (c *Core) startRound() *round {
 	started := &round{
 		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now,
-		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{},
+		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{}, reached: map[string]bool{},
 	}
 	c.sendRoundRequests(started)
 	return started
@@ -62,9 +65,15 @@ func (c *Core) widenRound(active *round) {
 }
 
 func (c *Core) sendRoundRequests(active *round) {
+	request := &voteRequest{Nonce: active.nonce, Epoch: active.epoch}
+	for _, member := range c.listProbedMembers(active) {
+		if !active.reached[member.Name] && c.now.After(active.since) {
+			request.Unreached = append(request.Unreached, member.Name)
+		}
+	}
 	for _, witness := range c.getConfiguration().Witnesses {
 		if witness.ID != c.group.id && !witness.Learner {
-			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: &voteRequest{Nonce: active.nonce, Epoch: active.epoch}})
+			c.sendMessage(getWitnessEndpoint(witness), message{VoteRequest: request})
 		}
 	}
 	for _, member := range c.listProbedMembers(active) {
@@ -99,6 +108,21 @@ func (c *Core) listRounds() []*round {
 func (c *Core) handleVoteRequest(from wire.Endpoint, request voteRequest) {
 	c.heldVote = &heldVoteRequest{voteRequest: request, from: from, receivedAt: c.now}
 	c.answerVoteRequest()
+	maps.DeleteFunc(c.relays, func(_ wire.Nonce, held *heldVoteRequest) bool { return c.hasElapsed(held.receivedAt, roundLifetime) })
+	for _, name := range request.Unreached {
+		if member := c.getConfiguration().FindMemberByName(name); member != nil {
+			c.relays[request.Nonce] = c.heldVote
+			c.options.Send(getMemberEndpoint(member), &wire.Control{Probe: &wire.Probe{Nonce: request.Nonce}})
+		}
+	}
+}
+
+// relayReport passes on a member's answer to another witness's round. The votes alone judge a running primary.
+func (c *Core) relayReport(name string, reply *wire.ProbeReply) {
+	current := c.getConfiguration()
+	if held := c.relays[reply.Nonce]; held != nil && held.Epoch == current.Epoch && reply.Report.Process != current.Primary() {
+		c.sendMessage(held.from, message{VoteReply: &voteReply{Nonce: held.Nonce, Vote: c.castVote(), Reports: map[string]topology.Report{name: reply.Report}}})
+	}
 }
 
 func (c *Core) answerVoteRequest() {
@@ -118,6 +142,11 @@ func (c *Core) handleVoteReply(from wire.Endpoint, reply *voteReply) {
 	for _, active := range c.listRounds() {
 		if active.nonce == reply.Nonce {
 			active.votes[reply.Vote.Witness] = reply.Vote
+			for name, report := range reply.Reports {
+				if !active.reached[name] {
+					active.reports[name] = report
+				}
+			}
 		}
 	}
 }
