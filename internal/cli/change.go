@@ -160,7 +160,7 @@ func isAwaitedByDefault(kind topology.Kind) bool {
 // commitChange asks for confirmation if the plan has risks. isShown is true if
 // it showed the plan.
 func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client, change topology.Change) (outcome *admin.Outcome, isShown bool, err error) {
-	ctx := command.Context()
+	ctx, submit := command.Context(), client.Submit
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
 	// Trimming is an application's routine, and its argument names what it destroys.
 	isConfirmed = isConfirmed || f.isStep || change.Kind == topology.KindTrim && !change.AllowHistoryLoss && !isTerminal(command.InOrStdin())
@@ -181,9 +181,12 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 		if change.Kind.IsOverride() {
 			// The operator confirmed the evidence of this epoch.
 			change.IfEpoch, isShown = outcome.PreviousEpoch, false
+			if f.ifEpoch == 0 {
+				submit = client.SubmitAcrossTrims
+			}
 		}
 	}
-	outcome, err = client.Submit(ctx, change)
+	outcome, err = submit(ctx, change)
 	return outcome, isShown, classifyChangeError(err)
 }
 

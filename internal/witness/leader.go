@@ -32,6 +32,8 @@ type leadership struct {
 	haltInFlight bool
 	barriers     map[string]*barrier
 	recordedAt   time.Time
+	// trimsDeferredUntil keeps an application's trims from ending every epoch in which another change is prepared.
+	trimsDeferredUntil time.Time
 	// epochSurvey is set while the witnesses may lack epochs, and are not halted.
 	epochSurvey *epochSurvey
 
@@ -60,6 +62,9 @@ func (c *Core) proposeChange(change topology.Change) {
 	if !c.canProposeChange() || change.IfEpoch != current.Epoch || c.mustYieldToRound(change) {
 		return
 	}
+	if change.Kind == topology.KindTrim && c.now.Before(c.leadership.trimsDeferredUntil) {
+		return
+	}
 	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
 		return
 	}
@@ -81,7 +86,13 @@ func (c *Core) proposeChange(change topology.Change) {
 	} else {
 		err = c.group.node.Propose(data)
 	}
-	c.leadership.changeInFlight = err == nil
+	c.leadership.changeInFlight, c.leadership.trimsDeferredUntil = err == nil, time.Time{}
+}
+
+func (c *Core) deferTrims(duration time.Duration) {
+	if c.isLeader() {
+		c.leadership.trimsDeferredUntil = c.now.Add(max(min(duration, maxTrimDeferral), c.leadership.trimsDeferredUntil.Sub(c.now)))
+	}
 }
 
 // newOwnChange returns a change that this witness originates.

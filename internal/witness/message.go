@@ -27,6 +27,8 @@ type message struct {
 	// sender repeats it until that epoch ends, so it needs no reply.
 	Forward *topology.Change `json:"forward,omitempty"`
 	Halt    *halt            `json:"halt,omitempty"`
+	// DeferTrims asks the leader to commit no trim for this long, or until it has committed another change.
+	DeferTrims *time.Duration `json:"defer_trims_ns,omitempty"`
 }
 
 type raftEnvelope struct {
@@ -136,7 +138,12 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 	case content.VoteReply != nil:
 		c.handleVoteReply(from, content.VoteReply)
 	case content.Forward != nil:
+		if latest := c.replica.History[len(c.replica.History)-1].Change; content.Forward.Kind != topology.KindTrim && latest.Kind == topology.KindTrim {
+			c.deferTrims(roundTimeout) // If that trim ended its epoch, the sender's next attempt succeeds.
+		}
 		c.proposeChange(*content.Forward)
+	case content.DeferTrims != nil:
+		c.deferTrims(*content.DeferTrims)
 	case content.Halt != nil:
 		c.proposeHalt(*content.Halt)
 	}

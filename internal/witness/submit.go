@@ -15,6 +15,8 @@ import (
 const (
 	submitTimeout  = 10 * time.Second
 	maxChangeBytes = 8 << 10
+	// maxTrimDeferral covers the guards between a change's plan and its commit.
+	maxTrimDeferral = 3 * time.Second
 )
 
 var (
@@ -30,6 +32,8 @@ var (
 type Request struct {
 	Change topology.Change `json:"change"`
 	DryRun bool            `json:"dry_run,omitempty"`
+	// DefersTrims, in a dry run, keeps trims from ending its epoch before the caller has submitted the change.
+	DefersTrims bool `json:"defers_trims,omitempty"`
 }
 
 // Result is the effect that a request had or, for a dry run, would have.
@@ -142,7 +146,14 @@ func (c *Core) tickSubmissions() {
 			c.sendToLeader(message{Forward: pending.forwarded})
 		} else if pending.round != nil {
 			c.sendRoundRequests(pending.round)
+			c.requestTrimDeferral(pending, lateReplyTimeout)
 		}
+	}
+}
+
+func (c *Core) requestTrimDeferral(pending *submission, duration time.Duration) {
+	if pending.request.Change.Kind != topology.KindTrim {
+		c.sendToLeader(message{DeferTrims: &duration})
 	}
 }
 
@@ -181,6 +192,9 @@ func (c *Core) decideSubmission(pending *submission) {
 		change.IfEpoch = current.Epoch
 	}
 	next, err := c.checkChange(&change, pending.round)
+	if refusal, isRefusal := errors.AsType[*topology.RefusalError](err); pending.request.DefersTrims && (err == nil || isRefusal && refusal.EpochMismatch) {
+		c.requestTrimDeferral(pending, maxTrimDeferral)
+	}
 	if change.Kind.IsOverride() {
 		result.Evidence = describeEvidence(current, change)
 	}

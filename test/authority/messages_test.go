@@ -134,6 +134,7 @@ func (f *forger) listWitnessMessages() map[string][]object {
 		"VoteReply":    {{"vote_reply": object{"vote": topology.Vote{Witness: f.witnessID, Epoch: f.current.Epoch, Reason: "forged"}}}},
 		"Forward":      {{"forward": topology.Change{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}},
 		"Halt":         {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
+		"DeferTrims":   {{"defer_trims_ns": forgedNumber}},
 	}
 }
 

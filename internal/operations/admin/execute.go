@@ -26,13 +26,14 @@ type Committer interface {
 // The commit is conditional on the epoch that the guards saw. Otherwise two
 // operators could each remove a standby that the other's guard counted on.
 func (c *Client) ExecuteChange(ctx context.Context, committer Committer, request ChangeRequest) (*Outcome, error) {
-	for {
+	// A change that needs a round of the witnesses has no time for a second attempt.
+	for defersTrims := request.Kind.IsOverride() || request.Kind == topology.KindRemoveWitness; ; defersTrims = true {
 		change := request.Change
 		change.Copies = nil // Only evidence that this process collects is trusted.
 		// That evidence needs the plan's epoch, so the plan skips the check for it.
 		planned := change
 		planned.AllowHistoryLoss = change.AllowHistoryLoss || change.Kind != topology.KindTrim
-		result, err := committer.Submit(ctx, witness.Request{Change: planned, DryRun: true})
+		result, err := committer.Submit(ctx, witness.Request{Change: planned, DryRun: true, DefersTrims: defersTrims && !request.DryRun})
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,4 +128,24 @@ func findWitnessLeader(status *Status) *WitnessStatus {
 		return &status.Witnesses[index]
 	}
 	return nil
+}
+
+// SubmitAcrossTrims is Submit, except that the trims which follow change.IfEpoch do not make it fail.
+func (c *Client) SubmitAcrossTrims(ctx context.Context, change topology.Change) (*Outcome, error) {
+	for {
+		outcome, err := c.Submit(ctx, change)
+		if !errors.Is(err, ErrRefused) {
+			return outcome, err
+		}
+		history, _ := c.GetHistory(ctx) // Without it, the refusal stands.
+		refusedEpoch := change.IfEpoch
+		for _, entry := range history {
+			if entry.Change.IfEpoch == change.IfEpoch && entry.Change.Kind == topology.KindTrim {
+				change.IfEpoch = entry.Epoch
+			}
+		}
+		if change.IfEpoch == refusedEpoch {
+			return nil, err
+		}
+	}
 }
