@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -102,12 +104,12 @@ func (c *Core) tickAuthority() {
 		}
 		return
 	}
-	c.applyUnanimousEntry(c.authority.reported)
+	c.adoptCommittedVoters(c.authority.reported)
 	if c.authority.leaderlessTicks++; c.authority.leaderlessTicks%membershipPollTicks == 1 {
 		for _, endpoint := range c.listKnownWitnesses() {
 			c.pollMembership(endpoint)
 		}
-		if c.isNeededForEveryCommit() && len(c.replica.listUnappliedEntries()) > 0 {
+		if c.findUnappliedVoters() != nil {
 			for _, member := range c.getConfiguration().ListMembersInOrder() {
 				c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: c.getConfiguration().Epoch, Nonce: c.newNonce()}})
 			}
@@ -115,34 +117,39 @@ func (c *Core) tickAuthority() {
 	}
 }
 
-// isNeededForEveryCommit reports whether this witness has no leader, and no majority exists without it.
-func (c *Core) isNeededForEveryCommit() bool {
+// findUnappliedVoters returns the next epoch in this witness's log, if it has no leader and that epoch changes the witnesses, or nil.
+func (c *Core) findUnappliedVoters() *topology.Configuration {
 	if c.group == nil || c.findLeader() != nil {
-		return false
-	}
-	applied := c.getConfiguration()
-	self := applied.FindWitness(c.group.id)
-	return self != nil && !self.Learner && applied.GetMajority() == applied.CountVoters()
-}
-
-// applyUnanimousEntry applies the next epoch from this witness's own log, if committed, which may be nil, shows
-// that this epoch exists. Its commit needed this witness, so the entry in the log is the committed one. Otherwise, of
-// two voters, one that applies its own removal and is then lost would leave the other without a majority for ever.
-func (c *Core) applyUnanimousEntry(committed *topology.Configuration) {
-	if committed == nil || !c.isNeededForEveryCommit() || committed.Cluster != c.options.Cluster || committed.Epoch <= c.getConfiguration().Epoch {
-		return
+		return nil
 	}
 	for _, entry := range c.replica.listUnappliedEntries() {
-		decoded, err := decodeCommand(entry)
-		if err != nil || decoded.Transition == nil || decoded.Transition.Entry.Change.IfEpoch != c.getConfiguration().Epoch {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
 			continue
 		}
-		if decoded.Transition.Configuration.FindWitness(c.group.id) != nil {
-			source := c.replica.exportImage()
-			source.Commit = new(entry.GetIndex())
-			c.recordFailure(c.joinGroup(source))
+		if decoded, err := decodeCommand(entry); err == nil && decoded.Transition != nil && decoded.Transition.Entry.Change.IfEpoch == c.getConfiguration().Epoch {
+			return decoded.Transition.Configuration
 		}
+	}
+	return nil
+}
+
+// adoptCommittedVoters lets Raft count the voters of the next epoch in the log, if committed, which may be nil, is that epoch.
+// Otherwise the loss of the only witness that has applied it could leave a majority of them without a leader for ever.
+// The entry stays unapplied: it may be a copy from an earlier Raft term, which the elected leader replaces.
+func (c *Core) adoptCommittedVoters(committed *topology.Configuration) {
+	next := c.findUnappliedVoters()
+	if committed == nil || next == nil || next.FindWitness(c.group.id) == nil || committed.Cluster != c.options.Cluster || committed.Epoch < next.Epoch {
 		return
+	}
+	applied := c.getConfiguration()
+	wasNeeded := applied.GetMajority() == applied.CountVoters() && !applied.FindWitness(c.group.id).Learner // No other entry can have been committed.
+	if !wasNeeded && (committed.Epoch != next.Epoch || !slices.Equal(committed.Witnesses, next.Witnesses)) {
+		return
+	}
+	for _, change := range diffWitnesses(applied, next) {
+		if change.GetType() != raftpb.ConfChangeAddLearnerNode { // The others have no effect when they are applied again.
+			c.group.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+		}
 	}
 }
 

@@ -1,0 +1,10 @@
+# One lost witness stopped an intact majority
+
+- **Found by:** the simulator, and a model tester on real processes.
+- **Symptom:** a dead fourth witness was removed, and the leader was lost before the others learned of the commit. Two of the three voters ran, and elected nobody.
+- **Cause:** this Raft library changes its voters when the entry is applied, so those two still needed three of four.
+- **Fix:** a witness without a leader asks the data nodes. If they have the epoch that is next in its log, it gives Raft that epoch's voters, and leaves the entry unapplied.
+  That is safe: those voters are committed, so their majorities intersect those of the sets before and after, and the elected log has the committed entry.
+  It replaces the special case for two voters.
+- **Rejected:** applying the entry. It may be a copy from an earlier Raft term, which a leader must still be able to replace.
+- **Test:** `witness.TestRemovalThatOnlyALostLeaderAppliedLeavesAMajority`.
