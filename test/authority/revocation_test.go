@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/provision"
@@ -60,4 +62,17 @@ func TestRevocationByNameCoversACertificateFromAClockThatWasAhead(t *testing.T) 
 	}
 	c.MustRun("", "cert", "renew", "reports")
 	c.MustRun("", "--context", path, "history")
+}
+
+func TestRevocationByNameCoversACertificateOutsideTheClusterDirectory(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	path := issueWithClockAhead(t, c, "reports", t.TempDir())
+	c.MustRun("", "cert", "revoke", "reports", "--yes")
+	awaitEpoch(t, c)
+	var err error
+	if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+		err = fmt.Errorf("the revoked certificate got %v", result)
+	}
+	knownbug.ExpectFailure(t, "A revocation by name can miss a certificate from a clock that was ahead", "exit status 0", err)
 }

@@ -59,3 +59,20 @@ func TestSiteThatReturnsWithLostEpochsFollowsTheOverride(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningPrimaryStartsAForcedTermToReplaceAnUnreportedStandby(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 0), newSite("west", 0, 3))))
+	c.MustRun("before\n", "append")
+	c.Must(c.Kill("west"))
+	c.Must(c.Kill("main-3"))
+	c.Must(c.Start("witness-1", "witness-2"))
+	awaitFinding(c, "no_witness_majority", "--trust-disks")
+	c.MustRun("", "failover", "--trust-disks", "--yes")
+	c.MustRun("after\n", "append")
+	c.Must(c.Start("main-3", "witness-3"))
+	status := c.AwaitHealthy()
+	expectEqual(t, "the primary", status.Primary, "main-1")
+	expectEqual(t, "the forced term", status.Configuration.ForcedTerm, status.Term)
+	expectEqual(t, "the log", c.MustRun("", "read", "--node", "main-3", "--min-offset", "1"), "before\nafter\n")
+}

@@ -110,28 +110,7 @@ func TestStandbyWhoseDamageHidesATermStartQuarantinesItsLog(t *testing.T) {
 		p.stateStorageInterval = time.Hour
 	}
 	runScenario(t, configure, func(c *scenario) {
-		c.n1.killProcess()
-		c.waitForNewTerm()
-		log, term := c.n4.getNode().log, c.getNewest().Term
-		c.waitFor("n4 has the new term", func() bool { return log.GetState().Terms.LastTerm() == term })
-		terms := log.GetState().Terms
-		marker := terms[len(terms)-1].Start
-		c.waitFor("n4 has flushed records after the next checkpoint", func() bool {
-			state := log.GetState()
-			return state.LastCheckpoint.Position > marker.Position && state.Durable.Offset > state.LastCheckpoint.Offset
-		})
-		c.dropRedundantCopies(c.n4)
-		segments := log.ListSegments()
-		c.n4.killProcess()
-		for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
-			if start := segments[index].Position; start <= marker.Position {
-				c.n4.flipBit(path, 8*int64(marker.Position-start))
-				break
-			}
-			c.n4.flipBit(path, 0)
-		}
-		c.n4.startProcess()
-		c.require(c.n4.getNode().log.HasUncertainTerms(), "the damage does not hide the start of term %d", term)
+		c.hideTermStart()
 		c.waitForCatchUp(c.n4)
 		c.require(c.n4.getNode().countQuarantines() == 1, "n4 has %d quarantines, expected 1", c.n4.getNode().countQuarantines())
 	})

@@ -1,8 +1,11 @@
 package authority
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -17,4 +20,21 @@ func TestOnlyAMemberWithALaterEpochRevokesTheNode(t *testing.T) {
 	require.Equal(t, "the effect of a later epoch", peers.RecordRevocation(member, storedEpoch+1), true)
 	peers.SetConfiguration(&topology.Configuration{Epoch: storedEpoch + 1})
 	require.Equal(t, "IsRevoked once that epoch is known", peers.IsRevoked(), false)
+}
+
+func TestStaleNodeBelievesOnlyCurrentWitnesses(t *testing.T) {
+	isolated := newTestPeers()
+	for now := time.Unix(1e9, 0); !isolated.IsIsolated(); now = now.Add(time.Second) {
+		isolated.PlanPoll(now, false, false, false)
+	}
+	for description, isBelieved := range map[string]bool{
+		"an isolated node believes a witness that was never added": isolated.MayIntroduceMembers(wire.Peer{Endpoint: wire.Endpoint{Name: "unknown"}, IsWitness: true}),
+		"an empty node believes a removed witness in its file":     NewPeers([]wire.Endpoint{{Name: "removed"}}, nil).IsMember("removed", true),
+	} {
+		var err error
+		if isBelieved {
+			err = errors.New(description)
+		}
+		knownbug.ExpectFailure(t, "A client or process with stale files believes servers that are not members", "believes", err)
+	}
 }

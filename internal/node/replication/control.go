@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -65,6 +66,9 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	}
 	for _, to := range n.iterateDamage(state.LastCheckpoint.Position) {
 		report.TailDamageEnd = to
+	}
+	if _, isUncertain := n.log.FindUncertainTerms(); isUncertain {
+		report.TailDamageEnd = ids.UnboundedPoint.Position
 	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved

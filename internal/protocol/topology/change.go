@@ -190,6 +190,7 @@ type Report struct {
 	// Damaged is true while the node knows of unrepaired damage in its log.
 	Damaged bool `json:"damaged,omitempty"`
 	// TailDamageEnd, if positive, is the end of the damage after its last checkpoint. As a primary, it takes no write until that is repaired.
+	// It is unbounded if damage hides the start of a term, by which standbys would cut their logs wrongly.
 	TailDamageEnd ids.Position `json:"tail_damage_end,omitempty"`
 	// HasReceiver is true while a client that declares LogKindPostgres is connected.
 	HasReceiver bool `json:"has_receiver,omitempty"`

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+// hideTermStart fails over, and restarts n4 with damage in every record of where the new term starts.
+func (c *scenario) hideTermStart() {
+	c.n1.killProcess()
+	c.waitForNewTerm()
+	log, term := c.n4.getNode().log, c.getNewest().Term
+	c.waitFor("n4 has the new term", func() bool { return log.GetState().Terms.LastTerm() == term })
+	terms := log.GetState().Terms
+	marker := terms[len(terms)-1].Start
+	c.waitFor("n4 has flushed records after the next checkpoint", func() bool {
+		state := log.GetState()
+		return state.LastCheckpoint.Position > marker.Position && state.Durable.Offset > state.LastCheckpoint.Offset
+	})
+	c.dropRedundantCopies(c.n4)
+	segments := log.ListSegments()
+	c.n4.killProcess()
+	for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
+		if start := segments[index].Position; start <= marker.Position {
+			c.n4.flipBit(path, 8*int64(marker.Position-start))
+			break
+		}
+		c.n4.flipBit(path, 0)
+	}
+	c.n4.startProcess()
+	c.require(c.n4.getNode().log.HasUncertainTerms(), "the damage does not hide the start of term %d", term)
+}
+
+// The standbys would cut their logs by its wrong terms.
+func TestOverrideAppointsNoLogWithUncertainTerms(t *testing.T) {
+	configure := func(p *parameters) {
+		keepHistory(p)
+		p.stateStorageInterval = time.Hour
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.hideTermStart()
+		report := c.n4.getNode().getStatus().Report
+		report.Confirmed = true
+		shorter := report
+		shorter.Process.Member, shorter.Damaged, shorter.End.Position = c.findMember(c.n5).ID, false, report.End.Position-1
+		best, err := c.getNewest().ChooseBestLog(topology.KindAllowDataLoss, &topology.Evidence{Reports: []topology.Report{report, shorter}})
+		c.require(err == nil && best.Process == shorter.Process, "the override chose %+v (%v), expected n5", best, err)
+	})
+}
