@@ -38,9 +38,11 @@ func (c *Core) describeDisk() *diskReport {
 	report.Term, report.Commit = c.replica.getHardState().GetTerm(), c.replica.index
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
 	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getConfiguration().Witnesses)
+	report.LastEpoch = report.Epoch
 	for _, entry := range c.replica.listUnappliedEntries() {
 		if pending, err := decodeCommand(entry); err == nil && pending.Transition != nil {
 			report.Witnesses = mergeWitnesses(report.Witnesses, pending.Transition.Configuration.Witnesses)
+			report.LastEpoch = max(report.LastEpoch, pending.Transition.Configuration.Epoch)
 		}
 	}
 	return report

@@ -45,10 +45,10 @@ func (c *cluster) waiveRestartRule(name string) {
 	c.checkWitness(c.hosts[name], err)
 }
 
-func (c *cluster) restoreWitnessesFrom(node string) {
-	applyToNames(c.witnesses, c.restartWithEmptyDisk)
+func (c *cluster) restoreWitnessesFrom(node string, witnesses []string) {
+	applyToNames(witnesses, c.restartWithEmptyDisk)
 	c.runFor(2 * time.Second)
-	for _, name := range c.witnesses {
+	for _, name := range witnesses {
 		_, err := c.hosts[name].core.RestoreConfiguration(c.now, c.hosts[node].node.configuration, "admin")
 		c.checkWitness(c.hosts[name], err)
 	}
@@ -56,7 +56,7 @@ func (c *cluster) restoreWitnessesFrom(node string) {
 
 func TestOverrideOutranksTheEpochsThatTheWitnessesLost(t *testing.T) {
 	for name, recoverWitnesses := range map[string]func(*cluster){
-		"restore": func(c *cluster) { c.restoreWitnessesFrom("east-1") },
+		"restore": func(c *cluster) { c.restoreWitnessesFrom("east-1", c.witnesses) },
 		"waiver": func(c *cluster) {
 			applyToNames(c.witnesses[:4], c.restartWithEmptyDisk)
 			c.startHost("w5")
@@ -93,7 +93,7 @@ func TestFailoverAfterARestoreIsForcedUnlessThePrimaryHasReported(t *testing.T) 
 		if !hasReported {
 			c.killHost("main-1")
 		}
-		c.restoreWitnessesFrom("main-2")
+		c.restoreWitnessesFrom("main-2", c.witnesses)
 		c.runFor(3 * time.Second)
 		c.killHost("main-1")
 		c.runFor(time.Second)
@@ -139,4 +139,36 @@ func TestAdoptionRepeatsTheLostChangesOfWitnesses(t *testing.T) {
 			return !c.newest.HasProcess(removed, true) && c.newest.HasProcess("w6", true) && c.isHealthy()
 		})
 	}
+}
+
+// The commit set has old disks too, so its reports do not show that the lost epochs saved nothing.
+func TestFirstTermAfterSkippedEpochsIsForced(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	c.hosts["east-1"].node.report.Epoch += 10
+	c.waitUntil("the witnesses halt", 3*time.Second, func() bool { return c.hosts["w1"].core.GetStatus().Halted })
+	applyToNames(append([]string{"east-1"}, mainNodes...), c.killHost)
+	applyToNames(mainNodes, c.startHost)
+	adopted := c.commitJSON("w1", `{"kind": "allow_data_loss"}`)
+	c.waitUntil("a new term begins", 3*time.Second, func() bool { return c.newest.Term > adopted.Term })
+	require.Equal(t, "the forced term", c.newest.ForcedTerm, c.newest.Term)
+}
+
+func TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	c.restoreWitnessesFrom("main-1", c.witnesses)
+	for range 3 { // Each restart raises the Raft term.
+		applyToNames(c.witnesses, c.killHost)
+		applyToNames(c.witnesses, c.startHost)
+		c.runFor(3 * time.Second)
+	}
+	c.killHost("w5")
+	c.restoreWitnessesFrom("main-1", c.witnesses[:4])
+	c.runFor(3 * time.Second)
+	expected := c.commitJSON("w1", `{"kind": "set_policy", "key": "sync_timeout", "value": "1s"}`).Epoch
+	c.runFor(time.Second)
+	applyToNames(c.witnesses[:4], func(name string) { require.NoError(t, c.hosts[name].core.storage.flush()) })
+	applyToNames(c.witnesses, c.killHost)
+	applyToNames(c.witnesses, c.startHost)
+	c.waitUntil("every witness votes", 5*time.Second, c.isHealthy)
+	require.Equal(t, "the epoch of w5", c.hosts["w5"].core.GetConfiguration().Epoch, expected)
 }

@@ -60,6 +60,8 @@ type diskReport struct {
 	Commit    uint64     `json:"commit"`
 	// Epoch is that of the applied configuration.
 	Epoch ids.Epoch `json:"epoch"`
+	// LastEpoch is the highest epoch in the log. An earlier release leaves it 0.
+	LastEpoch ids.Epoch `json:"last_epoch,omitempty"`
 	// Witnesses marks as a voter every witness that is one in the applied
 	// configuration, or in any later one in the log.
 	Witnesses []topology.Witness `json:"witnesses,omitempty"`

@@ -108,11 +108,23 @@ func (c *Core) handleDiskReport(from wire.Endpoint, report *diskReport) {
 func (c *Core) findNewestReport() string {
 	reports := c.restart.reports
 	names := append([]string{c.options.Self.Name}, slices.Sorted(maps.Keys(reports))...)
+	names = slices.DeleteFunc(names, func(name string) bool { return c.lacksCommittedEpoch(reports[name]) })
 	return slices.MaxFunc(names, func(leftName, rightName string) int {
 		left, right := reports[leftName], reports[rightName]
 		return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex),
 			cmp.Compare(left.Commit, right.Commit))
 	})
+}
+
+// lacksCommittedEpoch reports whether another log has applied an epoch that this one lacks. Its Raft term can be
+// the higher one even so, if it is from an earlier restore of the same epoch.
+func (c *Core) lacksCommittedEpoch(report *diskReport) bool {
+	for _, other := range c.restart.reports {
+		if report.LastEpoch != 0 && other.Epoch > report.LastEpoch && other.Epoch > report.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Core) getNewestReport() *diskReport { return c.restart.reports[c.findNewestReport()] }
@@ -182,8 +194,9 @@ func (c *Core) resolveWithoutLeader() {
 	if source != nil && err == nil {
 		var term uint64
 		for _, report := range c.restart.reports {
-			term = max(term, report.Term)
-			source.Commit = new(max(source.GetCommit(), report.Commit))
+			if term = max(term, report.Term); !c.lacksCommittedEpoch(report) {
+				source.Commit = new(max(source.GetCommit(), report.Commit))
+			}
 		}
 		// A leader from before the restart remembers how long this witness's log
 		// was. The higher term deposes it.

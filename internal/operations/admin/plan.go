@@ -291,7 +291,7 @@ func (p planner) describeOverride() {
 	// Halted witnesses turn the override into an adoption, which appoints nobody.
 	if p.next.ForcedTerm != ids.Term(p.next.Epoch) {
 		p.Evidence = nil
-		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost")
+		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost, and so may be the records saved in it")
 		return
 	}
 	evidence := p.Evidence

@@ -93,11 +93,8 @@ func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
 	}
 	c.Epoch += SkippedEpochCount
 	c.NextID += SkippedEpochCount
-	if c.Term != previous.Term {
-		c.Term = ids.Term(c.Epoch)
-	}
-	// No lost epoch has saved a record unless a member of the commit set knows it.
-	if change.Kind.IsOverride() || slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
+	// If the primary still runs and its commit set has reported, no lost epoch has saved a record.
+	if c.Term != previous.Term || slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
 		c.Term, c.ForcedTerm, c.SwitchoverTarget = ids.Term(c.Epoch), ids.Term(c.Epoch), 0
 	}
 }
