@@ -7,4 +7,6 @@
   That is safe: those voters are committed, so their majorities intersect those of the sets before and after, and the elected log has the committed entry.
   It replaces the special case for two voters.
 - **Rejected:** applying the entry. It may be a copy from an earlier Raft term, which a leader must still be able to replace.
+- **What remains:** if no node learned of the epoch either, nothing shows that it was committed, and the former voters still need their majority.
+  So the simulator still gives `--trust-disks` after a loss during such a change. With that turned off, 3,000 seeds passed.
 - **Test:** `witness.TestRemovalThatOnlyALostLeaderAppliedLeavesAMajority`.

@@ -24,7 +24,7 @@ func TestSwitchoverWaitsForItsNoticeAndAHealthySuccessor(t *testing.T) {
 	} {
 		configuration := &topology.Configuration{SwitchoverTarget: test.target}
 		for id := ids.MemberID(1); id <= 3; id++ {
-			configuration.Members = append(configuration.Members, topology.Member{ID: id, Retiring: id == test.retiring})
+			configuration.Members = append(configuration.Members, topology.Member{ID: id, SyncEligible: true, Retiring: id == test.retiring})
 			configuration.CommitSet = append(configuration.CommitSet, topology.Process{Member: id})
 		}
 		var switchover Switchover
