@@ -18,7 +18,7 @@ import (
 // so a commit then changes threads only between machines. Its invariants:
 //
 //   - It never waits for a disk, a socket or another goroutine. The one call that can block,
-//     the submission of a write, is the last use of its state in a round, and the poller
+//     the submission of a write with the check of its files, is the last use of its state in a round, and the poller
 //     goes on without it.
 //   - A link is closed, and the read view published, before any other output of the same event is acted on.
 //   - A commit starts no goroutine and uses no channel.
@@ -245,7 +245,7 @@ func (h *Host) startJournalWrite() {
 	}
 	h.writeQueue.Prepare(descriptor, write.Data, write.Offset)
 	h.pollers.CallBlocking(committerIndex, func() {
-		if h.writeQueue.Submit() != nil {
+		if write.PrepareSubmission(); h.writeQueue.Submit() != nil {
 			h.writeJournalOnWorker(write)
 		}
 	})

@@ -36,7 +36,7 @@ func startNode(p *process) error {
 	if err != nil {
 		return err
 	}
-	identities, err := replication.LoadIdentity(memory, dataDirectory, clusterID, p.host.Name)
+	identities, err := replication.LoadIdentity(store.GetFS(), dataDirectory, clusterID, p.host.Name)
 	if err != nil || p.hasEnded {
 		return err
 	}

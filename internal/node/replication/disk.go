@@ -25,6 +25,7 @@ type Log interface {
 	FindUncertainTerms() (exactEnd ids.Point, isUncertain bool)
 	ListTornTails() []wal.TornTail
 	DismissTornTails()
+	GetDiskProgress() uint64
 	IsCached(position ids.Position) bool
 	ExtendCache(byteCount int64)
 	Append(batches []byte) error
@@ -130,6 +131,10 @@ type diskState struct {
 	flushTimes       [2]time.Duration
 	isFlushRequested bool
 	flushRetryAt     time.Time
+
+	// progressCount is the result of GetDiskProgress since progressedAt.
+	progressCount uint64
+	progressedAt  time.Time
 
 	// yieldingUntil is in the future if a recent flush mostly waited for its throttle.
 	yieldingUntil time.Time

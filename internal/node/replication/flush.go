@@ -38,6 +38,9 @@ func (n *Node) IsAwaited() bool { return n.primary != nil || n.follower.urgent }
 // still include later log, and safety does not depend on the order.
 func (n *Node) startDiskWork(now time.Time) {
 	d := &n.disk
+	if count := n.log.GetDiskProgress(); count != d.progressCount {
+		d.progressCount, d.progressedAt = count, now
+	}
 	if d.identityStartedAt.IsZero() && n.identity != d.storedIdentity && !now.Before(d.identityRetryAt) {
 		d.identityStartedAt = now
 		n.startDiskRequest(n.newIdentityRequest())
@@ -199,14 +202,18 @@ func (n *Node) getWriteDuration(now time.Time) time.Duration {
 }
 
 // getOldestWriteDuration is getWriteDuration for any write, since a disk may hang in one that nothing waits for yet.
+// A request may take many flushes, and wait for those of others, so only the time without progress counts.
 func (n *Node) getOldestWriteDuration(now time.Time) (duration time.Duration) {
+	if n.log.GetDiskProgress() != n.disk.progressCount {
+		return 0
+	}
 	if d := &n.disk; d.write != nil {
 		duration = now.Sub(d.writeStartedAt)
 	}
 	if startedAt := n.disk.identityStartedAt; !startedAt.IsZero() {
 		duration = max(duration, now.Sub(startedAt))
 	}
-	return max(duration, n.getWriteDuration(now))
+	return min(max(duration, n.getWriteDuration(now)), now.Sub(n.disk.progressedAt))
 }
 
 // IsFlushAwaited reports whether anything waits for the flush in progress, which must then

@@ -124,7 +124,7 @@ func TestPatchOfAnIndexDoesNotApplyToLaterBatches(t *testing.T) {
 	checkContinuation := func(t require.Test, truncated *Log) {
 		if truncated.GetState().End == expected.getPoint(2) {
 			appendAndFlush(t, truncated, next)
-			image, _ := truncated.fs.(*vfs.Memory)
+			image, _ := truncated.fs.FS.(*vfs.Memory)
 			image.Crash()
 			requireContent(t, openLog(t, image), expected)
 		}

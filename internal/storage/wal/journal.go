@@ -108,7 +108,7 @@ type journalState struct {
 var errJournalSync = errors.New("sync the journal")
 
 // JournalWrite is a write that makes the log durable: Data must be written to File at Offset,
-// and synced. Execute does that. A caller that does it in another way passes the result to Finish.
+// and synced. Execute does that. A caller that does it in another way first calls PrepareSubmission, and passes the result to Finish.
 type JournalWrite struct {
 	File   vfs.File
 	Data   []byte
@@ -116,6 +116,10 @@ type JournalWrite struct {
 
 	log *Log
 	end ids.Point
+	// next is the write that Join has added to this one, or nil.
+	next *JournalWrite
+	// callID is from vfs.Monitor.StartCall.
+	callID uint64
 }
 
 // StartJournalWrite returns, without I/O, the write for all log that is not durable. It returns nil
@@ -167,7 +171,7 @@ func (w *JournalWrite) Join(next *JournalWrite) bool {
 		j.releaseBuffer(w.Data)
 		w.Data = grown
 	}
-	w.Data = append(w.Data, next.Data...)
+	w.Data, w.next, next.next = append(w.Data, next.Data...), next, w.next
 	return true
 }
 
@@ -249,21 +253,37 @@ func (w *JournalWrite) WriteAndSync() error {
 	if err := w.File.Sync(); err != nil {
 		return fmt.Errorf("%w: %w", errJournalSync, err)
 	}
+	w.checkFiles()
 	return nil
 }
 
-// Finish advances State.Durable unless err is set. Its errors are those of Flush. A full volume
+// PrepareSubmission precedes a write that bypasses File. It may block, and any goroutine may call it.
+// It runs after the log was appended, so files that vanish later could as well have vanished after the write.
+func (w *JournalWrite) PrepareSubmission() {
+	w.callID = w.log.fs.StartCall()
+	w.checkFiles()
+}
+
+// checkFiles fails each log of the write whose files a restart would not find.
+func (w *JournalWrite) checkFiles() {
+	err := w.File.CheckPath(w.log.store.journal.path)
+	for joined := w; joined != nil; joined = joined.next {
+		if joined.log.recordDetachment(err) == nil {
+			_ = joined.log.checkWrittenFiles() // Finish returns the failure.
+		}
+	}
+}
+
+// Finish advances State.Durable, without I/O, unless err is set. Its errors are those of Flush. A full volume
 // is no final error, even from a write that includes its sync, because a retry writes every byte again.
 func (w *JournalWrite) Finish(err error) error {
 	l, j := w.log, &w.log.store.journal
+	l.fs.FinishCall(w.callID)
 	j.releaseBuffer(w.Data)
 	if w.Data = nil; errors.Is(err, errJournalSync) {
 		return l.recordFailure(err)
 	} else if err != nil {
 		return l.recordFailure(fmt.Errorf("write the journal: %w", markNoSpace(err)))
-	}
-	if err := cmp.Or(l.recordDetachment(w.File.CheckPath(j.path)), l.checkWrittenFiles()); err != nil {
-		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -36,12 +36,18 @@ type Options struct {
 
 // settings is equal in a store and its logs, and never changes.
 type settings struct {
-	fs            vfs.FS
+	fs            *vfs.Monitor
 	dataDirectory string
 	reserveBytes  int64
 	blockSize     int64
 	runTasks      func(tasks []func())
 }
+
+// GetFS returns the file system through which the node's other files must be written, so that GetDiskProgress covers them.
+func (s *settings) GetFS() vfs.FS { return s.fs }
+
+// GetDiskProgress returns vfs.Monitor.GetProgressCount, without I/O.
+func (s *settings) GetDiskProgress() uint64 { return s.fs.GetProgressCount() }
 
 // Store is a locked data directory: its logs, and the journal, cache capacity and free
 // space that they share. It is safe for concurrent use. See journal/host-store.md.
@@ -74,7 +80,7 @@ func OpenStore(options Options) (*Store, error) {
 func recoverStore(options Options, isSecondRecovery bool) (*Store, error) {
 	s := &Store{
 		settings: settings{
-			fs: cmp.Or(options.FS, vfs.OS), dataDirectory: options.Directory, reserveBytes: cmp.Or(options.ReserveBytes, DefaultReserveBytes),
+			fs: &vfs.Monitor{FS: cmp.Or(options.FS, vfs.OS)}, dataDirectory: options.Directory, reserveBytes: cmp.Or(options.ReserveBytes, DefaultReserveBytes),
 		},
 		directory:  filepath.Join(options.Directory, logDirectoryName),
 		cacheBytes: ids.Position(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
