@@ -18,11 +18,14 @@ type index struct {
 	// points starts with the start of the segment. It is never modified in place.
 	points         []ids.Point
 	latestUnixNano int64
+	// isMonotonic is true if the times of all batches are known to be in order. It is not stored.
+	isMonotonic bool
 }
 
-func newIndex(start ids.Point) *index { return &index{points: []ids.Point{start}} }
+func newIndex(start ids.Point) *index { return &index{points: []ids.Point{start}, isMonotonic: true} }
 
 func (x *index) add(header record.Header) {
+	x.isMonotonic = x.isMonotonic && header.UnixNano >= x.latestUnixNano
 	x.latestUnixNano = max(x.latestUnixNano, header.UnixNano)
 	if header.Start.Position >= x.points[len(x.points)-1].Position+indexInterval {
 		x.points = append(x.points, header.Start)
@@ -90,11 +93,34 @@ func (l *Log) loadIndex(view *snapshot, owner extent) (*index, error) {
 	return l.checkSegment(view, owner)
 }
 
+// loadIndexBefore is loadIndex for the batches that a truncation at end keeps.
+func (l *Log) loadIndexBefore(view *snapshot, owner extent, end ids.Point) (*index, error) {
+	kept, err := l.loadIndex(view, owner)
+	if err != nil {
+		return nil, err
+	}
+	kept.truncate(end.Position)
+	span, latestUnixNano := Range{owner.start.Position, end.Position}, int64(0)
+	if kept.isMonotonic {
+		span.From = kept.points[len(kept.points)-1].Position
+	}
+	for buffer := []byte(nil); span.From < span.To; span.From += ids.Position(len(buffer)) {
+		if buffer, err = l.Read(buffer[:0], span.From, span.To, scanWindowBytes); err != nil {
+			return kept, nil //nolint:nilerr // Its time remains an upper bound.
+		}
+		for batch := range record.CheckedBatches(buffer) {
+			latestUnixNano = max(latestUnixNano, batch.UnixNano)
+		}
+	}
+	kept.latestUnixNano = latestUnixNano
+	return kept, nil
+}
+
 // findIndex returns nil if the stored index is missing or damaged.
 func (l *Log) findIndex(owner extent) (*index, error) {
 	l.mutex.Lock()
 	if open := l.findOpenIndex(owner.start); open != nil {
-		found := &index{slices.Clip(open.points), open.latestUnixNano}
+		found := &index{slices.Clip(open.points), open.latestUnixNano, open.isMonotonic}
 		l.mutex.Unlock()
 		found.truncate(owner.end.Position)
 		return found, nil

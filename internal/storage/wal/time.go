@@ -18,9 +18,8 @@ func (l *Log) SeekTime(unixNano int64) (found ids.Offset, err error) {
 		found = 0
 		var later *snapshot
 		for _, run := range slices.Backward(view.listViews()) {
-			count := sort.Search(len(run.segments), func(index int) bool { return run.segments[index].previousUnixNano >= unixNano })
-			if count > 0 {
-				if found, err = l.seekTimeInSegment(run, run.getExtent(count-1), unixNano); err != nil || found < run.End.Offset {
+			if l.findTimeBefore(run, unixNano) < unixNano {
+				if found, err = l.seekTimeInRun(run, unixNano); err != nil || found < run.End.Offset {
 					return err
 				}
 				break
@@ -33,6 +32,32 @@ func (l *Log) SeekTime(unixNano int64) (found ids.Offset, err error) {
 		return nil
 	})
 	return found, err
+}
+
+// findTimeBefore returns an upper bound on the times before run. It reads the first checkpoint
+// only if the bound in the segment's name is at least unixNano.
+func (l *Log) findTimeBefore(run *snapshot, unixNano int64) int64 {
+	bound := run.segments[0].previousUnixNano
+	if bound >= unixNano {
+		if checkpoint, err := l.readBatch(run, run.First.Position); err == nil {
+			bound = min(bound, checkpoint.UnixNano)
+		}
+	}
+	return bound
+}
+
+// seekTimeInRun goes on after a segment without such a record, because the time in a name is only
+// an upper bound: earlier builds included truncated batches in it.
+func (l *Log) seekTimeInRun(run *snapshot, unixNano int64) (ids.Offset, error) {
+	for index := 0; index < len(run.segments); index++ {
+		later := run.segments[index+1:]
+		index += sort.Search(len(later), func(index int) bool { return later[index].previousUnixNano >= unixNano })
+		owner := run.getExtent(index)
+		if found, err := l.seekTimeInSegment(run, owner, unixNano); err != nil || found < owner.end.Offset {
+			return found, err
+		}
+	}
+	return run.End.Offset, nil
 }
 
 func (l *Log) seekTimeInSegment(view *snapshot, owner extent, unixNano int64) (ids.Offset, error) {

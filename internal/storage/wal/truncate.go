@@ -53,11 +53,10 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 		return fmt.Errorf("truncate the log: %w", err)
 	}
 	last := view.findExtent(to.Position - 1)
-	lastIndex, err := l.loadIndex(&view, last)
+	lastIndex, err := l.loadIndexBefore(&view, last, to)
 	if err != nil {
 		return fmt.Errorf("truncate the log: %w", err)
 	}
-	lastIndex.truncate(to.Position)
 	if err := l.fenceJournal(to.Position); err != nil {
 		return l.failTruncation(err)
 	}
