@@ -115,6 +115,9 @@ func writeInspection(output io.Writer, report *wal.Report) {
 	writeField("records", "%d, from offset %d to before %d", report.End.Offset-report.First.Offset, report.First.Offset, report.End.Offset)
 	writeField("log", "%s, from position %d to %d",
 		units.FormatBytes(int64(report.End.Position-report.First.Position)), report.First.Position, report.End.Position)
+	for _, detached := range report.Detached {
+		writeField("detached", "%d records, from offset %d to before %d", detached.End.Offset-detached.First.Offset, detached.First.Offset, detached.End.Offset)
+	}
 	writeField("segments", "%d", len(report.Segments))
 	if report.JournalBytes > 0 {
 		writeField("journal", "the last %s, which the node moves to the segments when it starts", units.FormatBytes(report.JournalBytes))

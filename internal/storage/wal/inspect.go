@@ -26,7 +26,7 @@ type Report struct {
 	Damage       []Range            `json:"damage"`
 	// JournalBytes is the log before End that is in the journal alone.
 	JournalBytes int64 `json:"journal_bytes,omitempty"`
-	// Detached lists the ranges before First, which are not verified.
+	// Detached lists the ranges before First. Segments and Damage cover them too.
 	Detached []ids.Range `json:"detached,omitempty"`
 	// HasTornTail is set if parts of an unfinished flush follow End.
 	HasTornTail bool `json:"has_torn_tail"`
@@ -121,17 +121,24 @@ func (i *inspector) inspectSegments() error {
 	detached, segments := i.manifest.splitDetached(segments)
 	for _, run := range detached {
 		i.report.Detached = append(i.report.Detached, run.getRange())
-	}
-	segments = i.manifest.addMissingSegments(segments[:countSegmentsBefore(segments, i.manifest.getLimit())])
-	segments = segments[i.manifest.countReleased(segments):]
-	for index, current := range segments {
-		end := noLimit
-		if index+1 < len(segments) {
-			end = segments[index+1].start.Position
-		}
-		if err := withScanner(i.fs, i.directory, current, i.pending, func(s *scanner) { i.inspectSegment(s, end) }); err != nil {
+		if err := i.inspectRun(run.segments, run.end.Position); err != nil {
 			return err
 		}
+	}
+	for _, bounds := range i.manifest.detached {
+		missing := Range{bounds.first, bounds.end.Position}
+		if index := slices.IndexFunc(detached, func(run segmentRun) bool { return run.end == bounds.end }); index >= 0 {
+			missing.To = detached[index].segments[0].start.Position
+		}
+		if missing.From < missing.To {
+			i.report.Damage = insertRange(i.report.Damage, missing)
+		}
+	}
+	i.state = State{}
+	segments = i.manifest.addMissingSegments(segments[:countSegmentsBefore(segments, i.manifest.getLimit())])
+	segments = segments[i.manifest.countReleased(segments):]
+	if err := i.inspectRun(segments, noLimit); err != nil {
+		return err
 	}
 	if len(segments) > 0 {
 		i.report.First = segments[0].start
@@ -147,6 +154,20 @@ func (i *inspector) inspectSegments() error {
 	}
 	i.report.End, i.report.LastChecksum = i.state.End, i.state.LastChecksum
 	i.report.Terms = append(record.TermHistory{}, mergeTerms(i.state.Terms, i.manifest.recentTerms)...)
+	return nil
+}
+
+// inspectRun scans contiguous segments up to end, which is noLimit for the end of the log.
+func (i *inspector) inspectRun(segments []segment, end ids.Position) error {
+	for index, current := range segments {
+		segmentEnd := end
+		if index+1 < len(segments) {
+			segmentEnd = segments[index+1].start.Position
+		}
+		if err := withScanner(i.fs, i.directory, current, i.pending, func(s *scanner) { i.inspectSegment(s, segmentEnd) }); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
