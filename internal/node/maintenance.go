@@ -17,6 +17,8 @@ const (
 	idleMaintenancePause = 100 * time.Millisecond
 	// unchangedMaintenancePause is the further pause while the logs stay the same.
 	unchangedMaintenancePause = time.Second
+	// maintenanceErrorInterval is the period at which a lasting error is logged.
+	maintenanceErrorInterval = 10 * time.Second
 	// defaultIdleLogTimeout is how long an unchanged log keeps its files open.
 	defaultIdleLogTimeout = 10 * time.Second
 )
@@ -31,6 +33,7 @@ func (r *Replica) noteLogChanges(now time.Time) {
 }
 
 func (h *Host) runMaintenance() {
+	var loggedAt time.Time
 	for pause := time.Duration(0); wait.Sleep(h.lifetime, pause) == nil; {
 		if pause == idleMaintenancePause {
 			select {
@@ -46,12 +49,13 @@ func (h *Host) runMaintenance() {
 		startedAt := time.Now()
 		h.suspendIdleLogs()
 		more, err := h.store.Maintain()
+		if err != nil && time.Since(loggedAt) >= maintenanceErrorInterval {
+			h.logger.Error("log maintenance failed", "error", err)
+			loggedAt = time.Now()
+		}
 		switch {
 		case errors.Is(err, wal.ErrFailed):
 			h.stop(err)
-		case err != nil:
-			h.logger.Error("log maintenance failed", "error", err)
-			pause = time.Second
 		case more:
 			pause = traffic.GetRestAfter(time.Since(startedAt), h.bandwidth.Disk.IsContended())
 		default:

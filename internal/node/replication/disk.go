@@ -26,6 +26,7 @@ type Log interface {
 	ListTornTails() []wal.TornTail
 	DismissTornTails()
 	GetDiskProgress() uint64
+	GetMaintenanceError() error
 	IsCached(position ids.Position) bool
 	ExtendCache(byteCount int64)
 	Append(batches []byte) error

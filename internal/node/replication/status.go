@@ -27,6 +27,9 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		HasDamagedHistory: (n.hasDamagedHistory() || n.hasDetachedDamage()) && !n.keeper.IsAllDamageAbandoned(new(n.describeReplica(now))),
 	}
 	status.Report.Epoch = n.getStoredEpoch() // So that no operator sees it fall after a restart.
+	if err := n.log.GetMaintenanceError(); err != nil {
+		status.MaintenanceError = err.Error()
+	}
 	for _, tail := range n.log.ListTornTails() {
 		status.TornTails = append(status.TornTails, wire.TornTail{Offset: tail.End.Offset, Path: tail.Path})
 	}

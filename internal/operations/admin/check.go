@@ -51,7 +51,7 @@ func CheckStatus(status *Status, options CheckOptions) CheckReport {
 	}
 	for index := range status.Members {
 		member := &status.Members[index]
-		findings.checkTornTails(member)
+		findings.checkFiles(member)
 		findings.checkDisk(status, member)
 		findings.checkLag(member, options.MaxLag)
 	}

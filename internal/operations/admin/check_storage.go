@@ -1,9 +1,12 @@
 package admin
 
-// checkTornTails reports the one loss that a node can suspect but not prove.
-func (l *findingList) checkTornTails(member *MemberStatus) {
+// checkFiles reports the files of a node that need an operator.
+func (l *findingList) checkFiles(member *MemberStatus) {
 	if !member.Reachable {
 		return
+	}
+	if cause := member.node.MaintenanceError; cause != "" {
+		l.add(SeverityWarning, "maintenance_failed", "", "%s cannot delete or prepare a file: %s", member.Name, cause)
 	}
 	for _, tail := range member.node.TornTails {
 		l.add(SeverityWarning, "torn_tail", "",

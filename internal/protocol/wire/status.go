@@ -28,6 +28,8 @@ type NodeStatus struct {
 	// HasDamagedHistory is true if there is damage in log that this node keeps
 	// for longer than its peers, so that they cannot repair it.
 	HasDamagedHistory bool `json:"has_damaged_history,omitempty"`
+	// MaintenanceError says why the node cannot delete or prepare a file.
+	MaintenanceError string `json:"maintenance_error,omitempty"`
 	// TornTails lists what recoveries have cut off a log that no peer's log then continued.
 	TornTails []TornTail `json:"torn_tails,omitempty"`
 	// Copy is the log that the node has. It is zero

@@ -10,6 +10,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
+// errReleasedFileRemains prevents only the adoption of that file's range, and is not final.
+var errReleasedFileRemains = errors.New("a released segment file cannot be removed")
+
 // Adopt durably stores finished imports, which must be contiguous and newest first.
 //
 // One that lies inside the log or a detached range replaces a finished segment that has known
@@ -148,7 +151,9 @@ func (l *Log) extendBackward(view snapshot, imports []*Import, mayDetach bool) e
 	if err != nil {
 		return err
 	}
-	if err := l.storeAdoption(&view, imports, detached, prepended); err != nil {
+	if err := l.storeAdoption(&view, imports, detached, prepended); errors.Is(err, errReleasedFileRemains) {
+		return err
+	} else if err != nil {
 		return l.recordFailure(fmt.Errorf("add older segments to the log: %w", err))
 	}
 	l.mutex.Lock()
@@ -286,22 +291,22 @@ func (l *Log) addUnnamed(imports []*Import, view *snapshot) {
 // renameReleased durably takes the segment names from the released files at or after first.
 // Such a file may be partly deleted, and would otherwise pass for a segment again.
 func (l *Log) renameReleased(first ids.Position) error {
-	isRenamed := false
 	for index, file := range l.getSpace().unused {
 		if !file.isReleased() || file.segment.start.Position < first {
 			continue
 		}
 		path := l.reserveSparePath()
 		if err := ignoreError(l.fs.Rename(l.getPath(file.segment), path), fs.ErrNotExist); err != nil {
-			return markNoSpace(err)
+			return fmt.Errorf("%w: %w", errReleasedFileRemains, markNoSpace(err))
 		}
 		l.mutex.Lock()
 		l.space.unused[index] = unusedFile{sparePath: path, size: file.size}
 		l.mutex.Unlock()
-		isRenamed = true
+		l.hasUnsyncedRename = true
 	}
-	if !isRenamed {
+	if !l.hasUnsyncedRename {
 		return nil
 	}
+	l.hasUnsyncedRename = false
 	return l.fs.SyncDirectory(l.directory)
 }

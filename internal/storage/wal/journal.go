@@ -370,11 +370,11 @@ func (l *Log) prepareJournal(*snapshot) (bool, error) {
 		if err == nil {
 			j.filledBytes = end
 		}
-		return true, err
+		return err == nil, err
 	}
 	j.filledBytes = 0
 	if err := l.fs.Rename(path, j.path); err != nil {
-		return true, markNoSpace(err)
+		return false, markNoSpace(err)
 	}
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
 		return true, l.recordFailure(err)

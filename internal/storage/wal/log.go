@@ -102,6 +102,8 @@ type Log struct {
 	manifestBytes int64
 	// unsafeCopy is the index of a copy of the manifest that may be torn or old.
 	unsafeCopy int64
+	// hasUnsyncedRename outlasts a call of renameReleased that fails.
+	hasUnsyncedRename bool
 
 	// A replacement of manifestFile holds manifestFileMutex and maintenanceMutex.
 	manifestFileMutex sync.RWMutex

@@ -15,7 +15,7 @@ var ErrFailed = errors.New("the log has failed")
 // Maintain does one bounded step of background work for each log: it recycles or deletes
 // released segments, refreshes the free space, divides the cache, and prepares the journal and
 // the next segment's file. It reports whether more work is waiting. A full volume is no error.
-// ErrFailed is final, as an error of Flush is.
+// ErrFailed is final, as an error of Flush is. Any other error leaves the other work unaffected.
 func (s *Store) Maintain() (more bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -32,7 +32,17 @@ func (s *Store) Maintain() (more bool, err error) {
 	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace() }, (*Log).prepareJournal)
 	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).pruneTornTails)
 	s.divideCache()
-	return more && err == nil, err
+	lastError := err
+	s.maintenanceError.Store(&lastError)
+	return more, err
+}
+
+// GetMaintenanceError returns the error of the last Maintain, without I/O.
+func (l *Log) GetMaintenanceError() error {
+	if err := l.store.maintenanceError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // maintenanceStep reports whether it did anything.
@@ -51,13 +61,18 @@ func (l *Log) runMaintenanceSteps(steps []maintenanceStep) (more bool, err error
 		return false, view.failure
 	}
 	for _, step := range steps {
-		didWork, err := step(l, &view)
-		if err != nil && !errors.Is(err, ErrNoSpace) {
-			return false, fmt.Errorf("maintain the log: %w", err)
+		didWork, stepError := step(l, &view)
+		if errors.Is(stepError, ErrNoSpace) {
+			continue
 		}
-		more = more || didWork && err == nil
+		if more = more || didWork; stepError != nil {
+			err = fmt.Errorf("maintain the log: %w", stepError)
+			if l.getSnapshot().failure != nil {
+				return false, err
+			}
+		}
 	}
-	return more, nil
+	return more, err
 }
 
 // predictFileBytes returns the size that the next segment's file should have:
@@ -82,5 +97,6 @@ func (l *Log) prepareSpare(view *snapshot) (bool, error) {
 	if len(space.spares) > 0 || view.Stored == view.First || space.volumeFreeBytes-size < l.reserveBytes {
 		return false, nil
 	}
-	return true, l.addSpare(l.reserveSparePath(), size)
+	err := l.addSpare(l.reserveSparePath(), size)
+	return err == nil, err
 }

@@ -228,7 +228,7 @@ func (l *Log) storeManifest(next manifest) error {
 			err = l.manifestFile.Sync()
 		}
 		if err != nil {
-			return fmt.Errorf("store the manifest: %w", err)
+			return l.recordFailure(fmt.Errorf("store the manifest: %w", err))
 		}
 	}
 	l.manifest = next

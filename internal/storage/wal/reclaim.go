@@ -20,17 +20,19 @@ const (
 	maxDeletedFiles = 64
 )
 
-// reclaimFiles reports whether it found a file to recycle or delete.
-func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
+// reclaimFiles reports whether it found a file to recycle or delete. After an error it goes on with the other files.
+func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 	// With First in the manifest, deletions need no order and no directory sync.
 	// On a full copy-on-write volume, only deleting the spares makes space for this.
 	if err := ignoreError(l.storeRetained(view), ErrNoSpace); err != nil {
 		return false, err
 	}
+	l.requeueUndeletable()
 	for fileCount, byteCount := 0, int64(0); fileCount < maxDeletedFiles && byteCount < MaxDeletedBytes; fileCount++ {
 		if !l.selectDeletable() {
 			break
 		}
+		var err error
 		space := l.getSpace()
 		file, remainingBytes, deletedBytes := space.unused[0], int64(0), int64(0)
 		path := file.sparePath
@@ -44,12 +46,45 @@ func (l *Log) reclaimFiles(view *snapshot) (found bool, err error) {
 			deletedBytes, remainingBytes, err = l.deleteFileEnd(path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return found, markNoSpace(err)
+			deletedBytes, remainingBytes, err = file.size, 0, l.fs.Remove(path) // That needs no access to the file, and no space.
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			l.markFirstUndeletable(err)
+			continue
 		}
 		l.updateFirstUnused(remainingBytes)
 		found, byteCount = true, byteCount+deletedBytes
 	}
-	return found, nil
+	return found, l.findDeletionError()
+}
+
+// markFirstUndeletable moves the first unused file to the end of the queue, where it no longer counts as free space.
+func (l *Log) markFirstUndeletable(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file := l.space.unused[0]
+	l.space.unusedBytes -= file.size
+	l.space.unused = append(l.space.unused[1:], unusedFile{segment: file.segment, sparePath: file.sparePath, deletionError: err})
+}
+
+// requeueUndeletable makes the first undeletable file due for another attempt.
+func (l *Log) requeueUndeletable() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.space.unused, unusedFile.isUndeletable); index >= 0 {
+		unused := l.space.unused
+		unused[index].deletionError = nil
+		unused[0], unused[index] = unused[index], unused[0]
+	}
+}
+
+func (l *Log) findDeletionError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.space.unused, unusedFile.isUndeletable); index >= 0 {
+		return l.space.unused[index].deletionError
+	}
+	return nil
 }
 
 func (s *space) getMaxSpareCount() int {
@@ -67,7 +102,7 @@ func (l *Log) selectDeletable() bool {
 	unused := l.space.unused
 	index := slices.IndexFunc(unused, func(file unusedFile) bool {
 		start := file.segment.start.Position
-		return !file.isReleased() || start < l.manifest.first.start.Position && !l.manifest.isDetached(start)
+		return !file.isUndeletable() && (!file.isReleased() || start < l.manifest.first.start.Position && !l.manifest.isDetached(start))
 	})
 	if index > 0 {
 		unused[0], unused[index] = unused[index], unused[0]

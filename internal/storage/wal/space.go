@@ -36,7 +36,11 @@ type unusedFile struct {
 	// size is an estimate.
 	size         int64
 	isRecyclable bool
+	// deletionError is the result of the last attempt to delete it.
+	deletionError error
 }
+
+func (f unusedFile) isUndeletable() bool { return f.deletionError != nil }
 
 func (f unusedFile) isReleased() bool { return f.sparePath == "" }
 

@@ -60,7 +60,8 @@ type Store struct {
 	// isSecondRecovery is set after errReadAgain.
 	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
-	appendedBytes atomic.Int64
+	appendedBytes    atomic.Int64
+	maintenanceError atomic.Pointer[error]
 
 	// mutex serializes OpenLog, Maintain and Close, and is acquired before any mutex of a log.
 	mutex sync.Mutex
