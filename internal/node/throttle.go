@@ -27,6 +27,8 @@ func (r *Replica) scheduleFlush(requests []*replication.DiskRequest) {
 			request.Throttle, throttle.WaitTime = throttle, &request.YieldTime
 		case request.Kind == replication.DiskStore:
 			request.Throttle = traffic.StoreThrottle{Limiters: r.host.bandwidth, MinPieceBytes: int(request.ByteCount) / maxStorePieces}
+		case request.Kind == replication.DiskPrepareRepair:
+			request.Throttle = r.host.bandwidth.NewWriteThrottle(r.host.lifetime, traffic.ClassMaintenance)
 		case request.Kind == replication.DiskVerify:
 			request.Throttle = r.host.bandwidth.NewReadThrottle(r.host.lifetime, traffic.ClassScrub)
 		}

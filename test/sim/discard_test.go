@@ -49,3 +49,24 @@ func TestDeposedPrimaryWithDamageKeepsTheHistoryBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestMissingFilesAreRepairedFromThePeersFirstSegmentOn(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.History = topology.HistoryWindow{Bytes: 32 << 10} }, func(c *scenario) {
+		c.saveBytes(64 << 10)
+		c.n4.killProcess()
+		paths := c.n4.disk.listSegmentFiles()
+		c.n4.disk.inspect(func() {
+			for _, path := range paths[:len(paths)-2] {
+				c.require(c.n4.disk.memory.Remove(path) == nil, "%s cannot be removed", path)
+			}
+		})
+		c.recordDataLoss(c.n4)
+		c.saveBytes(8 << 10)
+		c.isLoadEnabled = false
+		c.runFor(time.Second)
+		c.n4.startProcess()
+		c.waitForCatchUp(c.n4)
+		c.waitFor("n4 is repaired", func() bool { return !c.n4.getNode().getStatus().Report.Damaged })
+		c.isLoadEnabled = true
+	})
+}

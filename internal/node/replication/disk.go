@@ -57,6 +57,8 @@ const (
 	DiskStoreIdentity
 	DiskRecordSaved
 	DiskAdopt
+	// DiskPrepareRepair writes most of a repair beside the flushes, and takes a Throttle.
+	DiskPrepareRepair
 	DiskRead
 	// DiskVerify reads log in the background, to find damage.
 	DiskVerify

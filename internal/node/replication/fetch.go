@@ -128,32 +128,60 @@ func (n *Node) reviewLinkedNeeds(now time.Time) {
 	n.reviewCatchUp(now)
 }
 
-// reviewRepair fetches the lowest damaged range that a peer can supply.
+// findSuppliedStart returns the first position in [from, to) that a source has, or to.
+func findSuppliedStart(sources []backfill.Source, from, to ids.Position) ids.Position {
+	for _, source := range sources {
+		for _, supplied := range source.Ranges {
+			if supplied.End.Position > from {
+				to = min(to, max(from, supplied.First.Position))
+			}
+		}
+	}
+	return to
+}
+
+// reviewRepair fetches the lowest damaged log that a peer can supply.
 func (n *Node) reviewRepair(now time.Time) {
 	var need backfill.Need
 	from, to, found := n.log.GetDamage()
 	if found {
 		need.Sources = n.listLinkedSources()
 	}
-	for found && !hasSourceOf(need.Sources, from) {
-		from, to, found = n.log.GetDamageAfter(to)
+	for ; found; from, to, found = n.log.GetDamageAfter(to) {
+		if from = findSuppliedStart(need.Sources, from, to); from < to {
+			break
+		}
 	}
 	n.fetch(now, wire.PriorityRepair, from, to, need)
-	for _, piece := range n.backfill.fetcher.Take(wire.PriorityRepair, 1) { // Flushes wait for each.
-		n.disk.queue = append(n.disk.queue, &DiskRequest{
-			Kind: DiskRepair,
-			run:  func(disk *Disk) error { return disk.Log.Repair(piece.Batches) },
-			complete: func(now time.Time, err error) {
-				n.follower.isRepairRejected = errors.Is(err, wal.ErrDiscontinuous)
-				if n.backfill.fetcher.Finish(now, wire.PriorityRepair, err); err == nil {
-					n.logger.Warn("repaired damaged log from a peer", "offset", piece.Range.First.Offset, "bytes", len(piece.Batches))
-				} else if !errors.Is(err, wal.ErrDiscontinuous) && !errors.Is(err, wal.ErrNoSpace) {
-					n.halt(now, err) // Like a failed flush, a failed write is final.
-				}
-				n.reviewRepair(now)
-			},
-		})
+	for _, piece := range n.backfill.fetcher.Take(wire.PriorityRepair, 1) {
+		n.startRepair(piece)
 	}
+}
+
+// startRepair makes flushes wait only for the last step, which is short.
+func (n *Node) startRepair(piece *backfill.Piece) {
+	finish := func(now time.Time, err error) {
+		n.follower.isRepairRejected = errors.Is(err, wal.ErrDiscontinuous)
+		if n.backfill.fetcher.Finish(now, wire.PriorityRepair, err); err == nil {
+			n.logger.Warn("repaired damaged log from a peer", "offset", piece.Range.First.Offset, "bytes", len(piece.Batches))
+		} else if !errors.Is(err, wal.ErrDiscontinuous) && !errors.Is(err, wal.ErrNoSpace) {
+			n.halt(now, err) // Like a failed flush, a failed write is final.
+		}
+		n.reviewRepair(now)
+	}
+	var prepared *wal.PreparedRepair
+	request := &DiskRequest{Kind: DiskPrepareRepair, complete: func(now time.Time, err error) {
+		if err != nil {
+			finish(now, err)
+			return
+		}
+		n.disk.queue = append(n.disk.queue, &DiskRequest{Kind: DiskRepair, run: func(*Disk) error { return prepared.Finish() }, complete: finish})
+	}}
+	request.run = func(disk *Disk) (err error) {
+		prepared, err = disk.Log.PrepareRepair(piece.Batches, request.Throttle)
+		return err
+	}
+	n.startDiskRequest(request)
 }
 
 // reviewCatchUp fetches the log that the primary has offered, in order. It draws no conclusion from

@@ -1,44 +1,73 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// Repair durably replaces the first damaged range that a peer's whole batches
-// reach, or its beginning. It ignores the batches outside the range, and returns
-// ErrDiscontinuous if the others do not fit the log around them.
+// maxRepairWriteBytes bounds the write for which a repair delays maintenance and truncation.
+const maxRepairWriteBytes = 1 << 20
+
+// Repair durably replaces the first damaged range that a peer's whole batches reach, or the part
+// of it from its beginning or from a checkpoint. It ignores the batches outside the range, and
+// returns ErrDiscontinuous if the others do not fit the log around them.
 func (l *Log) Repair(batches []byte) error {
-	defer l.excludeWriters()()
-	view := l.getSnapshot()
-	first, _ := record.ParseHeader(batches) // selectRepairBatches reports an error.
-	from, to, found := l.GetDamageAfter(first.Start.Position)
-	if view.failure != nil || !found {
-		return view.failure
-	}
-	selected, err := selectRepairBatches(batches, Range{from, to})
-	if err != nil || len(selected) == 0 {
-		return err
-	}
-	err = l.retryIfStale(func(view *snapshot) error { return l.checkRepair(view, selected, to) })
+	prepared, err := l.PrepareRepair(batches, nil)
 	if err != nil {
 		return err
 	}
-	for len(selected) > 0 {
+	return prepared.Finish()
+}
+
+// PreparedRepair is a repair that lacks only the blocks that its batches share with other log.
+type PreparedRepair struct {
+	log *Log
+	// generation is the log's when the batches were checked. Any other makes the repair do nothing.
+	generation uint64
+	parts      []repairPart
+}
+
+// repairPart is the batches of one segment.
+type repairPart struct {
+	patch
+	state State
+	// written is the whole blocks, which need no doublewrite, since they hold nothing but damage.
+	written patch
+}
+
+// PrepareRepair is the first step of Repair, and does nearly all of its I/O. It excludes no flush. throttle may be nil.
+func (l *Log) PrepareRepair(batches []byte, throttle Throttle) (*PreparedRepair, error) {
+	prepared := &PreparedRepair{log: l}
+	first, _ := record.ParseHeader(batches) // selectRepairBatches reports an error.
+	var selected []record.Batch
+	err := l.retryIfStale(func(view *snapshot) (err error) {
+		from, to, found := l.GetDamageAfter(first.Start.Position)
+		if prepared.generation, selected = view.generation, nil; view.failure != nil || !found {
+			return view.failure
+		}
+		if first.Kind == record.KindCheckpoint {
+			from = max(from, first.Start.Position)
+		}
+		if selected, err = selectRepairBatches(batches, Range{from, to}); err != nil || len(selected) == 0 {
+			return err
+		}
+		return l.checkRepair(view, selected, to)
+	})
+	for len(selected) > 0 && err == nil {
 		count := 1
 		for count < len(selected) && selected[count].Kind != record.KindCheckpoint {
 			count++
 		}
-		if err := l.rewriteBatches(selected[:count]); err != nil {
-			return l.recordFailure(fmt.Errorf("repair the log: %w", err))
-		}
+		err = prepared.addPart(selected[:count], throttle)
 		selected = selected[count:]
 	}
-	return nil
+	return prepared, ignoreError(err, errStale)
 }
 
 // selectRepairBatches returns the verified chain of batches that starts the
@@ -77,15 +106,18 @@ func (l *Log) checkRepair(view *snapshot, batches []record.Batch, damageEnd ids.
 	if first.Start.Position < view.First.Position {
 		return nil
 	}
+	l.mutex.Lock()
+	writer, termsInferred := l.writer, l.termsInferred
+	l.mutex.Unlock()
 	for _, batch := range batches {
-		if batch.Kind == record.KindCheckpoint && batch.Start.Position > l.writer.start.Position {
+		if batch.Kind == record.KindCheckpoint && (writer == nil || batch.Start.Position > writer.start.Position) {
 			return fmt.Errorf("%w: a segment starts at position %d, inside the last one", ErrDiscontinuous, batch.Start.Position)
 		}
-		if expected := selectTermsBefore(view.Terms, batch.Start.Position+1).LastTerm(); batch.Term != expected && !l.termsInferred {
+		if expected := selectTermsBefore(view.Terms, batch.Start.Position+1).LastTerm(); batch.Term != expected && !termsInferred {
 			return fmt.Errorf("%w: term at position %d is %d, expected %d", ErrDiscontinuous, batch.Start.Position, batch.Term, expected)
 		}
 	}
-	if first.Start.Position > view.First.Position {
+	if first.Start.Position > view.First.Position && !l.followsStoredHeader(view, first.Header) {
 		previous, err := l.readBatchBefore(view, first.Start.Position)
 		if err == nil {
 			err = (&State{End: previous.End(), LastChecksum: previous.Checksum}).checkSuccessor(first.Header)
@@ -94,7 +126,7 @@ func (l *Log) checkRepair(view *snapshot, batches []record.Batch, damageEnd ids.
 			return err
 		}
 	}
-	if last.End().Position != damageEnd {
+	if last.End().Position != damageEnd || l.precedesStoredHeader(view, last.Header) {
 		return nil
 	}
 	next := record.Batch{Header: record.Header{Start: view.End, PreviousChecksum: view.LastChecksum}}
@@ -111,51 +143,147 @@ func (l *Log) checkRepair(view *snapshot, batches []record.Batch, damageEnd ids.
 	return err
 }
 
-// rewriteBatches stores consecutive batches of one segment, creating its file
-// if that is missing.
-func (l *Log) rewriteBatches(batches []record.Batch) error {
-	view, first := l.getSnapshot(), batches[0]
-	if first.Start.Position < view.First.Position {
+// followsStoredHeader spares the read of a large neighbor. Its unverified header can confirm the chain, but not refute it.
+func (l *Log) followsStoredHeader(view *snapshot, header record.Header) bool {
+	position := header.Start.Position
+	if _, isDamaged := l.findDamage(position - 1); isDamaged {
+		return true // There is nothing to compare with.
+	}
+	owner := view.findExtent(position - 1)
+	start, _, err := l.findBatch(view, owner, func(point ids.Point) bool { return point.Position >= position })
+	if err != nil {
+		return false
+	}
+	previous, err := l.peekHeader(view, owner.segment, start.Position)
+	return err == nil && previous.End() == header.Start && previous.Checksum == header.PreviousChecksum
+}
+
+// precedesStoredHeader is followsStoredHeader for the next batch.
+func (l *Log) precedesStoredHeader(view *snapshot, header record.Header) bool {
+	end := header.End()
+	next, err := l.peekHeader(view, view.findExtent(end.Position).segment, end.Position)
+	return err == nil && next.Start == end && next.PreviousChecksum == header.Checksum
+}
+
+// runIfCurrent calls write while no truncation or deletion can run. It returns errStale if one has affected position.
+func (r *PreparedRepair) runIfCurrent(position ids.Position, write func(*snapshot) error) error {
+	l := r.log
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	view := l.pinFirst()
+	defer l.unpinFirst()
+	if view.failure != nil || view.generation != r.generation || position < view.First.Position {
+		return cmp.Or(view.failure, errStale)
+	}
+	if err := write(&view); err != nil {
+		return l.recordFailure(fmt.Errorf("repair the log: %w", err))
+	}
+	return nil
+}
+
+// addPart durably writes the whole blocks of consecutive batches of one segment.
+func (r *PreparedRepair) addPart(batches []record.Batch, throttle Throttle) error {
+	l, position := r.log, batches[0].Start.Position
+	var part repairPart
+	for _, batch := range batches {
+		part.data = append(part.data, batch.Bytes...)
+		part.state.replay(batch)
+	}
+	var file *writableFile
+	err := r.runIfCurrent(position, func(view *snapshot) (err error) {
+		part.segment, file, err = l.openForRepair(view, batches[0].Header)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	part.offset = part.segment.getFileOffset(position)
+	part.written = part.clip(part.segment, roundUp(part.offset, l.blockSize), part.getEnd()-part.getEnd()%l.blockSize)
+	r.parts = append(r.parts, part)
+	if len(part.written.data) == 0 {
 		return nil
 	}
-	target := view.findExtent(first.Start.Position).segment
-	isMissing := first.Kind == record.KindCheckpoint && first.Start != target.start
-	if isMissing {
-		target = segment{first.Start, target.start.Position, first.UnixNano}
+	aligned, offset := vfs.AllocateAligned(int64(min(len(part.written.data), maxRepairWriteBytes))), part.written.offset
+	for chunk := range slices.Chunk(part.written.data, maxRepairWriteBytes) {
+		err := runThrottled(throttle, aligned[:copy(aligned, chunk)], int(l.blockSize), func(piece []byte, pieceOffset int) error {
+			return r.runIfCurrent(position, func(*snapshot) error { return file.write(piece, offset+int64(pieceOffset)) })
+		})
+		if err != nil {
+			return err
+		}
+		offset += int64(len(chunk))
 	}
-	var data []byte
-	var repaired State
-	for _, batch := range batches {
-		data = append(data, batch.Bytes...)
-		repaired.replay(batch)
+	return l.recordFailure(file.Sync())
+}
+
+// openForRepair opens the segment of the batch with header, and creates its file if that is missing.
+func (l *Log) openForRepair(view *snapshot, header record.Header) (segment, *writableFile, error) {
+	target := view.findExtent(header.Start.Position).segment
+	isMissing := header.Kind == record.KindCheckpoint && header.Start != target.start
+	if isMissing {
+		target = segment{header.Start, target.start.Position, header.UnixNano}
+		if _, isDamaged := l.findDamage(header.Start.Position - 1); isDamaged {
+			target.previousPosition = header.Start.Position // Other files may be missing before it.
+		}
 	}
 	if err := l.checkDirectory(); err != nil {
-		return err
+		return target, nil, err
 	}
-	if err := updateFile(l.fs, l.getPath(target), func(vfs.File) error { return nil }); err != nil {
-		return err
+	file, err := l.openWritable(l.getPath(target), vfs.Create)
+	if err != nil {
+		return target, nil, err
 	}
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
-		return err
+		return target, nil, errors.Join(err, file.Close())
 	}
-	rewritten := patch{target, target.getFileOffset(first.Start.Position), data}
-	if err := l.overwriteSegment(target, data, rewritten.offset); err != nil {
-		return err
+	if isMissing {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.insertStored(target)
+	}
+	return target, file, nil
+}
+
+// Finish completes the repair. It excludes flushes for the few blocks that it writes.
+func (r *PreparedRepair) Finish() error {
+	l := r.log
+	defer l.excludeWriters()()
+	view := l.getSnapshot()
+	if view.failure != nil || view.generation != r.generation {
+		return view.failure
+	}
+	for index := range r.parts {
+		if part := &r.parts[index]; part.segment.start.Position >= view.First.Position {
+			if err := l.finishRepair(part); err != nil {
+				return l.recordFailure(fmt.Errorf("repair the log: %w", err))
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Log) finishRepair(part *repairPart) error {
+	target, remaining := part.segment, []patch{part.patch}
+	if written, stored := part.written, l.doublewrite.stored; len(written.data) > 0 {
+		// The doublewrite file may hold damaged blocks too, which recovery would write back.
+		remaining = []patch{part.clip(target, 0, written.offset), written.clip(stored.segment, stored.offset, stored.getEnd()), part.clip(target, written.getEnd(), part.getEnd())}
+	}
+	for _, blocks := range remaining {
+		if err := l.overwriteSegment(target, blocks.data, blocks.offset); err != nil {
+			return err
+		}
 	}
 	if writer := l.writer; writer.segment == target {
-		rewritten.applyTo(writer.partialBlock, writer.getTail().offset)
+		part.applyTo(writer.partialBlock, writer.getTail().offset)
+		writer.file.size.Store(max(writer.file.size.Load(), part.getEnd()))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.generation++
-	l.forgetDamage(Range{first.Start.Position, repaired.End.Position})
+	l.forgetDamage(Range{target.start.Position + ids.Position(part.offset), part.state.End.Position})
 	if l.termsInferred {
-		l.state.Terms = mergeTerms(l.state.Terms, repaired.Terms)
-	}
-	if isMissing && target.start.Position < l.state.First.Position {
-		l.space.addUnused(unusedFile{segment: target})
-	} else if isMissing {
-		l.segments = insertSegment(l.segments, target)
+		l.state.Terms = mergeTerms(l.state.Terms, part.state.Terms)
 	}
 	return nil
 }

@@ -1,0 +1,13 @@
+# A repair stopped commits, or never began
+
+**Found by** a model tester of the storage layer.
+
+**Symptom.** Commits waited 0.8 s for the repair of each record of 16 MiB. And missing files whose range began before the peers' first segment were not repaired at all.
+
+**Cause.** A repair excluded every flush while it read both neighbors and wrote each byte twice. It also needed a peer with the first byte of the damage.
+
+**Fix.** The blocks inside the damage are written once, beside the flushes, and as the disk scheduler grants. Only the two blocks that are shared with other log go through the doublewrite file. A neighbor's header suffices if it matches. A repair may start at any checkpoint inside the damage.
+
+**Cost.** Commits still wait for about five flushes for each piece of a repair.
+
+**Test.** `internal/storage/wal/repair_test.go`, and `TestMissingFilesAreRepairedFromThePeersFirstSegmentOn`.
