@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
@@ -62,8 +63,8 @@ func LoadIdentity(fileSystem vfs.FS, directory string, cluster ids.ClusterID, na
 			directory, identity.Name, identity.Cluster, name, cluster)
 	}
 	isClaimed, err := wal.CheckOwner(fileSystem, directory, cluster)
-	// An unreadable file is replaced only if the log shows whose directory this is.
-	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && vfs.IsUnreadable(readError)
+	// An unreadable or corrupt file is replaced only if the log shows whose directory this is.
+	isLost := errors.Is(readError, fs.ErrNotExist) || isClaimed && (vfs.IsUnreadable(readError) || errors.Is(readError, envelope.ErrCorrupt))
 	switch {
 	case err != nil:
 	case isLost:

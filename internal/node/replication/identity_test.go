@@ -59,3 +59,13 @@ func TestIdentityFileKeepsEachLogsIdentity(t *testing.T) {
 		require.Equal(t, "identity", file.GetIdentity(ids.LogID(log)), Identity{Cluster: "own", Name: "main-1", Member: member})
 	}
 }
+
+func TestCorruptIdentityFileIsReplaced(t *testing.T) {
+	memory := vfs.NewMemory(0)
+	for range 2 {
+		_, err := LoadIdentity(memory, "/", "own", "main-1")
+		require.NoError(t, err)
+		require.NoError(t, vfs.ReadDocument(memory, "/node.json", IdentityFormatVersion, new(Identity)))
+		require.NoError(t, memory.FlipBit("/node.json", 8*50))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
@@ -89,4 +90,20 @@ func (l *Log) copySegmentTail(source extent, from ids.Point, directory string) e
 		return err
 	}
 	return l.fs.SyncDirectory(directory)
+}
+
+// moveSegment renames the file of source to path, or copies it if that is on another file system.
+func (l *Log) moveSegment(source segment, path string) error {
+	err := l.fs.Rename(l.getPath(source), path)
+	if !errors.Is(err, syscall.EXDEV) {
+		return err
+	}
+	data, err := vfs.SalvageFile(l.fs, l.getPath(source))
+	if err == nil {
+		err = vfs.WriteFileAtomic(l.fs, path, data)
+	}
+	if err != nil {
+		return err
+	}
+	return l.fs.Remove(l.getPath(source))
 }

@@ -87,14 +87,40 @@ func (l *Log) recoverSegmentList() error {
 	}
 	l.detached, segments = l.manifest.splitDetached(segments)
 	if l.manifest.isTruncating {
-		if segments, err = l.removeTruncatedFiles(segments, l.manifest.truncation); err != nil {
-			return err
-		}
+		segments, err = l.removeTruncatedFiles(segments, l.manifest.truncation)
+	} else if !l.manifest.hasFirst {
+		segments, err = l.inferDetached(segments)
+	}
+	if err != nil {
+		return err
 	}
 	l.segments = l.manifest.addMissingSegments(segments)
 	// So may a released file, if its rename to a spare was lost.
 	l.releaseSegments(l.manifest.countReleased(l.segments), false)
 	return nil
+}
+
+// inferDetached stands in for a lost manifest: it takes each gap between the files for the end of a
+// detached range. It returns the segments after the last gap.
+func (l *Log) inferDetached(segments []segment) ([]segment, error) {
+	for index := 1; index < len(segments); index++ {
+		last, next := segments[index-1], segments[index]
+		if next.previousPosition == last.start.Position {
+			continue
+		}
+		var valid State
+		err := l.scanSegment(last, func(s *scanner) {
+			s.scan(next.start.Position, next.start.Position, func(batch record.Batch) { valid.advance(batch.Header) })
+		})
+		if err != nil {
+			return nil, err
+		}
+		if end := valid.End.Position; end > 0 && end < next.start.Position {
+			l.detached = append(l.detached, segmentRun{slices.Clone(segments[:index]), valid.End, valid.Terms.LastTerm()})
+			segments, index = segments[index:], 0
+		}
+	}
+	return segments, l.growManifest(len(l.detached))
 }
 
 // addMissingSegments adds the segments that the manifest names and that have no

@@ -97,8 +97,8 @@ func (s *scanner) fillWindow() error {
 
 // readBatch returns the verified batch at position, if it ends by limit.
 func (s *scanner) readBatch(position, limit ids.Position) (record.Batch, bool) {
-	header, err := record.ParseHeader(s.peek(position, record.HeaderSize))
-	if err != nil || header.Start.Position != position || ids.Position(header.Length) > limit-position ||
+	header, ok := s.readHeader(position)
+	if !ok || ids.Position(header.Length) > limit-position ||
 		position == s.start.Position && header.Start != s.start {
 		return record.Batch{}, false
 	}
@@ -139,6 +139,45 @@ func (s *scanner) findBatch(from, limit ids.Position) ids.Position {
 	return from
 }
 
+// findDamageEnd returns the start of the first valid batch after the invalid one at from, or limit.
+// A record may hold what looks like one, so the search skips each damaged batch whose end is known.
+func (s *scanner) findDamageEnd(from, limit ids.Position) ids.Position {
+	for {
+		end, isKnown := s.findDamagedBatchEnd(from, limit)
+		if !isKnown {
+			return s.findBatch(from+1, limit)
+		}
+		if _, isValid := s.readBatch(end, limit); isValid || end == limit {
+			return end
+		}
+		from = end
+	}
+}
+
+// findDamagedBatchEnd needs either the checksum or the length in the header at start to be intact.
+func (s *scanner) findDamagedBatchEnd(start, limit ids.Position) (end ids.Position, isKnown bool) {
+	encoded := s.peek(start, record.HeaderSize)
+	if encoded == nil || !hasNonZeroByte(encoded[:headerPreviousChecksumOffset]) {
+		return 0, false
+	}
+	checksum, length := record.Checksum(binary.LittleEndian.Uint32(encoded)), ids.Position(binary.LittleEndian.Uint32(encoded[headerLengthOffset:]))
+	searchEnd := min(limit, start+record.MaxBatchBytes+1)
+	for end = s.findHeader(start+1, searchEnd); end < searchEnd; end = s.findHeader(end+1, searchEnd) {
+		if next, ok := s.readHeader(end); ok && next.PreviousChecksum == checksum {
+			return end, true
+		}
+	}
+	end = start + length
+	_, hasNext := s.readHeader(end)
+	return end, length >= record.HeaderSize && (end == limit || end < limit && hasNext)
+}
+
+// readHeader returns the unverified header at position, if it states that position.
+func (s *scanner) readHeader(position ids.Position) (record.Header, bool) {
+	header, err := record.ParseHeader(s.peek(position, record.HeaderSize))
+	return header, err == nil && header.Start.Position == position
+}
+
 // scan visits the valid batches that end by limit, and returns where the log
 // ends. Invalid bytes before durableEnd are damage; later ones end the log.
 func (s *scanner) scan(durableEnd, limit ids.Position, visit func(record.Batch)) (end ids.Position, damage []Range) {
@@ -155,7 +194,7 @@ func (s *scanner) scan(durableEnd, limit ids.Position, visit func(record.Batch))
 		if end >= durableEnd {
 			break
 		}
-		next := s.findBatch(end+1, durableEnd)
+		next := s.findDamageEnd(end, durableEnd)
 		damage = append(damage, Range{end, next})
 		end, isChained = next, false
 	}

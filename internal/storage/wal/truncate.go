@@ -184,7 +184,7 @@ func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]se
 			path = l.reserveSparePath()
 			l.addGarbage(path, estimateFileBytes(segments, keptCount+index))
 		}
-		if err := l.fs.Rename(l.getPath(removed), path); err != nil {
+		if err := l.moveSegment(removed, path); err != nil {
 			return nil, err
 		}
 	}
