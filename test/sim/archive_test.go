@@ -48,18 +48,23 @@ func (c *scenario) getUploader() *host {
 }
 
 func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
-	// The window keeps the last batch, and the doublewrite file grows to its size. An unbounded backlog could fill a disk by itself.
-	runScenario(t, func(p *parameters) { useArchive(p); p.writerBufferBytes = 32 << 10 / p.writerCount }, func(c *scenario) {
+	runScenario(t, useArchive, func(c *scenario) {
 		c.maxRecordBytes = 2000
 		c.n6.cutPower()
+		var late []*host
 		for round := range 20 {
 			c.saveBytes(64 << 10)
 			if round == 10 {
 				c.requireCount("log was detached", 0)
 				c.switchOver()
+				// The hold of a standby that is not connected when writes resume is in the archive too.
+				late = selectElements(c.listHosts(kindNode), func(h *host) bool {
+					return h != c.n6 && h != c.getPrimaryHost() && !c.findStandbyStatus(h).Connected
+				})
 			}
 		}
-		detachCount := c.counts["log was detached"] // A standby that reconnects late after the switchover has its hold in the archive too.
+		detachCount := c.counts["log was detached"]
+		c.require(detachCount <= len(late), "%d logs were detached, and only %v reconnected late", detachCount, late)
 		c.require(c.findStandbyStatus(c.n6).HeldBytes == 0, "the primary holds log for n6")
 		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"}))
 		c.waitFor("the change of archive_url is refused", refused.isDenied)

@@ -165,6 +165,9 @@ func (n *Node) finishFlush(now time.Time, duration time.Duration, err error) {
 
 func (n *Node) finishWrite(now time.Time, err error) {
 	if errors.Is(err, wal.ErrNoSpace) {
+		if now.Sub(n.disk.flushRetryAt) > time.Second {
+			n.logger.Error("cannot flush the log until there is space", "error", err)
+		}
 		n.disk.isFlushRequested, n.disk.flushRetryAt = true, now.Add(flushRetryDelay)
 	} else if err != nil {
 		// The kernel may have dropped the dirty pages, so a retry could succeed without them.

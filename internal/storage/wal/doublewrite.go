@@ -85,6 +85,8 @@ type doublewrite struct {
 	// file is nil while the volume has had no space to create it. Setting it also requires the log's mutex.
 	file   vfs.File
 	buffer []byte
+	// fileBytes is an upper bound on the size of the file.
+	fileBytes int64
 	// stored is the patch that the file may hold.
 	stored patch
 	// invalidBytes is the content of a torn file, during recovery.
@@ -137,8 +139,33 @@ func (l *Log) openDoublewrite() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.doublewrite.file = file
+	l.doublewrite.file, l.doublewrite.fileBytes = file, max(size, 2*l.blockSize)
 	return nil
+}
+
+// shrinkDoublewrite gives back what large patches have added to the file, once the volume is down to its reserve.
+func (l *Log) shrinkDoublewrite(*snapshot) (bool, error) {
+	if l.getSpace().volumeFreeBytes > l.reserveBytes || !l.flushMutex.TryLock() {
+		return false, nil
+	}
+	defer l.flushMutex.Unlock()
+	if l.doublewrite.fileBytes <= 2*l.blockSize {
+		return false, nil
+	}
+	if err := l.recordFailure(l.stageBytes(patch{})); err != nil {
+		return false, err
+	}
+	if err := l.doublewrite.file.Truncate(2 * l.blockSize); err != nil {
+		return false, markNoSpace(err)
+	}
+	l.doublewrite.fileBytes = 2 * l.blockSize
+	return true, nil
+}
+
+// hasSpaceForPatch reports whether a patch with byteCount of new log leaves the reserve alone.
+func (l *Log) hasSpaceForPatch(byteCount int64) bool {
+	growthBytes := byteCount + l.blockSize + patchHeaderSize - l.doublewrite.fileBytes
+	return growthBytes <= 0 || growthBytes < l.GetFreeBytes()
 }
 
 // stagePatch durably stores a patch of byteCount bytes, which it gets from
@@ -156,6 +183,7 @@ func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func(
 	appendFields(appendSegment(encoded[:envelope.HeaderSize], target), uint64(offset))
 	envelope.Seal(encoded[:length], FormatVersion)
 	clear(encoded[length:])
+	d.fileBytes = max(d.fileBytes, int64(len(encoded)))
 	if _, err := d.file.WriteAt(encoded, 0); err != nil {
 		return markNoSpace(err)
 	}

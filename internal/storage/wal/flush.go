@@ -58,7 +58,16 @@ func (l *Log) runWriter(throttle Throttle, write func() error) error {
 	}
 	l.throttle = throttle
 	defer func() { l.throttle = nil }()
-	return write()
+	err := write()
+	if state := l.GetState(); errors.Is(err, ErrNoSpace) && state.Terms.FindTermBefore(state.Durable.Position) != state.Terms.LastTerm() {
+		err = l.store.runWithBallast(write) // Reads wait for the start of a term.
+	}
+	if errors.Is(err, ErrNoSpace) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.space.isWriteRefused = l.state.Stored != l.state.End
+	}
+	return err
 }
 
 func (l *Log) writeBehindLocked() error {
@@ -225,5 +234,6 @@ func (l *Log) advanceStored(durable ids.Point) error {
 		l.state.Durable = durable
 	}
 	l.cache.evict(durable.Position)
+	l.space.isWriteRefused = false
 	return nil
 }

@@ -23,8 +23,8 @@ const (
 // reclaimFiles reports whether it found a file to recycle or delete. After an error it goes on with the other files.
 func (l *Log) reclaimFiles(view *snapshot) (found bool, failure error) {
 	// With First in the manifest, deletions need no order and no directory sync.
-	// On a full copy-on-write volume, only deleting the spares makes space for this.
-	if err := ignoreError(l.storeRetained(view), ErrNoSpace); err != nil {
+	// On a full copy-on-write volume, only the ballast or the deletion of the spares makes space for this.
+	if err := ignoreError(l.store.runWithBallast(func() error { return l.storeRetained(view) }), ErrNoSpace); err != nil {
 		return false, err
 	}
 	l.requeueUndeletable()

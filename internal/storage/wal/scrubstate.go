@@ -64,6 +64,9 @@ func (l *Log) storeScrubState(position *ids.Position) error {
 	if errors.Is(view.failure, ErrClosed) || l.isScrubStatePadded && state.Position == l.storedScrub.Position && slices.Equal(state.Damaged, l.storedScrub.Damaged) {
 		return nil
 	}
+	if len(state.Damaged) > len(l.storedScrub.Damaged) {
+		return l.store.runWithBallast(func() error { return l.writeScrubState(state) })
+	}
 	return l.writeScrubState(state)
 }
 

@@ -19,11 +19,14 @@ type space struct {
 	unusedBytes int64
 	// oversized holds the starts of complete segments with much unused space.
 	oversized []ids.Position
-	// volumeFreeBytes is the volume's free space at the last refresh, less
+	// volumeFreeBytes is the volume's free space and the ballast at the last refresh, less
 	// what the unflushed logs had yet to allocate.
 	volumeFreeBytes int64
 	// maxAppendedBytes is the value of Store.appendedBytes at which GetFreeBytes returns 0.
 	maxAppendedBytes int64
+	// isWriteRefused is set from a flush that got ErrNoSpace until one succeeds. A quota or
+	// a lack of inodes does not show in the volume's free bytes.
+	isWriteRefused bool
 	// meanFlushBytes is an exponential moving average.
 	meanFlushBytes int64
 }
@@ -65,7 +68,11 @@ func (l *Log) GetFreeBytes() int64 {
 }
 
 func (l *Log) getFreeBytesLocked() int64 {
-	return l.space.maxAppendedBytes - l.store.appendedBytes.Load()
+	freeBytes := l.space.maxAppendedBytes - l.store.appendedBytes.Load()
+	if l.space.isWriteRefused {
+		return min(0, freeBytes)
+	}
+	return freeBytes
 }
 
 func (l *Log) getSpace() space {
@@ -85,6 +92,7 @@ func (s *Store) refreshSpace() error {
 	if err != nil {
 		return err
 	}
+	volumeFreeBytes += s.ballast.getAllocatedBytes()
 	appendedBytes, reclaimableBytes := s.appendedBytes.Load(), int64(0)
 	for index, l := range s.logs {
 		headroom, reclaimable := l.measureSpace(stored[index])

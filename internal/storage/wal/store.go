@@ -57,6 +57,7 @@ type Store struct {
 	cacheBytes ids.Position
 	lock       io.Closer
 	journal    journal
+	ballast    ballast
 	// isSecondRecovery is set after errReadAgain.
 	isSecondRecovery bool
 	// appendedBytes counts the appends of all logs.
@@ -71,14 +72,20 @@ type Store struct {
 // OpenStore locks the data directory and recovers all its logs, of which ids.DefaultLog always
 // exists. All recovered log is durable.
 func OpenStore(options Options) (*Store, error) {
-	s, err := recoverStore(options, false)
-	if errors.Is(err, errReadAgain) {
-		return recoverStore(options, true)
+	for isSecondRecovery := false; ; {
+		s := newStore(options, isSecondRecovery)
+		switch err := s.open(); {
+		case err == nil:
+			return s, nil
+		case errors.Is(err, errReadAgain):
+			isSecondRecovery = true
+		case !vfs.IsNoSpace(err) || !s.shrinkBallast():
+			return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
+		}
 	}
-	return s, err
 }
 
-func recoverStore(options Options, isSecondRecovery bool) (*Store, error) {
+func newStore(options Options, isSecondRecovery bool) *Store {
 	s := &Store{
 		settings: settings{
 			fs: &vfs.Monitor{FS: cmp.Or(options.FS, vfs.OS)}, dataDirectory: options.Directory, reserveBytes: cmp.Or(options.ReserveBytes, DefaultReserveBytes),
@@ -92,10 +99,7 @@ func recoverStore(options Options, isSecondRecovery bool) (*Store, error) {
 	if s.runTasks = options.RunTasks; s.runTasks == nil {
 		s.runTasks = runInTurn
 	}
-	if err := s.open(); err != nil {
-		return nil, fmt.Errorf("open the log in %s: %w", options.Directory, err)
-	}
-	return s, nil
+	return s
 }
 
 func (s *Store) open() (err error) {
@@ -116,6 +120,7 @@ func (s *Store) recoverLogs() (err error) {
 	if s.blockSize, err = s.fs.GetBlockSize(filepath.Join(s.dataDirectory, lockName)); err != nil {
 		return err
 	}
+	s.recoverBallast()
 	if err := s.loadJournal(); err != nil {
 		return err
 	}

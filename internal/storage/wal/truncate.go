@@ -41,7 +41,7 @@ func (l *Log) truncateLocked(to ids.Point, quarantineName string) error {
 		return err
 	}
 	if l.writer != nil && l.writer.attemptedEnd > to.Position {
-		if err := l.recordFailure(l.prepareDoublewrite()); err != nil {
+		if err := l.recordFailure(l.store.runWithBallast(l.prepareDoublewrite)); err != nil {
 			return fmt.Errorf("truncate the log: %w", err)
 		}
 	}
@@ -101,6 +101,7 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 			*point = to
 		}
 	}
+	l.space.isWriteRefused = false
 	return true
 }
 
@@ -140,6 +141,7 @@ func (l *Log) emptyLog(quarantineName string) error {
 	l.state, l.segments, l.indexes, l.termsInferred = State{}, nil, nil, false
 	l.forgetDamage(Range{getDetachedEnd(l.detached), noLimit})
 	l.cache.reset(0)
+	l.space.isWriteRefused = false
 	l.mutex.Unlock()
 	// The log may restart at any position, even one that a spare once held.
 	if err := errors.Join(l.replaceWriter(nil), l.discardSpares()); err != nil {

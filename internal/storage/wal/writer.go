@@ -170,7 +170,8 @@ func (l *Log) writeDurably(w *segmentWriter, end ids.Position, trailer []byte) e
 	if err != nil {
 		return err
 	}
-	if write.mustStagePrefix && trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) {
+	if write.mustStagePrefix && trailer == nil && end-w.end <= maxPatchBytes && (l.throttle == nil || end-w.end <= maxUnthrottledBytes) &&
+		l.hasSpaceForPatch(int64(end-w.end)) {
 		// Without space for the doublewrite file to grow, the segment may have some.
 		if err := l.writeToDoublewrite(w, end); !errors.Is(err, ErrNoSpace) {
 			return err
