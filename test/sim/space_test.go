@@ -141,7 +141,8 @@ func TestStandbyWithFullDiskReleasesLogAndCatchesUp(t *testing.T) {
 					c.n5.resumeProcess()
 				}
 				c.runFor(3 * time.Second)
-				c.require(c.counts["flush found the disk full"] > 0 && c.counts["link ran out of credit"] > 0, "n5 is not blocked by its disk")
+				lagBytes := int64(c.n1.disk.durable.End().Position - c.n5.disk.durable.End().Position)
+				c.require(c.n5.getNode().log.GetFreeBytes() <= 0 && lagBytes > c.creditBytes, "n5 is not blocked by its disk")
 				c.commitChange(topology.Change{Kind: topology.KindTrim, Offset: c.getNewestTimeline().getSavedOffset()})
 				c.waitForCatchUp(c.n5)
 				c.waitFor("n5 is active", func() bool { return c.findMember(c.n5).State == topology.StateActive })

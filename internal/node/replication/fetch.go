@@ -194,7 +194,11 @@ func (n *Node) reviewCatchUp(now time.Time) {
 		if from < f.offer.To {
 			need.Sources = slices.DeleteFunc(n.listLinkedSources(), func(source backfill.Source) bool { return source.Member == f.primary })
 		}
-		n.fetch(now, wire.PriorityCatchUp, from, f.offer.To, need)
+		to := f.offer.To
+		if n.log.GetFreeBytes() <= 0 {
+			to = from
+		}
+		n.fetch(now, wire.PriorityCatchUp, from, to, need)
 		pieces := fetcher.Take(wire.PriorityCatchUp, 1)
 		if len(pieces) == 0 {
 			return

@@ -100,7 +100,7 @@ func (f *follower) wakeTargets() {
 func (f *follower) handleRelayAttach(now time.Time, link *Link, attach *wire.RelayAttach) {
 	node := f.node
 	// Only the primary knows where an empty log starts.
-	if f.link == nil || attach.Term != f.term || attach.Target != f.member || node.log.GetState().End.Position == 0 ||
+	if f.link == nil || attach.Term != f.term || attach.Target != f.member || node.log.GetState().End.Position == 0 || node.log.GetFreeBytes() <= 0 ||
 		(f.source != nil && attach.Assignment <= f.assignment) || node.GetConfiguration().FindMemberByName(link.Peer.Name) == nil {
 		link.close()
 		return
@@ -132,7 +132,9 @@ func (f *follower) handleRelayedShip(now time.Time, ship *wire.Ship) {
 	}
 	state := node.log.GetState()
 	node.raiseSaved(findEarliestPoint(ship.Saved, state.End))
-	f.requestFlushIfDue(&state)
+	if f.requestFlushIfDue(&state); node.log.GetFreeBytes() <= 0 {
+		f.closeSource() // Only the primary knows what a full standby may still be sent.
+	}
 }
 
 // skipStoredBatches drops what the other sender has already delivered. Each

@@ -81,6 +81,17 @@ func (s *standby) isShippable() bool {
 	return !s.hasLogGap && s.member.State != topology.StateNeedsResync
 }
 
+// hasSpaceForLog keeps a standby that no write waits for out of its reserve. It is still sent the little
+// that it needs to serve reads: the start of the term, or the rest of a log that has stopped growing.
+func (p *primary) hasSpaceForLog(s *standby) bool {
+	received := s.getEnd()
+	if s.isAwaited || s.rejoin.IsTesting() || measureDistance(received, s.link.cursor) < s.ack.FreeBytes {
+		return true
+	}
+	return s.link.cursor < p.markerEnd && p.isCaughtUp(s) ||
+		p.refusal != nil && measureDistance(received, p.sequencer.end.Position)-s.ack.FreeBytes <= p.node.creditBytes
+}
+
 func (p *primary) fillShip(now time.Time, s *standby) bool {
 	if !s.attached {
 		return false
@@ -97,7 +108,7 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 		frame.CompressionTerm = p.term
 	}
 	switch {
-	case !s.isShippable(), route.IsRelayed(), s.isFetching(), !link.Window.Allows(link.cursor):
+	case !s.isShippable(), route.IsRelayed(), s.isFetching(), !link.Window.Allows(link.cursor), !p.hasSpaceForLog(s):
 	case s.isFedAtOnce():
 		frame.Limit = p.sequencer.end.Position
 	default:

@@ -19,7 +19,7 @@ const (
 // ballast is a file that holds space which no other program can take. It is for the writes without
 // which a node on a full volume could not start, follow a new term or remember damage.
 type ballast struct {
-	mutex sync.Mutex
+	mutex          sync.Mutex
 	allocatedBytes int64
 	// isUnsupported is true if the file system cannot allocate without writing.
 	isUnsupported bool
