@@ -2,7 +2,7 @@
 
 **Found by** a model reviewer, from the code.
 
-**Symptom.** If a damaged batch had a record that held a valid batch at its own position, the damage ended there, and no repair fitted it.
+**Symptom.** If a damaged batch had a record that held a valid batch at its own position, that one was served as log, and no repair fitted the damage.
 
 **Cause.** The scan resumed at the first valid batch after the damage.
 

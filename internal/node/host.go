@@ -103,7 +103,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	if err != nil {
 		return nil, err
 	}
-	if h.identities, err = replication.LoadIdentity(fileSystem, process.DataDirectory, process.Cluster, process.Name); err == nil {
+	if h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name); err == nil {
 		err = h.openPollers()
 	}
 	if err != nil {

@@ -96,5 +96,5 @@ func TestBatchInsideARecordWithADestroyedHeaderIsNoLog(t *testing.T) {
 	log.flipBit(t, 2, 0)
 	log.flipBit(t, 2, headerLengthOffset)
 	scrubWholeLog(t, log.Log)
-	knownbug.ExpectFailure(t, "A crafted record can block the repair of its own batch", "and the damage", log.Repair(log.batches[2].Bytes))
+	knownbug.ExpectFailure(t, "A crafted record can pass for log after damage to its header", "and the damage", log.Repair(log.batches[2].Bytes))
 }
