@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -128,7 +129,10 @@ func TestWritesWithinFreeBytesLeaveTheReserve(t *testing.T) {
 	if storedBytes := expected.getEnd().Position; storedBytes < capacityBytes-reserveBytes-toleranceBytes {
 		t.Fatalf("the log was full after %d bytes, expected about %d", storedBytes, capacityBytes-reserveBytes)
 	}
-	if freeBytes := capacityBytes - memory.GetUsedBytes(); freeBytes < reserveBytes-toleranceBytes {
+	ballastContent, err := vfs.ReadFile(memory, filepath.Join(log.directory, ballastName))
+	require.NoError(t, err)
+	require.Equal(t, "bytes of the ballast", len(ballastContent), reserveBytes/ballastDivisor)
+	if freeBytes := capacityBytes - memory.GetUsedBytes() + int64(len(ballastContent)); freeBytes < reserveBytes-toleranceBytes {
 		t.Fatalf("the volume has %d free bytes, expected about %d", freeBytes, reserveBytes)
 	}
 }
