@@ -6,7 +6,7 @@
 
 **Cause.** Only a refused server led to the next host, and the timeout was a deadline.
 
-**Fix.** A host that does not identify itself within `connect_timeout` is passed. The timeout restarts with each record read.
+**Fix.** Any failure of a host before streaming leads to the next, and it must identify itself within `connect_timeout`. The timeout restarts with each record read.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The slot counted as identity, and a snapshot has it.
 
-**Fix.** The log stores the address of its last source. While that is listed and is no standby, no other server attaches on the same timeline.
+**Fix.** The log stores the address of its last source. While a running receiver lists that and it is no standby, no other server attaches on the same timeline.
 
 **Cost.** A database whose disk moves to another listed host, or that is listed under two addresses, needs a `postgres attach` without the old one.
 

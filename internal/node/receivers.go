@@ -69,7 +69,11 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 // answerReceiver returns the reply to a message of wire.ServiceReceiver.
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverNodeQuery {
-		return &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
+		reply := &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
+		for _, receiver := range r.receivers.listStatuses() {
+			reply.ListedHosts = append(reply.ListedHosts, receiver.ListedHosts...)
+		}
+		return reply
 	}
 	return r.receivers.answerReport(ctx, conn, status)
 }

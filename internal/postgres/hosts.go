@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -74,10 +75,19 @@ func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing []string) 
 	for index, err := range e {
 		_, isAnswer := errors.AsType[*pgconn.PgError](err)
 		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) {
-			refusing = append(refusing, formatHost(hosts[index]))
+			refusing = append(refusing, identifyHost(hosts[index]))
 		}
 	}
 	return refusing
+}
+
+// identifyHost is formatHost, with this machine's name if the address means another server on each machine.
+func identifyHost(host databaseHost) string {
+	if host.Host != "localhost" && !strings.HasPrefix(host.Host, "/") && !net.ParseIP(host.Host).IsLoopback() {
+		return formatHost(host)
+	}
+	machine, _ := os.Hostname() // It cannot fail on Linux.
+	return formatHost(host) + " on " + machine
 }
 
 func formatHost(host databaseHost) string {

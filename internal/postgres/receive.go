@@ -57,8 +57,6 @@ const (
 
 var errServerBehind = fmt.Errorf("%w: the log is ahead of the server", ErrMismatch)
 
-var errUnidentified = errors.New("the server accepted the login, but did not identify itself")
-
 var errRecordLimit = errors.New("a record of the log cannot hold a page of WAL")
 
 // ReceiveOptions configures Receive.
@@ -230,14 +228,22 @@ func hasSQLState(err error, prefixes ...string) bool {
 // streamFromAnyHost streams from the first primary that continues the log.
 // After a promotion, an earlier host of the DSN may still be the old primary.
 func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) error {
+	var listedHosts []string
+	for _, host := range hosts {
+		listedHosts = append(listedHosts, identifyHost(host))
+	}
+	r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.ListedHosts = listedHosts })
 	for failures := make(hostErrors, len(hosts)); ; {
 		conn, index := connectFirstHost(ctx, hosts, failures)
 		if conn == nil {
 			r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.RefusingHosts = failures.listRefusingHosts(hosts) })
 			return failures
 		}
-		err := r.runSessions(ctx, &server{conn: conn, host: hosts[index], otherHosts: slices.Concat(hosts[:index], hosts[index+1:])})
-		if !errors.Is(err, ErrMismatch) && !errors.Is(err, errFenced) && !errors.Is(err, errNotFencedIn) && !errors.Is(err, errUnidentified) {
+		source := &server{conn: conn, host: hosts[index], otherHosts: slices.Concat(hosts[:index], hosts[index+1:])}
+		err := r.runSessions(ctx, source)
+		_, isOfLog := errors.AsType[logError](err)
+		isOfHost := !source.isAccepted && !isOfLog && !hasSQLState(err, stateObjectInUse)
+		if !isOfHost && !errors.Is(err, ErrMismatch) && !errors.Is(err, errNotFencedIn) {
 			return err
 		}
 		failures.setRejection(index, hosts[index], err)
@@ -262,23 +268,28 @@ func (r *receiver) runSessions(ctx context.Context, source *server) error {
 func (r *receiver) runSession(ctx context.Context, source *server) error {
 	setupCtx, log, cancel := withProgressTimeout(ctx, r.log, setupTimeout)
 	defer cancel()
-	source.onProgress = log.onRecord
+	source.onProgress, source.isAccepted = log.onRecord, false
 	start, state, err := r.findStart(setupCtx, log, source)
 	if err != nil {
 		return err
 	}
-	state.Host, state.AcceptedNames = formatHost(source.host), r.options.AcceptedNames
+	lastHost := state.Host
+	state.Host, state.AcceptedNames = identifyHost(source.host), r.options.AcceptedNames
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	current, err := source.readSettings(setupCtx)
 	if err != nil {
 		return err
 	}
+	source.isAccepted = true
 	if err := r.applySettings(current); err != nil {
 		return err
 	}
 	address := getAddress(source.conn)
 	err = pglogrepl.StartReplication(setupCtx, source.conn, quoteSlot(r.options.Slot), start.next.LSN,
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication, Timeline: int32(source.getFileTimeline(start.next.LSN))})
+	if err == nil { // A spare that knows the database under another address has found the slot in use by now.
+		err = source.checkWaitingReceivers(lastHost, source.listedHosts)
+	}
 	if hasSQLState(err, stateNotInPrerequisite) {
 		r.invalidatedAt = address
 	} else if err == nil {
@@ -321,6 +332,7 @@ func (r *receiver) findStart(ctx context.Context, log receiverLog, source *serve
 	if err != nil {
 		return cursor{}, sourceState{}, logError{err}
 	}
+	source.listedHosts = primary.ListedHosts
 	a, err := openSuffix(ctx, log, bounds, primary.FirstStoredOffset)
 	start, state, err := r.findStartIn(ctx, a, err, source)
 	if errors.Is(err, errUnproven) && a.isSuffix {
@@ -348,7 +360,7 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 	describeCtx, cancel := context.WithTimeout(ctx, source.host.ConnectTimeout)
 	defer cancel()
 	if err := source.describe(describeCtx); err != nil {
-		return resumed, state, fmt.Errorf("%w: %w", errUnidentified, err)
+		return resumed, state, err
 	}
 	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
 	if !isEmpty {

@@ -30,7 +30,10 @@ type server struct {
 	// host is where a receiver has connected, and otherHosts are its other addresses for the database.
 	host       databaseHost
 	otherHosts []databaseHost
-	hasSlot    bool
+	// listedHosts holds those of all running receivers, and isAccepted is true once the server may continue the log.
+	listedHosts []string
+	isAccepted  bool
+	hasSlot     bool
 	// slotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	slotStart LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. readWAL sets it.

@@ -266,6 +266,11 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 		return err
 	}
 	w.exceptions = slices.Concat(exceptions, remaining)
+	if !w.isVerified { // Only a restart changes them.
+		if w.state.Targets, err = source.listTargets(ctx); err != nil {
+			return err
+		}
+	}
 	isInvalidated, err := source.isSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
 		return errSlotInvalidated

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -19,12 +21,14 @@ const sectionStateIndex = 2
 // Its record follows the first WAL of each section. While the state differs from that one,
 // each append ends with another such record. So a reader needs only the log's end and one more record.
 type sourceState struct {
-	// Host is the server's HOST:PORT, as the receiver lists it.
+	// Host is the server's address, from identifyHost.
 	Host string `json:"host"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`
 	AcceptedNames  []string `json:"accepted,omitempty"`
+	// Targets holds NAME=VALUE for each recovery target among the server's settings, which its backups inherit.
+	Targets []string `json:"targets,omitempty"`
 }
 
 func (s sourceState) encodeJSON() string {
@@ -56,19 +60,48 @@ func (s sourceState) newAsyncBackends() asyncBackends {
 
 // readSourceState returns the state at the log's end, and the encoded state of its last section. Each is zero if it is not stored.
 func (a *archive) readSourceState(ctx context.Context) (state sourceState, sectionState string, err error) {
-	if offset := a.last.sectionOffset + sectionStateIndex; a.firstOffset <= offset && offset < a.endOffset {
-		found, err := a.readTail(ctx, offset, offset+1)
-		if err != nil {
-			return sourceState{}, "", err
-		}
-		sectionState = found.state
+	if sectionState, err = a.readSectionState(ctx, a.last.sectionOffset); err == nil {
+		state, err = parseSourceState(cmp.Or(a.tailState, sectionState))
 	}
-	if encoded := cmp.Or(a.tailState, sectionState); encoded != "" {
-		if err := json.Unmarshal([]byte(encoded), &state); err != nil {
-			return sourceState{}, "", fmt.Errorf("%w: its record of the source's state is invalid: %w", ErrMismatch, err)
-		}
+	return state, sectionState, err
+}
+
+// findSourceState returns the state at the start of the section of position, or zero if the log lacks it.
+func (a *archive) findSourceState(ctx context.Context, position Position) (sourceState, error) {
+	var encoded string
+	offset, isFound, err := a.findSection(ctx, position)
+	if isFound {
+		encoded, err = a.readSectionState(ctx, offset)
 	}
-	return state, sectionState, nil
+	if err != nil && !errors.Is(err, errReleasedWAL) {
+		return sourceState{}, err
+	}
+	return parseSourceState(encoded)
+}
+
+func (a *archive) readSectionState(ctx context.Context, sectionOffset client.Offset) (string, error) {
+	offset := sectionOffset + sectionStateIndex
+	if offset < a.firstOffset || offset >= a.endOffset {
+		return "", nil
+	}
+	found, err := a.readTail(ctx, offset, offset+1)
+	return found.state, err
+}
+
+func parseSourceState(encoded string) (state sourceState, err error) {
+	if err := json.Unmarshal([]byte(cmp.Or(encoded, "{}")), &state); err != nil {
+		return sourceState{}, fmt.Errorf("%w: its record of the source's state is invalid: %w", ErrMismatch, err)
+	}
+	return state, nil
+}
+
+// listTargets returns the Targets of a server, on a connection of connectSQL.
+func (s *server) listTargets(ctx context.Context) (targets []string, err error) {
+	rows, err := s.queryRows(ctx, "SELECT name || '=' || setting FROM pg_catalog.pg_settings WHERE name ~ '^recovery_target(_(lsn|name|time|timeline|xid))?$' AND setting <> boot_val")
+	for _, row := range rows {
+		targets = append(targets, string(row[0]))
+	}
+	return targets, err
 }
 
 // encodeState returns the record of the cursor's state.

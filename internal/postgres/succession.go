@@ -21,8 +21,10 @@ var errNotFencedIn = errors.New("the server may be a copy of the database, and n
 func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *server, lastHost string) error {
 	isNewTimeline, advice := source.flushed.Timeline > a.last.Timeline, "list only its host and its standbys"
 	rivals := source.otherHosts
-	if !isNewTimeline && source.hasSlot { // Neither a base backup nor a standby has the slot, but a snapshot of lastHost's disk does.
-		rivals = slices.DeleteFunc(slices.Clone(rivals), func(host databaseHost) bool { return formatHost(host) != lastHost || !source.hasMovedFrom(lastHost) })
+	// Neither a base backup nor a standby has the slot, but a snapshot of lastHost's disk does.
+	// The last source itself is on a new timeline if it has sent only WAL of the parent so far.
+	if source.hasSlot && (!isNewTimeline || a.fence.timeline == 0 && identifyHost(source.host) == lastHost) {
+		rivals = slices.DeleteFunc(slices.Clone(rivals), func(host databaseHost) bool { return identifyHost(host) != lastHost || !source.hasMovedFrom(lastHost) })
 	}
 	var cause error
 	if isNewTimeline {
@@ -56,9 +58,18 @@ func (r *receiver) checkOtherReceivers(ctx context.Context, source *server) erro
 	return cause
 }
 
+// checkWaitingReceivers keeps a copy with a receiver of its own from continuing the timeline of lastHost.
+// listedHosts holds the hosts of all running receivers.
+func (s *server) checkWaitingReceivers(lastHost string, listedHosts []string) error {
+	if !s.hasMovedFrom(lastHost) || !slices.Contains(listedHosts, lastHost) || slices.ContainsFunc(s.otherHosts, func(host databaseHost) bool { return identifyHost(host) == lastHost }) {
+		return nil
+	}
+	return fmt.Errorf("%w: another receiver still lists the database at %s; only if this server is to replace it, stop that receiver", errNotFencedIn, lastHost)
+}
+
 // hasMovedFrom reports whether the log's last source is known, and had another address.
 func (s *server) hasMovedFrom(lastHost string) bool {
-	return lastHost != "" && lastHost != formatHost(s.host)
+	return lastHost != "" && lastHost != identifyHost(s.host)
 }
 
 func (s *server) getTimelineStart() Position {

@@ -172,14 +172,14 @@ func (c configuration) isOlderThanBackup(directory, path string, label []byte) b
 	return !info.ModTime().After(startedAt)
 }
 
-// isInherited judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the history
-// of that timeline. A recovery_target_timeline counts only if the log has a later one.
+// isInherited judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the
+// log's state of the server and the history of that timeline. A recovery_target_timeline counts only if the log has a later one.
 func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, label []byte, openArchive func() (*archive, error)) (bool, error) {
 	isInherited, isKnown := findInManifest(directory, entry)
 	if !isKnown && c.isOlderThanBackup(directory, entry.path, label) {
 		isInherited, isKnown = true, true
 	}
-	if isKnown && (!isInherited || entry.name != targetTimelineName) || timeline == 1 && entry.name != targetTimelineName {
+	if isKnown && (!isInherited || entry.name != targetTimelineName) {
 		return isInherited, nil
 	}
 	a, err := openArchive()
@@ -190,7 +190,11 @@ func (c configuration) isInherited(ctx context.Context, directory string, entry 
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return false, err
 	}
-	return isInherited || c.wasUsedBefore(entry, history), nil
+	if isInherited || c.wasUsedBefore(entry, history) {
+		return true, nil
+	}
+	state, err := a.findSourceState(ctx, Position{Timeline: timeline, LSN: a.recoveryStart})
+	return slices.Contains(state.Targets, entry.name+"="+entry.value), err
 }
 
 // findInManifest tells whether the backup had the entry's line. That is known if the

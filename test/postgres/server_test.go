@@ -3,7 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +20,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/testenv"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/pki/pkitest"
+	"github.com/epochlog/epochlog/internal/portset"
 )
 
 // installation runs PostgreSQL's programs in one directory, as its owner.
@@ -166,10 +167,12 @@ type server struct {
 
 // startServer does not wait for the server to accept connections.
 func (i *installation) startServer(name string, settings ...string) *server {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// The reservation keeps an outgoing connection from taking the port, also before a restart.
+	ports := portset.New()
+	i.t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveFree()
 	require.NoError(i.t, err)
-	port := listener.Addr().(*net.TCPAddr).Port
-	require.NoError(i.t, listener.Close())
+	port := int(netip.MustParseAddrPort(address).Port())
 	arguments := []string{"-D", name, "-p", strconv.Itoa(port), "-h", "127.0.0.1", "-k", ""}
 	for _, setting := range settings {
 		arguments = append(arguments, "-c", setting)

@@ -25,6 +25,10 @@ func TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase(t *testing.T) {
 	snapshot := f.startServer("snapshot", quietSetting).awaitWritable()
 	receiver = f.startReceiver(joinHosts("", snapshot.getPort(), primary.getPort()))
 	receiver.awaitOutput("the database may still be at " + primary.getAddress())
+	f.awaitCheck(2, "may still be at")
+	spare := f.startReceiver(snapshot)
+	spare.awaitOutput("another receiver still lists the database at " + primary.getAddress())
+	spare.stop(syscall.SIGTERM)
 	primary = primary.restart("primary", synchronousSetting)
 	primary.execute("INSERT INTO commits VALUES (1)")
 
@@ -143,4 +147,17 @@ func TestPostgresReceiverSplitsWALToTheRecordLimit(t *testing.T) {
 	f.cluster.MustRun("", "policy", "set", "max_record_bytes", "20KiB", "--yes", "--wait")
 	primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 2000000))", "INSERT INTO commits VALUES (1)")
 	f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0").startReplica("backup", "replica").awaitCondition("count(*) = 1 FROM commits")
+}
+
+// The log's first WAL is then of the parent timeline.
+func TestPostgresFirstAttachKeepsAServerThatWasJustPromoted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary")
+	f.writeFile("primary/recovery.signal", "")
+	primary := f.startServer("primary", "restore_command=false", synchronousSetting).awaitWritable()
+	silent := startProxy(t, "")
+	silent.setBlocked(true)
+	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress()+","+silent.address, "--user", "postgres", "--wait")
+	primary.execute("CREATE TABLE commits ()")
 }

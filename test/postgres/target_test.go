@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 // An extracted tar backup has no manifest, and timeline 1 has no history.
@@ -139,4 +140,17 @@ func TestPostgresRestoreWALAppliesItsTimeoutToAHungStore(t *testing.T) {
 	if result.Status != 200 || !strings.Contains(result.Stderr, "has not answered for 200ms") {
 		t.Fatalf("restore-wal gave %v, expected status 200 after its own timeout", result)
 	}
+}
+
+func TestPostgresRecoveryRefusesAnOldTargetInAnEditedFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	f.writeFile("primary/postgresql.auto.conf", "recovery_target = immediate\nrecovery_target_action = shutdown\n")
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	f.startReceiver(primary)
+	f.awaitDatabase("attached", func(database *admin.DatabaseStatus) bool { return database.Attached })
+	primary.takeBackup("backup")
+	primary.execute("CREATE TABLE commits ()")
+	f.startManualRecovery("backup", "restored", "", false).expectFailure("is left from before this backup")
 }

@@ -65,6 +65,8 @@ type ReceiverStatus struct {
 	State      ReceiverState `json:"state,omitempty"`
 	// Problem says why the receiver is not streaming, or why the login failed.
 	Problem string `json:"problem,omitempty"`
+	// ListedHosts holds the addresses that the receiver tries, and in the reply to a ReceiverNodeQuery those of all receivers.
+	ListedHosts []string `json:"listed_hosts,omitempty"`
 	// Database holds the settings with which an embedded receiver runs, which may be those of an earlier epoch.
 	Database *topology.Database `json:"database,omitempty"`
 
@@ -78,7 +80,7 @@ type ReceiverStatus struct {
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
 	// UnverifiedReason, if set, says why the server could not be checked, although it was streaming.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
-	// RefusingHosts lists the HOST:PORT of each server that has answered a detached receiver, but could not be checked.
+	// RefusingHosts holds those of ListedHosts that have answered a detached receiver, but could not be checked.
 	RefusingHosts []string `json:"refusing_hosts,omitempty"`
 	// CheckID identifies the latest ReceiverQuery: in a reply the node's, and in a report the one that preceded the check.
 	CheckID uint64 `json:"check_id,omitempty"`
