@@ -65,6 +65,8 @@ type archiveReport struct {
 	// Ranges holds the parts of those offsets that can be read, and Cold those in cold storage.
 	Ranges []topology.OffsetRange `json:"ranges"`
 	Cold   []topology.OffsetRange `json:"cold,omitempty"`
+	// Missing holds the offsets that the archive should have, whose objects are lost or damaged.
+	Missing []topology.OffsetRange `json:"missing,omitempty"`
 	// Omissions describes the log that the clusters it was restored from saved afterwards.
 	Omissions []string `json:"omissions,omitempty"`
 	// OtherClusters describes the other clusters at the URL that were considered.
@@ -77,15 +79,20 @@ func describeSnapshot(ctx context.Context, snapshot *archive.Snapshot) (*archive
 	if err != nil {
 		return nil, err
 	}
+	claim, err := snapshot.ReadClaim(ctx) // An expiry is recorded before its deletions, so this must follow the listing.
+	if err != nil {
+		return nil, err
+	}
+	missing, trimOffset := claim.GetRanges().Subtract(ids.NewSuffix(snapshot.Last.End)).Subtract(readable).Subtract(cold).SelectRecords(), snapshot.Branch.TrimOffset
 	listVisible := func(set ids.RangeSet) []topology.OffsetRange {
-		ranges := slices.DeleteFunc(admin.ListOffsetRanges(set), func(part topology.OffsetRange) bool { return part.End <= snapshot.First })
+		ranges := slices.DeleteFunc(admin.ListOffsetRanges(set), func(part topology.OffsetRange) bool { return part.End <= trimOffset })
 		if len(ranges) > 0 {
-			ranges[0].First = max(ranges[0].First, snapshot.First)
+			ranges[0].First = max(ranges[0].First, trimOffset)
 		}
 		return ranges
 	}
 	report := &archiveReport{
-		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind, Ranges: listVisible(readable), Cold: listVisible(cold), Omissions: snapshot.ListOmissions(),
+		Cluster: snapshot.GetCluster(), LogKind: snapshot.Branch.Kind, Ranges: listVisible(readable), Cold: listVisible(cold), Missing: listVisible(missing), Omissions: snapshot.ListOmissions(),
 		FirstOffset: snapshot.Last.End.Offset, EndOffset: snapshot.Last.End.Offset, EndTime: time.Unix(0, snapshot.Last.UnixNano).UTC(),
 	}
 	if last := len(report.Ranges) - 1; last >= 0 && report.Ranges[last].End == report.EndOffset {
@@ -105,6 +112,9 @@ func (r *archiveReport) writeText(output io.Writer) {
 	}
 	if len(r.Cold) > 0 {
 		fmt.Fprintf(output, "It has %s in cold storage, where they must be restored before a read.\n", topology.FormatRanges(r.Cold))
+	}
+	if len(r.Missing) > 0 {
+		fmt.Fprintf(output, "WARNING: the objects of %s are lost or damaged.\n", topology.FormatRanges(r.Missing))
 	}
 	for _, omission := range r.Omissions {
 		fmt.Fprintf(output, "WARNING: %s.\n", sanitizeText(omission))

@@ -15,6 +15,12 @@ import (
 	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
+const (
+	// suspectCheckTimeout bounds the wait of VerifyArchive for the uploader, which may not exist.
+	suspectCheckTimeout = 5 * time.Second
+	suspectPollInterval = 20 * time.Millisecond
+)
+
 // newArchiveAccess reads the settings each time that a store is opened, so new keys need no restart.
 func (h *Host) newArchiveAccess(log *wal.Log) archive.Access {
 	source := &archiveSource{Log: log, host: h}
@@ -58,11 +64,20 @@ func (r *Replica) VerifyArchive(ctx context.Context, from ids.Offset, duration t
 	}
 	deadline := time.Now().Add(duration)
 	check, err := log.Verify(ctx, r.disk.Archive.Source, from, func() bool { return time.Now().After(deadline) })
-	if err != nil {
+	if r.waitForSuspectChecks(ctx); err != nil {
 		return check, wire.NewError(wire.CodeUnavailable, "%s cannot read the archive: %v", r.host.process.Name, err)
 	}
 	if len(check.Problems) == 0 && from == 0 {
 		r.ReportArchiveRead(nil)
 	}
 	return check, nil
+}
+
+// waitForSuspectChecks makes the nodes hold the log of a damaged object before the operator acts on the result.
+func (r *Replica) waitForSuspectChecks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, suspectCheckTimeout)
+	defer cancel()
+	for ctx.Err() == nil && queryReplica(r, func(time.Time) bool { return r.core.GetArchiver().HasSuspects() }) {
+		time.Sleep(suspectPollInterval)
+	}
 }

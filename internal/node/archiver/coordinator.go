@@ -72,6 +72,8 @@ type Coordinator struct {
 	isExtentCurrent bool
 	// extentEpoch is the latest epoch whose windows an uploader has applied to extent.
 	extentEpoch ids.Epoch
+	// suspects holds those of all members' reports.
+	suspects *wire.ArchiveSuspects
 	// uploader is 0 if there is none.
 	uploader                              ids.MemberID
 	progress                              uint64
@@ -98,6 +100,15 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 
 // Update takes the uploader's results, and replaces it if another node is better. It requires an agreed archive.
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
+	var suspects wire.ArchiveSuspects
+	for _, member := range cluster.Members {
+		if member.Report.Generation == c.generation {
+			suspects = append(suspects, member.Report.Suspects.GetList()...)
+		}
+	}
+	if !slices.Equal(suspects, c.suspects.GetList()) {
+		c.suspects = &suspects
+	}
 	if index := slices.IndexFunc(cluster.Members, func(m Member) bool { return m.ID == c.uploader }); index >= 0 {
 		c.observeUploader(now, &cluster.Members[index].Report)
 	}
@@ -119,6 +130,7 @@ func (c *Coordinator) MakeOrder(cluster *Cluster, member ids.MemberID) wire.Arch
 	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent}
 	if member == c.uploader {
 		order.Assignment, order.KeepFrom, order.Epoch = c.getAssignment(), cluster.getKeepFrom(), cluster.Configuration.Epoch
+		order.Suspects = c.suspects
 	}
 	return order
 }
@@ -224,11 +236,26 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 }
 
 // DescribeHolder returns the archive as an input of retention. last is its account in the ledger, or nil.
+// An object that any node has failed to read is no copy until the uploader has checked it.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
+	holder := c.describeExtent(configuration, last)
+	for _, suspect := range c.suspects.GetList() {
+		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {
+			unchecked := holder.Has.Intersect(ids.NewRangeSet(suspect.Range))
+			holder.Has, holder.Pending = holder.Has.Subtract(unchecked), holder.Pending.Union(unchecked)
+		}
+	}
+	return holder
+}
+
+func (c *Coordinator) describeExtent(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := retention.Holder{Account: wire.Account{Member: topology.ArchiveHolder, Archive: configuration.Archive.ID}, Holes: ids.NewSuffix(ids.Point{})}
 	extent := c.extent
 	if extent != nil { // Until a whole listing of this term, all that it lacks and has not expired may be a hole.
 		holder.Holes = ids.NewSuffix(extent.Expired).Subtract(extent.Cold)
+		if ancestors := configuration.Archive.Ancestors; len(ancestors) > 0 {
+			holder.ExpiredInheritance = ids.NewRangeSet(ids.Range{End: extent.Expired}).Subtract(ids.NewSuffix(ancestors[len(ancestors)-1].End))
+		}
 	}
 	if !c.isExtentCurrent {
 		if last != nil && last.Archive == holder.Archive {
@@ -236,7 +263,7 @@ func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last
 		}
 		return holder
 	}
-	holder.Has, holder.End, holder.Epoch, holder.Pending, holder.Contact = extent.Ranges, extent.End.Position, c.extentEpoch, extent.Cold.Union(extent.Unchecked), retention.Silent
+	holder.Has, holder.End, holder.Epoch, holder.Pending, holder.Contact = extent.Ranges, extent.End.Position, c.extentEpoch, extent.Cold.Union(extent.Unchecked).Union(extent.Refused), retention.Silent
 	if extent.IsPartial {
 		return holder
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/retention"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -14,5 +15,28 @@ func TestUncheckedLogIsPending(t *testing.T) {
 	coordinator := Coordinator{extent: &wire.ArchiveExtent{Unchecked: unchecked}, isExtentCurrent: true}
 	if holder := coordinator.DescribeHolder(&topology.Configuration{}, nil); len(holder.Has) > 0 || !slices.Equal(holder.Pending, unchecked) {
 		t.Errorf("Has is %v and Pending is %v, expected only the pending range %v", holder.Has, holder.Pending, unchecked)
+	}
+}
+
+func TestUnreadableLogIsLostOnlyOnEvidence(t *testing.T) {
+	all, start := ids.RangeSet{{End: newPoint(20)}}, ids.RangeSet{{End: newPoint(10)}}
+	for name, test := range map[string]struct {
+		extent    wire.ArchiveExtent
+		ancestors []topology.Ancestor
+		expected  ids.RangeSet
+	}{
+		"failed checksum":        {wire.ArchiveExtent{Damaged: start}, nil, start},
+		"refused read":           {wire.ArchiveExtent{Damaged: start, Refused: start}, nil, nil},
+		"expired in a window":    {wire.ArchiveExtent{Expired: newPoint(10)}, nil, start},
+		"expired by an ancestor": {wire.ArchiveExtent{Expired: newPoint(10)}, []topology.Ancestor{{End: newPoint(15)}}, nil},
+	} {
+		test.extent.Ranges = all.Subtract(start)
+		configuration := &topology.Configuration{Archive: topology.Archive{ID: "store", Ancestors: test.ancestors}}
+		holder := (&Coordinator{extent: &test.extent, isExtentCurrent: true}).DescribeHolder(configuration, nil)
+		locateStart := func(topology.HistoryWindow, ids.Offset) ids.Point { return ids.Point{} }
+		plan := retention.Decide(&retention.Input{Configuration: configuration, Locate: locateStart, Holders: []retention.Holder{holder}, Observed: all})
+		if !slices.Equal(plan.Lost, test.expected) {
+			t.Errorf("%s: Lost is %v, expected %v", name, plan.Lost, test.expected)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -17,6 +18,9 @@ import (
 // maxStagingCount lets one segment be read while the previous one is on its way.
 const maxStagingCount = 2
 
+// maxSuspectCount bounds a report. Further failed reads reach the uploader through their markers in the store.
+const maxSuspectCount = 128
+
 // Job is work that waits for the store. The host calls Run on any goroutine, and then Complete as an event of the Worker.
 type Job struct {
 	Run      func(*archive.Access) error
@@ -27,9 +31,9 @@ type Job struct {
 type Local struct {
 	Configuration *topology.Configuration
 	Log           archive.SegmentFinder
-	// Saved and Absent are those of archive.Task.
-	Saved  ids.Position
-	Absent ids.RangeSet
+	// Saved, Absent and Unavailable are those of archive.Task.
+	Saved               ids.Position
+	Absent, Unavailable ids.RangeSet
 	// IsCurrentPrimary is true if Configuration is known to be the newest.
 	IsCurrentPrimary bool
 }
@@ -44,6 +48,8 @@ type Worker struct {
 	// handle is nil until the identity has been read, and uploader unless the node is elected.
 	handle   *archive.Archive
 	uploader *archive.Uploader
+	// suspects is the archive.Archive.Suspects of every handle.
+	suspects chan ids.Range
 	// segmentBytes is the policy's, as of the uploader's last task.
 	segmentBytes int64
 	// These count the jobs in progress, also those of a stopped uploader.
@@ -53,7 +59,9 @@ type Worker struct {
 }
 
 // NewWorker returns a Worker for a node that has no configuration yet.
-func NewWorker(logger *slog.Logger) *Worker { return &Worker{logger: logger} }
+func NewWorker(logger *slog.Logger) *Worker {
+	return &Worker{logger: logger, suspects: make(chan ids.Range, maxSuspectCount)}
+}
 
 // Reconfigure returns the Worker for next. previous may be nil.
 func (w *Worker) Reconfigure(previous, next *topology.Configuration) *Worker {
@@ -67,7 +75,9 @@ func (w *Worker) Reconfigure(previous, next *topology.Configuration) *Worker {
 		return w
 	}
 	w.stopUploader()
-	return &Worker{logger: w.logger, terms: w.terms, report: wire.ArchiveReport{Generation: next.Archive.Generation}}
+	successor := NewWorker(w.logger)
+	successor.terms, successor.report.Generation = w.terms, next.Archive.Generation
+	return successor
 }
 
 // Follow takes the term history of the primary, and suspends uploads until its next order.
@@ -92,6 +102,25 @@ func (w *Worker) stopUploader() {
 // HandleRead takes the result of a read of the archive.
 func (w *Worker) HandleRead(now time.Time, err error) {
 	w.report.Read, w.readFailedAt = describeFailure(err), now
+}
+
+// HasSuspects reports whether a read has failed that the primary may not know of.
+func (w *Worker) HasSuspects() bool { return len(w.suspects)+len(w.report.Suspects.GetList()) > 0 }
+
+// updateSuspects omits objects that are known to be unreadable, or each retry of a reader would cost a check.
+func (w *Worker) updateSuspects(now time.Time) {
+	extent, previous := cmp.Or(w.order.Extent, new(wire.ArchiveExtent)), w.report.Suspects.GetList()
+	suspects := slices.DeleteFunc(slices.Clone(previous), func(s wire.ArchiveSuspect) bool { return slices.Contains(extent.Checked, s) })
+	for len(w.suspects) > 0 && len(suspects) < maxSuspectCount {
+		failed := <-w.suspects
+		isKnown := len(ids.NewRangeSet(failed).Intersect(extent.Damaged.Union(extent.Cold))) > 0
+		if !isKnown && !slices.ContainsFunc(suspects, func(s wire.ArchiveSuspect) bool { return s.Range == failed }) {
+			suspects = append(suspects, wire.ArchiveSuspect{Range: failed, FoundAt: wire.Stamp(now.UnixNano())})
+		}
+	}
+	if !slices.Equal(suspects, previous) {
+		w.report.Suspects = &suspects
+	}
 }
 
 // GetReport returns what the primary should know.
@@ -150,6 +179,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if now.Sub(w.readFailedAt) > 2*checkInterval { // By then the uploader reports a fault that lasts.
 		w.report.Read = wire.ArchiveFailure{}
 	}
+	w.updateSuspects(now)
 	isStale := w.handle != nil && configuration.Archive.ID != "" && w.handle.ID != configuration.Archive.ID
 	if !w.isChecking && (isStale || !now.Before(w.checkAt)) {
 		jobs = append(jobs, w.startCheck(local, isStale))
@@ -195,6 +225,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	task := &archive.Task{
 		Log: ids.DefaultLog, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
+		Unavailable: local.Unavailable, Suspects: w.order.Suspects.GetList(),
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
@@ -230,6 +261,7 @@ func (w *Worker) startCheck(local *Local, isStale bool) Job {
 				w.report.Progress = w.uploader.GetProgress()
 			}
 			if err == nil {
+				handle.Suspects = w.suspects
 				w.handle, w.report.ID, w.checkAt = handle, handle.ID, now.Add(checkInterval)
 			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
 				w.handle, w.report.ID = nil, ""

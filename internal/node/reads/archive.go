@@ -65,7 +65,7 @@ func (s *Service) explainArchiveFailure(ctx context.Context, archived *archiver.
 		return wire.NewError(wire.CodeUnavailable, "cannot read the archive: %v", err)
 	default:
 		refusal := wire.NewError(wire.CodeUnavailable, "the archive cannot serve offsets %d to %d: %v", unreadable.Segment.GetServedRange().First.Offset, unreadable.Segment.End.Offset-1, err)
-		if refusal.NextOffset = unreadable.Segment.End.Offset; errors.Is(err, archive.ErrDamaged) {
+		if refusal.NextOffset = unreadable.Segment.End.Offset; errors.Is(err, archive.ErrDamaged) && !errors.Is(err, archive.ErrRefused) {
 			refusal.Code = wire.CodeDamaged
 		}
 		return refusal

@@ -35,7 +35,7 @@ func (n *Node) runArchiveJobs(now time.Time) {
 	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position}
 	local.IsCurrentPrimary = n.primary != nil && readview.MeasureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
 	if directory := n.keeper.GetDirectory(); directory != nil {
-		local.Absent = directory.Absent
+		local.Absent, local.Unavailable = directory.Absent, directory.Unavailable
 	}
 	for _, job := range n.archive.TakeJobs(now, &local) {
 		n.startDiskRequest(&DiskRequest{

@@ -36,8 +36,12 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 		return nil, err
 	}
 	trimOffset := min(snapshot.Branch.TrimOffset, snapshot.Last.End.Offset)
+	firstOffset, err := snapshot.FindFirstClaimed(ctx, trimOffset)
+	if err != nil {
+		return nil, err
+	}
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
-	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(snapshot.First, snapshot.Last.Start.Offset)
+	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
 	genesis.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
 }

@@ -40,6 +40,8 @@ type Holder struct {
 	Unusable ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
 	Holes ids.RangeSet
+	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
+	ExpiredInheritance ids.RangeSet
 }
 
 // Input is all that Decide depends on.
@@ -215,6 +217,9 @@ func (d *decision) findOwed() {
 		windows = slices.Concat(windows, d.archive.Windows)
 	}
 	baseline, recorded := &d.Configuration.Baseline, d.Configuration.GetLostRanges()
+	if d.archive != nil {
+		recorded = recorded.Union(d.archive.ExpiredInheritance)
+	}
 	// Each selection follows its subtraction, since a window's start is no bound for the records of a range that it begins.
 	lacked := everything.Subtract(d.Available).Subtract(recorded)
 	selectObserved := func(set ids.RangeSet) ids.RangeSet { return windows.Select(set.Intersect(d.Input.Observed)) }

@@ -25,6 +25,10 @@ type ArchiveExtent struct {
 	Missing ids.RangeSet `json:"missing,omitempty"`
 	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	Cold    ids.RangeSet `json:"cold,omitempty"`
+	// Refused is the part of Damaged whose objects the store does not serve. Their bytes may be intact.
+	Refused ids.RangeSet `json:"refused,omitempty"`
+	// Checked holds the suspects of the order that the other fields and the store's markers reflect.
+	Checked ArchiveSuspects `json:"checked,omitempty"`
 	// Unchecked is the part whose objects were reported as unreadable, perhaps before a repair, and await the uploader's check.
 	Unchecked ids.RangeSet `json:"unchecked,omitempty"`
 	// Inherited is the part of that window which is only under an ancestor's prefix.
@@ -50,7 +54,26 @@ type ArchiveRange struct {
 }
 
 // GetListed returns the log that has an object, readable or not.
-func (e *ArchiveExtent) GetListed() ids.RangeSet { return e.Ranges.Union(e.Damaged).Union(e.Cold) }
+func (e *ArchiveExtent) GetListed() ids.RangeSet {
+	return e.Ranges.Union(e.Damaged).Union(e.Cold).Union(e.Unchecked)
+}
+
+// ArchiveSuspect is one failure of a node to read the object of Range.
+type ArchiveSuspect struct {
+	Range   ids.Range `json:"range"`
+	FoundAt Stamp     `json:"found_at"`
+}
+
+// ArchiveSuspects is immutable once reported. A message has a pointer to it, so that the message is comparable.
+type ArchiveSuspects []ArchiveSuspect
+
+// GetList returns nil if s is nil.
+func (s *ArchiveSuspects) GetList() ArchiveSuspects {
+	if s == nil {
+		return nil
+	}
+	return *s
+}
 
 // ArchiveFault classifies a failure to use the archive.
 type ArchiveFault string
@@ -86,6 +109,8 @@ type ArchiveOrder struct {
 	// KeepFrom is the position from which the uploader must not expire log, under the windows of Epoch.
 	KeepFrom ids.Position `json:"keep_from,omitempty"`
 	Epoch    ids.Epoch    `json:"epoch,omitempty"`
+	// Suspects holds those of all reports, for the uploader to check.
+	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
 }
 
 // AppendFrame implements Message.
@@ -112,6 +137,8 @@ type ArchiveReport struct {
 	Progress uint64 `json:"progress,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.
 	Read ArchiveFailure `json:"read,omitzero"`
+	// Suspects holds the node's failed reads, until an extent has them in Checked.
+	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
 }
 
 // AppendFrame implements Message.

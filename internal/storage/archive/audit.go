@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/backoff"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
@@ -32,6 +33,8 @@ type auditState struct {
 	checks       map[ids.Range]suspectCheck
 	// unchecked holds the suspects that await their first check.
 	unchecked ids.RangeSet
+	// ordered is the Task.Suspects of the last audit, and checked the part for wire.ArchiveExtent.Checked.
+	ordered, checked wire.ArchiveSuspects
 }
 
 type suspectCheck struct {
@@ -40,11 +43,11 @@ type suspectCheck struct {
 }
 
 func (u *Uploader) isAuditDue(task *Task) bool {
-	return u.audit.isUrgent || len(u.audit.unchecked) > 0 || task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
+	return u.audit.isUrgent || len(u.audit.unchecked) > 0 || !slices.Equal(u.audit.ordered, task.Suspects) || task.Now.Sub(u.audit.auditedAt).Abs() >= task.AuditInterval
 }
 
 // auditStore writes lost documents again, and finds lost and damaged segments.
-func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *Task) error {
+func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *Task) (err error) {
 	if u.isSurveyed && u.branch == task.Branch.getName() && !u.isAuditDue(task) {
 		return nil
 	}
@@ -54,6 +57,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 	if err := u.storeBranch(ctx, l, task); err != nil {
 		return err
 	}
+	uncopied := u.inherited
 	if !u.isSurveyed {
 		if err := u.surveyStore(ctx, l, source, task); err != nil {
 			return err
@@ -63,6 +67,14 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 		if err := step(ctx, l, source, task); err != nil {
 			return err
 		}
+	}
+	// An ancestor records an expiry before it deletes, so this must follow the listing.
+	next := u.start
+	if next.expired, err = l.skipAncestorExpiry(ctx, next.expired, uncopied); err == nil && next != u.start {
+		err = u.replaceStart(ctx, l, next)
+	}
+	if err != nil {
+		return err
 	}
 	u.audit.auditedAt, u.blocked, u.unfinished = task.Now, nil, nil
 	// The nodes must hold lost log at once, since its upload may take long or fail.
@@ -117,7 +129,7 @@ func (u *Uploader) surveyStore(ctx context.Context, l *Log, source Source, task 
 
 // storeClaim merges the store's claim with the known one, and writes what the store has lost.
 func (u *Uploader) storeClaim(ctx context.Context, l *Log, _ Source, task *Task) error {
-	newest, isFound, err := l.findNewestStart(ctx)
+	newest, isFound, err := l.findNewestStart(ctx, l.archive.Cluster)
 	if err != nil {
 		return err
 	}
@@ -190,11 +202,19 @@ func (u *Uploader) listNextSegments(ctx context.Context, l *Log, source Source, 
 
 // checkSuspects checks the new suspects first. Until then they count as no copy, and are not replaced.
 func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, task *Task) error {
-	suspects, err := l.listSuspects(ctx)
+	marked, err := l.listSuspects(ctx)
 	if err != nil {
 		return err
 	}
-	a, checks := &u.audit, map[ids.Range]suspectCheck{}
+	a, checks, suspects := &u.audit, map[ids.Range]suspectCheck{}, slices.Clip(marked)
+	for _, ordered := range task.Suspects {
+		if !slices.Contains(a.ordered, ordered) {
+			delete(a.checks, ordered.Range)
+		}
+		if !slices.Contains(a.checked, ordered) && !slices.Contains(suspects, ordered.Range) {
+			suspects = append(suspects, ordered.Range)
+		}
+	}
 	var unchecked, due []ids.Range
 	for _, suspect := range suspects {
 		check, isKnown := a.checks[suspect]
@@ -215,6 +235,12 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 			u.clearSuspect(ctx, l, suspect)
 		}
 	}
+	// A failure without a marker, as in a full store, stays in the orders, so that the next uploader checks it too.
+	a.ordered, a.checked = task.Suspects, slices.DeleteFunc(slices.Clone(task.Suspects), func(ordered wire.ArchiveSuspect) bool {
+		suspect := ordered.Range
+		return !slices.Contains(a.checked, ordered) &&
+			(slices.Index(unchecked, suspect) >= maxPassSegments || u.failures[suspect] != nil && !slices.Contains(marked, suspect) && l.writeMarker(ctx, suspect) != nil)
+	})
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,19 +59,22 @@ func (s start) getKey(l *Log) string {
 		highest-uint64(s.forcedTerm), highest-uint64(s.expired.Offset), highest-uint64(s.expired.Position), highest-uint64(s.releasedOffset))
 }
 
-func (l *Log) findNewestStart(ctx context.Context) (newest start, isFound bool, err error) {
-	for fields, err := range listDocuments(ctx, l.archive.store, l.getDirectory()+"/starts", startNameFormat) {
+func (l *Log) findNewestStart(ctx context.Context, cluster ids.ClusterID) (newest start, isFound bool, err error) {
+	for fields, err := range listDocuments(ctx, l.archive.store, getLogDirectory(cluster, l.id)+"/starts", startNameFormat) {
 		expired := ids.Point{Offset: ids.Offset(^fields[1]), Position: ids.Position(^fields[2])}
 		return start{ids.Term(^fields[0]), expired, ids.Offset(^fields[3])}, err == nil, err
 	}
 	return start{}, false, nil
 }
 
-// ReadClaim takes an archive without a record of its start to begin at its first object.
+// ReadClaim returns the claim that the store records.
 func (l *Log) ReadClaim(ctx context.Context) (claim Claim, err error) {
-	newest, isFound, err := l.findNewestStart(ctx)
+	newest, isFound, err := l.findNewestStart(ctx, l.archive.Cluster)
 	if claim.Expired = newest.expired; err == nil && !isFound {
 		claim.Expired, err = l.findFirstPoint(ctx)
+	}
+	if err == nil {
+		claim.Expired, err = l.skipAncestorExpiry(ctx, claim.Expired, nil)
 	}
 	if err != nil {
 		return Claim{}, err
@@ -79,8 +83,40 @@ func (l *Log) ReadClaim(ctx context.Context) (claim Claim, err error) {
 	return claim, err
 }
 
-// findFirstPoint returns the start of the first object, or the zero Point.
+// findAncestorExpiry returns the end of the inherited log that has expired, by the latest ancestor that has a record of it.
+func (l *Log) findAncestorExpiry(ctx context.Context) (expired ids.Point, isFound bool, err error) {
+	owners := l.listOwners()
+	for _, ancestor := range slices.Backward(owners[:len(owners)-1]) {
+		if newest, isFound, err := l.findNewestStart(ctx, ancestor.Cluster); err != nil {
+			return expired, false, err
+		} else if newest.expired.Position > ancestor.End.Position {
+			return ancestor.End, true, nil
+		} else if isFound {
+			return newest.expired, true, nil
+		}
+	}
+	return expired, false, nil
+}
+
+// skipAncestorExpiry raises expired past the log that a live ancestor has expired before this cluster copied it.
+// uncopied, which may be nil, is log that is known to have had no copy.
+func (l *Log) skipAncestorExpiry(ctx context.Context, expired ids.Point, uncopied ids.RangeSet) (ids.Point, error) {
+	inherited, _, err := l.findAncestorExpiry(ctx)
+	if err != nil || inherited.Position <= expired.Position {
+		return expired, err
+	}
+	next, err := l.findAfter(ctx, inherited) // Objects are copied oldest first.
+	if err == nil && (next != nil && l.isInherited(next) || len(uncopied.Intersect(ids.RangeSet{{First: expired, End: inherited}})) > 0) {
+		return inherited, nil
+	}
+	return expired, err
+}
+
+// findFirstPoint returns where an archive without a record of its start begins: at that of an ancestor, at its first object, or at the zero Point.
 func (l *Log) findFirstPoint(ctx context.Context) (ids.Point, error) {
+	if expired, isFound, err := l.findAncestorExpiry(ctx); isFound || err != nil {
+		return expired, err
+	}
 	for first, err := range l.listAfter(ctx, ids.Point{}) {
 		return first.Start, err
 	}

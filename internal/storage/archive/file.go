@@ -185,7 +185,7 @@ func (u *fileUpload) Abort() {
 }
 
 func classifyFileError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if vfs.IsNoSpace(err) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err

@@ -89,6 +89,15 @@ func (v *inventory) getUnreadable(kind error) ids.RangeSet {
 	return unreadable.Intersect(v.listed)
 }
 
+func (v *inventory) getRefused() (refused ids.RangeSet) {
+	for suspect, err := range v.failures {
+		if errors.Is(err, ErrRefused) {
+			refused = refused.Union(ids.RangeSet{suspect})
+		}
+	}
+	return refused.Subtract(v.wrongSize)
+}
+
 func (v *inventory) getReadable() ids.RangeSet {
 	return v.listed.Subtract(v.getUnreadable(ErrDamaged)).Subtract(v.getUnreadable(ErrCold))
 }
@@ -137,6 +146,14 @@ func (l *Log) markSuspect(ctx context.Context, suspect ids.Range) error {
 	if !l.archive.isOwn {
 		return nil
 	}
+	select {
+	case l.archive.Suspects <- suspect:
+	default:
+	}
+	return l.writeMarker(ctx, suspect)
+}
+
+func (l *Log) writeMarker(ctx context.Context, suspect ids.Range) error {
 	return ignoreExisting(writeDocument(ctx, l.archive.store, l.getSuspectKey(suspect), struct{}{}))
 }
 

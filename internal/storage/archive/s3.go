@@ -160,6 +160,13 @@ func (s *s3Store) GetFingerprint() string { return s.endpoint }
 // errInterrupted reports a response whose body was cut short, which the library does not retry.
 var errInterrupted = errors.New("the download was interrupted")
 
+// isFailedDownload reports a server error or an interruption that outlasted the retries. Throttling says nothing about an object.
+func isFailedDownload(err error) bool {
+	failure, isResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	isThrottled := retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
+	return errors.Is(err, errInterrupted) || isResponse && failure.HTTPStatusCode() >= http.StatusInternalServerError && !isThrottled
+}
+
 // Read resumes an interrupted download, until maxRequestAttempts in a row have brought no byte.
 func (s *s3Store) Read(ctx context.Context, key string, offset int64, buffer []byte) (filledBytes int, err error) {
 	for attemptCount := 0; attemptCount < maxRequestAttempts; attemptCount++ {

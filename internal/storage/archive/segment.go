@@ -156,15 +156,18 @@ func (x *segmentIndex) encode() []byte {
 	return envelope.Append(nil, FormatVersion, body)
 }
 
-// readObject is Store.Read, except that an object which the store refuses to read, while it serves the identity, is damaged.
-func (a *Archive) readObject(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
-	byteCount, err := a.store.Read(ctx, key, offset, buffer)
-	if isReadRefusal(err) {
-		if _, identityError := Open(ctx, a.store, a.Cluster); identityError == nil {
-			err = fmt.Errorf("%w %s: %w", ErrDamaged, key, err)
+// readObject is Store.Read, except that an object is damaged if the store twice refuses to read it and then serves the identity.
+// One such sequence could be the end of an outage.
+func (a *Archive) readObject(ctx context.Context, key string, offset int64, buffer []byte) (byteCount int, err error) {
+	for range 2 {
+		if byteCount, err = a.store.Read(ctx, key, offset, buffer); !isReadRefusal(err) {
+			return byteCount, err
+		}
+		if _, identityError := Open(ctx, a.store, a.Cluster); identityError != nil && !isUnreadable(identityError) {
+			return byteCount, err
 		}
 	}
-	return byteCount, err
+	return byteCount, fmt.Errorf("%w %s: %w: %w", ErrDamaged, key, ErrRefused, err)
 }
 
 // readIndex reads the index of a segment from the store.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 const (
@@ -32,6 +33,8 @@ var (
 	ErrFull = errors.New("the store is full")
 	// ErrDamaged reports an object that fails its checksums or contradicts its name.
 	ErrDamaged = errors.New("damaged object")
+	// ErrRefused accompanies ErrDamaged if the store serves other objects, but returns an error for this one.
+	ErrRefused = errors.New("the store does not serve it")
 	// ErrCold reports an object in a storage class that must be restored before a read.
 	ErrCold = errors.New("in cold storage")
 	// ErrWrongStore reports an unmounted volume, or another directory or bucket than the archive's.
@@ -183,7 +186,7 @@ func noteProgress(ctx context.Context) {
 
 // isReadRefusal reports a failure that a retry does not change, and that may concern one object or all.
 func isReadRefusal(err error) bool {
-	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EISDIR)
+	return errors.Is(err, fs.ErrPermission) || vfs.IsUnreadable(err) || errors.Is(err, syscall.EISDIR) || isFailedDownload(err)
 }
 
 // isUnreadable reports a failure of one object, as opposed to one of the store.

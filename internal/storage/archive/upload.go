@@ -62,7 +62,7 @@ func (u *Uploader) uploadSegments(ctx context.Context, l *Log, source Source, ta
 		if staged := u.staging.claimSegment(bounds); staged != nil {
 			return staged, nil
 		}
-		segment, err := l.describeSegment(ctx, source, bounds, task.Absent)
+		segment, err := l.describeSegment(ctx, source, bounds, task.Absent.Union(task.Unavailable))
 		if _, isListed := listed.Find(bounds.First.Position); err == nil && isListed {
 			err = l.chooseCopyNumber(ctx, segment, damaged)
 		}
@@ -302,7 +302,7 @@ func (u *Uploader) copyInherited(ctx context.Context, l *Log, _ Source, task *Ta
 
 func (u *Uploader) copySegment(ctx context.Context, l *Log, original *Segment) error {
 	x := &segmentIndex{Segment: *original}
-	x.CopyNumber, x.ReplacedEnd = 0, ids.Point{}
+	x.ReplacedEnd = ids.Point{} // CopyNumber stays, since it ranks the copy against longer objects with the same start.
 	x.Key = x.formatKey(l.getDirectory())
 	upload := l.archive.store.Create(ctx, x.Key)
 	defer upload.Abort()

@@ -32,6 +32,8 @@ type Task struct {
 	Saved ids.Position
 	// Absent is saved log that no holder can supply, so the log before it is as complete as it gets.
 	Absent ids.RangeSet
+	// Unavailable is saved log that only a silent holder or an unreadable object may have.
+	Unavailable ids.RangeSet
 	// Unowed is log that was released before the windows that now cover it were set.
 	Unowed ids.RangeSet
 	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
@@ -41,6 +43,8 @@ type Task struct {
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
 	MaxAge   time.Duration
 	KeepFrom ids.Position
+	// Suspects is that of wire.ArchiveOrder.
+	Suspects wire.ArchiveSuspects
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
 	Now           time.Time
@@ -85,6 +89,7 @@ func NewUploader(known *wire.ArchiveExtent) *Uploader {
 	u := &Uploader{known: known}
 	if known != nil {
 		u.listed, u.inherited, u.cold = known.GetListed(), known.Inherited, known.Cold
+		u.audit.ordered, u.audit.checked = known.Checked, known.Checked
 		u.start.expired, u.start.releasedOffset = known.Expired, known.ReleasedOffset
 		u.audit.isComplete, u.audit.isStartKnown, u.staging.claimedEnd = !known.IsPartial, true, known.End.Position
 	}
@@ -184,7 +189,7 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 		Missing: u.listHoles(u.listed, source, task), Damaged: damaged.Intersect(claimed), Cold: u.getUnreadable(ErrCold).Intersect(claimed),
 		Unchecked: unchecked.Intersect(claimed), Inherited: u.inherited.Intersect(u.listed).Intersect(claimed), Fork: u.fork, DuplicateCount: u.duplicateCount,
 	}
-	if u.last != nil {
+	if extent.Refused, extent.Checked = u.getRefused().Intersect(extent.Damaged), u.audit.checked; u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
 	}
 	for _, gap := range u.gaps {

@@ -54,11 +54,15 @@ func (l *Log) verify(ctx context.Context, local Source, from ids.Offset, isLate 
 		if err != nil && (segment.Key == "" || !isUnreadable(err)) {
 			return check, err
 		}
+		if err := l.refreshClaim(ctx, &claim, previous, &segment.Segment, err != nil); err != nil {
+			return check, err
+		}
 		addHole(&check, &claim, previous, &segment.Segment)
 		switch {
-		case errors.Is(err, ErrNotFound) && previous == nil:
-			continue // It has just expired.
+		case errors.Is(err, ErrNotFound) && segment.End.Position <= claim.Expired.Position:
+			continue
 		case err != nil && len(claim.GetRanges().Intersect(ids.RangeSet{segment.GetServedRange()})) == 0:
+			_ = l.handleReadFailure(ctx, &segment.Segment, err) // It must not count as a copy.
 			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: segment.GetServedRange().First.Offset, End: segment.End.Offset, Reason: "given up, and unreadable"})
 		case err != nil:
 			addProblem(segment.GetServedRange().First.Offset, segment.End.Offset, l.handleReadFailure(ctx, &segment.Segment, err).Error())
@@ -78,10 +82,18 @@ func (l *Log) verify(ctx context.Context, local Source, from ids.Offset, isLate 
 	return check, l.archive.CheckIdentity(ctx)
 }
 
+// refreshClaim rereads claim unless next is intact and follows previous, which may be nil. An expiry may have been recorded since.
+func (l *Log) refreshClaim(ctx context.Context, claim *Claim, previous, next *Segment, hasFailed bool) (err error) {
+	if hasFailed || previous == nil || previous.End != next.GetServedRange().First {
+		*claim, err = l.ReadClaim(ctx)
+	}
+	return err
+}
+
 // addHole reports the log between previous, which may be nil, and next.
 func addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Segment) {
 	hole := ids.Range{First: claim.Expired, End: next.Start}
-	if previous != nil {
+	if previous != nil && previous.End.Position > hole.First.Position {
 		hole.First = previous.End
 	}
 	missing := ids.NewRangeSet(hole).Intersect(claim.GetRanges())

@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func newResponseError(status int, code string) error {
+	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: &http.Response{StatusCode: status}}, Err: &smithy.GenericAPIError{Code: code}}
+}
+
+func TestObjectWithAReadErrorIsNamedAndStoredAgain(t *testing.T) {
+	for _, fault := range []error{newResponseError(http.StatusInternalServerError, "InternalError"), errInterrupted, syscall.EUCLEAN} {
+		f, store, uploader := newArchivedFixture(t)
+		f.release(4)
+		segments := f.listSegments()
+		store.Intercept = func(operation, key string) error {
+			if operation == "read" && (key == segments[0].Key || key == segments[3].Key) {
+				return fault
+			}
+			return nil
+		}
+		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
+		require.NoError(t, err)
+		require.Equal(t, "problem count", len(check.Problems), 2)
+		f.audit(uploader)
+		requireOffsets(t, "refused log", uploader.GetExtent().Refused, 0, 2)
+		require.NoError(t, readAll(t, f.getArchivedLog(), 2, 12))
+	}
+}
+
+func TestThrottlingAndTheEndOfAnOutageAreNoDamage(t *testing.T) {
+	for code, failureCount := range map[string]int{"SlowDown": 100, "ServiceUnavailable": 1} {
+		f, store, _ := newArchivedFixture(t)
+		store.Intercept = func(_, key string) error {
+			if strings.HasSuffix(key, ".log") && failureCount > 0 {
+				failureCount--
+				return newResponseError(http.StatusServiceUnavailable, code)
+			}
+			return nil
+		}
+		require.Equal(t, code+": whether the object is at fault", isUnreadable(readAll(t, f.getArchivedLog(), 0, 1)), false)
+	}
+}

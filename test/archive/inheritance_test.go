@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+)
+
+func TestRestoredClusterReportsALostFirstObject(t *testing.T) {
+	f := startWithDirectory(t, newTopology())
+	for range 4 {
+		f.appendRecords(windowRecords)
+	}
+	f.awaitArchived()
+	f.awaitReleased(windowRecords, nodeNames...)
+	f.Must(os.Remove(f.listSegmentFiles()[0]))
+
+	restored := prepareRestore(t)
+	restored.run(0, "WARNING: the objects of offsets 0 to ", "", "init", "topology.toml", "--from-archive", f.url)
+	restored.startProcesses()
+	clustertest.WaitUntil(t, func() error {
+		if result := clustertest.RunBinary(t, restored.directory, "", "check"); !strings.Contains(result.Stdout, "the archive has no object for offsets 0 to ") {
+			return fmt.Errorf("check does not name the lost object: %v", result)
+		}
+		return nil
+	})
+}
