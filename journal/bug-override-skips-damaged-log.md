@@ -5,6 +5,6 @@
 - **Cause:** every appointment passed over a damaged log. That is right only where another log has every saved record.
 - **Fix:** this override compares damaged logs too, and prefers an undamaged one among equals. The appointee repairs from its standbys. If none has the batch,
   a standby that ends before it starts again after that segment, since it could otherwise never become synchronous.
-- **Still open:** a primary rebuilds its deduplication table from its last segment, so a log with damage there is appointed only if another node has that range.
-  To appoint it otherwise, it would have to be cut at the damage first. So would a log in which damage hides the start of a term (`sim.TestOverrideAppointsNoLogWithUncertainTerms`).
-- **Test:** `fault.TestOverrideKeepsTheIntactRecordsOfADamagedLog`; for the open case, `fault.TestOverrideKeepsTheIntactRecordsBeforeDamageInTheLastSegment`.
+  A primary needs an intact last segment and exact terms. If no other node can repair those, the log counts only up to the damage, and the appointee quarantines the rest.
+- **Cost:** intact records after such damage are given up. To keep them, the deduplication table would have to be rebuilt across a hole. The plan counts them as lost.
+- **Test:** `fault.TestOverrideKeepsTheIntactRecordsOfADamagedLog`, `sim.TestOverrideAppointsNoLogWithUncertainTerms`.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -57,14 +57,13 @@ func loseMainSite(t *testing.T, laggingCount, damagedOffset int) *clustertest.Cl
 	for offset := range 28 {
 		if offset == laggingCount {
 			awaitSavedOffset(c, "east-2", offset)
-			c.Must(c.Terminate("east-2"))
+			c.Must(c.AddPartition(linkemulator.Partition{From: []string{"east-2"}, To: []string{"main"}}))
 		}
 		c.MustRun(formatLargeRecord(offset), "append")
 	}
 	awaitSavedOffset(c, "east-1", 28)
 	c.Must(c.Pause("main"))
 	c.Must(c.Kill("main"))
-	c.Must(c.Start("east-2"))
 	clustertest.WaitUntil(t, func() error {
 		damageRecord(t, c, "east-1", damagedOffset) // It may not have been flushed yet.
 		c.Run("", "verify")
@@ -73,7 +72,7 @@ func loseMainSite(t *testing.T, laggingCount, damagedOffset int) *clustertest.Cl
 			return err
 		}
 		for _, member := range plan.Evidence.Members[2:] {
-			if member.Report == nil || member.Report.Damaged != (member.Name == "east-1") {
+			if member.Report == nil || member.Report.Damaged != (member.Name == "east-1") || member.Report.TailDamageEnd > 0 && member.Report.IntactEnd.Offset == 0 {
 				return fmt.Errorf("the report of %s is %+v", member.Name, member.Report)
 			}
 		}
@@ -84,10 +83,11 @@ func loseMainSite(t *testing.T, laggingCount, damagedOffset int) *clustertest.Cl
 
 func TestOverrideKeepsTheIntactRecordsOfADamagedLog(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ laggingCount, damagedOffset, firstReadable int }{
-		"old segment with a copy":    {8, 5, 0},
-		"old segment without a copy": {3, 5, 6},
-		"last segment with a copy":   {26, 24, 0},
+	for name, test := range map[string]struct{ laggingCount, damagedOffset, firstReadable, keptEnd int }{
+		"old segment with a copy":     {8, 5, 0, 28},
+		"old segment without a copy":  {3, 5, 6, 28},
+		"last segment with a copy":    {27, 24, 0, 28},
+		"last segment without a copy": {3, 24, 0, 24},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,22 +96,11 @@ func TestOverrideKeepsTheIntactRecordsOfADamagedLog(t *testing.T) {
 			c.MustRun("after\n", "append")
 			clustertest.WaitUntil(t, func() error {
 				result := c.Run("", "read", "--node", "east-1", "--from", fmt.Sprint(test.firstReadable))
-				if count := strings.Count(result.Stdout, "\n"); count != 29-test.firstReadable {
+				if count := strings.Count(result.Stdout, "\n"); count != test.keptEnd+1-test.firstReadable {
 					return fmt.Errorf("read %d records from offset %d: %s", count, test.firstReadable, result.Stderr)
 				}
 				return nil
 			})
 		})
 	}
-}
-
-func TestOverrideKeepsTheIntactRecordsBeforeDamageInTheLastSegment(t *testing.T) {
-	t.Parallel()
-	c := loseMainSite(t, 3, 24)
-	plan, err := c.GetAdmin().PlanChange(c.NewContext(), topology.Change{Kind: topology.KindAllowDataLoss})
-	require.NoError(t, err)
-	if plan.Evidence.EndOffset < 24 {
-		err = fmt.Errorf("the override keeps %d records, expected at least 24", plan.Evidence.EndOffset)
-	}
-	knownbug.ExpectFailure(t, "An override passes over a log whose last segment cannot be repaired", "keeps [0-3] records", err)
 }

@@ -70,6 +70,9 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	if _, isUncertain := n.log.FindUncertainTerms(); isUncertain {
 		report.TailDamageEnd = ids.UnboundedPoint.Position
 	}
+	if end := n.follower.intactEnd; report.TailDamageEnd > 0 && end.Position > 0 && end.Position == n.findTailCut() {
+		report.IntactEnd, report.IntactTerm = end, state.Terms.FindTermBefore(end.Position)
+	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved
 	}

@@ -22,6 +22,7 @@ const (
 
 // follower is the standby's end of replication.
 type follower struct {
+	tailCutState
 	node *Node
 	// link is the attached link, or nil. It was attached for term and member.
 	link   *Link
@@ -191,6 +192,7 @@ func (f *follower) isDormant() bool {
 func (f *follower) tick(now time.Time) {
 	f.savedRate.observe(now, f.node.saved.Position)
 	f.prepareSuccession(now)
+	f.updateIntactEnd(now)
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}

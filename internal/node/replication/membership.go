@@ -60,6 +60,8 @@ func (n *Node) assumeRole(now time.Time) {
 	case !leads || n.follower.isDiscarding:
 	case n.lastLedTerm == configuration.Term:
 		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked, and cannot resume it; restart the process", n.self.Name, configuration.Term))
+	case n.mustCutTail():
+		n.follower.discardLog(configuration.ForcedEnd, "damaged")
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
 		// An empty log that leads starts at position 0, so its detached ranges have diverged.
 		n.follower.reconcileDetached(nil, 0)

@@ -192,6 +192,9 @@ type Report struct {
 	// TailDamageEnd, if positive, is the end of the damage after its last checkpoint. As a primary, it takes no write until that is repaired.
 	// It is unbounded if damage hides the start of a term, by which standbys would cut their logs wrongly.
 	TailDamageEnd ids.Position `json:"tail_damage_end,omitempty"`
+	// IntactEnd, if set, is where a cut would leave no such damage, and IntactTerm the last term before it.
+	IntactEnd  ids.Point `json:"intact_end,omitzero"`
+	IntactTerm ids.Term  `json:"intact_term,omitempty"`
 	// HasReceiver is true while a client that declares LogKindPostgres is connected.
 	HasReceiver bool `json:"has_receiver,omitempty"`
 	// LastTerm, First and End describe its log.

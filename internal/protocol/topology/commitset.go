@@ -102,7 +102,7 @@ func appointSuccessor(c *Configuration, change Change) error {
 }
 
 func (c *Configuration) startTerm(commitSet []Process) {
-	c.Term, c.CommitSet, c.SwitchoverTarget = ids.Term(c.Epoch+1), commitSet, 0
+	c.Term, c.CommitSet, c.SwitchoverTarget, c.ForcedEnd = ids.Term(c.Epoch+1), commitSet, 0, ids.Point{}
 }
 
 // ListMembersInOrder returns the commit set, then the other members.

@@ -103,6 +103,9 @@ func appointBestLog(c *Configuration, change Change) error {
 		}
 	}
 	c.startTerm(commitSet)
+	if best.End == best.IntactEnd {
+		c.ForcedEnd = best.End
+	}
 	appointee := c.FindMember(best.Process.Member)
 	appointee.State = StateActive
 	if change.Kind.IsOverride() {
@@ -116,11 +119,17 @@ func appointBestLog(c *Configuration, change Change) error {
 // KindRecover, KindTrustDisks or KindAllowDataLoss appoints: the highest last
 // term and end position among undamaged logs, and the earliest of equals.
 // KindAllowDataLoss takes a damaged log too, rather than give up its intact records.
+// If the last segment of that cannot be repaired, the result ends before the damage.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
 	for _, member := range c.listAppointmentCandidates(kind) {
-		switch report := evidence.FindReport(member); {
+		report := evidence.FindReport(member)
+		if report != nil && kind == KindAllowDataLoss && report.IntactEnd.Position > 0 && !evidence.canRepairTail(report) {
+			report = new(*report)
+			report.End, report.LastTerm, report.TailDamageEnd = report.IntactEnd, report.IntactTerm, 0
+		}
+		switch {
 		case report == nil:
 			missing = append(missing, c.getMemberName(member))
 		case report.Process == c.Primary() && report.Healthy:

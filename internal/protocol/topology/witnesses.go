@@ -94,8 +94,11 @@ func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
 	c.Epoch += SkippedEpochCount
 	c.NextID += SkippedEpochCount
 	// If the primary still runs and its commit set has reported, no lost epoch has saved a record.
-	if c.Term != previous.Term || slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
-		c.Term, c.ForcedTerm, c.SwitchoverTarget = ids.Term(c.Epoch), ids.Term(c.Epoch), 0
+	if c.Term == previous.Term && slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
+		c.startTerm(c.CommitSet)
+	}
+	if c.Term != previous.Term {
+		c.Term, c.ForcedTerm = ids.Term(c.Epoch), ids.Term(c.Epoch)
 	}
 }
 
