@@ -35,7 +35,7 @@ func (b *ballast) getAllocatedBytes() int64 {
 	return b.allocatedBytes
 }
 
-// recoverBallast leaves any error to growBallast.
+// recoverBallast leaves any error to resizeBallast.
 func (s *Store) recoverBallast() {
 	if file, err := s.fs.Open(filepath.Join(s.directory, ballastName), vfs.ReadOnly); err == nil {
 		s.ballast.allocatedBytes, _ = file.GetSize()
@@ -43,20 +43,24 @@ func (s *Store) recoverBallast() {
 	}
 }
 
-// growBallast restores the ballast while the volume has at least half of its reserve.
-func (l *Log) growBallast(*snapshot) (bool, error) {
+// resizeBallast follows a lower reserve, and restores the ballast while the volume has at least half of its reserve.
+func (l *Log) resizeBallast(*snapshot) (bool, error) {
 	s, b := l.store, &l.store.ballast
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	size := s.getMaxBallastBytes()
-	if size <= b.allocatedBytes || b.isUnsupported || l.getSpace().volumeFreeBytes < s.reserveBytes/2 {
+	if size == b.allocatedBytes || size > b.allocatedBytes && (b.isUnsupported || l.getSpace().volumeFreeBytes < s.reserveBytes/2) {
 		return false, nil
 	}
 	file, err := s.fs.Open(filepath.Join(s.directory, ballastName), vfs.ReadWrite|vfs.Create)
 	if err != nil {
 		return false, markNoSpace(err)
 	}
-	if err = file.Allocate(size); err == nil {
+	resize := file.Allocate
+	if size < b.allocatedBytes {
+		resize = file.Truncate
+	}
+	if err = resize(size); err == nil {
 		b.allocatedBytes = size
 	}
 	b.isUnsupported = errors.Is(err, errors.ErrUnsupported)

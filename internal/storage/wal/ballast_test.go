@@ -96,3 +96,13 @@ func TestDoublewriteFileDoesNotKeepAVolumeFull(t *testing.T) {
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
 }
+
+func TestBallastShrinksWithTheReserve(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 100)
+	log.openWithReserve(t)
+	usedBytes := log.memory.GetUsedBytes()
+	log.memory.Kill()
+	maintainUntilIdle(t, openLog(t, log.memory))
+	require.Equal(t, "freed bytes", usedBytes-log.memory.GetUsedBytes(), testReserveBytes/ballastDivisor)
+}
