@@ -8,6 +8,6 @@
 
 **Fix.** A file that cannot be opened is unlinked. One that cannot be unlinked is retried in turn, counts as no free space, and is named by `check` as `maintenance_failed`. A failed step no longer skips the others. A failed write of the manifest ends the process, as any other failed write does.
 
-**Cost.** A node must still rename every segment file to empty or detach its log. It exits with the name of one that it cannot rename.
+**Cost.** A node must still rename every segment file to discard its whole log. It exits with the name of one that it cannot rename.
 
 **Test.** `TestFileThatCannotBeDeletedCostsOnlyItsOwnSpace`, `TestWriteErrorOfTheManifestIsFinal` and `TestCheckNamesAFileThatCannotBeDeleted`.

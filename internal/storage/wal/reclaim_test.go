@@ -54,3 +54,23 @@ func TestWriteErrorOfTheManifestIsFinal(t *testing.T) {
 	_, err := log.Maintain()
 	require.ErrorIs(t, err, ErrFailed)
 }
+
+func TestReleasedFileThatCannotBeRenamedPreventsNoDetach(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 3, 1, 4000)
+	protectedPath := log.getPath(log.segments[0])
+	log.memory.SetFault(func(_ vfs.Operation, path string) error {
+		if path == protectedPath {
+			return syscall.EPERM
+		}
+		return nil
+	})
+	log.Release(log.getPoint(2).Position)
+	require.NoError(t, log.Detach())
+	log.crashAndOpen(t)
+	log.firstIndex = len(log.batches)
+	appendAndFlush(t, log.Log, log.addSegments(1, 1, 100))
+	requireContent(t, log.Log, log.history)
+	_, err := log.Maintain()
+	require.ErrorIs(t, err, syscall.EPERM)
+}

@@ -88,7 +88,7 @@ func (l *Log) recoverSegmentList() error {
 	l.detached, segments = l.manifest.splitDetached(segments)
 	if l.manifest.isTruncating {
 		segments, err = l.removeTruncatedFiles(segments, l.manifest.truncation)
-	} else if !l.manifest.hasFirst {
+	} else if !l.manifest.hasFirst && len(l.manifest.detached) == 0 {
 		segments, err = l.inferDetached(segments)
 	}
 	if err != nil {
@@ -141,7 +141,15 @@ func (m *manifest) addMissingSegments(segments []segment) []segment {
 
 // countReleased returns the number of segments before the first retained one.
 func (m *manifest) countReleased(segments []segment) int {
-	return countSegmentsBefore(segments, m.first.start.Position)
+	return countSegmentsBefore(segments, max(m.first.start.Position, m.getDetachedEnd()))
+}
+
+// getDetachedEnd returns the position before which the log cannot start.
+func (m *manifest) getDetachedEnd() ids.Position {
+	if len(m.detached) == 0 {
+		return 0
+	}
+	return m.detached[len(m.detached)-1].end.Position
 }
 
 // getLimit returns the position that the recovered log cannot exceed.

@@ -186,8 +186,12 @@ func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]se
 			path = l.reserveSparePath()
 			l.addGarbage(path, estimateFileBytes(segments, keptCount+index))
 		}
-		if err := l.moveSegment(removed, path); err != nil {
+		if err := l.moveSegment(removed, path); err != nil && removed.start.Position >= l.manifest.getDetachedEnd() {
 			return nil, err
+		} else if err != nil { // It is released, and cannot pass for log, so Maintain may try again.
+			l.mutex.Lock()
+			l.space.addUnused(unusedFile{segment: removed})
+			l.mutex.Unlock()
 		}
 	}
 	if removal.quarantineName != "" {
