@@ -16,9 +16,10 @@
 | Damage on both sides of a truncation point | Two failed checksums | The cut starts after the last intact batch. |
 | A joining member with damage | None: a repair would have done | Only after a peer's batches did not fit. |
 | A detached range past the new start | Its term | A damaged checkpoint no longer extends the cut, and any other read error stops it. |
+| A detached range that an override replaced | The terms of its batches | It keeps the common part of its last segment. |
 | An unsaved tail, or log that an override replaced | Exact term histories | None. |
 | A torn tail at recovery | See [the torn tail](bug-damage-taken-for-torn-tail.md) | |
 
-**Cost.** A bad sector takes three more reads to count as damage. A log with no intact checkpoint and no manifest still goes as a whole, and a diverged detached range is still cut by whole segments. Both are quarantined.
+**Cost.** A bad sector takes three more reads to count as damage. A log with no intact checkpoint and no manifest is still quarantined as a whole.
 
 **Test.** `TestDeposedPrimaryWithDamageKeepsTheHistoryBeforeIt` in `test/sim`, and `internal/storage/wal/transient_test.go`.

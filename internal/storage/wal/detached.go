@@ -189,7 +189,7 @@ func (r segmentRun) isPartOf(terms record.TermHistory) bool {
 	return terms.FindTermBefore(r.end.Position) == r.lastTerm
 }
 
-// CutDetached durably removes the newest detached segments of an empty log, until
+// CutDetached durably removes the newest detached log of an empty log, until
 // CheckDetached finds nothing. If any has diverged, it keeps them in the directory that it returns.
 func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarantineDirectory string, err error) {
 	defer l.excludeWriters()()
@@ -216,7 +216,15 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 		last := run.segments[len(run.segments)-1]
 		lastTerm := terms.FindTermBefore(last.start.Position)
 		if !run.isPartOf(terms) {
-			if lastTerm, err = l.readTermBefore(view.selectPosition(last.start.Position), last); err != nil {
+			end, err := l.quarantineDivergedTail(extent{last, run.end}, terms, limit, quarantineDirectory)
+			if err == nil && end != last.start {
+				run.end, run.lastTerm = end, terms.FindTermBefore(end.Position)
+				break
+			}
+			if err == nil {
+				lastTerm, err = l.readTermBefore(view.selectPosition(last.start.Position), last)
+			}
+			if err != nil {
 				return "", fmt.Errorf("cut the detached ranges: %w", err)
 			}
 		}
@@ -230,6 +238,23 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 	l.forgetDamage(Range{getDetachedEnd(kept), noLimit})
 	l.mutex.Unlock()
 	return quarantineDirectory, l.failTruncation(l.emptyDirectory(removal))
+}
+
+// quarantineDivergedTail returns the end, by limit, of the batches of source that are part of the log with
+// terms, and copies the others to directory. It returns the start of source if that keeps no record.
+func (l *Log) quarantineDivergedTail(source extent, terms record.TermHistory, limit ids.Position, directory string) (ids.Point, error) {
+	end := source.start
+	err := l.scanSegment(source.segment, func(s *scanner) {
+		s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
+			if position := batch.End().Position; position <= limit && batch.Term == terms.FindTermBefore(position) {
+				end = batch.End()
+			}
+		})
+	})
+	if err != nil || end.Offset == source.start.Offset {
+		return source.start, err
+	}
+	return end, l.copySegmentTail(source, end, directory)
 }
 
 // readTermBefore returns the term of the batch before a segment, which its checkpoint has too, or 0 if both are damaged.

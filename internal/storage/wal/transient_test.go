@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -109,4 +110,18 @@ func TestCutOfADetachedRangeStopsAtADamagedCheckpoint(t *testing.T) {
 	_, err := log.CutDetached(log.getTerms(), log.getPoint(6).Position)
 	require.NoError(t, err)
 	require.Equal(t, "detached ranges", log.ListDetached(), []ids.Range{{End: log.getPoint(6)}})
+}
+
+func TestDivergedDetachedRangeKeepsTheCommonPartOfItsLastSegment(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 3, 2, 600)
+	require.NoError(t, log.Detach())
+	common := log.getPoint(5)
+	directory, err := log.CutDetached(append(log.getTerms(), record.TermStart{Term: 2, Start: common}), noLimit)
+	require.NoError(t, err)
+	log.crashAndOpen(t)
+	require.Equal(t, "intact ranges", log.ListIntactRanges(noLimit), []ids.Range{{End: common}})
+	report, err := Inspect(log.memory, directory, func(record.Batch) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, "quarantined range", []ids.Point{report.First, report.End}, []ids.Point{common, log.getEnd()})
 }
