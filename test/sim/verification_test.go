@@ -58,3 +58,20 @@ func TestDelayedCommitSetProposalDoesNotRemoveTheOnlyIntactCopy(t *testing.T) {
 		c.requireCount("covered log lost its last copy", 0)
 	})
 }
+
+func TestMemberWithAShorterWindowRepairsUndetectedDamageBeforeItReleases(t *testing.T) {
+	window := topology.HistoryWindow{Age: time.Hour}
+	for name, injectFault := range map[string]func(*host){"same term": func(*host) {}, "failover": (*host).killProcess} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { disableReads(p); p.ownWindows = []topology.HistoryWindow{window, window} }, func(c *scenario) {
+				c.writeHistory(512 << 10)
+				c.runFor(time.Second)
+				c.n5.damageFirstSegment()
+				c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default"}))
+				injectFault(c.n1)
+				c.waitFor("n6 has released log", func() bool { return c.n6.getNode().first > 256<<10 })
+				c.requireCount("covered log lost its last copy", 0)
+			})
+		})
+	}
+}

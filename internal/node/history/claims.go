@@ -202,16 +202,21 @@ func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
 	return topology.Change{Kind: topology.KindDropArchiveHold, Offset: windowStart.Offset, Reason: "the archive's hold would fill the disk of " + filling.Name}, true
 }
 
+// isExpected reports whether holder is reachable, or has only just lost its link.
+func (p *Planner) isExpected(c *Cluster, holder ids.MemberID) bool {
+	s := c.findStandby(holder)
+	return s == nil || s.IsAttached || min(c.Now.Sub(s.AckedAt), c.Now.Sub(p.startedAt)) < holderTimeout
+}
+
 // MayLeave reports whether the removal of the retiring member may complete. With assumesSwap, a standby that is caught
 // up counts as having the saved end, since a swap of the commit set sees to that, and the copies need not be verified yet.
-// Whoever has just lost its link is expected back.
 func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool) bool {
 	var copies []topology.Copy
 	holderCount := 0
 	for index := range p.plan.Assignments {
 		holder := &p.plan.Assignments[index]
 		described, s := p.plan.DescribeCopy(holder, c.getEpoch()), c.findStandby(holder.Member)
-		isExpected := s == nil || s.IsAttached || min(c.Now.Sub(s.AckedAt), c.Now.Sub(p.startedAt)) < holderTimeout
+		isExpected := p.isExpected(c, holder.Member)
 		if other := c.Configuration.FindMember(holder.Member); other != nil && !other.Retiring && isExpected {
 			holderCount++
 		}
@@ -233,10 +238,13 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 	}
 	subject := p.plan.Find(member.ID)
 	for index := range copies {
-		described := &copies[index]
-		described.Ranges = described.Ranges.Subtract(p.findUnverified(c, described.Member, member.ID).Intersect(subject.Has.Union(subject.Pending)))
-		if described.Member == member.ID { // A longer window of another member may turn out to miss it.
-			described.Held = described.Held.Union(p.selectClaimed(c, described.Ranges, member.ID))
+		if described := &copies[index]; described.Member == member.ID {
+			for _, successor := range p.listSuccessors(c, member.ID) { // A longer window may turn out to miss its log.
+				described.Held = described.Held.Union(successor.Windows.Select(subject.Has.Intersect(successor.Has)))
+			}
+		} else if described.Member != topology.ArchiveHolder {
+			unverified := p.findUnverified(c, described.Member, p.members[member.ID].verificationEpoch)
+			described.Ranges = described.Ranges.Subtract(unverified.Intersect(subject.Has.Union(subject.Pending)))
 		}
 	}
 	return c.Configuration.MayLeave(member, copies, holderCount)

@@ -70,6 +70,7 @@ type Planner struct {
 	startedAt      time.Time
 	lossProposedAt time.Time
 	verification   wire.Verification
+	handovers      map[ids.MemberID]handover
 }
 
 // memberState is what the planner remembers of a standby, beyond its reports.

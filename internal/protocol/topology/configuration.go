@@ -100,6 +100,8 @@ type Member struct {
 	History *HistoryWindow `json:"history,omitempty"`
 	// WindowsEpoch added the member or last changed its windows. By an earlier report, it may have released log that they cover.
 	WindowsEpoch ids.Epoch `json:"windows_epoch,omitempty"`
+	// ShortenedEpoch last gave it a window of its own that does not include the previous one.
+	ShortenedEpoch ids.Epoch `json:"shortened_epoch,omitempty"`
 	// ArchiveHold is the position at which a release without a ledger moved the member's hold to the archive. Nothing sets it now.
 	ArchiveHold *ids.Position `json:"archive_hold,omitempty"`
 }

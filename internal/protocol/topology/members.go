@@ -110,7 +110,7 @@ func setMember(c *Configuration, change Change) error {
 	case "sync_eligible":
 		return c.setSyncEligible(member, change.Value)
 	case "history":
-		return setMemberHistory(member, change.Value)
+		return c.setMemberHistory(member, change.Value)
 	default:
 		return Refuse("unknown member key %q; expected sync_eligible or history", change.Key)
 	}
@@ -137,13 +137,16 @@ func (c *Configuration) setSyncEligible(member *Member, value string) error {
 	return nil
 }
 
-func setMemberHistory(member *Member, value string) error {
+func (c *Configuration) setMemberHistory(member *Member, value string) error {
 	window, err := parseMemberHistory(value)
 	if err != nil {
 		return err
 	}
 	if window == member.History || window != nil && member.History != nil && *window == *member.History {
 		return ErrAlreadyDone
+	}
+	if !c.keepsWindow(window, member.History) {
+		member.ShortenedEpoch = c.Epoch + 1
 	}
 	member.History = window
 	return nil

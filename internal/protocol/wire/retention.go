@@ -65,10 +65,11 @@ type Directory struct {
 	Verification Verification `json:"verification,omitzero"`
 }
 
-// Verification asks a member to read its log after From from the device. It starts again whenever Epoch changes.
+// Verification asks a member to read its log between From and To from the device. It starts again whenever Epoch changes.
 type Verification struct {
 	Epoch ids.Epoch    `json:"epoch"`
 	From  ids.Position `json:"from"`
+	To    ids.Position `json:"to"`
 }
 
 // Offer lists the peers from which a standby that is behind or impaired may fetch batches.
