@@ -105,3 +105,23 @@ func TestLogOfAReturningMemberIsNotReleasedBeforeItReports(t *testing.T) {
 		c.requireRecord(c.n6, 0)
 	})
 }
+
+func TestSecondLossOfRestoredLogIsRecorded(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		c.n6.saveImage()
+		c.n6.wipeDisk()
+		c.n6.startProcess()
+		c.waitForRecordedLoss()
+		c.n6.restoreImage(0)
+		c.n6.startProcess()
+		c.waitForCompletion(c.n6)
+		c.requireRecord(c.n6, 0)
+		c.runFor(time.Second)
+		lossCount := len(c.getNewest().Losses)
+		c.n6.wipeDisk()
+		c.n6.startProcess()
+		c.waitFor("the second loss is recorded", func() bool { return len(c.getNewest().Losses) > lossCount })
+		c.require(c.getNewest().Losses[lossCount].Ranges.GetFirst().Offset == 0, "the second loss omits offset 0: %+v", c.getNewest().Losses)
+	})
+}

@@ -24,7 +24,7 @@ type ledger struct {
 	gone ids.RangeSet
 	// lost holds, for each current window, the part of gone that it covered then. A new window is owed only the log that exists when it is set.
 	lost map[topology.HistoryWindow]ids.RangeSet
-	// recorded is what any configuration has listed as lost.
+	// recorded is what any configuration has listed as lost, and none as restored since.
 	recorded ids.RangeSet
 	// inherited holds the windows of members that left without --allow-history-loss.
 	inherited []inheritedClaim
@@ -254,7 +254,7 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 	maps.DeleteFunc(l.lost, func(window topology.HistoryWindow, _ ids.RangeSet) bool {
 		return !slices.ContainsFunc(listAllClaims(next), func(c claim) bool { return c.window == window })
 	})
-	l.recorded = l.recorded.Union(next.GetLostRanges())
+	l.recorded = l.recorded.Subtract(change.Restored).Union(next.GetLostRanges())
 	for _, member := range next.Members {
 		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
 			unreported := s.getCopy(h)

@@ -17,7 +17,7 @@ const (
 )
 
 // FindChange returns the most urgent change by which the primary records or ends a claim: it sets
-// the baseline, drops a hold at a stated limit, lets a retiring member leave, or records a loss.
+// the baseline, drops a hold at a stated limit, lets a retiring member leave, or records a loss or its end.
 func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 	if p.plan.IsBaselineDue {
 		return topology.Change{Kind: topology.KindSetBaseline, Absent: p.plan.Absent}, true
@@ -39,7 +39,25 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 		p.lossProposedAt = c.Now
 		return topology.Change{Kind: topology.KindRecordLoss, Lost: lost[:min(len(lost), topology.MaxLosses)], Reason: "a hold was dropped, or a disk or the archive lost it"}, true
 	}
+	if restored := p.findRestoredLog(c); len(restored) > 0 {
+		return topology.Change{Kind: topology.KindRecordRestoration, Restored: restored}, true
+	}
 	return topology.Change{}, false
+}
+
+// findRestoredLog returns the log that is recorded as lost, and that a holder keeps for its windows again.
+func (p *Planner) findRestoredLog(c *Cluster) (restored ids.RangeSet) {
+	lost := c.Configuration.GetLostRanges()
+	for index := range p.plan.Assignments {
+		holder := &p.plan.Assignments[index]
+		if member := c.Configuration.FindMember(holder.Member); holder.Contact != retention.Confirmed || member != nil && member.Retiring {
+			continue
+		}
+		if stored := lost.Intersect(holder.Has).SelectRecords(); len(holder.Windows.Select(stored)) > 0 {
+			restored = restored.Union(stored)
+		}
+	}
+	return restored
 }
 
 // findHoldStart returns the position from which the nodes keep all log for s, or an unbounded one.

@@ -130,7 +130,7 @@ func (l *findingList) diagnoseLosses(status *Status) {
 		}
 	}
 	for _, loss := range status.Configuration.Losses {
-		if lost := topology.ListOffsetRanges(loss.Ranges.Subtract(restored)); len(lost) > 0 && status.Time.Sub(loss.Time) < lossFindingAge {
+		if lost := topology.ListOffsetRanges(loss.GetLostRanges().Subtract(restored)); len(lost) > 0 && status.Time.Sub(loss.Time) < lossFindingAge {
 			l.add(SeverityWarning, "history_lost", "epochlog history", "%s lost their last copy by epoch %d (%s); %s", topology.FormatRanges(lost), loss.Epoch, loss.Cause, advice)
 		}
 	}

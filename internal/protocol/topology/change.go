@@ -68,6 +68,8 @@ const (
 	KindFinishRemoval Kind = "finish_removal"
 	// KindRecordLoss records that no holder has Lost.
 	KindRecordLoss Kind = "record_loss"
+	// KindRecordRestoration records that a holder has Restored again, after its loss.
+	KindRecordRestoration Kind = "record_restoration"
 	// KindSetBaseline makes every window owed all log that it covers, other than Absent.
 	KindSetBaseline Kind = "set_baseline"
 	// KindSwitchover starts a new term under Successor.
@@ -137,6 +139,7 @@ type Change struct {
 	Value      string         `json:"value,omitempty"`
 	Offset     ids.Offset     `json:"offset,omitempty"`
 	Lost       ids.RangeSet   `json:"lost,omitempty"`
+	Restored   ids.RangeSet   `json:"restored,omitempty"`
 	Absent     ids.RangeSet   `json:"absent,omitempty"`
 	Retained   []ids.MemberID `json:"retained,omitempty"`
 	Until      time.Time      `json:"until,omitzero"`

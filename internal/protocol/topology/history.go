@@ -85,6 +85,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return "other members have the log of " + change.Name
 	case KindRecordLoss:
 		return "recorded the loss of " + FormatRanges(ListOffsetRanges(change.Lost))
+	case KindRecordRestoration:
+		return "recorded the return of " + FormatRanges(ListOffsetRanges(change.Restored))
 	case KindSetBaseline:
 		return "recorded which log the history windows must keep"
 	case KindFinishJoin:

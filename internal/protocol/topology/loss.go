@@ -47,12 +47,17 @@ type Loss struct {
 	Epoch  ids.Epoch    `json:"epoch"`
 	Time   time.Time    `json:"time,omitzero"`
 	Cause  string       `json:"cause"`
+	// Restored is the part of Ranges that a holder has had again since. Its loss would be a new one.
+	Restored ids.RangeSet `json:"restored,omitempty"`
 }
+
+// GetLostRanges returns the log that has not been restored.
+func (l *Loss) GetLostRanges() ids.RangeSet { return l.Ranges.Subtract(l.Restored) }
 
 // GetLostRanges returns the union of the recorded losses.
 func (c *Configuration) GetLostRanges() (lost ids.RangeSet) {
 	for _, loss := range c.Losses {
-		lost = lost.Union(loss.Ranges)
+		lost = lost.Union(loss.GetLostRanges())
 	}
 	return lost
 }
@@ -63,9 +68,9 @@ func (c *Configuration) GetAbandonedRanges() ids.RangeSet {
 }
 
 func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string) {
-	c.Losses = append(slices.Clip(c.Losses), Loss{ranges, c.Epoch + 1, change.Time, cause})
+	c.Losses = append(slices.Clip(c.Losses), Loss{Ranges: ranges, Epoch: c.Epoch + 1, Time: change.Time, Cause: cause})
 	if len(c.Losses) > MaxLosses {
-		c.Baseline.Absent, c.Losses = c.Baseline.Absent.Union(c.Losses[0].Ranges), c.Losses[1:]
+		c.Baseline.Absent, c.Losses = c.Baseline.Absent.Union(c.Losses[0].GetLostRanges()), c.Losses[1:]
 	}
 }
 
@@ -74,6 +79,15 @@ func recordLoss(c *Configuration, change Change) error {
 		return Refuse("a loss has %d ranges, expected 1 to %d", len(change.Lost), MaxLosses)
 	}
 	c.addLoss(change.Lost, change, change.Reason)
+	return nil
+}
+
+func recordRestoration(c *Configuration, change Change) error {
+	c.Losses = slices.Clone(c.Losses)
+	for index := range c.Losses {
+		loss := &c.Losses[index]
+		loss.Restored = loss.Restored.Union(loss.Ranges.Intersect(ids.NewRangeSet(change.Restored...)))
+	}
 	return nil
 }
 
