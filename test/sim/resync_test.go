@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestNodeIsNotCompleteWhileItSkipsLog(t *testing.T) {
+	runScenario(t, useArchiveWithRoom, func(c *scenario) {
+		c.waitForCompletion(c.n6)
+		heal := c.partitionHosts([]*host{c.n6}, []*host{c.n1})
+		c.runFor(4 * time.Second) // Its link times out, so it receives none of the later log.
+		c.writeHistory(256 << 10)
+		c.runFor(2 * time.Second)
+		heal()
+		c.waitFor("n6 has detached its log", func() bool { return len(c.n6.getNode().log.ListDetached()) > 0 })
+		c.require(!c.n6.getNode().getStatus().Backfill.IsComplete, "n6 calls itself complete after it has skipped log")
+	})
+}
+
+// A primary that knows of no saved log starts an empty one at its own first segment, which its backfill moves.
+func TestStartOfAnEmptyLogDoesNotMoveIntoItsDetachedRange(t *testing.T) {
+	runScenario(t, func(p *parameters) { keepHistory(p); p.stateStorageInterval = time.Hour }, func(c *scenario) {
+		incomplete, _ := c.replaceCommitSet()
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.delayProposals(topology.KindSetCommitSet, c.now+6*time.Second)
+		applyToEach(incomplete, (*host).cutPower)
+		applyToEach(incomplete, (*host).startProcess)
+		c.waitForNewTerm()
+		c.n6.startProcess()
+		c.n6.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 2 * time.Second}
+		c.runFor(700 * time.Millisecond)
+		applyToEach(incomplete, removeBandwidthLimit)
+		c.waitFor("n6 has attached", func() bool { return c.findStandbyStatus(c.n6).Connected })
+		start, detached := c.findStandbyStatus(c.n6).Copy.Saved.Position, c.n6.getNode().log.ListDetached()
+		c.require(len(detached) == 1 && start > detached[0].End.Position, "n6 is to start at position %d, and has the detached ranges %+v", start, detached)
+		c.waitForCompletion(c.n6)
+	})
+}
+
+func TestMemberThatNeverReportedKeepsItsLongerWindow(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		applyToEach(c.listHosts(kindNode), c.cutPowerWithoutRetention)
+		applyToEach(c.listHosts(kindNode)[:5], (*host).startProcess)
+		c.waitForWrites()
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n1.Name, Key: "history", Value: "until_trim"})
+		c.runFor(time.Second)
+		shortening := c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default"})
+		_, isLost := c.getNewest().FindHistoryLoss(shortening).FindOffset(0)
+		c.require(isLost, "the guard lets n6 give up the last copy of offset 0")
+	})
+}
