@@ -45,8 +45,9 @@ func (k *Keeper) UpdateCatalog(r *Replica, peers []Peer) {
 			windows = append(windows, locate(*member.History, r.Configuration.GetTrimOffset(member)))
 		}
 	}
-	c.claimed = windows.Select(k.findExistingLog(windowsEpoch))
-	readable := ownWindows.Select(k.findExistingLog(r.Member.WindowsEpoch))
+	existing := k.findExistingLog(windowsEpoch)
+	c.claimed = windows.Select(existing)
+	readable := ownWindows.Select(existing)
 	if k.directory == nil || len(readable) == 0 {
 		return // It serves only reads with allow_unconfirmed, which ask for what it stores.
 	}

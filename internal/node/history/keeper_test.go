@@ -181,5 +181,9 @@ func TestNodeIsNotCompleteByADirectoryThatPrecedesANewMember(t *testing.T) {
 		if actual := k.UpdateNeeds(r).IsComplete; actual != expected {
 			t.Errorf("a log that starts at offset %d is complete: %t, expected %t", first, actual, expected)
 		}
+		k.UpdateCatalog(r, nil)
+		if actual := new(k.GetCatalog(r)).GetReadableFirst(); actual > 700 {
+			t.Errorf("in a log that starts at offset %d, a read starts at %d, expected at most 700", first, actual)
+		}
 	}
 }
