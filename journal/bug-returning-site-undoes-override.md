@@ -7,8 +7,10 @@
 - **Cause:** witnesses that continue from an old configuration used the lost numbers again. A waiver of the restart rule and an adoption did the same.
 - **Fix:** after any of the three, the witnesses record that they may lack epochs, until every member has reported. If the commit set changes before that, the
   change skips 10,000,000 epochs and IDs. Its term, if new, is forced, and a swap starts one if an unreported member was in the commit set. So that member quarantines what diverges.
-  Old images of every witness can go unnoticed. For that case, neither a node nor an adoption accepts a configuration with a lower forced term.
+  Old images of every witness can go unnoticed. So `--allow-data-loss` also skips if the leader has not heard from the primary since its start.
+  As a last defence, neither a node nor an adoption accepts a configuration with a lower forced term.
 - **Rejected:** skipping at the restore itself. A node that returns before the commit set changes should halt the witnesses, since its epochs can still be adopted without loss.
 - **Cost:** one gap in the epochs, also when none was lost. The first change after such an override waits up to 500 ms for the reports.
 - **Test:** `witness.TestOverrideOutranksTheEpochsThatTheWitnessesLost`, `witness.TestFailoverAfterARestoreIsForcedUnlessThePrimaryHasReported`,
-  `witness.TestFirstTermAfterSkippedEpochsIsForced`, `witness.TestAdoptionDoesNotUndoAnOverride`, `fault.TestSiteThatReturnsWithLostEpochsFollowsTheOverride`.
+  `witness.TestFirstTermAfterSkippedEpochsIsForced`, `witness.TestOverrideAfterAnUnnoticedRollbackUsesNoTermAgain`,
+  `sim.TestNodeIgnoresAConfigurationThatAnOverrideAbandoned`, `witness.TestAdoptionDoesNotUndoAnOverride`, `fault.TestSiteThatReturnsWithLostEpochsFollowsTheOverride`.

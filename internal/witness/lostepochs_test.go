@@ -172,3 +172,23 @@ func TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch(t *testing.T) {
 	c.waitUntil("every witness votes", 5*time.Second, c.isHealthy)
 	require.Equal(t, "the epoch of w5", c.hosts["w5"].core.GetConfiguration().Epoch, expected)
 }
+
+func TestOverrideAfterAnUnnoticedRollbackUsesNoTermAgain(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	c.addHost("east-2", "east", false)
+	c.startHost("east-2")
+	c.commitJSON("w1", `{"kind": "add_standby", "member": {"name": "east-2", "site": "east", "address": "east-2:7400"}}`)
+	c.runFor(time.Second)
+	remoteNodes, restoreImages := []string{"east-1", "east-2", "west-1"}, c.saveWitnessImages()
+	applyToNames(remoteNodes, c.killHost)
+	c.commitChanges(3)
+	c.runFor(time.Second)
+	lostEpoch := c.newest.Epoch
+	applyToNames(mainNodes, c.killHost)
+	restoreImages()
+	applyToNames(remoteNodes, c.startHost)
+	c.runFor(3 * time.Second)
+	if actual := c.commitJSON("w1", `{"kind": "allow_data_loss"}`).Term; actual <= ids.Term(lostEpoch) {
+		t.Fatalf("the override began term %d, expected one above the lost epoch %d", actual, lostEpoch)
+	}
+}

@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -46,14 +45,6 @@ func TestSiteThatReturnsWithLostEpochsFollowsTheOverride(t *testing.T) {
 			expected, term := c.MustRun("", "read"), c.GetStatus().Term
 
 			c.Must(c.Start("main"))
-			if !isWiped { // The witnesses could not know that their disks were old.
-				clustertest.WaitUntil(t, func() error {
-					if result := c.Run("", "failover", "--trust-disks", "--yes"); result.Status != 0 {
-						return fmt.Errorf("the witnesses have not halted: %v", result)
-					}
-					return nil
-				})
-			}
 			expectEqual(t, "the term", c.AwaitHealthy().Term, term)
 			expectEqual(t, "the log", c.MustRun("", "read"), expected)
 		})

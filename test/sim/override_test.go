@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // hideTermStart fails over, and restarts n4 with damage in every record of where the new term starts.
@@ -48,5 +49,19 @@ func TestOverrideAppointsNoLogWithUncertainTerms(t *testing.T) {
 		shorter.Process.Member, shorter.Damaged, shorter.End.Position = c.findMember(c.n5).ID, false, report.End.Position-1
 		best, err := c.getNewest().ChooseBestLog(topology.KindAllowDataLoss, &topology.Evidence{Reports: []topology.Report{report, shorter}})
 		c.require(err == nil && best.Process == shorter.Process, "the override chose %+v (%v), expected n5", best, err)
+	})
+}
+
+func TestNodeIgnoresAConfigurationThatAnOverrideAbandoned(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		abandoned := *c.getNewest()
+		abandoned.Epoch += 100
+		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).cutPower)
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.waitForWrites()
+		primary := c.getPrimaryHost().getNode()
+		primary.core.HandleControl(primary.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: &wire.Announce{Configuration: &abandoned}})
+		c.require(primary.core.GetConfiguration().Epoch < abandoned.Epoch, "the primary adopted the abandoned epoch %d", abandoned.Epoch)
 	})
 }
