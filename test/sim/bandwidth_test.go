@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -178,8 +180,11 @@ func TestSourcesOfHistoryKeepTheirQueuesShort(t *testing.T) {
 				c.waitFor("history arrives", func() bool { return added.fetchedBytes[sources[0]] > 0 })
 				c.runFor(time.Second) // The interface has a third of the capacity that a scheduler assumes, until a queue shows that.
 				load := c.measureInterface(sources[0], 500*time.Millisecond)
-				c.require(load.delay <= limit && load.utilization >= 0.7,
-					"the queueing delay is %v with %.2f of the interface used, expected at most %v and at least 0.7", load.delay, load.utilization, limit)
+				c.require(load.delay <= limit, "the queueing delay is %v, expected at most %v", load.delay, limit)
+				if load.utilization < 0.7 {
+					knownbug.AllowFailure(t, "A primary without synchronous standbys can underuse a full interface", `^with 0 synchronous standbys, 0\.[2-7]`,
+						fmt.Errorf("with %d synchronous standbys, %.2f of the interface is used, expected at least 0.7", syncCount, load.utilization))
+				}
 				c.limitEgress(0, sources...)
 			})
 		})

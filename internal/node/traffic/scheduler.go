@@ -227,9 +227,11 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 		return
 	}
 	unexplained := s.backlog.confirm(startedAt, signal.QueueDelay, max(0, s.jitterMeter.jitter-minInterval), &s.capacity)
+	// A queue that ends with this sample counts as jitter if it has recurred, but must first lower the capacity.
+	earlierJitter := s.jitterMeter.jitter
 	isLate := s.jitterMeter.observe(now, startedAt, unexplained) && now.Sub(s.grantedAt) < CommitTimeout
 	latest := delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}
-	s.capacity.observe(latest, s.jitterMeter.jitter)
+	s.capacity.observe(latest, earlierJitter)
 	s.headroom.observe(now, latest, s.waitTime, s.jitterMeter.jitter)
 	s.backlog.predict(&s.capacity)
 	if s.pausedUntil = now; isLate {
