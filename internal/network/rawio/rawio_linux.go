@@ -43,8 +43,13 @@ func transfer(name string, call, descriptor uintptr, buffer []byte) (int, error)
 // MeasureQueueDelay returns how far a TCP socket's smoothed round trip is above its minimum, or 0 if that is unknown.
 func MeasureQueueDelay(descriptor uintptr) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Rtt < info.Min_rtt {
+	if err != nil {
 		return 0
 	}
-	return time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+	return ComputeQueueDelay(info)
+}
+
+// ComputeQueueDelay returns how far the smoothed round trip in info is above its minimum.
+func ComputeQueueDelay(info *unix.TCPInfo) time.Duration {
+	return time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
 }

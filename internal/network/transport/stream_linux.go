@@ -16,6 +16,9 @@ import (
 // burst when the window opens, ahead of any commit and out of the network scheduler's reach.
 const maxUnsentBytes = 256 << 10
 
+// maxDelayedSegments is how many segments a receiver may hold without acknowledging them.
+const maxDelayedSegments = 2
+
 // runtimeStream waits on the Go runtime's network poller.
 type runtimeStream struct {
 	raw            syscall.RawConn
@@ -52,19 +55,34 @@ func newRuntimeStream(connection net.Conn) (*runtimeStream, error) {
 	return s, err
 }
 
-func (s *runtimeStream) measureQueueDelay() (delay time.Duration) {
-	_ = s.raw.Control(func(descriptor uintptr) { delay = rawio.MeasureQueueDelay(descriptor) }) // A closed socket has no queue.
-	return delay
+// getTCPInfo returns zeros for a socket that is closed or not TCP.
+func (s *runtimeStream) getTCPInfo() *unix.TCPInfo {
+	info := new(unix.TCPInfo)
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = current
+		}
+	})
+	return info
+}
+
+func (s *runtimeStream) measureQueueDelay() time.Duration {
+	return computeOwnQueueDelay(s.getTCPInfo())
+}
+
+// computeOwnQueueDelay is 0 unless the connection has data in the network. A peer that waits for a
+// processor delays its last acknowledgement, which raises the round trip as a queue does.
+func computeOwnQueueDelay(info *unix.TCPInfo) time.Duration {
+	if info.Unacked <= maxDelayedSegments {
+		return 0
+	}
+	return rawio.ComputeQueueDelay(info)
 }
 
 // measureDelivery returns what the peer has acknowledged, and the time since data was last sent. Both are 0 if unknown.
 func (s *runtimeStream) measureDelivery() (acknowledgedBytes uint64, idleTime time.Duration) {
-	_ = s.raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			acknowledgedBytes, idleTime = info.Bytes_acked, time.Duration(info.Last_data_sent)*time.Millisecond
-		}
-	})
-	return acknowledgedBytes, idleTime
+	info := s.getTCPInfo()
+	return info.Bytes_acked, time.Duration(info.Last_data_sent) * time.Millisecond
 }
 
 func (s *runtimeStream) Read(buffer []byte) (int, error) {
