@@ -36,18 +36,20 @@ func (c *Cluster) MeasureUsage(name string) (usage Usage, err error) {
 	return usage, err
 }
 
-// MeasureDiskBytes returns the space that the named process's data occupies, besides the fixed size of a journal.
+// MeasureDiskBytes returns the space that the named process's data occupies, besides the fixed sizes of a journal and a ballast.
 func (c *Cluster) MeasureDiskBytes(name string) (total int64) {
-	var journalBytes int64
+	var journalBytes, ballastBytes int64
 	// A file that is deleted during the walk occupies nothing.
 	_ = filepath.WalkDir(c.GetDataDirectory(name), func(path string, _ fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		if syscall.Lstat(path, &stat) == nil {
 			if total += stat.Blocks * 512; strings.HasPrefix(filepath.Base(path), "journal") {
 				journalBytes += stat.Blocks * 512
+			} else if filepath.Base(path) == "ballast" {
+				ballastBytes = stat.Blocks * 512
 			}
 		}
 		return nil
 	})
-	return total - min(journalBytes, wal.DefaultJournalBytes)
+	return total - min(journalBytes, wal.DefaultJournalBytes) - min(ballastBytes, wal.DefaultJournalBytes)
 }

@@ -71,6 +71,8 @@ type journal struct {
 	path string
 	// Maintain prepares file once isRequested, and then sets isReady.
 	isRequested, isReady atomic.Bool
+	// submittedCallID is from vfs.Monitor.StartCall. It orders PrepareSubmission before Finish, which otherwise only the kernel does.
+	submittedCallID atomic.Uint64
 
 	// The store's mutex guards these fields. The first two do not change once isReady.
 	file vfs.File
@@ -118,8 +120,6 @@ type JournalWrite struct {
 	end ids.Point
 	// next is the write that Join has added to this one, or nil.
 	next *JournalWrite
-	// callID is from vfs.Monitor.StartCall.
-	callID uint64
 }
 
 // StartJournalWrite returns, without I/O, the write for all log that is not durable. It returns nil
@@ -260,8 +260,9 @@ func (w *JournalWrite) WriteAndSync() error {
 // PrepareSubmission precedes a write that bypasses File. It may block, and any goroutine may call it.
 // It runs after the log was appended, so files that vanish later could as well have vanished after the write.
 func (w *JournalWrite) PrepareSubmission() {
-	w.callID = w.log.fs.StartCall()
+	callID := w.log.fs.StartCall()
 	w.checkFiles()
+	w.log.store.journal.submittedCallID.Store(callID)
 }
 
 // checkFiles fails each log of the write whose files a restart would not find.
@@ -278,7 +279,7 @@ func (w *JournalWrite) checkFiles() {
 // is no final error, even from a write that includes its sync, because a retry writes every byte again.
 func (w *JournalWrite) Finish(err error) error {
 	l, j := w.log, &w.log.store.journal
-	l.fs.FinishCall(w.callID)
+	l.fs.FinishCall(j.submittedCallID.Load())
 	j.releaseBuffer(w.Data)
 	if w.Data = nil; errors.Is(err, errJournalSync) {
 		return l.recordFailure(err)
