@@ -194,7 +194,7 @@ type probeObservation struct {
 }
 
 func (w *witnessShell) observeProbe(probe *wire.Probe) {
-	if w.probes.term != w.configuration.Term {
+	if isOwn := probe.Nonce.Boot == w.boot; isOwn && w.probes.term != w.configuration.Term {
 		w.probes = probeObservation{term: w.configuration.Term, firstCount: probe.Nonce.Count, answeredAt: w.readClock()}
 	}
 }
