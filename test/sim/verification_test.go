@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -74,4 +76,23 @@ func TestMemberWithAShorterWindowRepairsUndetectedDamageBeforeItReleases(t *test
 			})
 		})
 	}
+}
+
+// A change of the commit set can leave only members whose damage no read has found yet.
+func TestDamagedCommitSetRecoversFromAnAsyncStandby(t *testing.T) {
+	runScenario(t, func(p *parameters) { useLargeSegments(p); disableReads(p) }, func(c *scenario) {
+		applyToEach([]*host{c.n1, c.sync1}, (*host).damageFirstSegment)
+		c.sync2.killProcess()
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "1"})
+		c.waitFor("the commit set has two members", func() bool { return len(c.getNewest().CommitSet) == 2 })
+		applyToEach(c.listHosts(kindNode), (*host).cutPower)
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		term := c.getNewest().Term
+		var err error
+		if c.runFor(10 * time.Second); c.getNewest().Term == term {
+			err = errors.New("no primary is appointed")
+			c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: c.getNewest().Epoch})
+		}
+		knownbug.ExpectFailure(t, "A commit set whose disks all have damage needs an override", "no primary is appointed", err)
+	})
 }
