@@ -96,4 +96,3 @@ Open:
 ## Limits
 
 - If a window grows while the only holder of older log is silent, that holder loses its disk, and no ledger survives either, then nothing that still exists says that the log did.
-- If every disk has refused `node.json` for minutes and all nodes restart, the ages are too low by that time, and released log of an age window is reported as lost.

@@ -4,14 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/history"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // cutPowerWithoutRetention leaves a disk that has neither a ledger nor the age of the log.
-func (c *scenario) cutPowerWithoutRetention(h *host) {
+func (c *scenario) cutPowerWithoutRetention(h *host) { c.cutPowerWithRetention(h, nil) }
+
+func (c *scenario) cutPowerWithRetention(h *host, stored *history.Stored) {
 	identity, disk := h.getNode().core.GetIdentity(), h.getNode().disk
-	identity.Retention = nil
+	identity.Retention = stored
 	h.cutPower()
 	h.disk.memory.SetFault(nil)
 	c.require(disk.Identities.StoreIdentity(disk.Log.GetID(), identity) == nil, "cannot store the identity of %s", h)
@@ -123,5 +126,20 @@ func TestSecondLossOfRestoredLogIsRecorded(t *testing.T) {
 		c.n6.startProcess()
 		c.waitFor("the second loss is recorded", func() bool { return len(c.getNewest().Losses) > lossCount })
 		c.require(c.getNewest().Losses[lossCount].Ranges.GetFirst().Offset == 0, "the second loss omits offset 0: %+v", c.getNewest().Losses)
+	})
+}
+
+// Every node restarts with the node.json that it had minutes ago, as if no later write of that file had succeeded.
+func TestStaleAgesRecordNoLoss(t *testing.T) {
+	window := topology.HistoryWindow{Age: 150 * time.Second}
+	runScenario(t, func(p *parameters) { p.ownWindows = []topology.HistoryWindow{window} }, func(c *scenario) {
+		stale := map[*host]*history.Stored{}
+		applyToEach(c.listHosts(kindNode), func(h *host) { stale[h] = h.getNode().core.GetIdentity().Retention })
+		c.stopLoad()
+		c.runFor(window.Age + 10*time.Second)
+		applyToEach(c.listHosts(kindNode), func(h *host) { c.cutPowerWithRetention(h, stale[h]) })
+		applyToEach(c.listHosts(kindNode), (*host).startProcess)
+		c.runFor(window.Age)
+		c.requireCount("epoch: record_loss", 0)
 	})
 }

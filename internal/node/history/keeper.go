@@ -59,9 +59,11 @@ type Keeper struct {
 	// emptyEpoch, verificationEpoch, unusable and unverified are those of wire.Holding.
 	emptyEpoch, verificationEpoch ids.Epoch
 	unusable, unverified          ids.RangeSet
-	catalog                       Catalog
-	stored                        *Stored
-	storedAt                      time.Time
+	// released is that of wire.Holding.
+	released wire.Release
+	catalog  Catalog
+	stored   *Stored
+	storedAt time.Time
 }
 
 // SetLimits takes those of a Ship.
@@ -85,7 +87,7 @@ func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
 // DropPositions is for an override, after which positions are used again.
 func (k *Keeper) DropPositions() {
 	k.DropOrders()
-	k.ledger, k.primaryAges = nil, nil
+	k.ledger, k.primaryAges, k.released = nil, nil, wire.Release{}
 }
 
 // ReleaseLog releases what neither the node's windows nor another holder needs.
@@ -162,7 +164,7 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	holding := &wire.Holding{
 		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
 		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
-		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified,
+		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified, Released: k.released,
 	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
 	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -190,11 +191,29 @@ func (p *Planner) newLateLocator(c *Cluster) retention.Locator {
 		if window.Age == 0 {
 			return locate(window, trimOffset)
 		}
+		releasedEnd := p.findReleasedEnd(c, window)
 		if window.Age -= 2 * (window.Age/agePrecision + maxStoreInterval); window.Age <= 0 {
 			return ids.UnboundedPoint
 		}
-		return locate(window, trimOffset)
+		start := locate(window, trimOffset)
+		start.Position = max(start.Position, releasedEnd)
+		return start
 	}
+}
+
+// findReleasedEnd returns the position before which a member has seen the log leave window. Ages from an old node.json can be too low by any amount.
+func (p *Planner) findReleasedEnd(c *Cluster, window topology.HistoryWindow) (end ids.Position) {
+	for _, member := range c.Configuration.Members {
+		released := p.keeper.released
+		if s := c.findStandby(member.ID); s != nil {
+			released = cmp.Or(s.Holding, &wire.Holding{}).Released
+		}
+		keepsWindow := c.Configuration.Policy.History.Includes(window) || member.History != nil && member.History.Includes(window)
+		if keepsWindow && released.Epoch >= member.WindowsEpoch && released.End.Offset > c.Configuration.TrimOffset {
+			end = max(end, released.End.Position)
+		}
+	}
+	return end
 }
 
 // updateMembers follows the configuration alone, so a removal cannot leave a claim behind.

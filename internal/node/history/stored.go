@@ -21,6 +21,9 @@ type Stored struct {
 	Ages   []wire.LogAge `json:"ages,omitempty"`
 	// EmptyEpoch is that of wire.Holding.
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
+	// Released is that of wire.Holding. First starts the oldest segment at that time, or is nil if there was none.
+	Released wire.Release `json:"released,omitzero"`
+	First    *ids.Point   `json:"first,omitempty"`
 	// Saved is the saved position at that time.
 	Saved ids.Position `json:"saved_position"`
 }
@@ -32,6 +35,10 @@ func NewKeeper(r *Replica, log Log, stored *Stored) *Keeper {
 	if stored != nil {
 		k.ledger, k.ages, k.emptyEpoch = stored.Ledger, decodeAges(r.Now, stored.Ages), stored.EmptyEpoch
 		k.DropForeignAges()
+		k.released = stored.Released
+		if first := k.findOldestSegment(); r.Configuration != nil && first != nil && stored.First != nil && first.Position > stored.First.Position {
+			k.released = wire.Release{End: *first, Epoch: r.getEpoch()}
+		}
 	} else if r.Configuration != nil {
 		k.ages = estimateAges(r.Now, log)
 	}
@@ -40,8 +47,21 @@ func NewKeeper(r *Replica, log Log, stored *Stored) *Keeper {
 
 // TakeSnapshot returns what the node is to store.
 func (k *Keeper) TakeSnapshot(r *Replica) *Stored {
-	k.stored, k.storedAt = &Stored{Ledger: k.ledger, Ages: k.EncodeAges(r.Now), EmptyEpoch: k.updateEmptyEpoch(r), Saved: r.Saved.Position}, r.Now
+	k.storedAt, k.stored = r.Now, &Stored{
+		Ledger: k.ledger, Ages: k.EncodeAges(r.Now), EmptyEpoch: k.updateEmptyEpoch(r), Released: k.released, First: k.findOldestSegment(), Saved: r.Saved.Position,
+	}
 	return k.stored
+}
+
+// findOldestSegment returns its start, or nil if the node has no log.
+func (k *Keeper) findOldestSegment() *ids.Point {
+	if detached := k.log.ListDetached(); len(detached) > 0 {
+		return new(detached[0].First)
+	}
+	if state := k.log.GetState(); state.End.Position > 0 {
+		return new(state.First)
+	}
+	return nil
 }
 
 // IsSnapshotDue is true about once for each segment, which is also the unit in which log is released. A holder's

@@ -14,6 +14,8 @@ type Holding struct {
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
 	// First starts its oldest segment, intact or not.
 	First ids.Position `json:"first,omitempty"`
+	// Released is its last release of log that its stored ages did not reflect at a restart.
+	Released Release `json:"released,omitzero"`
 	// Ranges holds the intact and saved segments that a peer can copy.
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
 	// Damaged holds its other finished segments.
@@ -39,6 +41,12 @@ type Holding struct {
 func (h *Holding) AppendFrame(buffer []byte) []byte { return appendJSONFrame(buffer, TypeHolding, h) }
 
 func (h *Holding) getLog() ids.LogID { return h.Log }
+
+// Release says that the log before End had left a member's windows, as they were in Epoch or later.
+type Release struct {
+	End   ids.Point `json:"end"`
+	Epoch ids.Epoch `json:"epoch"`
+}
 
 // Source is a reachable holder of log that another member lacks.
 type Source struct {
