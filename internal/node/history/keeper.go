@@ -204,6 +204,9 @@ func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale boo
 		Member: r.Member.ID, Epoch: r.getEpoch(), Ranges: k.ListStored(r, state.End), Saved: r.Saved,
 		PolicyStart: windows[0], OwnStart: windows[len(windows)-1],
 	}
+	if state.Durable.Position < r.Saved.Position { // An async standby knows log to be saved before it has flushed it.
+		described.Saved = state.Durable
+	}
 	if described.Held = described.Ranges; k.limits.Epoch == described.Epoch {
 		described.Held = described.Ranges.SelectFrom(ids.Point{Position: k.limits.KeepFrom})
 	}

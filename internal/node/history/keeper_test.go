@@ -187,3 +187,23 @@ func TestNodeIsNotCompleteByADirectoryThatPrecedesANewMember(t *testing.T) {
 		}
 	}
 }
+
+// unflushedLog has flushed its log only up to durable.
+type unflushedLog struct {
+	fakeLog
+	durable ids.Offset
+}
+
+func (l *unflushedLog) GetState() wal.State {
+	state := l.fakeLog.GetState()
+	state.Stored, state.Durable = makePoint(l.durable), makePoint(l.durable)
+	return state
+}
+
+func TestUnflushedLogIsNoCopy(t *testing.T) {
+	r := newReplica()
+	described := NewKeeper(r, &unflushedLog{fakeLog{first: 700, end: 1050}, 1020}, &Stored{}).DescribeCopy(r, r.Saved.Position, false)
+	if actual := described.GetSavedRanges(); !slices.Equal(actual, makeRanges(700, 1020)) {
+		t.Errorf("the copy counts for %v, expected offsets 700 to 1019", actual)
+	}
+}
