@@ -97,9 +97,9 @@ func checkInheritedTarget(ctx context.Context, directory string, openArchive fun
 		if entry.path == "" {
 			continue
 		}
-		isInherited, err := settings.isInherited(ctx, directory, entry, Timeline(timeline), label, openArchive)
+		isInherited, isKnown, err := settings.isInherited(ctx, directory, entry, Timeline(timeline), label, openArchive)
 		if err == nil && !isInherited {
-			err = settings.checkTargetFollowsBackup(ctx, directory, entry, openArchive)
+			err = settings.checkTargetFollowsBackup(ctx, directory, entry, isKnown, openArchive)
 		}
 		if err != nil {
 			return err
@@ -112,8 +112,9 @@ func checkInheritedTarget(ctx context.Context, directory string, openArchive fun
 }
 
 // checkTargetFollowsBackup refuses a time or an LSN before the backup's checkpoint, at which PostgreSQL would
-// stop at its first chance. That covers an inherited one of which neither the files nor the history tell.
-func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory string, entry configurationEntry, openArchive func() (*archive, error)) error {
+// stop at its first chance. That covers an inherited one of which neither the files nor the log tell.
+// isNew is true if they show that it is not inherited.
+func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory string, entry configurationEntry, isNew bool, openArchive func() (*archive, error)) error {
 	start, err := readRecoveryStart(directory)
 	if start == nil {
 		return err
@@ -125,7 +126,6 @@ func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory s
 		isEarlier = err == nil && lsn <= start.LSN
 	case targetTimeName:
 		earliest, latest, err := c.parseTime(entry.value, "timezone")
-		_, isNew := findInManifest(directory, entry)
 		if isAmbiguous := err != nil || start.mayFollow(earliest) && !earliest.Equal(latest) && !latest.Before(start.checkpointTime); isAmbiguous && isNew {
 			return nil
 		} else if isAmbiguous {
@@ -174,27 +174,27 @@ func (c configuration) isOlderThanBackup(directory, path string, label []byte) b
 
 // isInherited judges an entry for a backup of timeline by the manifest, by the age of its file, or else by the
 // log's state of the server and the history of that timeline. A recovery_target_timeline counts only if the log has a later one.
-func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, label []byte, openArchive func() (*archive, error)) (bool, error) {
-	isInherited, isKnown := findInManifest(directory, entry)
+func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, label []byte, openArchive func() (*archive, error)) (isInherited, isKnown bool, _ error) {
+	isInherited, isKnown = findInManifest(directory, entry)
 	if !isKnown && c.isOlderThanBackup(directory, entry.path, label) {
 		isInherited, isKnown = true, true
 	}
 	if isKnown && (!isInherited || entry.name != targetTimelineName) {
-		return isInherited, nil
+		return isInherited, true, nil
 	}
 	a, err := openArchive()
 	if err != nil || entry.name == targetTimelineName && a.last.Timeline <= timeline {
-		return false, err
+		return false, false, err
 	}
 	history, err := a.getHistoryFile(ctx, timeline)
 	if err != nil && !errors.Is(err, ErrNotFound) {
-		return false, err
+		return false, false, err
 	}
 	if isInherited || c.wasUsedBefore(entry, history) {
-		return true, nil
+		return true, true, nil
 	}
 	state, err := a.findSourceState(ctx, Position{Timeline: timeline, LSN: a.recoveryStart})
-	return slices.Contains(state.Targets, entry.name+"="+entry.value), err
+	return slices.Contains(state.Targets, entry.name+"="+entry.value), state.Host != "" && !state.IsUnverified, err
 }
 
 // findInManifest tells whether the backup had the entry's line. That is known if the

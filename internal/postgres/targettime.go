@@ -12,8 +12,8 @@ import (
 const (
 	// maxCommitSearchBytes bounds the search for the last commit before a checkpoint.
 	maxCommitSearchBytes = 256 << 20
-	// maxZoneOffset bounds the distance of any time zone from UTC.
-	maxZoneOffset = 15 * time.Hour
+	// maxZoneOffset bounds the effect of an unknown last word: a zone, or PM in the server's zone.
+	maxZoneOffset = 24 * time.Hour
 )
 
 // zoneHours holds the names of zones that PostgreSQL takes for abbreviations, and so without daylight saving time.

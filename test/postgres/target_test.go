@@ -30,6 +30,7 @@ func TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest(t *testing.T) {
 		f.startManualRecovery("backup", fmt.Sprint("old-", index), target+promote, false).expectFailure("is before this backup")
 	}
 	f.startManualRecovery("backup", "new", "recovery_target_time = '"+middle+" EST'"+promote, false).awaitWritable().expectOnlyCommits("1")
+	f.startManualRecovery("backup", "other-format", "recovery_target_time = '"+strings.ReplaceAll(middle, "-", "/")+" -5'"+promote, false).awaitWritable().expectOnlyCommits("1")
 
 	f.writeFile("backup/postgresql.conf", "recovery_target = immediate"+promote)
 	require.NoError(t, os.Chtimes(f.getPath("backup", "postgresql.conf"), time.Time{}, time.Now().Add(-time.Hour)))
