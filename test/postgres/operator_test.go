@@ -268,9 +268,10 @@ func (r *operatorRun) promoteReplica() {
 	if signal != 0 {
 		r.stopDatabase(signal)
 	}
-	// Without a fence, it is still enough that nothing appends any more.
+	// Without a fence, it is enough that nothing appends any more, once the replica has read the log again.
 	if signal != 0 && r.random.IntN(2) == 0 {
 		r.receiver.stop(syscall.SIGKILL)
+		replica.awaitRestoreAttempt()
 	} else {
 		r.expectStatus(0, "", "postgres", "fence", "--dsn", replica.dsn)
 	}
