@@ -166,7 +166,7 @@ a gap, across which nothing can be restored: take a new base backup.`,
 			if err == nil && status.MinSavedOffset == 0 {
 				return errors.New("no reachable node has a saved record")
 			} else if err == nil {
-				change = topology.Change{Kind: topology.KindSkipArchive, Offset: status.MinSavedOffset}
+				change = topology.Change{Kind: topology.KindSkipArchive, Offset: status.MinSavedOffset, Lost: status.ListArchiveLosses()}
 			}
 			return err
 		})(command, nil)

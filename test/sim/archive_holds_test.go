@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,4 +79,93 @@ func TestLastCopyIsHeldOnceAReadOfItsObjectHasFailed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// moveHoldToArchive stops n6, and returns a position in its hold that only the archive has.
+func (c *scenario) moveHoldToArchive() ids.Position {
+	c.n6.killProcess()
+	position := ids.Position(c.writeHistory(128 << 10))
+	c.writeHistory(256 << 10)
+	c.waitFor("the nodes have released the hold of n6", func() bool { return c.findStandbyStatus(c.n6).IsHeldInArchive && c.haveRunningNodesReleased(position) })
+	return position
+}
+
+func (c *scenario) haveRunningNodesReleased(position ids.Position) bool {
+	return !slices.ContainsFunc(c.listHosts(kindNode), func(h *host) bool { return h.getNode() != nil && h.getNode().first <= position })
+}
+
+func TestBadObjectInAnArchivedHoldPinsNoOtherLog(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		segment := c.findObject(c.moveHoldToArchive())
+		c.flipObjectBit(segment.Key)
+		c.requireFailedRead(c.n1, segment)
+		c.waitFor("the status names the range", func() bool {
+			return slices.Equal(c.getArchiveStatus().Extent.Damaged, ids.RangeSet{segment.GetRange()})
+		})
+		end := ids.Position(c.writeHistory(256 << 10))
+		c.writeHistory(256 << 10)
+		c.waitFor("the nodes have released later log", func() bool { return c.haveRunningNodesReleased(end) })
+		c.flipObjectBit(segment.Key)
+		c.waitFor("the object is intact", func() bool { return len(c.getArchiveStatus().Extent.Damaged) == 0 })
+	})
+}
+
+func TestArchivedHoldIsLimitedInAnOutageOfTheStore(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		c.moveHoldToArchive()
+		c.setPolicy("max_hold_bytes", "1MiB")
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.writeHistory(256 << 10)
+		c.waitFor("n6 is charged", func() bool { return c.findStandbyStatus(c.n6).HeldBytes >= 256<<10 })
+		c.require(c.findMember(c.n6).State == topology.StateActive, "the hold of n6 was dropped below max_hold_bytes")
+		for range 4 {
+			c.writeHistory(256 << 10)
+		}
+		c.waitFor("the hold of n6 is dropped", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
+	})
+}
+
+func TestHoleThatOnlyANodeWithoutAccessCanFillIsChargedToTheArchive(t *testing.T) {
+	runScenario(t, useArchiveForever, func(c *scenario) {
+		c.setOwnWindow(c.n6, "until_trim")
+		c.store.unreachable[c.n6] = true
+		position := ids.Position(c.writeHistory(32<<10)) + 1
+		c.writeHistory(512 << 10)
+		c.runFor(3 * time.Second)
+		c.deleteSegments(func(segment archive.Segment) bool { return segment.GetRange().Contains(position) })
+		c.waitFor("the hole is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
+		c.setOwnWindow(c.n6, "default")
+		c.runFor(5 * time.Second)
+		c.require(c.getArchiveStatus().HeldBytes >= 512<<10, "the archive is charged with %d bytes, expected 512 KiB or more", c.getArchiveStatus().HeldBytes)
+	})
+}
+
+func TestGapIsRecordedUnderAPrimaryWithALongerWindow(t *testing.T) {
+	runScenario(t, func(p *parameters) { useArchiveForever(p); p.policy.Archive.AllowsGap = true }, func(c *scenario) {
+		c.setOwnWindow(c.n1, "until_trim")
+		c.maxRecordBytes = 1000
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.saveBytes(128 << 10)
+		c.hasSmallDisk = true
+		c.n4.disk.memory.SetCapacity(c.n4.disk.memory.GetUsedBytes() + c.reserveBytes + 8<<10)
+		c.waitFor("the archive's hold is dropped", func() bool { return c.getNewest().Archive.StartOffset > 0 })
+		c.n4.disk.memory.SetCapacity(c.diskBytes)
+	})
+}
+
+func TestNewArchiveMakesNoNodeCopyALongerWindow(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		c.setOwnWindow(c.n1, "until_trim")
+		position := ids.Position(c.writeHistory(32<<10)) + 1
+		c.writeHistory(512 << 10)
+		c.waitFor("n4 has released the old log", func() bool { return c.n4.getNode().first > position })
+		firstOffset := c.n4.getNode().log.GetState().First.Offset
+		c.setPolicy("archive_url", archiveURL)
+		c.waitFor("the old log is archived", func() bool {
+			status := c.getArchiveStatus()
+			return status != nil && status.Extent != nil && status.Extent.Ranges.GetFirst().Position <= position
+		})
+		c.require(c.getNewest().Archive.StartOffset >= firstOffset, "the nodes hold log from offset %d, expected %d or later", c.getNewest().Archive.StartOffset, firstOffset)
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+	})
 }

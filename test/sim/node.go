@@ -28,6 +28,7 @@ type nodeShell struct {
 	hasIdentityError bool
 	sinceTick        time.Duration
 	nodeObservation
+	chargeObservation
 }
 
 func startNode(p *process) error {
@@ -78,6 +79,7 @@ func (n *nodeShell) tick() {
 		n.core.Tick(n.readClock())
 		n.checkState()
 		n.checkHolds()
+		n.checkChargedLog()
 		n.sampleSaved()
 		n.countTrials()
 	}

@@ -38,16 +38,14 @@ func (c *Coordinator) ObserveLastSegment(now time.Time, policy *topology.Archive
 	return now.Sub(c.lastSegment.emptyAt) >= max(1, policy.GetInterval()-2*period)
 }
 
-// MeasureBacklog returns the size and the age of the saved log from hold on. measureAge is that of history.Keeper.
-func (c *Coordinator) MeasureBacklog(now time.Time, cluster *Cluster, hold ids.Position, measureAge func(time.Time, ids.Position) time.Duration) (heldBytes int64, lag time.Duration) {
-	log, saved := cluster.Log, cluster.Saved
-	heldBytes = int64(saved.Position - min(saved.Position, max(hold, log.GetState().First.Position)))
-	start := log.FindSegmentStart(hold)
-	if start.Offset >= saved.Offset {
-		return heldBytes, 0
+// MeasureLag returns the age of the saved log from hold on. measureAge is that of history.Keeper.
+func (c *Coordinator) MeasureLag(now time.Time, cluster *Cluster, hold ids.Position, measureAge func(time.Time, ids.Position) time.Duration) time.Duration {
+	start := cluster.Log.FindSegmentStart(hold)
+	if start.Offset >= cluster.Saved.Offset {
+		return 0
 	}
-	if next, isFinished := log.FindSegmentAfter(start.Position); isFinished || c.lastSegment.emptyAt.IsZero() {
-		return heldBytes, measureAge(now, max(next.Position, 1)-1)
+	if next, isFinished := cluster.Log.FindSegmentAfter(start.Position); isFinished || c.lastSegment.emptyAt.IsZero() {
+		return measureAge(now, max(next.Position, 1)-1)
 	}
-	return heldBytes, now.Sub(c.lastSegment.emptyAt)
+	return now.Sub(c.lastSegment.emptyAt)
 }

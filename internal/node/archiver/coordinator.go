@@ -175,13 +175,13 @@ func (c *Coordinator) recordFailure(now time.Time, failure wire.ArchiveFailure, 
 	c.penalties[c.uploader], c.failure, c.uploader = penalty{now, duration}, failure, 0
 }
 
-// electUploader prefers a node that has not failed lately, has the log that the archive lacks, and delays no commit.
+// electUploader prefers a node that may write, has not failed lately, has the log that the archive lacks, and delays no commit.
 func (c *Coordinator) electUploader(now time.Time, cluster *Cluster, candidates []Member) {
 	primary := cluster.Members[0]
 	lacking, end := primary.Stored, ids.UnboundedPoint.Position
 	if c.extent != nil {
 		end = c.extent.End.Position
-		lacking = ids.NewSuffix(ids.Point{Position: min(c.extent.Expired.Position, cluster.getKeepFrom())}).Subtract(c.extent.Ranges).Subtract(c.extent.Cold)
+		lacking = ids.NewSuffix(ids.Point{Position: min(c.extent.Expired.Position, cluster.getKeepFrom())}).Subtract(c.extent.Ranges)
 	}
 	rank := func(m Member) []int64 {
 		penalty := c.penalties[m.ID]
@@ -191,7 +191,7 @@ func (c *Coordinator) electUploader(now time.Time, cluster *Cluster, candidates 
 		}
 		isLate := m.Lag > maxUploaderLag && m.Tail <= end // While it has a backlog to upload, its lag delays nothing.
 		return []int64{
-			recency, lacking.Subtract(m.Stored).CountBytes(), countIf(isLate),
+			countIf(m.Report.Write.Fault != ""), recency, lacking.Subtract(m.Stored).CountBytes(), countIf(isLate),
 			countIf(m.ID == primary.ID) + countIf(cluster.Configuration.IsInCommitSet(m.ID)), countIf(m.ID != c.uploader), countIf(m.Site != primary.Site),
 		}
 	}
@@ -208,14 +208,15 @@ func countIf(condition bool) int64 {
 	return 0
 }
 
-// FindConfirmation starts the archive with the policy's window or the primary's log, whichever is longer, unless it has inherited older log.
+// FindConfirmation starts the archive with the policy's window, unless it has inherited older log.
+// Every node copies and holds what the archive lacks from there on, so no longer window may count.
 func (c *Coordinator) FindConfirmation(now time.Time, cluster *Cluster) (topology.Change, bool) {
 	configuration := cluster.Configuration
 	id, nodeCount := c.chooseStore(now, cluster)
 	change := topology.Change{Kind: topology.KindConfirmArchive, Value: string(id), Reason: fmt.Sprintf("%d of %d nodes reach it", nodeCount, len(configuration.Members))}
 	if len(configuration.Archive.Ancestors) == 0 {
 		window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}
-		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, cluster.Log.GetState().First.Offset)
+		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, max(window[0].Offset, cluster.Log.GetState().First.Offset))
 	}
 	return change, nodeCount > 0
 }
@@ -275,7 +276,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 	return holder
 }
 
-// GetStatus leaves out Lag and HeldBytes, which MeasureBacklog returns.
+// GetStatus leaves out Lag and HeldBytes.
 func (c *Coordinator) GetStatus(now time.Time, cluster *Cluster) *wire.ArchiveStatus {
 	status := &wire.ArchiveStatus{Extent: c.extent, Failure: c.failure, HasSecondUploader: !c.duplicatedAt.IsZero() && now.Sub(c.duplicatedAt) < incidentMemory}
 	if uploader := cluster.Configuration.FindMember(c.uploader); uploader != nil {

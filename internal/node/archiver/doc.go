@@ -9,6 +9,8 @@ import "time"
 const (
 	// checkInterval is the period at which every node reads the archive's identity, and the uploader lists the store.
 	checkInterval = 5 * time.Second
+	// writeCheckInterval is the period at which every node tests its permission to write.
+	writeCheckInterval = time.Minute
 	// retryDelay follows a failure of the store, and is the least time between two elections.
 	retryDelay = time.Second
 	// maxUploaderLag is how far behind the primary an uploader may be, if a better node exists.

@@ -40,3 +40,13 @@ func TestUnreadableLogIsLostOnlyOnEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNodeWithColdLogIsElected(t *testing.T) {
+	f := newFixture()
+	f.advance(0)
+	f.Members[local].Stored = ids.NewSuffix(newPoint(10))
+	f.sendResult(&wire.ArchiveExtent{Cold: ids.RangeSet{{End: newPoint(10)}}, End: newPoint(10)}, wire.ArchiveFailure{})
+	if uploader := f.advance(retryDelay); uploader != "remote" {
+		t.Errorf("the uploader is %s, expected remote", uploader)
+	}
+}

@@ -34,6 +34,8 @@ type Local struct {
 	// Saved, Absent and Unavailable are those of archive.Task.
 	Saved               ids.Position
 	Absent, Unavailable ids.RangeSet
+	// Fingerprint is the last result of Worker.GetFingerprint that was not empty, perhaps from before a restart.
+	Fingerprint string
 	// IsCurrentPrimary is true if Configuration is known to be the newest.
 	IsCurrentPrimary bool
 }
@@ -53,9 +55,9 @@ type Worker struct {
 	// segmentBytes is the policy's, as of the uploader's last task.
 	segmentBytes int64
 	// These count the jobs in progress, also those of a stopped uploader.
-	isChecking, isUploading         bool
-	stagingCount                    int
-	checkAt, uploadAt, readFailedAt time.Time
+	isChecking, isUploading                       bool
+	stagingCount                                  int
+	checkAt, writeCheckAt, uploadAt, readFailedAt time.Time
 }
 
 // NewWorker returns a Worker for a node that has no configuration yet.
@@ -125,6 +127,14 @@ func (w *Worker) updateSuspects(now time.Time) {
 
 // GetReport returns what the primary should know.
 func (w *Worker) GetReport() wire.ArchiveReport { return w.report }
+
+// GetFingerprint returns that of the archive, or an empty string while the node has not reached it.
+func (w *Worker) GetFingerprint() string {
+	if w.handle == nil {
+		return ""
+	}
+	return w.handle.GetFingerprint()
+}
 
 // GetExtent returns the last that the primary sent, or nil.
 func (w *Worker) GetExtent() *wire.ArchiveExtent { return w.order.Extent }
@@ -225,7 +235,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	task := &archive.Task{
 		Log: ids.DefaultLog, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
-		Unavailable: local.Unavailable, Suspects: w.order.Suspects.GetList(),
+		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(),
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
@@ -240,16 +250,21 @@ func (w *Worker) finishUpload(now time.Time, uploader *archive.Uploader, epoch i
 	}
 	if w.report.Epoch, w.report.Extent, w.report.Upload = epoch, uploader.GetExtent(), describeFailure(err); err != nil {
 		w.logger.Warn("cannot extend the archive", "error", err)
-		w.uploadAt = now.Add(retryDelay)
+		w.uploadAt, w.writeCheckAt = now.Add(retryDelay), time.Time{}
 	}
 }
 
 func (w *Worker) startCheck(local *Local, isStale bool) Job {
 	w.isChecking = true
-	handle, configuration, isCurrentPrimary := w.handle, local.Configuration, local.IsCurrentPrimary
+	configuration, fingerprint, isCurrentPrimary := local.Configuration, local.Fingerprint, local.IsCurrentPrimary
+	checksWrite := w.report.Write.Fault != "" || !w.checkAt.Before(w.writeCheckAt)
+	var handle *archive.Archive
+	var writeError error
 	return Job{
 		func(access *archive.Access) (err error) {
-			handle, err = access.Open(configuration, handle, isCurrentPrimary)
+			if handle, err = access.Open(configuration, fingerprint, isCurrentPrimary); err == nil && checksWrite {
+				writeError = handle.CheckWritePermission(access.Lifetime, checkInterval)
+			}
 			return err
 		},
 		func(now time.Time, err error) {
@@ -259,6 +274,9 @@ func (w *Worker) startCheck(local *Local, isStale bool) Job {
 			}
 			if w.isChecking, w.report.Access, w.checkAt = false, failure, now.Add(retryDelay); w.uploader != nil {
 				w.report.Progress = w.uploader.GetProgress()
+			}
+			if err == nil && checksWrite {
+				w.report.Write, w.writeCheckAt = describeFailure(writeError), now.Add(writeCheckInterval)
 			}
 			if err == nil {
 				handle.Suspects = w.suspects

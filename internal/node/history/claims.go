@@ -63,12 +63,19 @@ func (p *Planner) findRestoredLog(c *Cluster) (restored ids.RangeSet) {
 // findHoldStart returns the position from which the nodes keep all log for s, or an unbounded one.
 func (p *Planner) findHoldStart(s *Standby) ids.Position {
 	assignment := p.plan.Find(s.ID)
-	if assignment.HasNoHold || assignment.IsInArchive {
+	if assignment.HasNoHold {
 		return ids.UnboundedPoint.Position
 	}
 	// The acknowledgement is newer than the plan.
 	from := max(assignment.End, s.Ack.Durable.Position, min(p.keeper.log.GetState().First.Position, p.plan.SharedFrom))
-	return assignment.Held.SelectFrom(ids.Point{Position: from}).GetFirst().Position
+	held := assignment.Held
+	if archive := p.plan.Find(topology.ArchiveHolder); assignment.UsesArchive {
+		// Log that a working archive is about to take is charged to that. In an outage, s is charged with it too.
+		if held = held.Intersect(p.plan.Available).Subtract(archive.Has); archive.Contact >= retention.Reachable {
+			held = held.Subtract(archive.Held)
+		}
+	}
+	return held.SelectFrom(ids.Point{Position: from}).GetFirst().Position
 }
 
 // FindDeliverableStart returns the position from which the other standbys have all log up to limit, where the primary's starts.
@@ -210,14 +217,32 @@ func (p *Planner) FindArchiveHold() ids.Position {
 	return archive.Held.Intersect(p.plan.Available).GetFirst().Position
 }
 
-// findArchiveGap gives up the archive's claim, under archive_on_full = "gap".
-func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
-	hold, windowStart := p.FindArchiveHold(), p.keeper.log.FindSegmentStart(p.keeper.FindWindowStart(&c.Replica).Position)
-	filling := p.findFillingMember(c, topology.ArchiveHolder, hold)
-	if !c.Configuration.Policy.Archive.AllowsGap || filling == nil || hold >= windowStart.Position || windowStart.Offset <= c.Configuration.Archive.StartOffset {
-		return topology.Change{}, false
+// MeasureArchiveHold returns the most saved log that a reachable member may not release because of the archive.
+func (p *Planner) MeasureArchiveHold(saved ids.Point) (heldBytes int64) {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	for index := range p.plan.Assignments {
+		if node := &p.plan.Assignments[index]; archive != nil && node != archive && node.Contact >= retention.Reachable {
+			pinned := ids.NewRangeSet(ids.Range{First: ids.Point{Position: p.plan.FindPin(archive, node)}, End: saved})
+			heldBytes = max(heldBytes, pinned.Intersect(node.Has).CountBytes())
+		}
 	}
-	return topology.Change{Kind: topology.KindDropArchiveHold, Offset: windowStart.Offset, Reason: "the archive's hold would fill the disk of " + filling.Name}, true
+	return heldBytes
+}
+
+// findArchiveGap gives up the archive's claim up to the windows of a member that it fills, under archive_on_full = "gap".
+func (p *Planner) findArchiveGap(c *Cluster) (topology.Change, bool) {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	for index := range p.plan.Assignments {
+		node := &p.plan.Assignments[index]
+		if archive == nil || !c.Configuration.Policy.Archive.AllowsGap || !p.isFilling(c, node.Member) {
+			continue
+		}
+		pin, limit := max(p.plan.FindPin(archive, node), node.Has.GetFirst().Position), node.Windows.GetStart().Position
+		if start := p.keeper.log.FindSegmentStart(limit); pin < min(limit, start.Position) && start.Offset > c.Configuration.Archive.StartOffset {
+			return topology.Change{Kind: topology.KindDropArchiveHold, Offset: start.Offset, Reason: "the archive's hold would fill the disk of " + node.Name}, true
+		}
+	}
+	return topology.Change{}, false
 }
 
 // isExpected reports whether holder is reachable, or has only just lost its link.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -32,7 +33,8 @@ func (n *Node) runArchiveJobs(now time.Time) {
 	if n.member == nil || n.follower.isDiscarding || n.halted || n.getPolicy().Archive.URL == "" {
 		return
 	}
-	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position}
+	n.identity.ArchiveFingerprint = cmp.Or(n.archive.GetFingerprint(), n.identity.ArchiveFingerprint)
+	local := archiver.Local{Configuration: n.GetConfiguration(), Log: n.log, Saved: n.saved.Position, Fingerprint: n.identity.ArchiveFingerprint}
 	local.IsCurrentPrimary = n.primary != nil && readview.MeasureStaleness(n.primary.getFreshTime(), now) <= maxCopyStaleness
 	if directory := n.keeper.GetDirectory(); directory != nil {
 		local.Absent, local.Unavailable = directory.Absent, directory.Unavailable
@@ -137,6 +139,6 @@ func (p *primary) getArchiveStatus(now time.Time) *wire.ArchiveStatus {
 	}
 	coordinator, cluster := p.getArchiveCoordinator(), p.describeArchiveCluster()
 	status := coordinator.GetStatus(now, cluster)
-	status.HeldBytes, status.Lag = coordinator.MeasureBacklog(now, cluster, p.planner.FindArchiveHold(), p.node.keeper.MeasureAge)
+	status.HeldBytes, status.Lag = p.planner.MeasureArchiveHold(cluster.Saved), coordinator.MeasureLag(now, cluster, p.planner.FindArchiveHold(), p.node.keeper.MeasureAge)
 	return status
 }

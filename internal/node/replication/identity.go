@@ -32,6 +32,8 @@ type Identity struct {
 	Member        ids.MemberID            `json:"member,omitempty"`
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
 	Retention     *history.Stored         `json:"retention,omitempty"`
+	// ArchiveFingerprint tells a store that has lost every object from another one.
+	ArchiveFingerprint string `json:"archive_fingerprint,omitempty"`
 }
 
 // identityDocument is the identity of ids.DefaultLog, and those of the directory's other logs.

@@ -47,6 +47,24 @@ func (s *Status) getArchiveView() *wire.ArchiveStatus {
 	return s.primary.Primary.Archive
 }
 
+// ListArchiveLosses returns the first ranges whose objects are missing or damaged, as many as a change takes.
+func (s *Status) ListArchiveLosses() (lost ids.RangeSet) {
+	if view := s.getArchiveView(); view != nil && view.Extent != nil {
+		lost = view.Extent.Missing.Union(view.Extent.Damaged)
+	}
+	return lost[:min(len(lost), topology.MaxLosses)]
+}
+
+// listUploadableLog returns the log of the reachable members that can write to the archive.
+func (s *Status) listUploadableLog() (uploadable ids.RangeSet) {
+	for _, member := range s.Members {
+		if node := member.node; node != nil && member.Connected && node.Archive != nil && cmp.Or(node.Archive.Access, node.Archive.Write).Fault == "" {
+			uploadable = uploadable.Union(node.Copy.Ranges)
+		}
+	}
+	return uploadable
+}
+
 // findArchivedRanges returns the longest account of the archived log that a reachable member has.
 func (s *Status) findArchivedRanges() (archived ids.RangeSet) {
 	for _, member := range s.Members {
@@ -119,7 +137,7 @@ func (l *findingList) diagnoseArchive(status *Status) {
 	if view.Extent == nil {
 		return
 	}
-	l.diagnoseObjects(view.Extent)
+	l.diagnoseObjects(view.Extent, status.listUploadableLog())
 	if gap := view.Extent.Gap; gap != nil && gap.First.Position > 0 && status.Time.Sub(gap.Time) < archiveEventAge {
 		l.add(SeverityWarning, "archive_gap", "", "offsets %d to %d were given up while the archive lacked them, and nothing can be restored across them; take a new base backup",
 			gap.First.Offset, gap.End.Offset-1)
@@ -131,9 +149,11 @@ func (l *findingList) diagnoseArchive(status *Status) {
 }
 
 // diagnoseObjects reports what the uploader has not replaced, which it does within seconds if a node has the log.
-func (l *findingList) diagnoseObjects(extent *wire.ArchiveExtent) {
+func (l *findingList) diagnoseObjects(extent *wire.ArchiveExtent, uploadable ids.RangeSet) {
 	const remedy = "unless a node has them, restore the objects from the bucket's versions or a backup, or take a new base backup and accept the gap"
-	if len(extent.Missing) > 0 {
+	if len(extent.Missing) > 0 && len(extent.Missing.Subtract(uploadable)) == 0 {
+		l.add(SeverityWarning, "archive_log_missing", "", "the archive has no object for %s; a node has that log, and uploads it", formatArchiveRanges(extent.Missing))
+	} else if len(extent.Missing) > 0 {
 		l.add(SeverityCritical, "archive_log_missing", "epochlog archive release", "the archive has no object for %s; %s", formatArchiveRanges(extent.Missing), remedy)
 	}
 	if len(extent.Damaged) > 0 {
@@ -165,6 +185,9 @@ func (l *findingList) diagnoseInheritance(status *Status, extent *wire.ArchiveEx
 
 // diagnoseArchiveAccess leaves out a failure that diagnoseUploads reports for the whole cluster.
 func (l *findingList) diagnoseArchiveAccess(name string, report *wire.ArchiveReport, view *wire.ArchiveStatus) {
+	if report.Write.Fault != "" && report.Access.Fault == "" {
+		l.add(SeverityWarning, "archive_no_access", "", "%s may not write to the archive, and so cannot take over the uploads: %s", name, report.Write.Message)
+	}
 	switch failure := cmp.Or(report.Access, report.Read); failure.Fault {
 	case "", view.Failure.Fault, wire.ArchiveCold:
 	case wire.ArchiveDamaged:

@@ -43,3 +43,26 @@ func TestArchiveFindings(t *testing.T) {
 		require.Equal(t, "findings of an archive that is "+name, strings.Join(actual, " "), example.expected)
 	}
 }
+
+func TestMissingLogIsCriticalOnlyIfNoNodeCanUploadIt(t *testing.T) {
+	missing := ids.RangeSet{{End: ids.Point{Position: 90, Offset: 9}}}
+	for expected, node := range map[string]*wire.NodeStatus{
+		"warning archive_log_missing":  {Copy: topology.Copy{Ranges: missing}, Archive: &wire.ArchiveReport{}},
+		"critical archive_log_missing": {Archive: &wire.ArchiveReport{}},
+		"warning archive_no_access critical archive_log_missing": {
+			Copy: topology.Copy{Ranges: missing}, Archive: &wire.ArchiveReport{Write: wire.ArchiveFailure{Fault: wire.ArchiveUnreachable}},
+		},
+	} {
+		status := &Status{
+			Configuration: &topology.Configuration{}, Archive: &ArchiveStatus{}, Members: []MemberStatus{{Connected: true, node: node}},
+			primary: &wire.NodeStatus{Primary: &wire.PrimaryStatus{Archive: &wire.ArchiveStatus{Extent: &wire.ArchiveExtent{Missing: missing}}}},
+		}
+		var findings findingList
+		findings.diagnoseArchive(status)
+		var actual []string
+		for _, finding := range findings {
+			actual = append(actual, string(finding.Severity), finding.Code)
+		}
+		require.Equal(t, "findings", strings.Join(actual, " "), expected)
+	}
+}

@@ -65,6 +65,10 @@ type Assignment struct {
 	Held ids.RangeSet
 	// IsInArchive is true if the start of its hold was left to the archive.
 	IsInArchive bool
+	// UsesArchive is true if any part of it was.
+	UsesArchive bool
+	// holdFrom is the position from which every node keeps log for it, whatever that node has.
+	holdFrom ids.Position
 	// KeepFrom is the position from which it keeps log for the others. The archive expires nothing after it.
 	KeepFrom ids.Position
 }
@@ -294,7 +298,7 @@ func (d *decision) findMissing() {
 			}
 			// An outage of the archive stops the release of that hold, but makes no node copy it.
 			_, a.IsInArchive = archived.Find(hold.GetFirst().Position)
-			hold = hold.Subtract(archived)
+			a.UsesArchive, hold = len(hold.Intersect(archived)) > 0, hold.Subtract(archived)
 		}
 		if a.Contact != Unknown {
 			d.SharedFrom = min(d.SharedFrom, hold.Intersect(d.Available).GetFirst().Position)
@@ -305,7 +309,10 @@ func (d *decision) findMissing() {
 // findKept gives each node its own limit. Log is released from the start only, so
 // one limit for all would let the backfill of a long window stop every short one.
 func (d *decision) findKept() {
-	var held ids.RangeSet
+	var held, unfetchable ids.RangeSet
+	if d.archive != nil { // No node can copy a cold or lost object, so it must not pin the archived log after it.
+		unfetchable = everything.Subtract(ids.NewSuffix(ids.Point{Position: d.archive.End, Offset: d.archive.Has.GetEnd().Offset})).Subtract(d.Available)
+	}
 	unrecorded := everything
 	if d.Configuration.HasCompleteBaseline() {
 		unrecorded = d.Configuration.Baseline.Absent
@@ -313,8 +320,9 @@ func (d *decision) findKept() {
 	claimedFrom, holdsFrom := d.Windows.GetStart().Position, ids.UnboundedPoint.Position
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
-		if !a.HasNoHold {
-			holdsFrom = min(holdsFrom, a.Held.SelectFrom(ids.Point{Position: a.End}).GetFirst().Position)
+		if a.holdFrom = ids.UnboundedPoint.Position; !a.HasNoHold {
+			a.holdFrom = a.Held.Subtract(unfetchable).SelectFrom(ids.Point{Position: a.End}).GetFirst().Position
+			holdsFrom = min(holdsFrom, a.holdFrom)
 		}
 		if held = held.Union(a.Held); isAbandoned(d.Configuration.FindMember(a.Member)) {
 			held = held.Union(a.Missing.Intersect(unrecorded)) // Its loss would otherwise leave no trace.
@@ -327,9 +335,17 @@ func (d *decision) findKept() {
 		if a == d.archive {
 			a.KeepFrom = min(claimedFrom, d.Locate(d.Configuration.Policy.Archive.GetWindow(), 0).Position)
 		} else {
-			// It may copy or repair log before it gets the next limit, so that does not depend on what it has alone.
-			expected := a.Has.Union(a.Missing).Union(a.Pending).Union(a.Damaged.Intersect(d.Available))
-			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(expected).GetFirst().Position)
+			a.KeepFrom = min(holdsFrom, a.End, held.Intersect(d.listExpectedLog(a)).GetFirst().Position)
 		}
 	}
+}
+
+// listExpectedLog returns what node has, or may copy or repair before it gets the next limit.
+func (p *Plan) listExpectedLog(node *Assignment) ids.RangeSet {
+	return node.Has.Union(node.Missing).Union(node.Pending).Union(node.Damaged.Intersect(p.Available))
+}
+
+// FindPin returns the limit that holder alone sets for the KeepFrom of node.
+func (p *Plan) FindPin(holder, node *Assignment) ids.Position {
+	return min(holder.holdFrom, holder.Held.Intersect(p.listExpectedLog(node)).GetFirst().Position)
 }

@@ -37,6 +37,8 @@ type Archive struct {
 	ID ArchiveID `json:"id,omitempty"`
 	// StartOffset is the offset before which no log is held for the archive.
 	StartOffset ids.Offset `json:"start_offset,omitempty"`
+	// Released is the lost log that a later release, which did not raise StartOffset, has given up. It is immutable.
+	Released ids.RangeSet `json:"released,omitempty"`
 	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
 	Ancestors []Ancestor `json:"ancestors,omitempty"`
 	// FormerAncestors holds the Ancestors of an earlier URL. Their cursors stay valid, although their objects are out of reach.
@@ -164,9 +166,14 @@ func skipArchive(c *Configuration, change Change) error {
 		return Refuse("the cluster has no archive: archive_url is not set")
 	case change.Kind == KindDropArchiveHold && !c.Policy.Archive.AllowsGap:
 		return Refuse("archive_on_full is refuse, so only an operator may release the archive's hold")
-	case change.Offset <= c.Archive.StartOffset:
+	case len(change.Lost) > MaxLosses:
+		return Refuse("a release has %d ranges, expected at most %d", len(change.Lost), MaxLosses)
+	case change.Offset > c.Archive.StartOffset:
+		c.Archive.StartOffset, c.Archive.Released = change.Offset, nil
+	case len(ids.NewRangeSet(change.Lost...).Subtract(c.Archive.Released)) > 0:
+		c.Archive.Released = ids.NewRangeSet(change.Lost...)
+	default:
 		return ErrAlreadyDone
 	}
-	c.Archive.StartOffset = change.Offset
 	return nil
 }

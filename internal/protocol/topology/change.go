@@ -36,7 +36,7 @@ const (
 	KindPauseFailover Kind = "pause_failover"
 	// KindSetDatabase replaces the configuration's Database, which may be nil.
 	KindSetDatabase Kind = "set_database"
-	// KindSkipArchive releases the archive's hold on the log before Offset.
+	// KindSkipArchive releases the archive's hold on the log before Offset. If that is done already, it gives up Lost.
 	KindSkipArchive Kind = "skip_archive"
 	// KindRevoke adds Revocation.
 	KindRevoke Kind = "revoke"

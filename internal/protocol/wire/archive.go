@@ -127,6 +127,8 @@ type ArchiveReport struct {
 	// ID is from the identity object, if the node has ever read it. Access is the result of the last try.
 	ID     topology.ArchiveID `json:"id,omitempty"`
 	Access ArchiveFailure     `json:"access,omitzero"`
+	// Write is set if the store denies the node's writes.
+	Write ArchiveFailure `json:"write,omitzero"`
 	// Extent and Upload are the results of its work under Assignment.
 	Assignment Stamp          `json:"assignment,omitempty"`
 	Extent     *ArchiveExtent `json:"extent,omitempty"`
@@ -153,7 +155,7 @@ type ArchiveStatus struct {
 	// Uploader is empty while no node can upload.
 	Uploader string         `json:"uploader,omitempty"`
 	Extent   *ArchiveExtent `json:"extent,omitempty"`
-	// HeldBytes is the saved log that every node keeps because it is not archived.
+	// HeldBytes is the most saved log that a node keeps because the archive lacks it, or log before it.
 	HeldBytes int64 `json:"held_bytes"`
 	// Lag is for how long the oldest record that is not archived has been saved.
 	Lag time.Duration `json:"lag_ns"`

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,17 +24,25 @@ type Access struct {
 	Budget *semaphore.Weighted
 }
 
-// Open returns the archive of configuration. known, which may be nil, is an earlier result. A new identity is created only
+// Open returns the archive of configuration. fingerprint is that of Reopen. A new identity is created only
 // until the cluster has agreed on one. After that, a store without it is another machine's directory, or an unmounted volume.
 // isNewest says that no later configuration exists.
-func (a *Access) Open(configuration *topology.Configuration, known *Archive, isNewest bool) (*Archive, error) {
+func (a *Access) Open(configuration *topology.Configuration, fingerprint string, isNewest bool) (*Archive, error) {
 	store, err := a.OpenStore(configuration.Policy.Archive.URL)
 	if err != nil {
 		return nil, err
 	}
 	agreed := &configuration.Archive
 	if agreed.ID != "" {
-		return Reopen(a.Lifetime, store, Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, known)
+		return Reopen(a.Lifetime, store, Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, fingerprint)
+	}
+	if count := len(agreed.Ancestors); count > 0 {
+		parent := agreed.Ancestors[count-1].Cluster
+		if entries, err := store.List(a.Lifetime, string(parent), "", 1); err != nil {
+			return nil, err
+		} else if len(entries) == 0 {
+			return nil, fmt.Errorf("%w: it has no object of cluster %s, from which this one was restored", ErrWrongStore, parent)
+		}
 	}
 	if !isNewest {
 		if err := CheckUnused(a.Lifetime, store, configuration.Cluster); err != nil {

@@ -6,7 +6,7 @@
 //   - An object is written once, conditionally, and holds saved log only.
 //   - A segment's name ends a prefix of the log: it has the last batch's term and checksum.
 //     So the branches that an override leaves share no name, and a term history selects one.
-//   - An uploader commits its segments in order, so a crash leaves no hole.
+//   - An uploader commits its segments in order, and older log in reverse order, so a crash leaves no hole.
 //   - The history of a term is stored before any segment that ends in it.
 //   - No segment needs another object to be read, and the uploader writes every other object
 //     again if it is lost. A key that is not ours is ignored.
@@ -16,8 +16,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -99,7 +102,7 @@ func Create(ctx context.Context, store Store, identity Identity) (*Archive, erro
 	if err = writeDocument(ctx, store, getIdentityKey(cluster), a.Identity); err == nil {
 		return nil, errors.New("the store overwrote an object although the request had If-None-Match; the archive needs conditional writes")
 	}
-	a.isOwn, a.fingerprint = true, store.GetFingerprint()
+	a.isOwn, a.fingerprint = true, a.readFingerprint()
 	return a, ignoreExisting(err)
 }
 
@@ -116,18 +119,36 @@ func CheckUnused(ctx context.Context, store Store, cluster ids.ClusterID) error 
 	return err
 }
 
-// Reopen opens the archive that a cluster has agreed on, or returns ErrWrongStore. known, which may
-// be nil, is an earlier result.
-func Reopen(ctx context.Context, store Store, identity Identity, known *Archive) (*Archive, error) {
-	a := &Archive{Identity: identity, store: store, isOwn: true}
-	if known != nil && known.ID == identity.ID {
-		a.fingerprint = known.fingerprint
-	}
+// Reopen opens the archive that a cluster has agreed on, or returns ErrWrongStore. fingerprint, which may
+// be empty, is the GetFingerprint of an earlier result.
+func Reopen(ctx context.Context, store Store, identity Identity, fingerprint string) (*Archive, error) {
+	a := &Archive{Identity: identity, store: store, isOwn: true, fingerprint: fingerprint}
 	if err := a.CheckIdentity(ctx); err != nil {
 		return nil, err
 	}
-	a.fingerprint = store.GetFingerprint()
+	a.fingerprint = a.readFingerprint()
 	return a, nil
+}
+
+// GetFingerprint identifies this archive and the store in which it was found.
+func (a *Archive) GetFingerprint() string { return a.fingerprint }
+
+func (a *Archive) readFingerprint() string {
+	if location := a.store.GetFingerprint(); location != "" {
+		return string(a.ID) + " " + location
+	}
+	return ""
+}
+
+// CheckWritePermission writes the identity again, which changes nothing. It returns only a denial, and no other failure.
+func (a *Archive) CheckWritePermission(ctx context.Context, timeout time.Duration) error {
+	_, err := callWithTimeout(ctx, timeout, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, writeDocument(ctx, a.store, getIdentityKey(a.Cluster), a.Identity)
+	})
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return nil
 }
 
 // CheckIdentity fails unless the store still holds this archive. It writes a lost identity again
@@ -139,7 +160,7 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 	} else if !isUnreadable(cause) {
 		return cause
 	}
-	if a.fingerprint == "" || a.fingerprint != a.store.GetFingerprint() {
+	if a.fingerprint == "" || a.fingerprint != a.readFingerprint() {
 		if entries, err := a.store.List(ctx, string(a.Cluster), "", 1); err != nil {
 			return err
 		} else if len(entries) == 0 { // The cause is not wrapped, or it would pass for absent log.

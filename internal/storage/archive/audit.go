@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -54,37 +55,33 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 	if err := l.archive.CheckIdentity(ctx); err != nil {
 		return err
 	}
-	if err := u.storeBranch(ctx, l, task); err != nil {
-		return err
-	}
 	uncopied := u.inherited
-	if !u.isSurveyed {
-		if err := u.surveyStore(ctx, l, source, task); err != nil {
-			return err
-		}
-	}
-	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.storeClaim, u.listNextSegments, u.checkSuspects} {
-		if err := step(ctx, l, source, task); err != nil {
-			return err
-		}
-	}
 	// An ancestor records an expiry before it deletes, so this must follow the listing.
-	next := u.start
-	if next.expired, err = l.skipAncestorExpiry(ctx, next.expired, uncopied); err == nil && next != u.start {
-		err = u.replaceStart(ctx, l, next)
+	followAncestor := func(ctx context.Context, l *Log, _ Source, _ *Task) (err error) {
+		next := u.start
+		if next.expired, err = l.skipAncestorExpiry(ctx, next.expired, uncopied); err != nil || next == u.start {
+			return err
+		}
+		return u.replaceStart(ctx, l, next)
 	}
-	if err != nil {
-		return err
+	for _, step := range []func(context.Context, *Log, Source, *Task) error{
+		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkFirstGap,
+	} {
+		if stepError := step(ctx, l, source, task); errors.Is(stepError, ErrFull) { // Expiry needs the remaining steps.
+			err = stepError
+		} else if stepError != nil {
+			return stepError
+		}
 	}
 	u.audit.auditedAt, u.blocked, u.unfinished = task.Now, nil, nil
 	// The nodes must hold lost log at once, since its upload may take long or fail.
 	if reported := cmp.Or(u.GetExtent(), u.known); reported != nil && len(reported.Ranges.Subtract(u.getReadable()).Intersect(u.getClaimed())) > 0 {
 		u.publishExtent(source, task)
 	}
-	return nil
+	return err
 }
 
-func (u *Uploader) storeBranch(ctx context.Context, l *Log, task *Task) error {
+func (u *Uploader) storeBranch(ctx context.Context, l *Log, _ Source, task *Task) error {
 	branch := task.Branch
 	newest, err := l.findNewestBranch(ctx)
 	if err == nil && newest != branch.getName() {
@@ -100,6 +97,9 @@ func (u *Uploader) storeBranch(ctx context.Context, l *Log, task *Task) error {
 // surveyStore lists all that the node could upload. It reads an unknown last segment whole, because
 // its uploader may have died between finding it damaged and saying so.
 func (u *Uploader) surveyStore(ctx context.Context, l *Log, source Source, task *Task) (err error) {
+	if u.isSurveyed {
+		return nil
+	}
 	if u.last, err = l.FindLast(ctx); err != nil {
 		return err
 	}

@@ -143,9 +143,12 @@ func (l *Log) listGaps(ctx context.Context) (gaps []Gap, err error) {
 	return gaps, nil
 }
 
+func (g *Gap) getKey(l *Log) string {
+	return fmt.Sprintf("%s/gaps/%016x-%016x-%016x.json", l.getDirectory(), g.To.Offset, g.Term, g.From.Offset)
+}
+
 func (l *Log) writeGap(ctx context.Context, gap Gap) error {
-	key := fmt.Sprintf("%s/gaps/%016x-%016x-%016x.json", l.getDirectory(), gap.To.Offset, gap.Term, gap.From.Offset)
-	return ignoreExisting(writeDocument(ctx, l.archive.store, key, gap))
+	return ignoreExisting(writeDocument(ctx, l.archive.store, gap.getKey(l), gap))
 }
 
 // FindFirstClaimed returns the lowest offset, from minOffset on, that an object has or should have.

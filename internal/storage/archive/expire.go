@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -33,34 +34,39 @@ func (u *Uploader) advanceExpiry(ctx context.Context, l *Log, task *Task) (hasMo
 	if newest, err := l.findNewestBranch(ctx); err != nil || newest.lastTerm > l.terms.LastTerm() {
 		return false, err
 	}
-	if hasMore, err = u.deleteExpired(ctx, l, task); hasMore || err != nil {
+	if hasMore, err = u.deleteExpired(ctx, l, task, u.start.expired); hasMore || err != nil {
 		return hasMore, err
 	}
 	next := u.start
 	if next.expired, err = u.findExpiredEnd(ctx, l, task); err != nil || next == u.start {
 		return false, err
 	}
-	return true, u.replaceStart(ctx, l, next)
+	if err = u.replaceStart(ctx, l, next); !errors.Is(err, ErrFull) {
+		return true, err
+	}
+	// A full store takes the record only after deletions. If it still refuses, the extent carries it to the next audit.
+	if _, err = u.deleteExpired(ctx, l, task, next.expired); u.replaceStart(ctx, l, next) != nil {
+		u.start = next
+	}
+	return true, err
 }
 
-// isExpired spares the last segment, from which a cluster is restored.
-func (u *Uploader) isExpired(segment *Segment, task *Task) bool {
-	return task.exceedsMaxAge(segment) && segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
+// mayExpire spares the last segment, from which a cluster is restored.
+func (u *Uploader) mayExpire(segment *Segment, task *Task) bool {
+	return segment.End.Position <= min(task.KeepFrom, u.last.Start.Position)
 }
 
+// exceedsMaxAge takes a segment for no newer than its object, since the primary's clock may have been ahead.
 func (t *Task) exceedsMaxAge(segment *Segment) bool {
-	return t.Now.Sub(time.Unix(0, segment.UnixNano)) > t.MaxAge
+	return t.Now.Sub(time.Unix(0, segment.UnixNano)) > t.MaxAge || !segment.StoredAt.IsZero() && t.Now.Sub(segment.StoredAt) > t.MaxAge
 }
 
-// findExpiredEnd requires that log is old by two clocks: the cluster's, and the store's as of the last
-// upload. So one clock that jumps ahead deletes nothing. A segment that was stored again is as old as any after it.
+// findExpiredEnd requires that log is old by two clocks, the cluster's and the store's. So one clock
+// that jumps ahead deletes nothing. A segment is as old as any after it, whatever its own times say.
 func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end ids.Point, err error) {
-	var storeTime time.Time
-	for last, err := range l.listAfter(ctx, u.last.Start) {
-		if storeTime = last.StoredAt; err != nil {
-			return end, err
-		}
-		break
+	storeTime, err := l.archive.store.ReadTime(ctx)
+	if err != nil {
+		return end, err
 	}
 	end = u.start.expired
 	count := 0
@@ -70,10 +76,10 @@ func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end 
 		if hole := ids.NewRangeSet(ids.Range{First: end, End: segment.Start}); len(hole) > 0 && len(hole.Subtract(unclaimed)) == 0 && task.exceedsMaxAge(&segment) {
 			end = segment.Start
 		}
-		if count++; err != nil || !u.isExpired(&segment, task) || count > auditSegmentCount {
+		if count++; err != nil || !u.mayExpire(&segment, task) || count > auditSegmentCount {
 			return end, err
 		}
-		if storeTime.Sub(segment.StoredAt) > task.MaxAge {
+		if task.exceedsMaxAge(&segment) && storeTime.Sub(segment.StoredAt) > task.MaxAge {
 			end = segment.End
 		}
 	}
@@ -81,10 +87,10 @@ func (u *Uploader) findExpiredEnd(ctx context.Context, l *Log, task *Task) (end 
 }
 
 // deleteExpired deletes from the start, in order, on every branch. It never deletes an object of an ancestor, which may be alive.
-func (u *Uploader) deleteExpired(ctx context.Context, l *Log, task *Task) (hasMore bool, err error) {
+func (u *Uploader) deleteExpired(ctx context.Context, l *Log, task *Task, end ids.Point) (hasMore bool, err error) {
 	deletedCount := 0
 	for segment, err := range l.listObjects(ctx, l.archive.Cluster, 0) {
-		if err != nil || !u.isExpired(&segment, task) || segment.End.Position > u.start.expired.Position || deletedCount == maxPassDeletions {
+		if err != nil || !u.mayExpire(&segment, task) || segment.End.Position > end.Position || deletedCount == maxPassDeletions {
 			return deletedCount == maxPassDeletions, err
 		}
 		if err := l.archive.store.Delete(ctx, segment.Key); err != nil {

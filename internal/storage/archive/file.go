@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -80,6 +82,19 @@ func (s *fileStore) GetFingerprint() string {
 		return ""
 	}
 	return fmt.Sprint(*s.pinnedRoot.Load())
+}
+
+// ReadTime touches root without giving a time, so that an NFS server applies its own clock.
+func (s *fileStore) ReadTime(context.Context) (time.Time, error) {
+	if err := unix.Utimes(s.root, nil); err != nil {
+		return time.Time{}, &fs.PathError{Op: "utimes", Path: s.root, Err: err}
+	}
+	info, err := os.Stat(s.root)
+	if err != nil {
+		return time.Time{}, err
+	}
+	_, err = s.checkRoot()
+	return info.ModTime(), err
 }
 
 // createRoot creates no parent, so a mistyped or unmounted path is an error.

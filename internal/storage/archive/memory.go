@@ -118,5 +118,13 @@ func (s *MemoryStore) Delete(_ context.Context, key string) error {
 // AbortUploads implements Store.
 func (*MemoryStore) AbortUploads(context.Context, string, time.Time) error { return nil }
 
+// ReadTime implements Store.
+func (s *MemoryStore) ReadTime(context.Context) (time.Time, error) {
+	if s.ReadClock == nil {
+		return time.Time{}, nil
+	}
+	return s.ReadClock(), nil
+}
+
 // GetFingerprint implements Store.
 func (*MemoryStore) GetFingerprint() string { return "memory" }

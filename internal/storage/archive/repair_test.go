@@ -188,7 +188,7 @@ func TestEverythingDeletedIsStoredAgain(t *testing.T) {
 	f, store, uploader := newArchivedFixture(t)
 	f.release(4)
 	clear(store.objects)
-	_, err := Reopen(t.Context(), store, f.archive.Identity, nil)
+	_, err := Reopen(t.Context(), store, f.archive.Identity, "")
 	require.ErrorIs(t, err, ErrWrongStore)
 	f.audit(uploader)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing, 0, 4)
@@ -218,7 +218,7 @@ func TestSegmentsNeedNoOtherObject(t *testing.T) {
 				require.Equal(t, "terms", fmt.Sprint(snapshot.Branch.Terms), fmt.Sprint(f.log.GetState().Terms))
 				f.requireRead(snapshot.Log, 0, 14)
 
-				f.archive, err = Reopen(t.Context(), store, f.archive.Identity, nil)
+				f.archive, err = Reopen(t.Context(), store, f.archive.Identity, "")
 				require.NoError(t, err)
 				f.audit(uploader)
 				for _, key := range keys {
@@ -274,7 +274,7 @@ func TestDeniedDeleteStopsOnlyExpiry(t *testing.T) {
 	store.Intercept = nil
 	f.audit(uploader)
 	f.audit(uploader)
-	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 18, 22)
+	requireOffsets(t, "the archive", uploader.GetExtent().Ranges, 20, 22)
 	requireOffsets(t, "missing log", uploader.GetExtent().Missing)
 	require.Equal(t, "failure of expiry", uploader.GetExtent().ExpiryFailure, "")
 }

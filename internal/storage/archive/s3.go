@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -156,6 +157,20 @@ func classifyS3Error(key string, err error) error {
 }
 
 func (s *s3Store) GetFingerprint() string { return s.endpoint }
+
+func (s *s3Store) ReadTime(ctx context.Context) (time.Time, error) {
+	page, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+		Bucket: s.bucket, Prefix: new(s.prefix + identityDirectory + "/"), MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl,
+	})
+	if err != nil {
+		return time.Time{}, classifyS3Error(identityDirectory, err)
+	}
+	now, isFound := awsmiddleware.GetServerTime(page.ResultMetadata)
+	if !isFound {
+		return now, errors.New("the store's response has no valid Date header")
+	}
+	return now, nil
+}
 
 // errInterrupted reports a response whose body was cut short, which the library does not retry.
 var errInterrupted = errors.New("the download was interrupted")

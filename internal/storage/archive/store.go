@@ -58,6 +58,8 @@ type Store interface {
 	Delete(ctx context.Context, key string) error
 	// AbortUploads removes what unfinished uploads under directory have left, if they began before cutoff.
 	AbortUploads(ctx context.Context, directory string, cutoff time.Time) error
+	// ReadTime returns the present time by the clock of Entry.StoredAt. It needs no free space.
+	ReadTime(ctx context.Context) (time.Time, error)
 	// GetFingerprint tells apart the places that one URL can name. It is empty if there is none.
 	GetFingerprint() string
 }

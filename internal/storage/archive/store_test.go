@@ -91,6 +91,13 @@ var storeChecks = map[string]func(*testing.T, Store){
 			requireObject(t, store, key, content)
 		}
 	},
+	"the clock is that of the objects": func(t *testing.T, store Store) {
+		require.NoError(t, createObject(t.Context(), store, "a/b", []byte("content")))
+		entries, err := store.List(t.Context(), "a", "", 1)
+		now, timeError := store.ReadTime(t.Context())
+		require.NoError(t, errors.Join(err, timeError))
+		require.Equal(t, "whether the object is in the future", entries[0].StoredAt.Sub(now) > time.Second, false) // S3 gives whole seconds.
+	},
 	"a read ends with the object": func(t *testing.T, store Store) {
 		require.NoError(t, createObject(t.Context(), store, "a", []byte("0123456789")))
 		for offset, expected := range map[int64]string{0: "0123", 8: "89", 10: "", 20: ""} {
@@ -419,7 +426,7 @@ func TestMissingOrReplacedDirectoryIsNotUsed(t *testing.T) {
 	f.appendSegments(1, 2, 10)
 	require.ErrorIs(t, f.advance(uploader), ErrWrongStore)
 	require.ErrorIs(t, readAll(t, f.getArchivedLog(), 0, 2), ErrWrongStore)
-	_, err = Reopen(t.Context(), open(root), f.archive.Identity, f.archive)
+	_, err = Reopen(t.Context(), open(root), f.archive.Identity, f.archive.GetFingerprint())
 	require.ErrorIs(t, err, ErrWrongStore)
 	require.NoError(t, os.Remove(root)) // It fails unless the directory is empty.
 }

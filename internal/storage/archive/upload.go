@@ -13,6 +13,8 @@ import (
 const (
 	// maxPassSegments bounds one call of Advance, so that the archive's hold keeps moving.
 	maxPassSegments = 8
+	// maxPassOlderSegments bounds how long log that no node holds for the archive delays the log that all do.
+	maxPassOlderSegments = 2
 	// maxDamagedCopies bounds the objects that a store which damages every one gets of a segment.
 	maxDamagedCopies = 3
 )
@@ -24,10 +26,10 @@ var (
 )
 
 // listUploads returns the next local segments that the archive lacks. New ones come first, and
-// leave room for one that fills a hole.
+// leave room for one that fills a hole. Older log comes last.
 func (u *Uploader) listUploads(source SegmentFinder, task *Task) []ids.Range {
 	own, local := u.getReadable().Subtract(u.inherited), task.listLocalRanges(source)
-	lacking := local.Subtract(own).Subtract(u.blocked).Subtract(u.audit.unchecked)
+	lacking := local.Subtract(own).Subtract(u.listOlderLog(source, task)).Subtract(u.blocked).Subtract(u.audit.unchecked)
 	for _, bounds := range u.unfinished {
 		if _, hasSuccessor := local.Find(bounds.End.Position); !hasSuccessor {
 			lacking = lacking.Subtract(ids.RangeSet{bounds})
@@ -49,7 +51,32 @@ func (u *Uploader) listUploads(source SegmentFinder, task *Task) []ids.Range {
 	}
 	tail := ids.NewSuffix(u.listed.GetEnd())
 	added := split(lacking.Intersect(tail), maxPassSegments)
-	return append(added, split(lacking.Subtract(tail), max(1, maxPassSegments-len(added)))...)
+	added = append(added, split(lacking.Subtract(tail), max(1, maxPassSegments-len(added)))...)
+	older := u.listOlderUploads(source, task)
+	return append(added, older[:min(len(older), max(0, maxPassSegments-len(added)))]...)
+}
+
+// listOlderLog returns the local log that precedes both StartOffset and every object, as in a node's own longer window.
+func (u *Uploader) listOlderLog(source SegmentFinder, task *Task) ids.RangeSet {
+	end := ids.Point{Position: min(source.FindReleaseLimit(task.StartOffset), u.listed.GetFirst().Position)}
+	if task.StartOffset == 0 || end.Position == 0 {
+		return nil
+	} else if last, isFound := source.FindSegment(end.Position - 1); isFound {
+		end = last.End
+	}
+	return task.listLocalRanges(source).Subtract(ids.NewSuffix(end))
+}
+
+// listOlderUploads returns the next segments of listOlderLog, newest first, so that they leave no hole.
+func (u *Uploader) listOlderUploads(source SegmentFinder, task *Task) (segments []ids.Range) {
+	for rest := u.listOlderLog(source, task).Subtract(u.blocked).Subtract(u.unfinished); len(rest) > 0 && len(segments) < maxPassOlderSegments; {
+		bounds, isFound := source.FindSegment(rest.GetEnd().Position - 1)
+		if !isFound || bounds.End.Position <= min(u.start.expired.Position, task.KeepFrom) {
+			break
+		}
+		segments, rest = append(segments, bounds), rest.Subtract(ids.RangeSet{bounds})
+	}
+	return segments
 }
 
 // uploadSegments reads each segment while the previous ones are still on their way, and commits them in order.

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 type SegmentFinder interface {
 	ListIntactRanges(limit ids.Position) []ids.Range
 	FindSegment(position ids.Position) (bounds ids.Range, isFound bool)
+	FindReleaseLimit(offset ids.Offset) ids.Position
 	IsCached(position ids.Position) bool
 }
 
@@ -38,6 +41,8 @@ type Task struct {
 	Unowed ids.RangeSet
 	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
 	StartOffset ids.Offset
+	// Released is that of topology.Archive.
+	Released ids.RangeSet
 	// ForcedTerm is the last term that an override began, or 0.
 	ForcedTerm ids.Term
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
@@ -125,6 +130,10 @@ func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task 
 	l := a.GetLog(task.Log, task.Branch.Terms)
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited} {
 		if err := step(ctx, l, source, task); err != nil {
+			if errors.Is(err, ErrFull) && u.audit.isStartKnown && u.isExpiryDue(task) {
+				_ = u.expireSegments(ctx, l, source, task) // It never fails.
+				u.publishExtent(source, task)
+			}
 			return err
 		}
 	}
@@ -142,33 +151,67 @@ func (u *Uploader) listHoles(present ids.RangeSet, source SegmentFinder, task *T
 		return nil
 	}
 	end := u.listed.GetEnd()
-	if local := task.listLocalRanges(source); len(local) > 0 && local.GetFirst().Position > end.Position {
+	older := u.listOlderLog(source, task)
+	if local := task.listLocalRanges(source).Subtract(older); len(local) > 0 && local.GetFirst().Position > end.Position {
 		end = local.GetFirst()
+	} else if older.GetEnd().Position > end.Position {
+		end = older.GetEnd()
 	}
 	return ids.NewRangeSet(ids.Range{End: end}).Intersect(u.getClaimed()).Subtract(present)
 }
 
-// recordGaps gives up the holes before a new StartOffset. A hole that opens there later is a loss.
+// recordGaps gives up the holes before a new StartOffset, and those in Released. Any other is a loss.
 func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *Task) error {
-	if u.start.releasedOffset >= task.StartOffset || !u.audit.isComplete {
-		return nil
-	}
-	isFinished := u.listed.GetEnd().Offset >= task.StartOffset
-	for _, hole := range u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task) {
+	isNew := u.start.releasedOffset < task.StartOffset
+	isFinished := isNew && u.audit.isComplete && u.listed.GetEnd().Offset >= task.StartOffset
+	holes := u.listHoles(u.listed.Subtract(u.getUnreadable(ErrDamaged)), source, task)
+	released := holes.Intersect(task.Released)
+	for _, hole := range holes {
 		if hole.End.Offset > task.StartOffset {
 			isFinished = isFinished && hole.First.Offset >= task.StartOffset
-			break
+		} else if isNew {
+			released = released.Union(ids.RangeSet{hole})
 		}
-		gap := Gap{From: hole.First, To: hole.End, RecordedAt: task.Now.UTC(), Term: l.terms.FindTermBefore(hole.End.Position + 1)}
-		if err := l.writeGap(ctx, gap); err != nil {
+	}
+	for _, hole := range released {
+		if err := u.recordGap(ctx, l, hole, task.Now); err != nil {
 			return err
 		}
-		u.gaps = append(u.gaps, gap)
 	}
 	if !isFinished {
 		return nil
 	}
 	return u.replaceStart(ctx, l, start{task.ForcedTerm, u.start.expired, task.StartOffset})
+}
+
+func (u *Uploader) recordGap(ctx context.Context, l *Log, hole ids.Range, recordedAt time.Time) error {
+	gap := Gap{From: hole.First, To: hole.End, RecordedAt: recordedAt.UTC(), Term: l.terms.FindTermBefore(hole.End.Position + 1)}
+	err := l.writeGap(ctx, gap)
+	if err == nil {
+		u.gaps = append(u.gaps, gap)
+	}
+	return err
+}
+
+// shrinkFirstGap claims the log before StartOffset once it is uploaded, so that its loss is reported.
+func (u *Uploader) shrinkFirstGap(ctx context.Context, l *Log, source Source, task *Task) error {
+	for index, gap := range u.gaps {
+		filled, isFilled := u.getReadable().Subtract(u.audit.unchecked).Find(gap.To.Position - 1)
+		isShrunk := slices.ContainsFunc(u.gaps, func(other Gap) bool { return other.From == gap.From && other.To == filled.First })
+		if gap.From.Position > 0 || !isFilled || isShrunk || len(u.listOlderUploads(source, task)) > 0 {
+			continue
+		}
+		if filled.First.Position > 0 {
+			if err := u.recordGap(ctx, l, ids.Range{End: filled.First}, gap.RecordedAt); err != nil {
+				return err
+			}
+		}
+		if l.archive.store.Delete(ctx, gap.getKey(l)) == nil {
+			u.gaps = slices.Delete(u.gaps, index, index+1)
+		}
+		break
+	}
+	return nil
 }
 
 func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {

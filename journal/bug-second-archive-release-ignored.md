@@ -1,0 +1,8 @@
+# A second `archive release` on an idle log had no effect
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** it exited 0, and `check` stayed critical.
+- **Cause:** a release was only an offset, which had not grown.
+- **Fix:** the change also carries the lost ranges, which the configuration keeps if the offset is the same.
+- **Cost:** the field `released` in the configuration.
+- **Test:** `archive.TestEachReleaseOfAnIdleLogAcceptsItsLosses`.

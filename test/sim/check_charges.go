@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// maxUnchargedSamples is how many samples in a row a report and the limits that follow from it may be in flight.
+const maxUnchargedSamples = 25
+
+type chargeObservation struct{ chargeTickCount, unchargedSampleCount int }
+
+// checkChargedLog requires that the primary's status charges a standby or the archive with
+// all log that the node's limits make it keep outside its windows.
+func (n *nodeShell) checkChargedLog() {
+	if n.chargeTickCount++; n.hasEnded || n.chargeTickCount%holdSampleTicks != 0 {
+		return
+	}
+	keptBytes, chargedBytes := n.measureChargedLog()
+	if n.unchargedSampleCount++; keptBytes <= chargedBytes {
+		n.unchargedSampleCount = 0
+	} else if n.unchargedSampleCount > maxUnchargedSamples {
+		n.sim.fail(checkHolds, "%s must keep %d bytes outside its windows, but the status charges no holder with more than %d", n.boot, keptBytes, chargedBytes)
+	}
+}
+
+// measureChargedLog returns zeros unless the node follows the current primary.
+func (n *nodeShell) measureChargedLog() (keptBytes, chargedBytes int64) {
+	newest := n.sim.getNewest()
+	if newest.Term == 0 || n.getEpoch() != newest.Epoch || n.core.GetReadView(n.readClock()).Lag.Staleness > 500*time.Millisecond {
+		return 0, 0
+	}
+	primary := n.sim.getPrimaryHost().getNode()
+	if primary == nil || !primary.isPrimary || primary.getEpoch() != newest.Epoch {
+		return 0, 0
+	}
+	own := n.getStatus().Copy
+	keptBytes = own.Held.Subtract(ids.NewSuffix(ids.Point{Position: min(own.PolicyStart.Position, own.OwnStart.Position, own.Saved.Position)})).CountBytes()
+	if keptBytes <= newest.Policy.SegmentBytes { // Only whole segments are released.
+		return 0, 0
+	}
+	return keptBytes, findLargestCharge(primary.getStatus().Primary)
+}
+
+func findLargestCharge(status *wire.PrimaryStatus) (chargedBytes int64) {
+	if status == nil {
+		return 0
+	} else if status.Archive != nil {
+		chargedBytes = status.Archive.HeldBytes
+	}
+	for _, standby := range status.Standbys {
+		chargedBytes = max(chargedBytes, standby.HeldBytes)
+	}
+	return chargedBytes
+}
