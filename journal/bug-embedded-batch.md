@@ -6,8 +6,8 @@
 
 **Cause.** The scan resumed at the first valid batch after the damage.
 
-**Fix.** It first looks for the header that chains to the damaged batch's checksum, and then tries that batch's length.
+**Fix.** It first looks for the header that chains to the damaged batch's checksum, and then tries that batch's length. If both fields are damaged, it resumes only at a batch whose chain reaches the known checksum at the end of the segment.
 
-**Cost.** Still open if both fields are damaged. The bytes then equal those of two damaged places with a true batch between them, and a format with a secret in each checksum would be needed.
+**Cost.** Between two destroyed headers of one segment, intact batches count as damage until the repair. `inspect --records` still prints them. The end of a detached range has no stored checksum, so there a chain need only reach that position.
 
-**Test.** `TestBatchInsideADamagedRecordIsNoLog`, and as an expected failure `TestBatchInsideARecordWithADestroyedHeaderIsNoLog`.
+**Test.** `TestBatchInsideADamagedRecordIsNoLog` and `TestBatchInsideARecordWithADestroyedHeaderIsNoLog`.

@@ -116,6 +116,11 @@ func (l *Log) verifySegment(view *snapshot, source extent, visit func(record.Bat
 	end := min(source.end.Position, view.Stored.Position)
 	var damage []Range
 	err := l.scanSegment(source.segment, func(s *scanner) {
+		if end == view.End.Position && !view.isDetached {
+			s.knownEnd, s.knownChecksum = end, view.LastChecksum
+		} else if next, err := l.peekHeader(view, view.findExtent(end).segment, end); err == nil {
+			s.knownEnd, s.knownChecksum = next.Start.Position, next.PreviousChecksum
+		}
 		_, damage = s.scan(end, end, visit)
 	})
 	// After an error that no block explains, the scan reports the remainder as damaged.

@@ -187,6 +187,7 @@ func (i *inspector) inspectJournal() error {
 
 // inspectSegment scans a segment up to end, which is noLimit for the last one.
 func (i *inspector) inspectSegment(s *scanner, end ids.Position) {
+	s.isSalvaging = true
 	summary := SegmentReport{Name: s.formatName(), Start: s.start}
 	visit := func(batch record.Batch) {
 		if i.state.End.Position == batch.Start.Position && len(i.report.Segments) > 0 && i.state.checkSuccessor(batch.Header) != nil {

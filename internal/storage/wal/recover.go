@@ -171,6 +171,7 @@ func (l *Log) recoverTail(journaled *journalContent) error {
 	l.termsInferred = true
 	var end, staleEnd ids.Position
 	err := l.scanSegment(last, func(s *scanner) {
+		s.knownEnd, s.knownChecksum = l.manifest.saved.Position, l.manifest.savedChecksum
 		end, l.damage = s.scanTail(l.manifest.saved.Position, l.manifest.getLimit(), func(batch record.Batch) {
 			l.termsInferred = l.termsInferred && batch.Start != last.start
 			l.state.replay(batch)

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -64,25 +63,28 @@ func TestDetachedRangeOutlastsTheManifest(t *testing.T) {
 }
 
 // newLogWithEmbeddedBatch returns a log whose third batch has a record that holds a valid batch at its own position.
-func newLogWithEmbeddedBatch(t testing.TB) *testLog {
+func newLogWithEmbeddedBatch(t testing.TB, suffix string, laterBatchCount int) *testLog {
 	t.Helper()
 	log := newTestLog(t, 1, 1, 100)
 	encodeEntry := func(data []byte) []byte {
-		return (&record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(slices.Concat(data, []byte("suffix")))}).AppendTo(nil)
+		return (&record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(slices.Concat(data, []byte(suffix)))}).AppendTo(nil)
 	}
 	embedded := slices.Concat(bytes.Repeat([]byte{0xff}, record.HeaderSize), encodeEntry(nil))
 	start := log.getEnd()
 	start.Position += ids.Position(record.HeaderSize + bytes.Index(encodeEntry(embedded), embedded))
 	record.Seal(embedded, record.Header{Kind: record.KindRecords, RecordCount: 1, Term: 1, Start: start})
 	appendAndFlush(t, log.Log, log.addBatch(record.KindRecords, 1, encodeEntry(embedded)))
-	appendAndFlush(t, log.Log, append(log.addRecords(100), log.addSegments(1, 1, 100)...))
+	for range laterBatchCount {
+		appendAndFlush(t, log.Log, log.addRecords(100))
+	}
+	appendAndFlush(t, log.Log, log.addSegments(1, 1, 100))
 	return log
 }
 
 func TestBatchInsideADamagedRecordIsNoLog(t *testing.T) {
 	t.Parallel()
 	for byteIndex := range record.HeaderSize + 1 {
-		log := newLogWithEmbeddedBatch(t)
+		log := newLogWithEmbeddedBatch(t, "suffix", 1)
 		log.flipBit(t, 2, byteIndex)
 		scrubWholeLog(t, log.Log)
 		log.requireDamage(t, 2, 3)
@@ -92,9 +94,14 @@ func TestBatchInsideADamagedRecordIsNoLog(t *testing.T) {
 
 func TestBatchInsideARecordWithADestroyedHeaderIsNoLog(t *testing.T) {
 	t.Parallel()
-	log := newLogWithEmbeddedBatch(t)
-	log.flipBit(t, 2, 0)
-	log.flipBit(t, 2, headerLengthOffset)
-	scrubWholeLog(t, log.Log)
-	knownbug.ExpectFailure(t, "A crafted record can pass for log after damage to its header", "and the damage", log.Repair(log.batches[2].Bytes))
+	for _, suffix := range []string{"", "suffix"} {
+		for laterBatchCount := range 2 {
+			log := newLogWithEmbeddedBatch(t, suffix, laterBatchCount)
+			log.flipBit(t, 2, 0)
+			log.flipBit(t, 2, headerLengthOffset)
+			scrubWholeLog(t, log.Log)
+			log.requireDamage(t, 2, 3)
+			log.repairAll(t)
+		}
+	}
 }

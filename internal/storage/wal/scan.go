@@ -35,6 +35,11 @@ type scanner struct {
 	fileEnd     ids.Position
 	window      []byte
 	windowStart ids.Position
+	// knownChecksum is that of the batch that ends at knownEnd, if the caller has set them.
+	knownEnd      ids.Position
+	knownChecksum record.Checksum
+	// isSalvaging accepts any valid batch after damage whose end is unknown.
+	isSalvaging bool
 	// err is the first read error. Reads after it return nothing.
 	err error
 }
@@ -145,12 +150,35 @@ func (s *scanner) findDamageEnd(from, limit ids.Position) ids.Position {
 	for {
 		end, isKnown := s.findDamagedBatchEnd(from, limit)
 		if !isKnown {
-			return s.findBatch(from+1, limit)
+			return s.findChainedBatch(from+1, limit)
 		}
 		if _, isValid := s.readBatch(end, limit); isValid || end == limit {
 			return end
 		}
 		from = end
+	}
+}
+
+// findChainedBatch is findBatch for a batch from which the headers' checksum chain reaches limit. No record can
+// hold one, because the checksum of the batch around it covers that record.
+func (s *scanner) findChainedBatch(from, limit ids.Position) ids.Position {
+	for {
+		first := s.findBatch(from, limit)
+		if first == limit || s.isSalvaging {
+			return first
+		}
+		last, _ := s.readHeader(first)
+		for last.End().Position < limit {
+			next, ok := s.readHeader(last.End().Position)
+			if !ok || next.PreviousChecksum != last.Checksum {
+				break
+			}
+			last = next
+		}
+		if last.End().Position == limit && (s.knownEnd != limit || s.knownChecksum == last.Checksum) {
+			return first
+		}
+		from = last.Start.Position + 1
 	}
 }
 
