@@ -12,8 +12,9 @@ func TestRecurringQueueLowersTheCapacityBeforeItCountsAsJitter(t *testing.T) {
 		scheduler.ObserveCommit(now, Signal{Duration: queueDelay + 20*time.Millisecond, QueueDelay: queueDelay})
 	}
 	// The first queue is measured over too long a time to say anything about the capacity.
-	for _, drainTime := range []time.Duration{time.Second, 20 * time.Millisecond} {
+	for _, idleTime := range []time.Duration{time.Second, 0} {
 		observeCommit(time.Millisecond, 0)
+		now = now.Add(idleTime)
 		for end := now.Add(40 * time.Millisecond); now.Before(end); {
 			request := &Request{Class: ClassStandby, ByteCount: 1 << 20}
 			scheduler.Submit(now, request)
@@ -23,7 +24,7 @@ func TestRecurringQueueLowersTheCapacityBeforeItCountsAsJitter(t *testing.T) {
 			}
 		}
 		observeCommit(110*time.Millisecond, 90*time.Millisecond)
-		observeCommit(drainTime, 0)
+		observeCommit(20*time.Millisecond, 0)
 	}
 	if rate := scheduler.capacity.bytesPerSecond; rate > initialBytesPerSecond/2 {
 		t.Errorf("the capacity is %.0f B/s after two queues of 90 ms, expected under half of %d", rate, initialBytesPerSecond)
