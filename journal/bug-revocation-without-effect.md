@@ -5,8 +5,8 @@
   Over HTTP, an admin could also revoke its own certificate or the primary's.
 - **Cause:** only the command normalized a serial number and checked who uses it. The witness stored any text.
 - **Fix:** `topology.Apply` normalizes or refuses the serial number, and validates the name. The witness refuses a prefix of a number in its history, and a certificate in use.
-  Numbers that an earlier release stored as typed now take effect. A revocation by name covers the certificate in the cluster directory whatever its time of issue,
+  Numbers that an earlier release stored as typed now take effect. A revocation by name covers each certificate that `cert list` shows whatever its time of issue,
   and the next one is stamped later than that.
-- **Still open:** nothing records a certificate that was issued outside the cluster directory, so only its time of issue can place it before a revocation.
+- **Still open:** nothing records a certificate that an earlier release wrote elsewhere, or that a copy of the authority issued, so only its time of issue can place it before a revocation.
 - **Test:** `witness.TestRevokedSerialIsNormalizedOrRefused`, `pki.TestSerialThatAnEarlierReleaseStoredAsTypedIsRevoked`,
   `authority.TestWitnessRefusesToRevokeACertificateInUse`, `authority.TestRevocationByNameCoversACertificateFromAClockThatWasAhead`.

@@ -151,7 +151,7 @@ func newCertRenewCommand() *cobra.Command {
 		Use:   "renew NAME|DIRECTORY...",
 		Short: "Replace the keys and certificates of bundles",
 		Long: `Give each bundle a new key and certificate, even if the old one has expired or is
-revoked. Name a bundle in the cluster directory, or give the path of one.
+revoked. Give a name from 'cert list', or the path of a bundle.
 
 Then copy the bundle's tls directory over the one on its host. Running processes
 and Go clients use it for new connections within a second, and keep their open

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,8 +60,8 @@ func findRevocationTime(command *cobra.Command, name string) time.Time {
 	if err != nil {
 		return time.Now()
 	}
-	if _, err := os.Stat(issuer.GetBundleDirectory(name)); err != nil {
-		printProgress(command, "Warning: the cluster directory has no bundle named %s; check the spelling.", name)
+	if len(issuer.ListBundlesNamed(name)) == 0 {
+		printProgress(command, "Warning: `epochlog cert list` has no bundle named %s; check the spelling.", name)
 	}
 	return issuer.GetNextIssueTime(name)
 }

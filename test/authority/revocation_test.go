@@ -3,6 +3,8 @@ package authority_test
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,21 +55,25 @@ func issueWithClockAhead(t *testing.T, c *clustertest.Cluster, name, directory s
 func TestRevocationByNameCoversACertificateFromAClockThatWasAhead(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, nil)
-	path := issueWithClockAhead(t, c, "reports", "")
-	c.MustRun("", "--context", path, "history")
-	c.MustRun("", "cert", "revoke", "reports", "--yes")
-	awaitEpoch(t, c)
-	if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
-		t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+	for name, directory := range map[string]string{"inside": "", "outside": t.TempDir()} {
+		path := issueWithClockAhead(t, c, name, directory)
+		c.MustRun("", "--context", path, "history")
+		c.MustRun("", "cert", "revoke", name, "--yes")
+		awaitEpoch(t, c)
+		if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+			t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+		}
+		c.MustRun("", "cert", "renew", name)
+		c.MustRun("", "--context", path, "history")
 	}
-	c.MustRun("", "cert", "renew", "reports")
-	c.MustRun("", "--context", path, "history")
 }
 
-func TestRevocationByNameCoversACertificateOutsideTheClusterDirectory(t *testing.T) {
+// Such a certificate is from an earlier release, or from a copy of the authority.
+func TestRevocationByNameCoversACertificateThatIsNotListed(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, nil)
 	path := issueWithClockAhead(t, c, "reports", t.TempDir())
+	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDirectory(), "authority", "external")))
 	c.MustRun("", "cert", "revoke", "reports", "--yes")
 	awaitEpoch(t, c)
 	var err error

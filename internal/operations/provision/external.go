@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // The authority's directory has a record of each bundle that was written outside the cluster directory:
@@ -18,8 +19,12 @@ const (
 
 func (i *Issuer) recordExternalBundle(bundle Bundle, certificatePEM []byte) error {
 	directory, err := filepath.Abs(bundle.Directory)
-	clusterDirectory, clusterErr := filepath.Abs(i.GetBundleDirectory("."))
-	if err = errors.Join(err, clusterErr); err != nil || filepath.Dir(directory) == clusterDirectory {
+	if err != nil {
+		return err
+	}
+	// A parent that does not exist yet is not the cluster directory.
+	parent, _ := os.Stat(filepath.Dir(directory))
+	if clusterDirectory, err := os.Stat(i.GetBundleDirectory(".")); err != nil || os.SameFile(parent, clusterDirectory) {
 		return err
 	}
 	record := filepath.Join(i.context.AuthorityDirectory, externalDirectoryName, fmt.Sprintf("%s-%.8x", bundle.Name, sha256.Sum256([]byte(directory))))
@@ -50,10 +55,20 @@ func (i *Issuer) listExternalBundles() (bundles []Bundle, err error) {
 	return bundles, err
 }
 
-// FindBundleDirectories returns the bundle called name in the cluster directory or, if there is none, those that still are where they were written.
+// ListBundlesNamed returns the bundles of name that can be read, in the cluster directory or written elsewhere.
+func (i *Issuer) ListBundlesNamed(name string) []Bundle {
+	bundles, _ := i.listExternalBundles() // ListBundles reports a damaged record.
+	bundles = slices.DeleteFunc(bundles, func(bundle Bundle) bool { return bundle.Name != name })
+	if own, _, err := i.readBundle(i.GetBundleDirectory(name)); err == nil {
+		bundles = append(bundles, own)
+	}
+	return bundles
+}
+
+// FindBundleDirectories returns the bundle called name in the cluster directory, and those that still are where they were written.
 func (i *Issuer) FindBundleDirectories(name string) (directories []string, err error) {
 	if isPresent(i.GetBundleDirectory(name)) {
-		return []string{i.GetBundleDirectory(name)}, nil
+		directories = append(directories, i.GetBundleDirectory(name))
 	}
 	external, err := i.listExternalBundles()
 	for _, recorded := range external {

@@ -94,13 +94,15 @@ func (i *Issuer) GetBundleDirectory(name string) string {
 	return filepath.Join(filepath.Dir(i.context.AuthorityDirectory), name)
 }
 
-// GetNextIssueTime returns the current time or, if the named bundle was issued by a clock that was ahead, the first time after that.
+// GetNextIssueTime returns the current time or, if a bundle of name was issued by a clock that was ahead, the first time after that.
 func (i *Issuer) GetNextIssueTime(name string) time.Time {
-	now := time.Now()
-	if previous, _, err := i.readBundle(i.GetBundleDirectory(name)); err == nil && !previous.issuedAt.Before(now) {
-		return previous.issuedAt.Add(time.Microsecond)
+	next := time.Now()
+	for _, previous := range i.ListBundlesNamed(name) {
+		if !previous.issuedAt.Before(next) {
+			next = previous.issuedAt.Add(time.Microsecond)
+		}
 	}
-	return now
+	return next
 }
 
 // CheckProcess returns the error that AddProcess would, as far as that is known without writing.
