@@ -18,8 +18,9 @@ func newTrimCommand() *cobra.Command {
 at a time, once no standby needs them. OFFSET may not exceed the saved offset.
 
 A node with a size or a duration as its own history window keeps what that window
-covers, and the command names it. With --allow-history-loss, which needs the admin
-role, every node discards the records.
+covers, and the command names it. Archived records stay readable until archive_age.
+With --allow-history-loss, which needs the admin role, every node discards the
+records, and the archive hides them.
 
 A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -137,6 +138,11 @@ func TestHoleThatOnlyANodeWithoutAccessCanFillIsChargedToTheArchive(t *testing.T
 		c.setOwnWindow(c.n6, "default")
 		c.runFor(5 * time.Second)
 		c.require(c.getArchiveStatus().HeldBytes >= 512<<10, "the archive is charged with %d bytes, expected 512 KiB or more", c.getArchiveStatus().HeldBytes)
+		var err error
+		if _, isKept := c.n6.getNode().getStatus().Copy.Ranges.Find(position + 256<<10); isKept {
+			err = errors.New("n6 keeps archived log outside its window")
+		}
+		knownbug.ExpectFailure(t, "A node that cannot upload the last copy of a lost object keeps all later log", "keeps archived log", err)
 	})
 }
 

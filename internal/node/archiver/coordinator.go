@@ -141,6 +141,7 @@ func (c *Coordinator) observeUploader(now time.Time, report *wire.ArchiveReport)
 	if report.Generation != c.generation || report.Assignment != c.getAssignment() {
 		report = &wire.ArchiveReport{Access: report.Access, Progress: c.progress}
 	}
+	previous := c.failure
 	if extent := report.Extent; extent != nil {
 		if c.extentEpoch = max(c.extentEpoch, report.Epoch); extent != c.extent {
 			c.acceptExtent(now, extent)
@@ -150,6 +151,7 @@ func (c *Coordinator) observeUploader(now time.Time, report *wire.ArchiveReport)
 		c.progress, c.progressedAt = report.Progress, now
 	}
 	if failure := cmp.Or(report.Upload, report.Access); failure.Fault != "" {
+		c.failure = previous // An extent that comes with a failure, as after an expiry in a full store, ends no outage.
 		c.recordFailure(now, failure, retryDelay)
 	} else if now.Sub(c.progressedAt) > stallTimeout {
 		c.recordFailure(now, wire.ArchiveFailure{Fault: wire.ArchiveUnreachable, Message: fmt.Sprintf("the store has not answered for %v", stallTimeout)}, stallTimeout)

@@ -50,3 +50,14 @@ func TestOnlyNodeWithColdLogIsElected(t *testing.T) {
 		t.Errorf("the uploader is %s, expected remote", uploader)
 	}
 }
+
+func TestFullStoreThatExpiresAddsNoPenalty(t *testing.T) {
+	f := newFixture()
+	for range 20 {
+		f.advance(retryDelay)
+		f.sendResult(new(wire.ArchiveExtent), wire.ArchiveFailure{Fault: wire.ArchiveFull})
+	}
+	if duration := f.penalties[f.Members[local].ID].duration; duration != 2*retryDelay {
+		t.Errorf("the penalty is %v, expected %v from the first failure", duration, 2*retryDelay)
+	}
+}

@@ -55,6 +55,7 @@ func collectArchive(output chan<- prometheus.Metric, status *wire.NodeStatus, co
 		return
 	}
 	isPresent := map[wire.ArchiveFault]bool{status.Archive.Access.Fault: true, status.Archive.Read.Fault: true}
+	isPresent[wire.ArchiveNoAccess] = isPresent[wire.ArchiveNoAccess] || status.Archive.Write.Fault != ""
 	if status.Primary != nil && status.Primary.Archive != nil {
 		view := status.Primary.Archive
 		extent := cmp.Or(view.Extent, new(wire.ArchiveExtent))
