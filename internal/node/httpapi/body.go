@@ -6,12 +6,14 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -19,26 +21,35 @@ const (
 	maxAppendBodyBytes = 45 << 20
 	// maxBudgetWait is how long a request waits for memory before its refusal.
 	maxBudgetWait = 2 * time.Second
+	// growthRetryDelay is the period at which a chunked body asks for more memory. It does not queue, so it blocks no other.
+	growthRetryDelay = 5 * time.Millisecond
 )
 
 // bodyBudget bounds the memory of all append bodies together. A request
 // reserves its memory before it reads a byte, so waiting requests cost none.
 // Each size class has a budget of its own, in increasing order, so that a body
 // never waits for a much larger one, however slowly that one arrives.
-type bodyBudget []sizeClass
+type bodyBudget []*sizeClass
 
 type sizeClass struct {
 	maxBodyBytes int64
 	memory       *semaphore.Weighted
+	// isOverdrawn is true while one chunked body grows beyond memory. Without that, bodies
+	// that each hold a part of it would wait for each other.
+	isOverdrawn atomic.Bool
+}
+
+func newSizeClass(maxBodyBytes, memoryBytes int64) *sizeClass {
+	return &sizeClass{maxBodyBytes: maxBodyBytes, memory: semaphore.NewWeighted(memoryBytes)}
 }
 
 func newBodyBudget() bodyBudget {
 	return bodyBudget{
-		{16 << 10, semaphore.NewWeighted(24 << 20)},
-		{128 << 10, semaphore.NewWeighted(24 << 20)},
-		{1 << 20, semaphore.NewWeighted(48 << 20)},
+		newSizeClass(16<<10, 24<<20),
+		newSizeClass(128<<10, 24<<20),
+		newSizeClass(1<<20, 48<<20),
 		// The largest body in its most expensive format.
-		{maxAppendBodyBytes, semaphore.NewWeighted(3 * (maxAppendBodyBytes + 1))},
+		newSizeClass(maxAppendBodyBytes, 3*(maxAppendBodyBytes+1)),
 	}
 }
 
@@ -64,7 +75,7 @@ func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body *chec
 		limit = b[0].maxBodyBytes
 	}
 	for ; err == nil; limit = min(2*limit, maxAppendBodyBytes) {
-		class := b[slices.IndexFunc(b, func(class sizeClass) bool { return limit <= class.maxBodyBytes })]
+		class := b[slices.IndexFunc(b, func(class *sizeClass) bool { return limit <= class.maxBodyBytes })]
 		if err = class.reserve(request.Context(), held, limit, copyCount); err != nil {
 			break
 		}
@@ -84,32 +95,49 @@ func (b bodyBudget) readBody(request *http.Request, copyCount int64) (body *chec
 
 // reservation is what one request holds of one class's memory.
 type reservation struct {
-	memory    *semaphore.Weighted
-	byteCount int64
+	class        *sizeClass
+	byteCount    int64
+	hasOverdraft bool
 }
 
 func (r *reservation) release() {
-	if r.memory != nil {
-		r.memory.Release(r.byteCount)
+	if r.class != nil {
+		r.class.memory.Release(r.byteCount)
+	}
+	if r.hasOverdraft {
+		r.class.isOverdrawn.Store(false)
 	}
 }
 
-// reserve grows held, or moves it to this class. A failure leaves it unchanged.
-func (c sizeClass) reserve(ctx context.Context, held *reservation, bodyBytes, copyCount int64) error {
-	weight, keptBytes := (bodyBytes+1)*copyCount, int64(0)
-	if held.memory == c.memory {
-		keptBytes = held.byteCount
+func (r *reservation) tryGrow(byteCount int64) bool {
+	if r.class.memory.TryAcquire(byteCount - r.byteCount) {
+		r.byteCount = byteCount
+		return true
 	}
-	if !c.memory.TryAcquire(weight - keptBytes) {
+	r.hasOverdraft = r.hasOverdraft || r.class.isOverdrawn.CompareAndSwap(false, true)
+	return r.hasOverdraft
+}
+
+// reserve grows held, or moves it to this class. A failure leaves it unchanged.
+func (c *sizeClass) reserve(ctx context.Context, held *reservation, bodyBytes, copyCount int64) (err error) {
+	weight := (bodyBytes + 1) * copyCount
+	if held.class == c || !c.memory.TryAcquire(weight) {
 		ctx, cancel := context.WithTimeout(ctx, maxBudgetWait)
 		defer cancel()
-		if err := c.memory.Acquire(ctx, weight-keptBytes); err != nil {
-			return wire.NewError(wire.CodeOverloaded, "no memory for a body of %d bytes became free within %s", bodyBytes, maxBudgetWait)
+		if held.class != c {
+			err = c.memory.Acquire(ctx, weight)
+		}
+		for err == nil && held.class == c && !held.tryGrow(weight) {
+			err = wait.Sleep(ctx, growthRetryDelay)
 		}
 	}
-	held.byteCount -= keptBytes
-	held.release()
-	*held = reservation{c.memory, weight}
+	if err != nil {
+		return wire.NewError(wire.CodeOverloaded, "no memory for a body of %d bytes became free within %s", bodyBytes, maxBudgetWait)
+	}
+	if held.class != c {
+		held.release()
+		*held = reservation{class: c, byteCount: weight}
+	}
 	return nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -31,4 +33,33 @@ func TestChunkedBodyReservesMemoryInProportionToItsSize(t *testing.T) {
 		_, err := readChunked(maxAppendBodyBytes + 1)
 		require.ErrorIs(t, err, &wire.Error{Code: wire.CodeTooLarge})
 	}
+}
+
+// barrierReader is empty, and blocks until all that share its WaitGroup have been read.
+type barrierReader struct{ arrivals *sync.WaitGroup }
+
+func (r barrierReader) Read([]byte) (int, error) {
+	r.arrivals.Done()
+	r.arrivals.Wait()
+	return 0, io.EOF
+}
+
+func TestChunkedBodiesThatFillTheBudgetDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bodyCount = 8
+		budget, part := newBodyBudget(), make([]byte, 5<<20)
+		var arrivals, reading sync.WaitGroup
+		arrivals.Add(bodyCount)
+		for range bodyCount {
+			reading.Go(func() {
+				body := io.MultiReader(bytes.NewReader(part), barrierReader{&arrivals}, bytes.NewReader(part))
+				if _, release, err := budget.readBody(httptest.NewRequest(http.MethodPost, "/", body), 2); err != nil {
+					t.Error(err)
+				} else {
+					release()
+				}
+			})
+		}
+		reading.Wait()
+	})
 }
