@@ -47,11 +47,21 @@ func (a *readAttempt) getTimeout() time.Duration {
 	return time.Duration(min(max(a.roundCount, 1), 10)) * minReadTimeout
 }
 
-// connect opens a stream on some node, and applies its first message.
+// extendDeadline keeps a node's work from counting toward Timeout in the first round, so that the others are asked too.
+func (a *readAttempt) extendDeadline(workDuration time.Duration) {
+	if !a.deadline.IsZero() && a.roundCount <= 1 {
+		a.deadline = a.deadline.Add(workDuration)
+	}
+}
+
+// connect opens a stream on some node, and applies its first message. It may return nil
+// without a stream, for the next call to set a new deadline.
 func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 	if err := r.options.After.validate(); err != nil {
 		return err
 	}
+	attempt.extendDeadline(r.workDuration)
+	r.workDuration = 0
 	if timeout := r.options.Timeout; timeout > 0 && !attempt.hasFallback {
 		if attempt.deadline.IsZero() {
 			attempt.deadline = time.Now().Add(timeout)
@@ -66,7 +76,7 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 		if len(attempt.remaining) == 0 {
 			if attempt.hasFallback && attempt.roundCount > 0 {
 				attempt.hasFallback = false
-				return r.connect(ctx, attempt)
+				return nil
 			}
 			if stopSearch(); attempt.roundCount > 0 {
 				stopSearch = r.client.startSearch() // The known nodes may all be silent, which takes longer to find than refreshMembers waits.
@@ -84,6 +94,9 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 		if err == nil {
 			r.client.cluster.suspects.setSuspected(endpoint.Name, r.isOnStaleNode())
 			return nil
+		}
+		if r.workDuration > 0 && r.lifetime.Err() == nil {
+			return r.recordFailure(attempt, endpoint.Name, err)
 		}
 		if ctx.Err() == nil {
 			if err := r.recordFailure(attempt, endpoint.Name, err); err != nil {
@@ -254,7 +267,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
 	// The handshake shows that the node runs, so silence now is its wait for an offset.
 	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
-		timeout += minOffsetWait
+		r.stream.offsetWait = minOffsetWait
 	}
 	return r.sendRequest(ctx, timeout)
 }

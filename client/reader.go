@@ -92,6 +92,8 @@ type Reader struct {
 	status      readStatus
 
 	stream *readStream
+	// workDuration is how long a node last sent keepalives, until connect has accounted for it.
+	workDuration time.Duration
 	// next is the offset after the last decoded record. It and end are fixed
 	// by the first node that answers, which sets hasStarted and startTime.
 	next, end  Offset
@@ -259,7 +261,7 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 			err = r.connect(ctx, &attempt)
 		default:
 			if failure := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+attempt.getTimeout()); failure == nil {
-				attempt = readAttempt{hasFallback: r.leaveStaleNode(&stale)}
+				attempt, r.workDuration = readAttempt{hasFallback: r.leaveStaleNode(&stale)}, 0
 			} else if ctx.Err() == nil {
 				err = r.recordFailure(&attempt, r.status.node, failure)
 			}
@@ -273,8 +275,10 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 
 // receiveMessage applies one message of the stream, and closes the stream on failure.
 func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) error {
-	data, err := r.stream.receive(ctx, timeout)
-	for errors.Is(err, errKeepalive) {
+	startTime := time.Now()
+	data, err := r.stream.receive(ctx, timeout+r.stream.offsetWait)
+	for r.stream.offsetWait = 0; errors.Is(err, errKeepalive); {
+		r.workDuration = time.Since(startTime)
 		data, err = r.stream.receive(r.lifetime, timeout) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
 	}
 	if err == nil {

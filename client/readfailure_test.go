@@ -140,3 +140,17 @@ func TestKeepalivesSuspendTheTimeoutsOfARead(t *testing.T) {
 	})
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: timeout}), io.EOF, "a")
 }
+
+func TestNodeThatFailsAfterKeepalivesLeavesTimeForTheNext(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	f := newFakeCluster(t)
+	f.nodes[0].answerReads(func(read fakeRead) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		read.repeatMessage(ctx, wire.Signal(wire.TypeKeepalive))
+		read.send(wire.NewError(wire.CodeUnavailable, "cut off"))
+	})
+	f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, Timeout: timeout}), io.EOF, "a")
+}

@@ -34,6 +34,8 @@ type readStream struct {
 	deadline     transport.RollingDeadline
 	// isInFrame is true once a part of the current frame has arrived.
 	isInFrame bool
+	// offsetWait extends the timeout of the next frame only.
+	offsetWait time.Duration
 	// requestTime is just before the latest request was sent.
 	requestTime time.Time
 	// watch is for the context of the latest readFrame, or nil.
