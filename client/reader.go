@@ -282,8 +282,11 @@ func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) erro
 		data, err = r.stream.receive(r.lifetime, timeout) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
 	}
 	if err == nil {
-		r.setStatus(readStatus{node: r.stream.node, lag: data.Lag, savedOffset: data.SavedOffset})
-		err = r.applyMessage(data)
+		status := readStatus{node: r.stream.node, lag: data.Lag, savedOffset: data.SavedOffset}
+		if err = r.applyMessage(data); err != nil {
+			status.lastErr = r.status.lastErr
+		}
+		r.setStatus(status)
 	}
 	if err != nil {
 		r.stream.close()
