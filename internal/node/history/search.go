@@ -1,6 +1,9 @@
 package history
 
-import "github.com/epochlog/epochlog/internal/protocol/ids"
+import (
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
 
 // ReadableHolder is a reachable member, and the log that it could serve at its last report.
 type ReadableHolder struct {
@@ -16,13 +19,13 @@ func (c *Catalog) ListHolders() (holders []ReadableHolder) {
 	return holders
 }
 
-// FindLacking returns the first offset of ranges that the node does not store, and that no trim hides.
-func (c *Catalog) FindLacking(ranges ids.RangeSet) (offset ids.Offset, isFound bool) {
-	offset = c.findFirstVisible(ranges.Subtract(c.detached))
-	return offset, offset < c.storedFirst
+// FindInGap returns the first offset of ranges that is in gap, and that no trim hides.
+func (c *Catalog) FindInGap(ranges ids.RangeSet, gap wire.OffsetRange) (offset ids.Offset, isFound bool) {
+	offset = c.findFirstVisible(ranges.SelectFrom(ids.Point{Offset: gap.First}))
+	return offset, offset < gap.End
 }
 
-// FindUnsearched returns the first offset that is not released, and that neither the node nor searched has.
-func (c *Catalog) FindUnsearched(searched ids.RangeSet) (offset ids.Offset, isFound bool) {
-	return c.FindLacking(c.claimed.Subtract(searched))
+// FindUnsearched returns the first offset of gap that is not released, and not in searched.
+func (c *Catalog) FindUnsearched(searched ids.RangeSet, gap wire.OffsetRange) (offset ids.Offset, isFound bool) {
+	return c.FindInGap(c.claimed.Subtract(searched), gap)
 }

@@ -3,6 +3,8 @@ package reads
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -131,8 +133,8 @@ func startTrailingNode(t *testing.T) (n *testNode, makeCatalog func(segmentsByPe
 	n.log.Release(segments[3].First.Position)
 	return n, func(segmentsByPeer map[string]int) history.Catalog {
 		var peers []history.Peer
-		for name, index := range segmentsByPeer {
-			peers = append(peers, history.Peer{Endpoint: wire.Endpoint{Name: name}, Readable: ids.NewRangeSet(segments[index])})
+		for _, name := range slices.Sorted(maps.Keys(segmentsByPeer)) {
+			peers = append(peers, history.Peer{Endpoint: wire.Endpoint{Name: name}, Readable: ids.NewRangeSet(segments[segmentsByPeer[name]])})
 		}
 		configuration := &topology.Configuration{Members: []topology.Member{{ID: 1}, {ID: 2, History: &topology.HistoryWindow{UntilTrim: true}}}}
 		replica := &history.Replica{Now: clock.Now(), Configuration: configuration, Member: &configuration.Members[0], Saved: n.log.GetState().End}
@@ -144,16 +146,21 @@ func startTrailingNode(t *testing.T) (n *testNode, makeCatalog func(segmentsByPe
 
 func TestTimeIsReleasedOnlyIfAllClaimedLogWasSearched(t *testing.T) {
 	found, unreachable := &wire.ReadData{From: 1, To: 1, SavedOffset: 4}, errors.New("connection refused")
+	makeGap := func(first, end ids.Offset) error {
+		return newGapError(wire.OffsetRange{First: first, End: end}, errReleased)
+	}
 	for name, test := range map[string]struct {
 		answers  map[string]any
 		expected error
 	}{
 		"no holder is reachable":          {nil, &wire.Error{Code: wire.CodeUnavailable}},
-		"the middle holder is not listed": {map[string]any{"0": errReleased, "2": errReleased}, &wire.Error{Code: wire.CodeUnavailable}},
-		"the middle holder fails":         {map[string]any{"0": errReleased, "1": unreachable, "2": errReleased}, &wire.Error{Code: wire.CodeUnavailable}},
-		"the middle holder has the time":  {map[string]any{"0": errReleased, "1": found, "2": errReleased}, nil},
+		"the middle holder is not listed": {map[string]any{"0": makeGap(1, 3), "2": makeGap(0, 2)}, &wire.Error{Code: wire.CodeUnavailable}},
+		"the middle holder fails":         {map[string]any{"0": makeGap(1, 3), "1": unreachable, "2": makeGap(0, 2)}, &wire.Error{Code: wire.CodeUnavailable}},
+		"the middle holder has the time":  {map[string]any{"0": makeGap(1, 3), "1": found, "2": makeGap(0, 2)}, nil},
+		"its report is outdated":          {map[string]any{"0": makeGap(1, 3), "1": makeGap(0, 3), "2": makeGap(0, 2)}, &wire.Error{Code: wire.CodeUnavailable}},
+		"a second holder has the time":    {map[string]any{"1a": makeGap(0, 3), "1b": found}, nil},
 		"another holder ends before it":   {map[string]any{"0": &wire.ReadData{}, "1": found}, nil},
-		"no holder has the time":          {map[string]any{"0": errReleased, "1": errReleased, "2": errReleased}, errReleased},
+		"no claimed log is left":          {map[string]any{"0": makeGap(1, 3), "1": makeGap(0, 1)}, errReleased},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, makeCatalog := startTrailingNode(t)
@@ -163,7 +170,7 @@ func TestTimeIsReleasedOnlyIfAllClaimedLogWasSearched(t *testing.T) {
 			}
 			catalog := makeCatalog(segmentsByPeer)
 			n.replica = &scriptedReplica{testNode: n, editView: func(view *readview.View) { view.Catalog = catalog }, answers: test.answers}
-			if offset, err := (&readStream{service: n.Service}).findEarlierTime(t.Context(), time.Unix(2, 0), errReleased); !errors.Is(err, test.expected) || err == nil && offset != 1 {
+			if offset, err := (&readStream{service: n.Service}).findEarlierTime(t.Context(), time.Unix(2, 0), makeGap(0, 3)); !errors.Is(err, test.expected) || err == nil && offset != 1 {
 				t.Fatalf("the result is offset %d and error %v, expected offset 1 or error %#v", offset, err, test.expected)
 			}
 		})

@@ -81,7 +81,7 @@ func (s *Service) findStartAtHolder(ctx context.Context, forwards []history.Forw
 	err = s.askHolders(ctx, forwards, func(history.Forward) wire.ReadRequest { return request },
 		func(data *wire.ReadData) (bool, error) {
 			if found = data.From; found >= data.SavedOffset && !request.Since.IsZero() {
-				return false, wire.NewError(wire.CodeReleased, "its log ends at offset %d, before that time", found)
+				return false, newGapError(wire.OffsetRange{First: found, End: ids.UnboundedOffset}, errors.New("its log ends before that time"))
 			}
 			return true, nil
 		})

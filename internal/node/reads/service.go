@@ -222,8 +222,12 @@ func (s *Service) awaitRelease(ctx context.Context, offset ids.Offset) error {
 	defer cancel()
 	for s.replica.GetReadView().IsStored(offset) {
 		if wait.Sleep(ctx, time.Millisecond) != nil {
-			return wire.NewError(wire.CodeUnavailable, "the node is releasing offset %d, and does not know its other holders yet", offset)
+			return newReleasingError(offset)
 		}
 	}
 	return nil
+}
+
+func newReleasingError(offset ids.Offset) error {
+	return wire.NewError(wire.CodeUnavailable, "the node is releasing offset %d, and does not know its other holders yet", offset)
 }

@@ -122,6 +122,7 @@ func (r *readStream) findTime(ctx context.Context, request *wire.ReadRequest, vi
 }
 
 func (r *readStream) seekTime(ctx context.Context, since time.Time) (offset ids.Offset, err error) {
+	storedBefore := r.service.listStored()
 	err = r.disk.runOperation(ctx, true, func() (err error) {
 		offset, err = r.service.log.SeekTime(convertToUnixNano(since))
 		return err
@@ -132,10 +133,30 @@ func (r *readStream) seekTime(ctx context.Context, since time.Time) (offset ids.
 	case errors.Is(err, wal.ErrDamaged):
 		return 0, wire.NewError(wire.CodeDamaged, "the node's log of that time awaits repair: %v", err)
 	case errors.Is(err, wal.ErrReleased):
-		return 0, wire.NewError(wire.CodeReleased, "%v", err)
+		// offset ends the stored log before that time. Log may be released or backfilled during the search.
+		findEnd := func(stored ids.RangeSet) ids.Offset {
+			return stored.SelectFrom(ids.Point{Offset: offset}).GetFirst().Offset
+		}
+		return 0, newGapError(wire.OffsetRange{First: offset, End: max(findEnd(storedBefore), findEnd(r.service.listStored()))}, err)
 	default:
 		return 0, wire.NewError(wire.CodeInternal, "cannot search the log by time: %v", err)
 	}
+}
+
+func (s *Service) listStored() ids.RangeSet {
+	return ids.NewRangeSet(s.log.ListDetached()...).Union(ids.NewSuffix(s.log.GetState().First))
+}
+
+func newGapError(gap wire.OffsetRange, cause error) *wire.Error {
+	return &wire.Error{Code: wire.CodeReleased, Message: cause.Error(), Gap: &gap}
+}
+
+// narrowGap intersects gap with that of answer, if it has one.
+func narrowGap(gap wire.OffsetRange, answer error) wire.OffsetRange {
+	if refusal, isRefusal := errors.AsType[*wire.Error](answer); isRefusal && refusal.Gap != nil {
+		return wire.OffsetRange{First: max(gap.First, refusal.Gap.First), End: min(gap.End, refusal.Gap.End)}
+	}
+	return gap
 }
 
 // convertToUnixNano saturates, unlike UnixNano.
@@ -143,8 +164,8 @@ func convertToUnixNano(since time.Time) int64 {
 	return min(int64(since.Sub(time.Unix(0, 0))), math.MaxInt64-1)
 }
 
-// findEarlierTime asks the other holders for a time that the local log lacks, which absence reports. The time
-// may be in any range that the node lacks, so it is released only if all claimed log has been searched.
+// findEarlierTime asks the other holders for a time that the local log lacks, which absence reports. Each answer
+// narrows the gap in which the time is. It is released only if none of that is claimed: a holder's report may be outdated.
 func (r *readStream) findEarlierTime(ctx context.Context, since time.Time, absence error) (ids.Offset, error) {
 	s := r.service
 	if first := s.log.GetState().First.Offset; first > s.replica.GetReadView().GetStoredFirst() {
@@ -153,16 +174,16 @@ func (r *readStream) findEarlierTime(ctx context.Context, since time.Time, absen
 		}
 	}
 	view, forwardError := s.getView(), errNoHolder
-	var searched ids.RangeSet
+	gap := narrowGap(wire.OffsetRange{End: ids.UnboundedOffset}, absence)
 	for _, holder := range view.ListHolders() {
-		if _, isNeeded := view.FindLacking(holder.Ranges.Subtract(searched)); !isNeeded {
+		if _, isNeeded := view.FindInGap(holder.Ranges, gap); !isNeeded {
 			continue
 		}
 		switch offset, err := s.findStartAtHolder(ctx, []history.Forward{holder.Forward}, wire.ReadRequest{Since: since}); {
 		case err == nil:
 			return offset, nil
 		case errors.Is(err, errReleased):
-			searched = searched.Union(holder.Ranges)
+			gap = narrowGap(gap, err)
 		default:
 			forwardError = err
 		}
@@ -172,10 +193,13 @@ func (r *readStream) findEarlierTime(ctx context.Context, since time.Time, absen
 	if stopWait(); archiveError == nil {
 		return offset, nil
 	}
+	var searched ids.RangeSet
 	if extent := s.replica.GetArchiveView().Extent; extent != nil && errors.Is(archiveError, errReleased) {
-		searched = searched.Union(extent.Ranges)
+		searched = extent.Ranges
 	}
-	if unsearched, isFound := view.FindUnsearched(searched); isFound {
+	if unsearched, isFound := view.FindUnsearched(searched, gap); isFound && view.IsStored(unsearched) {
+		return 0, newReleasingError(unsearched)
+	} else if isFound {
 		return 0, chooseRefusal(view.ExplainAbsence(unsearched), forwardError, archiveError)
 	}
 	return 0, chooseRefusal(absence, errNoHolder, archiveError)

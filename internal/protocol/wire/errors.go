@@ -92,8 +92,16 @@ type Error struct {
 	NextOffset ids.Offset `json:"next_offset,omitempty"`
 	// IsConfirmed marks a CodeOutOfRange that holds for the cluster. That of an earlier release holds only for its node.
 	IsConfirmed bool `json:"is_confirmed,omitempty"`
+	// Gap, with CodeReleased for a read by time, is the range of that time, which the node lacks.
+	Gap *OffsetRange `json:"gap,omitempty"`
 	// RevokedEpoch, if positive, is the sender's epoch, in which the recipient's certificate is revoked.
 	RevokedEpoch ids.Epoch `json:"revoked_epoch,omitempty"`
+}
+
+// OffsetRange is the offsets from First up to, but not including, End.
+type OffsetRange struct {
+	First ids.Offset `json:"first"`
+	End   ids.Offset `json:"end"`
 }
 
 // NewError returns an Error with a formatted message.
