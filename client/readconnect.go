@@ -262,6 +262,10 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 	defer cancel()
 	conn, err := r.client.cluster.dialer.Dial(dialCtx, endpoint, wire.ServiceRead)
 	if err != nil {
+		// A dial can notice the deadline before ctx does, and its error would replace the node's last answer.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+			<-ctx.Done()
+		}
 		return err
 	}
 	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
