@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -88,6 +89,12 @@ func setPolicy(c *Configuration, change Change) error {
 	}
 	if c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && c.FindMember(c.Primary().Member).Retiring {
 		return Refuse("the primary is being removed, and needs a synchronous standby to hand over to")
+	}
+	// The only survivor of an override has no such standby, and must be able to accept writes.
+	hasStandby := slices.ContainsFunc(c.CommitSet[1:], func(process Process) bool { return process.Boot != "" })
+	if primary := c.FindMember(c.Primary().Member); c.Policy.SyncStandbys == 0 && previous.SyncStandbys > 0 && !primary.SyncEligible && hasStandby {
+		return Refuse("primary %s has sync_eligible = false, and needs a synchronous standby to hand over to; "+
+			"wait for its switchover, or run `epochlog standby set %[1]s sync_eligible true` first", primary.Name)
 	}
 	c.clearUnusableSwitchoverTarget()
 	if c.Policy.Archive.URL != previous.Archive.URL {
