@@ -61,12 +61,18 @@ func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.
 	if err := a.refuseNonMember(getIdentity(request)); err != nil {
 		return err
 	}
-	query := newQuery(request, "known_epoch")
+	query := newQuery(request, "known_epoch", "find_serial")
 	knownEpoch := ids.Epoch(query.getUint("known_epoch"))
 	if query.err != nil {
 		return query.err
 	}
 	status := &admin.ProcessStatus{Name: a.name, MemoryBacked: a.isMemoryBacked, CertificateExpiry: a.self.GetCredentials().GetIdentity().NotAfter}
+	if configuration := a.self.GetConfiguration(); query.has("find_serial") && configuration != nil {
+		if getIdentity(request).Role != pki.RoleWitness {
+			return wire.NewError(wire.CodeForbidden, "parameter find_serial requires role %s", pki.RoleWitness)
+		}
+		status.Presenter = a.client.FindPresenter(request.Context(), configuration, query.getString("find_serial"))
+	}
 	a.describeSelf(request.Context(), status)
 	// Read last, so that it is no older than the epoch in the rest of the status.
 	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch {

@@ -301,6 +301,7 @@ paths:
       x-served-by: [node, witness]
       parameters:
         - {name: known_epoch, in: query, schema: {type: integer, format: int64}, description: Omit the configuration unless it is newer.}
+        - {name: find_serial, in: query, schema: {type: string}, description: Only for witnesses. Find the process that presents this certificate.}
       responses:
         "200":
           description: The process's status.
@@ -756,6 +757,7 @@ components:
       properties:
         name: {type: string}
         certificate_expiry: {type: string, format: date-time}
+        presenter: {type: string, description: "The result of find_serial, if there is one."}
         memory_backed: {type: boolean, description: The data directory is on a file system such as tmpfs.}
         configuration: {$ref: "#/components/schemas/Configuration"}
         node: {type: object, description: Set by a data node.}

@@ -12,8 +12,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// presenterTimeout is how long a revocation waits for a process to show its certificate.
-const presenterTimeout = 2 * time.Second
+const (
+	// presenterTimeout is how long a revocation waits for a process to show its certificate.
+	presenterTimeout = 2 * time.Second
+	// presenterRelayMargin is the time for a request to another witness, beyond that witness's presenterTimeout.
+	presenterRelayMargin = 500 * time.Millisecond
+)
 
 // guardRevocation refuses to revoke the requester's own certificate, or one that a reachable member or witness presents.
 func (c *Client) guardRevocation(ctx context.Context, change topology.Change, configuration *topology.Configuration) error {
@@ -25,15 +29,48 @@ func (c *Client) guardRevocation(ctx context.Context, change topology.Change, co
 	if !isSerial {
 		return nil
 	}
-	if name := c.findPresenter(ctx, configuration, serial); name != "" {
-		return topology.Refuse("%s still uses that certificate, and would be cut off; run `epochlog cert renew %[1]s` and install the bundle first", name)
+	// A process that this witness cannot reach may still be serving, so the others look for it too.
+	ctx, cancel := context.WithTimeout(ctx, presenterTimeout+presenterRelayMargin)
+	defer cancel()
+	names := make([]string, len(configuration.Witnesses))
+	var requests sync.WaitGroup
+	for index, witness := range configuration.Witnesses {
+		requests.Go(func() {
+			var process ProcessStatus
+			if c.callEndpoint(ctx, requestTimeout, witness.Address, PathProcess+"?find_serial="+serial, nil, &process) == nil {
+				names[index] = process.Presenter
+			}
+		})
+	}
+	name := c.FindPresenter(ctx, configuration, serial)
+	requests.Wait()
+	return refusePresenter(cmp.Or(name, cmp.Or(names...)))
+}
+
+// guardRevocationAtCaller covers a process that the caller reaches and no witness does.
+func (c *Client) guardRevocationAtCaller(ctx context.Context, change topology.Change) error {
+	serial, isSerial := topology.NormalizeSerial(change.Revocation.Serial)
+	if change.Kind != topology.KindRevoke || !isSerial {
+		return nil
+	}
+	// Without a configuration, submitting the change reports the error.
+	if configuration, err := c.GetConfiguration(ctx); err == nil && !slices.Contains(configuration.Revocations, topology.Revocation{Serial: serial}) {
+		return refusePresenter(c.FindPresenter(ctx, configuration, serial))
 	}
 	return nil
 }
 
-// findPresenter returns the name of a reachable member or witness that presents the certificate
+// refusePresenter returns nil if name is empty.
+func refusePresenter(name string) error {
+	if name == "" {
+		return nil
+	}
+	return topology.Refuse("%s still uses that certificate, and would be cut off; run `epochlog cert renew %[1]s` and install the bundle first", name)
+}
+
+// FindPresenter returns the name of a reachable member or witness that presents the certificate
 // with the given serial number, or "".
-func (c *Client) findPresenter(ctx context.Context, configuration *topology.Configuration, serial string) string {
+func (c *Client) FindPresenter(ctx context.Context, configuration *topology.Configuration, serial string) string {
 	ctx, cancel := context.WithTimeout(ctx, presenterTimeout)
 	defer cancel()
 	c.GetHTTPClient().CloseIdleConnections() // They keep the certificate of their handshake.
@@ -44,6 +81,7 @@ func (c *Client) findPresenter(ctx context.Context, configuration *topology.Conf
 		requests.Go(func() {
 			if server, err := identifyServer(ctx, c.GetHTTPClient(), endpoint.Address); err == nil && server.Serial == serial {
 				names[index] = server.Name
+				cancel()
 			}
 		})
 	}

@@ -21,6 +21,8 @@ import (
 type ProcessStatus struct {
 	Name              string    `json:"name"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// Presenter is the reachable process that presents the certificate which the request's find_serial names.
+	Presenter string `json:"presenter,omitempty"`
 	// MemoryBacked is true if the data directory is on a file system such as tmpfs.
 	MemoryBacked bool `json:"memory_backed,omitempty"`
 	// Configuration is the newest one that the process knows. It is omitted if

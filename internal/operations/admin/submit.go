@@ -73,6 +73,9 @@ func (c *Client) PlanChange(ctx context.Context, change topology.Change) (*Outco
 }
 
 func (c *Client) submitRequest(ctx context.Context, request ChangeRequest) (*Outcome, error) {
+	if err := c.guardRevocationAtCaller(ctx, request.Change); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	if !request.Kind.IsOverride() {
 		return c.retryRequest(ctx, request)
 	}
