@@ -65,9 +65,7 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 			return topology.Refuse("%s, and no reachable data node has that epoch; start %s, or run `%s` if it is lost",
 				c.describeHalt(cause), cause.Node, commandAllowDataLoss)
 		}
-		// Skip the lost epochs, and the one ID that each may have allocated.
-		newest.NextID += uint64(cause.Epoch - newest.Epoch)
-		newest.Epoch = cause.Epoch
+		newest.SkipEpochs(cause.Epoch - newest.Epoch)
 		change.Evidence.Configuration = &newest
 	}
 	change.Kind = topology.KindAdopt

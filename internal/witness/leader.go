@@ -69,10 +69,6 @@ func (c *Core) proposeChange(change topology.Change) {
 		return
 	}
 	change.Unreported = c.listUnreportedMembers()
-	if _, hasReported := c.storedEpochs[current.Primary().Member]; change.Kind == topology.KindAllowDataLoss && !hasReported && change.Unreported == nil {
-		// Nothing has shown this process that its disk was current, if the surviving nodes missed the same epochs.
-		change.Unreported = []ids.MemberID{current.Primary().Member}
-	}
 	next, err := c.applyChange(change)
 	if err != nil {
 		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)

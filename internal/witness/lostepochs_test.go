@@ -105,10 +105,10 @@ func TestFailoverAfterARestoreIsForcedUnlessThePrimaryHasReported(t *testing.T) 
 func TestAdoptionDoesNotUndoAnOverride(t *testing.T) {
 	c := newHealthyCluster(t, 1)
 	abandoned := *c.newest
-	abandoned.Epoch += 10
 	applyToNames(mainNodes, c.killHost)
 	c.runFor(time.Second)
 	forced := c.commitJSON("w1", `{"kind": "allow_data_loss"}`)
+	abandoned.Epoch = forced.Epoch + 10
 	returning := c.hosts["main-1"].node
 	returning.configuration, returning.report.Epoch = &abandoned, abandoned.Epoch
 	c.startHost("main-1")

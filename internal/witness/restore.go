@@ -10,6 +10,7 @@ import (
 // restoredEpochShift derives a restored log's Raft term and index from its epoch. They are
 // then above those of any disk that returns later with an older configuration, so Raft
 // replaces that disk's log, and witnesses that restore one epoch hold identical logs.
+// Skipped epochs do not count, since they would overflow the result.
 const restoredEpochShift = 32
 
 // hasOnlyEmptyReports reports whether this disk and every disk that has reported are empty.
@@ -36,7 +37,7 @@ func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configurat
 	if err := c.checkRestored(restored); err != nil {
 		return false, err
 	}
-	position := uint64(restored.Epoch) << restoredEpochShift
+	position := uint64(restored.Epoch-restored.SkippedEpochCount) << restoredEpochShift
 	first := &state{Configuration: restored, MayLackEpochs: true, index: position, term: position}
 	first.appendHistory(topology.HistoryEntry{
 		Epoch: restored.Epoch, Term: restored.Term, Change: topology.Change{Kind: topology.KindAdopt, Actor: actor},
@@ -53,8 +54,9 @@ func (c *Core) checkRestored(restored *topology.Configuration) error {
 	switch {
 	case restored.Cluster != c.options.Cluster:
 		return topology.Refuse("the configuration belongs to cluster %.64q, not %s", restored.Cluster, c.options.Cluster)
-	case restored.Epoch == 0 || restored.Epoch >= 1<<(restoredEpochShift-1):
-		return topology.Refuse("epoch %d is outside the range that can be restored, 1 to %d", restored.Epoch, 1<<(restoredEpochShift-1)-1)
+	case restored.Epoch <= restored.SkippedEpochCount || restored.Epoch > maxPlausibleEpoch || restored.Epoch-restored.SkippedEpochCount >= 1<<(restoredEpochShift-1):
+		return topology.Refuse("epoch %d is outside the range that can be restored, %d to %d",
+			restored.Epoch, restored.SkippedEpochCount+1, min(restored.SkippedEpochCount+1<<(restoredEpochShift-1)-1, maxPlausibleEpoch))
 	case self == nil || getWitnessEndpoint(*self) != c.options.Self:
 		return topology.Refuse("%s at %s is not a witness in epoch %d", c.options.Self.Name, c.options.Self.Address, restored.Epoch)
 	}

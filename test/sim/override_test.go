@@ -55,11 +55,11 @@ func TestOverrideAppointsNoLogWithUncertainTerms(t *testing.T) {
 func TestNodeIgnoresAConfigurationThatAnOverrideAbandoned(t *testing.T) {
 	runScenario(t, nil, func(c *scenario) {
 		abandoned := *c.getNewest()
-		abandoned.Epoch += 100
 		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).cutPower)
 		c.runFor(5 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 		c.waitForWrites()
+		abandoned.Epoch = c.getNewest().Epoch + 100
 		primary := c.getPrimaryHost().getNode()
 		primary.core.HandleControl(primary.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: &wire.Announce{Configuration: &abandoned}})
 		c.require(primary.core.GetConfiguration().Epoch < abandoned.Epoch, "the primary adopted the abandoned epoch %d", abandoned.Epoch)

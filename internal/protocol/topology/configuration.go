@@ -51,6 +51,8 @@ type Configuration struct {
 	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
 	// WitnessRemovedAt is the time of the latest removal of a witness.
 	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
+	// SkippedEpochCount is how many of the numbers below Epoch this configuration's predecessors did not use.
+	SkippedEpochCount ids.Epoch `json:"skipped_epoch_count,omitempty"`
 	// NextID is the next unused member or witness ID.
 	NextID uint64 `json:"next_id"`
 }

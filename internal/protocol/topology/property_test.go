@@ -185,7 +185,8 @@ func evaluateInvariants(current, next *Configuration, change Change) map[string]
 	_, repeatError := Apply(next, repeated)
 	commitSetNames := slices.Compact(slices.Sorted(slices.Values(next.ListCommitSetNames())))
 	return map[string]bool{
-		"the epoch grows by one":                         next.Epoch == current.Epoch+1,
+		"the epoch grows by one":                         next.Epoch-next.SkippedEpochCount == current.Epoch-current.SkippedEpochCount+1,
+		"only an override skips epochs":                  kind.IsOverride() && next.Epoch > current.Epoch+1 || !kind.IsOverride() && next.Epoch == current.Epoch+1,
 		"only an appointment starts a term":              isAppointment && next.Term == ids.Term(next.Epoch) || !isAppointment && next.Term == current.Term && next.Primary() == current.Primary(),
 		"only the primary changes the commit set":        isAppointment || kind == KindSetCommitSet || slices.Equal(next.CommitSet, current.CommitSet),
 		"the commit set never shrinks by itself":         len(next.CommitSet) == len(current.CommitSet) || len(next.CommitSet) == next.Policy.SyncStandbys+1,

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -77,22 +78,33 @@ func readmitWitness(c *Configuration, change Change) error {
 	return nil
 }
 
-// SkippedEpochCount exceeds the number of epochs that witnesses can plausibly have lost.
-const SkippedEpochCount = 10_000_000
+// maxLostEpochCount exceeds the number of consecutive epochs that witnesses can plausibly have lost.
+const maxLostEpochCount = 10_000_000
+
+// countEpochsToSkip returns the distance from epoch to now in Unix milliseconds. The lost epochs may include skips, and only
+// the clock orders this one after those. Ordinary changes do not catch up with it, since they take over a millisecond each.
+func countEpochsToSkip(epoch ids.Epoch, now time.Time) ids.Epoch {
+	timestamp := ids.Epoch(max(0, now.UnixMilli()))
+	if timestamp > max(epoch, maxLostEpochCount) {
+		return timestamp - epoch
+	}
+	return maxLostEpochCount + timestamp%maxLostEpochCount // This clock or an earlier one is wrong, but it still makes two skips differ.
+}
 
 // skipLostEpochs makes c, which follows previous, outrank every epoch that an unreported member may know. It does so only
 // with a new commit set, which can save records without that member. Until then its return should halt the witnesses.
+// An override always skips: no survivor notices a rollback of the witnesses if all missed the same epochs.
 func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
-	if len(change.Unreported) == 0 || change.Kind == KindAdopt || slices.Equal(c.CommitSet, previous.CommitSet) {
+	if !change.Kind.IsOverride() && (len(change.Unreported) == 0 || change.Kind == KindAdopt || slices.Equal(c.CommitSet, previous.CommitSet)) {
 		return
 	}
+	count := countEpochsToSkip(c.Epoch, change.Time)
 	for index := range c.Tombstones {
 		if c.Tombstones[index].Removed == c.Epoch {
-			c.Tombstones[index].Removed += SkippedEpochCount
+			c.Tombstones[index].Removed += count
 		}
 	}
-	c.Epoch += SkippedEpochCount
-	c.NextID += SkippedEpochCount
+	c.SkipEpochs(count)
 	// If the primary still runs and its commit set has reported, no lost epoch has saved a record.
 	if c.Term == previous.Term && slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
 		c.startTerm(c.CommitSet)
@@ -100,6 +112,13 @@ func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
 	if c.Term != previous.Term {
 		c.Term, c.ForcedTerm = ids.Term(c.Epoch), ids.Term(c.Epoch)
 	}
+}
+
+// SkipEpochs advances c, a private copy, past count epochs and the one ID that each may have allocated.
+func (c *Configuration) SkipEpochs(count ids.Epoch) {
+	c.Epoch += count
+	c.SkippedEpochCount += count
+	c.NextID += uint64(count)
 }
 
 // adoptConfiguration keeps the current witnesses, since they are the Raft group that commits the change. Their
