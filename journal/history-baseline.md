@@ -83,7 +83,7 @@ one deleted the archive's end instead of making a hole, and one counted the deta
 
 Open:
 
-- The guard takes a member's report of an earlier epoch for all that it has, and measures a shorter window from that member's own end of the log. Each failed one seed.
+- The guard takes a member's report of an earlier epoch for all that it has, and measures a shorter window from that member's own end of the log. Each failed one seed, and neither has recurred.
 - A re-added node released a segment that it had reported as damaged, and the check counted that as a last copy. Why the check missed the flipped bit is not known.
 - With segments and stripes of 1 KiB, a remote backfill of 3 MB was still advancing after the 45 s.
 - At d4b6782, archive seed 52400539 ends with a hole of 52 bytes, without a record, in the archive. It has not been traced.

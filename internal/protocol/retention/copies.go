@@ -6,7 +6,7 @@ import (
 )
 
 // DescribeCopy returns the primary's view of a holder, as evidence for a change. A silent holder is
-// assumed to have all that is owed of its own window, since its account may be older than its log.
+// assumed to have all that is owed of its own window and its pending log, since its account may be older than its log.
 func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 	described := topology.Copy{Member: a.Member, Epoch: epoch, Ranges: a.Has, Saved: a.Has.GetEnd(), IsSilent: a.Contact < Reachable}
 	described.Saved.Position = max(described.Saved.Position, a.End)
@@ -15,6 +15,9 @@ func (p *Plan) DescribeCopy(a *Assignment, epoch ids.Epoch) topology.Copy {
 	} else {
 		if described.PolicyStart = a.Windows[0]; len(a.Windows) > 1 {
 			described.OwnStart = a.Windows[1]
+		}
+		if described.IsSilent {
+			described.Ranges = described.Ranges.Union(a.Pending.Intersect(p.Owed))
 		}
 		if len(a.Windows) > 1 && described.IsSilent {
 			described.Ranges = described.Ranges.Union(p.Owed.Subtract(p.Lost).SelectFrom(described.OwnStart))
