@@ -53,5 +53,5 @@ func findLargestCharge(status *wire.PrimaryStatus) (chargedBytes int64) {
 	for _, standby := range status.Standbys {
 		chargedBytes = max(chargedBytes, standby.HeldBytes)
 	}
-	return chargedBytes
+	return max(chargedBytes, status.HandoverBytes)
 }

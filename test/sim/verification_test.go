@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -63,14 +64,22 @@ func TestDelayedCommitSetProposalDoesNotRemoveTheOnlyIntactCopy(t *testing.T) {
 
 func TestMemberWithAShorterWindowRepairsUndetectedDamageBeforeItReleases(t *testing.T) {
 	window := topology.HistoryWindow{Age: time.Hour}
-	for name, injectFault := range map[string]func(*host){"same term": func(*host) {}, "failover": (*host).killProcess} {
+	for name, injectFault := range map[string]func(*scenario){
+		"same term": func(*scenario) {},
+		"failover":  func(c *scenario) { c.n1.killProcess() },
+		"slow verification": func(c *scenario) {
+			c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: 4 * time.Second}
+			c.runFor(time.Second)
+			c.require(c.n1.getNode().getStatus().Primary.HandoverBytes >= 512<<10, "the status does not show the log that n6 keeps")
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(p *parameters) { disableReads(p); p.ownWindows = []topology.HistoryWindow{window, window} }, func(c *scenario) {
 				c.writeHistory(512 << 10)
 				c.runFor(time.Second)
 				c.n5.damageFirstSegment()
 				c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default"}))
-				injectFault(c.n1)
+				injectFault(c)
 				c.waitFor("n6 has released log", func() bool { return c.n6.getNode().first > 256<<10 })
 				c.requireCount("covered log lost its last copy", 0)
 			})

@@ -337,6 +337,15 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		assignment := p.plan.Find(s.ID)
 		shown.Copy, shown.IsHeldInArchive = p.plan.DescribeCopy(assignment, c.getEpoch()), assignment.IsInArchive && assignment.End < assignment.Windows[0].Position
 		shown.AwaitedHolders = p.listAwaitedHolders(s)
-		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), p.measurePinnedBytes(s.ID))
+		pinnedBytes := p.measurePinnedBytes(s.ID)
+		if ledger := p.keeper.ledger; pinnedBytes > 0 && ledger != nil { // The windows have moved since the plan.
+			pinnedBytes += measureDistance(ledger.Saved, c.Saved.Position)
+		}
+		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), pinnedBytes)
+	}
+	for _, current := range p.handovers {
+		if current.verificationEpoch != 0 {
+			status.HandoverBytes = max(status.HandoverBytes, measureDistance(current.keepFrom, c.Saved.Position))
+		}
 	}
 }

@@ -16,6 +16,8 @@ type handover struct {
 	shortenedEpoch ids.Epoch
 	// verificationEpoch is that of the first wire.Verification that counts, or 0 once the handover is complete.
 	verificationEpoch ids.Epoch
+	// keepFrom starts the log that the member keeps meanwhile.
+	keepFrom ids.Position
 }
 
 // updateVerification requests a verification of the log that members are about to give up. That of a retiring member
@@ -35,7 +37,7 @@ func (p *Planner) updateVerification(c *Cluster) {
 	for _, member := range c.Configuration.Members {
 		current := p.handovers[member.ID]
 		if current.shortenedEpoch != member.ShortenedEpoch {
-			current = handover{member.ShortenedEpoch, c.getEpoch()}
+			current = handover{shortenedEpoch: member.ShortenedEpoch, verificationEpoch: c.getEpoch()}
 		}
 		if current.verificationEpoch != 0 {
 			assignment := p.plan.Find(member.ID)
@@ -43,7 +45,8 @@ func (p *Planner) updateVerification(c *Cluster) {
 			if len(kept) == 0 && assignment.Contact == retention.Confirmed || p.isFilling(c, member.ID) {
 				current.verificationEpoch = 0
 			} else {
-				assignment.KeepFrom = min(assignment.KeepFrom, kept.GetFirst().Position)
+				current.keepFrom = kept.GetFirst().Position
+				assignment.KeepFrom = min(assignment.KeepFrom, current.keepFrom)
 				ranges, epoch = ranges.Union(kept), max(epoch, current.verificationEpoch)
 			}
 		}

@@ -137,6 +137,10 @@ func (l *findingList) diagnoseLosses(status *Status) {
 	if status.primary != nil && len(status.primary.Primary.Lost) > 0 {
 		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
 	}
+	if status.primary != nil && status.primary.Primary.HandoverBytes > 0 {
+		l.add(SeverityOK, "history_verifying", "", "a member with a shortened window keeps %s of log until the others have verified their copies",
+			units.FormatBytes(status.primary.Primary.HandoverBytes))
+	}
 	if unavailable := status.History.Unavailable; len(unavailable) > 0 {
 		l.add(SeverityWarning, "history_unavailable", "", "no reachable holder has %s, which a history window covers; start the members that are down, and repair the archive",
 			topology.FormatRanges(unavailable))

@@ -71,6 +71,8 @@ type PrimaryStatus struct {
 	// none has, until the configuration records that.
 	Unavailable ids.RangeSet `json:"unavailable,omitempty"`
 	Lost        ids.RangeSet `json:"lost,omitempty"`
+	// HandoverBytes is the most log that a member with a shortened window keeps until another has verified its own copy.
+	HandoverBytes int64 `json:"handover_bytes,omitempty"`
 	// Bottleneck is nil if nothing was written lately.
 	Bottleneck *Bottleneck `json:"bottleneck,omitempty"`
 }
