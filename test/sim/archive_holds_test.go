@@ -175,3 +175,16 @@ func TestNewArchiveMakesNoNodeCopyALongerWindow(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 	})
 }
+
+func TestLogIsHeldUntilANewArchiveIsFirstReached(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.Archive.Interval = time.Second }, func(c *scenario) {
+		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
+		c.setPolicy("archive_url", archiveURL)
+		position := ids.Position(c.writeHistory(32 << 10))
+		c.writeHistory(256 << 10)
+		c.store.faultyUntil = 0
+		c.waitFor("the held log is released", func() bool { return c.haveRunningNodesReleased(position) })
+		first := c.findObject(position).Start.Offset
+		c.require(c.getNewest().Archive.StartOffset <= first, "the archive starts at offset %d, expected at most %d", c.getNewest().Archive.StartOffset, first)
+	})
+}

@@ -44,6 +44,26 @@ func (c *Cluster) getKeepFrom() ids.Position {
 	return 0
 }
 
+// findFirstHeldOffset returns where the log starts on the members with the shortest window, which have released
+// none since archive_url was set. It returns 0 if no such member follows the primary.
+func (c *Cluster) findFirstHeldOffset() ids.Offset {
+	policyFirst, ownFirst := ids.UnboundedOffset, ids.Offset(0)
+	for _, m := range c.Members {
+		if len(m.Stored) == 0 || m.State != topology.StateActive || m.WindowsEpoch > max(c.Configuration.Archive.Generation, 1) {
+			continue
+		}
+		if first := m.Stored.GetFirst().Offset; m.History == nil {
+			policyFirst = min(policyFirst, first)
+		} else {
+			ownFirst = max(ownFirst, first)
+		}
+	}
+	if policyFirst == ids.UnboundedOffset {
+		return ownFirst
+	}
+	return policyFirst
+}
+
 // listCandidates returns the members that reach a store now.
 func (c *Cluster) listCandidates() []Member {
 	return slices.DeleteFunc(slices.Clone(c.Members), func(m Member) bool {
@@ -210,7 +230,7 @@ func countIf(condition bool) int64 {
 	return 0
 }
 
-// FindConfirmation starts the archive with the policy's window, unless it has inherited older log.
+// FindConfirmation starts the archive with the policy's window and the log that was held for it meanwhile, unless it has inherited older log.
 // Every node copies and holds what the archive lacks from there on, so no longer window may count.
 func (c *Coordinator) FindConfirmation(now time.Time, cluster *Cluster) (topology.Change, bool) {
 	configuration := cluster.Configuration
@@ -218,7 +238,7 @@ func (c *Coordinator) FindConfirmation(now time.Time, cluster *Cluster) (topolog
 	change := topology.Change{Kind: topology.KindConfirmArchive, Value: string(id), Reason: fmt.Sprintf("%d of %d nodes reach it", nodeCount, len(configuration.Members))}
 	if len(configuration.Archive.Ancestors) == 0 {
 		window := retention.Claim{cluster.Plan.Find(cluster.Members[0].ID).Windows[0]}
-		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, max(window[0].Offset, cluster.Log.GetState().First.Offset))
+		change.Offset = min(window.Select(cluster.Plan.Owed).GetFirst().Offset, max(cluster.findFirstHeldOffset(), cluster.Log.GetState().First.Offset))
 	}
 	return change, nodeCount > 0
 }
