@@ -6,7 +6,7 @@
 
 **Cause.** Only the history file was consulted, and a time that did not parse counted as old.
 
-**Fix.** A time or LSN is compared with the backup's checkpoint, a file that is older than the backup is inherited, and `recovery_target_timeline = current` is judged on timeline 1 too. For an edited file, the log stores the targets with which the database ran. Zone names are parsed. An unknown one stands for every offset, and is refused as unreadable only if neither that nor the log decides.
+**Fix.** A time or LSN is compared with the backup's checkpoint, a file that is older than the backup is inherited, and `recovery_target_timeline = current` is judged on timeline 1 too. For an edited file, the log stores the targets with which the database ran. Zone names, and the formats that do not depend on `DateStyle`, are parsed. An unknown zone stands for every offset, and is refused as unreadable only if that leaves the answer open.
 
 **Cost.** An earlier release's log has no such record, so in its backups an inherited `immediate` or name on timeline 1, in an edited file, still passes for a new one.
 

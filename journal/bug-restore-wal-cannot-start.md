@@ -6,8 +6,8 @@
 
 **Cause.** The Go runtime exits with 2 before `main`, as does a shell that cannot fork, and PostgreSQL takes that for the end of the WAL.
 
-**Fix.** The documented `restore_command`, and that of `postgres restore`, starts with a trap that turns any status above 1 into 200. `||` would not run after a failed fork. No code of the program runs early enough to do this.
+**Fix.** The documented `restore_command`, and that of `postgres restore`, starts with a trap that turns any status above 1 into 200. `||` would not run after a failed fork. For a line without the trap, the last call of a recovery compares its end with the log's end at the first call.
 
-**Cost.** Existing lines must be changed. A standby stops at such a failure too.
+**Cost.** Existing lines must still be changed, since no code runs if every call fails. A standby stops at such a failure too.
 
-**Test.** `TestPostgresRecoveryAbortsIfRestoreWALCannotStart`
+**Test.** `TestPostgresRecoveryAbortsIfRestoreWALCannotStart`, `TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart`

@@ -8,6 +8,8 @@
 
 **Fix.** The log stores the address of its last source. While a running receiver lists that and it is no standby, no other server attaches on the same timeline.
 
-**Cost.** A database whose disk moves to another listed host, or that is listed under two addresses, needs a `postgres attach` without the old one.
+**Failed attempts.** With the address alone, a spare that had another address for the database was refused. The log also stores the postmaster's start time.
 
-**Test.** `TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase`
+**Cost.** A database whose disk moves to another listed host needs a `postgres attach` without the old one.
+
+**Test.** `TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase`, `TestPostgresSpareWithAnotherAddressTakesOver`

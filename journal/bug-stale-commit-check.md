@@ -6,8 +6,10 @@
 
 **Cause.** Each check reused the session's password, and a failure published the previous result as new.
 
-**Fix.** Each check reads the password and TLS files again. Two failures in a row make the result unverified if the server has answered since the first. The fence waits for a slow check while the server sends keepalives, and refuses an unverified primary, also one that refuses a detached receiver.
+**Fix.** Each check reads the password and TLS files again. Two failures in a row make the result unverified if the server has answered since the first. The fence waits for a slow check while the server sends keepalives, and refuses an unverified primary, also one that refuses a detached receiver, is shutting down, or was made asynchronous under an earlier fence. A shutdown checkpoint at the log's end settles it.
 
-**Cost.** A failover needs `--accept-async unverified` if the old primary answers and cannot be checked.
+**Failed attempts.** The first fix kept the last result during a shutdown. A tester then lost commits during a smart shutdown.
 
-**Test.** `TestPostgresCommitCheckRereadsThePasswordAndReportsItsFailure`, `TestPostgresStatusClaimsNothingThatTheReceiverMayNotRead`
+**Cost.** A failover needs `--accept-async unverified` if the old primary answers and cannot be checked, or was killed during a long shutdown.
+
+**Test.** `TestPostgresCommitCheckRereadsThePasswordAndReportsItsFailure`, `TestPostgresFenceRefusesAFencedOrStoppingPrimaryThatCanCommit`, `TestPostgresStatusClaimsNothingThatTheReceiverMayNotRead`

@@ -113,6 +113,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 				if len(merged.Exceptions) == 0 {
 					merged.Exceptions = status.Exceptions
 				}
+				merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
 				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
 				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 			}

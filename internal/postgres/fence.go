@@ -136,7 +136,7 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		if err != nil {
 			return nil, err
 		}
-		stored.mergeInto(report)
+		stored.mergeInto(report, a.endsWithShutdown(ctx))
 	}
 	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
 	if report.UnverifiedReason != "" {

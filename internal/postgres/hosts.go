@@ -71,14 +71,17 @@ func (e hostErrors) setRejection(index int, host databaseHost, err error) {
 }
 
 // listRefusingHosts returns the hosts that may be running as a primary, and refuse the login or lack the WAL that continues the log.
-func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing []string) {
+// It returns those that are shutting down separately.
+func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing, stopping []string) {
 	for index, err := range e {
 		_, isAnswer := errors.AsType[*pgconn.PgError](err)
-		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) {
+		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) || errors.Is(err, errFenceBypassed) {
 			refusing = append(refusing, identifyHost(hosts[index]))
+		} else if isAnswer && strings.Contains(err.Error(), "is shutting down") { // A server that is starting has the same SQLSTATE.
+			stopping = append(stopping, identifyHost(hosts[index]))
 		}
 	}
-	return refusing
+	return refusing, stopping
 }
 
 // identifyHost is formatHost, with this machine's name if the address means another server on each machine.

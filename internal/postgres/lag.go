@@ -3,10 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -96,20 +93,16 @@ func (l boundedLog) GetBounds(ctx context.Context) (client.Bounds, error) {
 // each segment may be complete by the time that a lagging source has the previous one. So once it has caught up
 // with its source, it keeps the log's end of that moment.
 func openForRecovery(ctx context.Context, log logReader, source Source, directory string) (*archive, error) {
-	identity := readPostmasterIdentity(directory)
-	if identity == "" || !source.mayLag() || !isArchiveRecovery(directory) {
+	if !source.mayLag() || !isArchiveRecovery(directory) {
 		return openArchiveOf(ctx, log, source)
 	}
-	path := filepath.Join(directory, walDirectory, recoveryEndName)
-	content, _ := os.ReadFile(path) // Without the file, the recovery only ends later.
-	var storedIdentity string
-	var end uint64
-	if _, err := fmt.Sscanf(string(content), "%d %q", &end, &storedIdentity); err == nil && storedIdentity == identity {
-		return openArchiveOf(ctx, boundedLog{log, client.Offset(end)}, source)
+	var end client.Offset
+	if readServerFile(directory, recoveryEndName, &end) {
+		return openArchiveOf(ctx, boundedLog{log, end}, source)
 	}
 	a, err := openArchiveOf(ctx, log, source)
 	if err == nil {
-		a.onLag = sync.OnceFunc(func() { _ = os.WriteFile(path, fmt.Appendf(nil, "%d %q", a.endOffset, identity), 0o600) })
+		a.onLag = sync.OnceFunc(func() { _ = writeServerFile(directory, recoveryEndName, a.endOffset) }) // Without the file, the recovery only ends later.
 	}
 	return a, err
 }

@@ -118,6 +118,8 @@ type receiver struct {
 	invalidatedAt string
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
 	rivalStart Position
+	// aliases holds pairs of addresses that have led to one running server.
+	aliases [][2]string
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	// serverTimeout is the time.Duration of the latest settings.
@@ -236,7 +238,9 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) 
 	for failures := make(hostErrors, len(hosts)); ; {
 		conn, index := connectFirstHost(ctx, hosts, failures)
 		if conn == nil {
-			r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.RefusingHosts = failures.listRefusingHosts(hosts) })
+			r.reports.updateStatus(func(status *wire.ReceiverStatus) {
+				status.RefusingHosts, status.StoppingHosts = failures.listRefusingHosts(hosts)
+			})
 			return failures
 		}
 		source := &server{conn: conn, host: hosts[index], otherHosts: slices.Concat(hosts[:index], hosts[index+1:])}
@@ -364,7 +368,16 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 	}
 	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
 	if !isEmpty {
-		if resumed, err = r.planResume(ctx, a, source, state.Host); err != nil {
+		if source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(state.Host) && r.isLastSource(ctx, source, state) {
+			state.Host = identifyHost(source.host)
+		}
+		resumed, err = r.planResume(ctx, a, source, state.Host)
+		if errors.Is(err, errFenced) && !slices.Contains(state.ExceptionNames, serverException) {
+			if current, readErr := source.readSettings(describeCtx); readErr == nil && current.checkSynchronous(r.options.ApplicationName) != nil {
+				err = fmt.Errorf("%w; %w", err, errFenceBypassed)
+			}
+		}
+		if err != nil {
 			return resumed, state, err
 		}
 		if resumed.storedState, resumed.sectionState = cmp.Or(a.tailState, sectionState), sectionState; source.flushed.Timeline > a.last.Timeline {

@@ -70,7 +70,7 @@ func (r *reporter) setProblem(state wire.ReceiverState, err error) {
 	r.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = state, describeProblem(err), "", 0
 		if state == wire.ReceiverSpare {
-			status.Exceptions, status.UnverifiedReason, status.RefusingHosts = nil, "", nil // Another receiver checks the server from now on.
+			status.Exceptions, status.UnverifiedReason, status.RefusingHosts, status.StoppingHosts = nil, "", nil, nil // Another receiver checks the server from now on.
 		}
 	})
 }

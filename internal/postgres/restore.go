@@ -102,8 +102,12 @@ func Restore(ctx context.Context, logClient *client.Client, options RestoreOptio
 	if !parsed.isSegment {
 		newSegment, isEnding := findNewSegment(options.DataDirectory, parsed.timeline)
 		if isEnding {
-			_ = os.Remove(filepath.Join(options.DataDirectory, walDirectory, recoveryEndName)) // No later start would use it.
-			err = checkPromotion(ctx, logClient, options, parsed.timeline, newSegment)
+			if err = checkPromotion(ctx, logClient, options, parsed.timeline, newSegment); err == nil {
+				err = checkRecoveryEnd(ctx, logClient, options, parsed.timeline, newSegment)
+			}
+			for _, name := range []string{standbyMarkerName, failureRecordName, requiredEndName, recoveryEndName} {
+				_ = os.Remove(filepath.Join(options.DataDirectory, walDirectory, name)) // No later start would use it.
+			}
 		}
 		// The first timeline has no history. A server that has removed its signal file must not fail for a file that it has.
 		if err != nil || parsed.timeline <= 1 || isEnding && hasFile(filepath.Join(options.DataDirectory, walDirectory), name) {
@@ -123,6 +127,9 @@ func restoreFile(ctx context.Context, logClient *client.Client, options RestoreO
 		if err := checkInheritedTarget(ctx, directory, openArchive); err != nil {
 			return err
 		}
+	}
+	if err := recordRequiredEnd(directory, openArchive); err != nil {
+		return err
 	}
 	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
 	isTargeted := isArchiveRecovery(directory) && hasRecoveryTarget(directory)

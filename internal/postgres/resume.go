@@ -12,7 +12,10 @@ import (
 
 const adviceToRestore = "stop this server and restore a base backup from the log"
 
-var errFenced = errors.New("fenced for a promotion")
+var (
+	errFenced        = errors.New("fenced for a promotion")
+	errFenceBypassed = errors.New("the server's own settings now let its commits return without the log")
+)
 
 // cursor is the point at which WAL continues the log.
 type cursor struct {

@@ -189,9 +189,6 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 		w.failedAt = time.Now()
 		w.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
 	}
-	if hasSQLState(err, classShutdown) {
-		return true // The server streams until its shutdown ends, and the previous result stands.
-	}
 	_, isAnswer := errors.AsType[*pgconn.PgError](err)
 	if keepalive := w.reports.keepalive.Load(); isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > keepaliveTransitTime) {
 		w.isVerified = false
@@ -219,7 +216,8 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 	}
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
-		status.Exceptions, status.UnverifiedReason, status.CheckID, status.RefusingHosts = exceptions, unverifiedReason, checkID, nil
+		status.Exceptions, status.UnverifiedReason, status.CheckID = exceptions, unverifiedReason, checkID
+		status.RefusingHosts, status.StoppingHosts = nil, nil
 		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil || isLoginRefused(w.lastError))
 	})
 	return isSettled
@@ -267,7 +265,10 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	}
 	w.exceptions = slices.Concat(exceptions, remaining)
 	if !w.isVerified { // Only a restart changes them.
-		if w.state.Targets, err = source.listTargets(ctx); err != nil {
+		if w.state.Targets, err = source.listTargets(ctx); err == nil {
+			w.state.StartedAt, err = source.readStartTime(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}

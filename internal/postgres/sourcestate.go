@@ -23,6 +23,8 @@ const sectionStateIndex = 2
 type sourceState struct {
 	// Host is the server's address, from identifyHost.
 	Host string `json:"host"`
+	// StartedAt is when its postmaster started, which tells it from a copy at any address.
+	StartedAt string `json:"started_at,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`
@@ -36,15 +38,19 @@ func (s sourceState) encodeJSON() string {
 	return string(encoded)
 }
 
-// mergeInto adds the result of the check to a report.
-func (s sourceState) mergeInto(report *wire.ReceiverStatus) {
+// mergeInto adds the result of the check to a report. isShutDown is true if the log ends with the server's
+// shutdown, which refuses every check but leaves no commit unsaved.
+func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 	for _, name := range s.ExceptionNames {
 		if !slices.ContainsFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == name }) {
 			report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)})
 		}
 	}
 	report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
-	if s.IsUnverified || slices.Contains(report.RefusingHosts, s.Host) {
+	if isShutDown {
+		report.UnverifiedReason = ""
+	}
+	if !isShutDown && (s.IsUnverified || slices.Contains(report.StoppingHosts, s.Host)) || slices.Contains(report.RefusingHosts, s.Host) {
 		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("%s has answered the receiver, which could not check that its commits wait for the log", s.Host))
 	}
 }
@@ -93,6 +99,28 @@ func parseSourceState(encoded string) (state sourceState, err error) {
 		return sourceState{}, fmt.Errorf("%w: its record of the source's state is invalid: %w", ErrMismatch, err)
 	}
 	return state, nil
+}
+
+// readStartTime returns the StartedAt of a server, on a connection of connectSQL.
+func (s *server) readStartTime(ctx context.Context) (string, error) {
+	row, err := s.queryRow(ctx, "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())", 1)
+	if err != nil {
+		return "", err
+	}
+	return string(row[0]), nil
+}
+
+// endsWithShutdown reports whether the log certainly ends with a shutdown checkpoint.
+func (a *archive) endsWithShutdown(ctx context.Context) (isShutDown bool) {
+	format, end := walFormat{a.database, defaultPageBytes}, a.last.getEnd().LSN
+	from := format.getNextPage(end) - 2*format.pageBytes
+	if wal, err := a.readWAL(ctx, a.history, from, end); err == nil {
+		for record := range format.listRecords(from, wal) {
+			// A recovery starts its timeline with such a checkpoint too.
+			isShutDown = record.recordType == typeShutdownCheckpoint && record.previous >= a.history[len(a.history)-1].begin
+		}
+	}
+	return isShutDown
 }
 
 // listTargets returns the Targets of a server, on a connection of connectSQL.

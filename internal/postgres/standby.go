@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/epochlog/epochlog/client"
@@ -21,6 +22,7 @@ const (
 	standbySignalName, recoverySignalName, promoteSignalName = "standby.signal", "recovery.signal", "promote"
 	// These files are in pg_wal, which no backup copies. The marker outlasts standby.signal, and so tells a promotion from the end of a recovery.
 	standbyMarkerName                       = "epochlog_standby"
+	requiredEndName                         = "epochlog_required_end"
 	failureRecordName, failureRecordVersion = "epochlog_failed_read", 1
 	// defaultPageBytes applies where no page is at hand. Only a special build of PostgreSQL has another size.
 	defaultPageBytes = 8192
@@ -46,12 +48,87 @@ func getStandbyMarkerPath(directory string) string {
 
 // updateStandbyMarker needs no flush: a server that restarts runs restore_command again before it can be promoted.
 func updateStandbyMarker(directory string) error {
-	if hasFile(directory, standbySignalName) {
-		return os.WriteFile(getStandbyMarkerPath(directory), nil, 0o600)
-	} else if hasFile(directory, recoverySignalName) {
+	switch {
+	case readServerFile(directory, standbyMarkerName, new(bool)):
+		return nil
+	case hasFile(directory, standbySignalName):
+		return writeServerFile(directory, standbyMarkerName, true)
+	default:
 		return ignoreNotExist(os.Remove(getStandbyMarkerPath(directory)))
 	}
-	return nil
+}
+
+// serverFile is a file in pg_wal that applies to one start of the server.
+type serverFile struct {
+	Postmaster string `json:"postmaster"`
+	Value      any    `json:"value"`
+}
+
+// readServerFile reports whether the file is of the running server. If so, it has set value, which is a pointer.
+func readServerFile(directory, name string, value any) bool {
+	content, err := os.ReadFile(filepath.Join(directory, walDirectory, name))
+	file := serverFile{Value: value}
+	return err == nil && json.Unmarshal(content, &file) == nil && file.Postmaster == strconv.Quote(readPostmasterIdentity(directory))
+}
+
+func writeServerFile(directory, name string, value any) error {
+	content, err := json.Marshal(serverFile{strconv.Quote(readPostmasterIdentity(directory)), value}) // Its path need not be UTF-8.
+	return errors.Join(err, os.WriteFile(filepath.Join(directory, walDirectory, name), content, 0o600))
+}
+
+// recordRequiredEnd stores the log's end at the start of a recovery that is to replay all of it. `postgres restore`,
+// which names its timeline on the command line, checks the end itself.
+func recordRequiredEnd(directory string, openArchive func() (*archive, error)) error {
+	if !isArchiveRecovery(directory) || readServerFile(directory, requiredEndName, new(Position)) {
+		return nil
+	}
+	settings, err := readServerConfiguration(directory)
+	if timeline := settings.find(targetTimelineName); err != nil || settings.findTarget().name != "" || timeline.name != "" && (timeline.value != "latest" || timeline.path == "") {
+		return nil //nolint:nilerr // The settings that cannot be read may have a target.
+	}
+	a, err := openArchive()
+	if err != nil {
+		return err
+	}
+	return writeServerFile(directory, requiredEndName, a.last.getEnd())
+}
+
+// checkRecoveryEnd undoes the end of a recovery that lacks commits, as after a restore_command that could not start.
+func checkRecoveryEnd(ctx context.Context, logClient *client.Client, options RestoreOptions, parent Timeline, newSegment fileName) error {
+	var required Position
+	if !readServerFile(options.DataDirectory, requiredEndName, &required) {
+		return nil
+	}
+	return checkBeforeOpening(options.DataDirectory, recoverySignalName, newSegment, func() error {
+		replayedLSN, pageBytes, err := readReplayEnd(options.DataDirectory, newSegment)
+		replayed := Position{Timeline: parent, LSN: replayedLSN}
+		if err != nil || replayed.compare(required) >= 0 {
+			return err
+		}
+		if parent == required.Timeline {
+			a, err := openDatabaseArchive(ctx, logClient, &options)
+			if err != nil {
+				return err
+			} else if isBehind, err := a.hasRecordBetween(ctx, replayedLSN, required, pageBytes); !isBehind {
+				return err
+			}
+		}
+		return fmt.Errorf("the recovery has ended at %s, but the log reaches %s; correct the cause in the server's log, and start the server again", replayed, required)
+	})
+}
+
+// checkBeforeOpening runs check for a server that has removed its signal file, and undoes the end of its recovery if that fails.
+func checkBeforeOpening(directory, signalName string, newSegment fileName, check func() error) error {
+	// Without the signal file, a server that is stopped now would open as a primary at its next start.
+	signalPath := filepath.Join(directory, signalName)
+	err := errors.Join(os.WriteFile(signalPath, nil, 0o600), syncDirectory(directory))
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(filepath.Join(directory, walDirectory, newSegment.text)))
+	}
+	return errors.Join(os.Remove(signalPath), syncDirectory(directory))
 }
 
 func readFailureRecord(directory string) (record failureRecord) {
@@ -109,7 +186,8 @@ func restoreForStandby(ctx context.Context, logClient *client.Client, options Re
 // findNewSegment returns the first segment of the timeline that a server at the end of its recovery
 // is starting, which has no history file yet. It returns false for any other request of parent's history.
 func findNewSegment(directory string, parent Timeline) (fileName, bool) {
-	if isRecovering(directory) {
+	// A promotion leaves recovery.signal in place.
+	if hasFile(directory, standbySignalName) || hasFile(directory, recoverySignalName) && !hasFile(directory, filepath.Join(walDirectory, standbyMarkerName)) {
 		return fileName{}, false
 	}
 	entries, _ := os.ReadDir(filepath.Join(directory, walDirectory)) // Only a server's directory has it.
@@ -130,17 +208,16 @@ func checkPromotion(ctx context.Context, logClient *client.Client, options Resto
 	if _, err := os.Stat(getStandbyMarkerPath(directory)); err != nil {
 		return ignoreNotExist(err)
 	}
-	// Without the signal file, a server that is stopped now would open as a primary at its next start.
-	signalPath, segmentPath := filepath.Join(directory, standbySignalName), filepath.Join(directory, walDirectory, newSegment.text)
-	err := errors.Join(os.WriteFile(signalPath, nil, 0o600), syncDirectory(directory))
-	if err == nil && !hasRecoveryTarget(directory) {
-		err = checkReplayedLog(ctx, logClient, options, parent, newSegment)
+	if hasRecoveryTarget(directory) {
+		return nil
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("the promotion is canceled, and the server is a standby again at its next start: %w; "+
-			"promote it after `epochlog postgres fence --dsn`, or to give up the commits that it lacks, without restore_command", err), os.Remove(segmentPath))
-	}
-	return errors.Join(os.Remove(signalPath), syncDirectory(directory), os.Remove(getStandbyMarkerPath(directory)), ignoreNotExist(os.Remove(getFailureRecordPath(directory))))
+	return checkBeforeOpening(directory, standbySignalName, newSegment, func() error {
+		if err := checkReplayedLog(ctx, logClient, options, parent, newSegment); err != nil {
+			return fmt.Errorf("the promotion is canceled, and the server is a standby again at its next start: %w; "+
+				"promote it after `epochlog postgres fence --dsn`, or to give up the commits that it lacks, without restore_command", err)
+		}
+		return nil
+	})
 }
 
 // checkReplayedLog fails unless a server has replayed all whole records of the log.

@@ -58,6 +58,26 @@ func (r *receiver) checkOtherReceivers(ctx context.Context, source *server) erro
 	return cause
 }
 
+// isLastSource reports whether source is the server that state describes, under another address.
+func (r *receiver) isLastSource(ctx context.Context, source *server, state sourceState) bool {
+	pair := [2]string{state.Host, identifyHost(source.host)}
+	if slices.Contains(r.aliases, pair) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
+	defer cancel()
+	queried, err := connectSQL(ctx, source.host)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = queried.conn.Close(ctx) }()
+	if startedAt, err := queried.readStartTime(ctx); err != nil || startedAt != state.StartedAt || getAddress(queried.conn) != getAddress(source.conn) {
+		return false
+	}
+	r.aliases = append(r.aliases, pair)
+	return true
+}
+
 // checkWaitingReceivers keeps a copy with a receiver of its own from continuing the timeline of lastHost.
 // listedHosts holds the hosts of all running receivers.
 func (s *server) checkWaitingReceivers(lastHost string, listedHosts []string) error {

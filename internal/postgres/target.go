@@ -126,9 +126,7 @@ func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory s
 		isEarlier = err == nil && lsn <= start.LSN
 	case targetTimeName:
 		earliest, latest, err := c.parseTime(entry.value, "timezone")
-		if isAmbiguous := err != nil || start.mayFollow(earliest) && !earliest.Equal(latest) && !latest.Before(start.checkpointTime); isAmbiguous && isNew {
-			return nil
-		} else if isAmbiguous {
+		if err != nil || start.mayFollow(earliest) && !earliest.Equal(latest) && !latest.Before(start.checkpointTime) {
 			return misconfigurationError{fmt.Errorf("cannot tell whether %s = '%s' in %s is after this backup; write it as in '2027-01-08 09:30:00+01'", entry.name, entry.value, entry.path)}
 		}
 		if isEarlier = !isNew && latest.Before(start.checkpointTime); !isEarlier && start.mayFollow(latest) {
@@ -140,7 +138,7 @@ func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory s
 			if err != nil {
 				return err
 			}
-			isEarlier = latest.Before(committedBy)
+			isEarlier = earliest.Before(committedBy)
 		}
 	}
 	if isEarlier {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -12,16 +13,40 @@ import (
 const (
 	// maxCommitSearchBytes bounds the search for the last commit before a checkpoint.
 	maxCommitSearchBytes = 256 << 20
-	// maxZoneOffset bounds the effect of an unknown last word: a zone, or PM in the server's zone.
+	// maxZoneOffset bounds the effect of a zone that is unknown.
 	maxZoneOffset = 24 * time.Hour
 )
 
 // zoneHours holds the names of zones that PostgreSQL takes for abbreviations, and so without daylight saving time.
 var zoneHours = map[string]int{"UTC": 0, "GMT": 0, "Z": 0, "WET": 0, "CET": 1, "MET": 1, "EET": 2, "EST": -5, "MST": -7, "HST": -10}
 
+var (
+	// targetTimePattern matches a date, a clock time, AM or PM, a year that follows the clock time, and the zone.
+	targetTimePattern = regexp.MustCompile(`(?i)^(.*?)[ T]+(\d\d?:[\d:.]+) *([AP]M\b)?( +\d{4}\b)? *(.*)$`)
+	// shortOffsetPattern matches a numeric zone whose hours have one digit.
+	shortOffsetPattern = regexp.MustCompile(`^([+-])(\d(:\d\d)?)$`)
+)
+
+// normalizeTargetTime converts the formats that do not depend on DateStyle to ISO, and returns any other text unchanged.
+func normalizeTargetTime(text string) string {
+	match := targetTimePattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ReplaceAll(text, ",", " ")), " "))
+	if match == nil {
+		return text
+	}
+	for _, dateLayout := range []string{"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2 2006", "January 2 2006", "Mon Jan 2 2006", "Mon 2 Jan 2006"} {
+		for _, clockLayout := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04PM"} {
+			if parsed, err := time.Parse(dateLayout+" "+clockLayout, match[1]+match[4]+" "+match[2]+strings.ToUpper(match[3])); err == nil {
+				return strings.TrimSpace(parsed.Format("2006-01-02 15:04:05.999999 ") + shortOffsetPattern.ReplaceAllString(match[5], "${1}0$2"))
+			}
+		}
+	}
+	return text
+}
+
 // parseTargetTime returns the range of times that a recovery_target_time can mean, for a server whose timezone is location
 // or, if that is nil, unknown. The range is one time unless the zone is unknown.
 func parseTargetTime(text string, location *time.Location) (earliest, latest time.Time, err error) {
+	text = normalizeTargetTime(text)
 	fields := strings.Fields(text)
 	if count := len(fields); count > 1 && unicode.IsLetter(rune(fields[count-1][0])) {
 		name := fields[count-1]

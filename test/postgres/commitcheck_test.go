@@ -116,6 +116,7 @@ func TestPostgresPromotionOfADelayedStandbyMissesNoCommit(t *testing.T) {
 	primary.takeBackup("standby")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.writeFile("standby/standby.signal", "")
+	f.writeFile("standby/recovery.signal", "") // PostgreSQL ignores it.
 	standby := f.restartStandby("standby", "", "recovery_min_apply_delay=1h")
 	standby.awaitCondition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'RecoveryApplyDelay'")
 	primary.execute("INSERT INTO commits VALUES (2)")
@@ -128,4 +129,28 @@ func TestPostgresPromotionOfADelayedStandbyMissesNoCommit(t *testing.T) {
 		f.run("pg_ctl", "promote", "--pgdata", "standby")
 	}
 	standby.expectOnlyCommits("1,2")
+}
+
+func TestPostgresFenceRefusesAFencedOrStoppingPrimaryThatCanCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	f.cluster.MustRun("", "postgres", "fence")
+	receiver.awaitOutput("timeline 1 is fenced")
+	primary.changeSetting("synchronous_commit", "local")
+	f.awaitCheck(2, "return without the log")
+	f.expectStatus(3, "pass --accept-async 'unverified'", "", "postgres", "fence")
+	primary.changeSetting("synchronous_commit", "on")
+	f.cluster.MustRun("", "postgres", "fence", "--lift")
+	f.awaitDatabase("attached", func(database *admin.DatabaseStatus) bool { return database.Attached })
+
+	conn, err := pgx.Connect(t.Context(), primary.dsn)
+	require.NoError(t, err)
+	require.NoError(t, primary.command.Process.Signal(syscall.SIGTERM))
+	primary.awaitOutput("received smart shutdown request")
+	f.expectStatus(3, "pass --accept-async 'unverified'", "", "postgres", "fence")
+	require.NoError(t, conn.Close(t.Context()))
+	primary.awaitExit()
+	f.awaitCheck(2, "not attached")
+	f.cluster.MustRun("", "postgres", "fence")
 }

@@ -3,9 +3,11 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"os/exec"
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
@@ -35,4 +37,17 @@ func TestPostgresAllowForkRefusesACopyAtTheDatabasesAddress(t *testing.T) {
 		}
 	}
 	knownbug.AllowFailure(t, "A diverged copy that has recycled its WAL can attach", `a restore \[0\]`, err)
+}
+
+// The Go runtime cannot start within this limit, and exits with 2.
+func TestPostgresRecoveryWithoutTheTrapAbortsIfRestoreWALNeverStarts(t *testing.T) {
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -c 0; ulimit -v 300000; "$0" postgres restore-wal 00000002.history output`, clustertest.GetBinary(t))
+	command.Dir = t.TempDir()
+	_ = command.Run() // Its status is the result.
+	var err error
+	if status := command.ProcessState.ExitCode(); status >= 0 && status <= 125 {
+		err = fmt.Errorf("PostgreSQL takes status %d for the end of the WAL", status)
+	}
+	knownbug.AllowFailure(t, "A `restore_command` without the trap can end a recovery early", "for the end of the WAL", err)
 }

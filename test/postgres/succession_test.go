@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
 func TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase(t *testing.T) {
@@ -160,4 +161,20 @@ func TestPostgresFirstAttachKeepsAServerThatWasJustPromoted(t *testing.T) {
 	silent.setBlocked(true)
 	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress()+","+silent.address, "--user", "postgres", "--wait")
 	primary.execute("CREATE TABLE commits ()")
+}
+
+func TestPostgresSpareWithAnotherAddressTakesOver(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	link := startProxy(t, primary.getAddress())
+	f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	f.awaitDatabase("attached", func(database *admin.DatabaseStatus) bool { return database.Attached })
+	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
+	link.setBlocked(true)
+	primary.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
+	f.startReceiver(primary)
+	primary.execute("INSERT INTO commits VALUES (1)")
 }

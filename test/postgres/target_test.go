@@ -14,6 +14,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
+	bridge "github.com/epochlog/epochlog/internal/postgres"
 )
 
 // An extracted tar backup has no manifest, and timeline 1 has no history.
@@ -154,4 +155,16 @@ func TestPostgresRecoveryRefusesAnOldTargetInAnEditedFile(t *testing.T) {
 	primary.takeBackup("backup")
 	primary.execute("CREATE TABLE commits ()")
 	f.startManualRecovery("backup", "restored", "", false).expectFailure("is left from before this backup")
+}
+
+func TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.takeBackup("restored", "--wal-method=stream")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	f.writeFile("restored/recovery.signal", "")
+	command := strings.TrimPrefix(f.formatRestoreCommand(""), bridge.RestoreCommandPrefix)
+	f.startServer("restored", "restore_command=case %f in *.history) "+command+";; *) exit 2;; esac").expectFailure("but the log reaches")
+	f.startServer("restored", "restore_command="+command).awaitWritable().expectOnlyCommits("1")
 }

@@ -82,6 +82,8 @@ type ReceiverStatus struct {
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
 	// RefusingHosts holds those of ListedHosts that have answered a detached receiver, but could not be checked.
 	RefusingHosts []string `json:"refusing_hosts,omitempty"`
+	// StoppingHosts holds those that are shutting down instead, which their open connections may delay without a limit.
+	StoppingHosts []string `json:"stopping_hosts,omitempty"`
 	// CheckID identifies the latest ReceiverQuery: in a reply the node's, and in a report the one that preceded the check.
 	CheckID uint64 `json:"check_id,omitempty"`
 	// KeepaliveCheckID is the CheckID that preceded the server's latest keepalive message.
