@@ -372,8 +372,9 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 			state.Host = identifyHost(source.host)
 		}
 		resumed, err = r.planResume(ctx, a, source, state.Host)
-		if errors.Is(err, errFenced) && !slices.Contains(state.ExceptionNames, serverException) {
-			if current, readErr := source.readSettings(describeCtx); readErr == nil && current.checkSynchronous(r.options.ApplicationName) != nil {
+		isRefused := errors.Is(err, errFenced) || errors.Is(err, ErrMismatch) || errors.Is(err, errNotFencedIn)
+		if isRefused && identifyHost(source.host) == state.Host && !slices.Contains(state.ExceptionNames, serverException) {
+			if current, readErr := source.readSettings(ctx); readErr == nil && current.checkSynchronous(r.options.ApplicationName) != nil {
 				err = fmt.Errorf("%w; %w", err, errFenceBypassed)
 			}
 		}

@@ -174,7 +174,9 @@ func (c configuration) isOlderThanBackup(directory, path string, label []byte) b
 // log's state of the server and the history of that timeline. A recovery_target_timeline counts only if the log has a later one.
 func (c configuration) isInherited(ctx context.Context, directory string, entry configurationEntry, timeline Timeline, label []byte, openArchive func() (*archive, error)) (isInherited, isKnown bool, _ error) {
 	isInherited, isKnown = findInManifest(directory, entry)
-	if !isKnown && c.isOlderThanBackup(directory, entry.path, label) {
+	// Any other old file may have been prepared for recoveries, so the log's state has priority over its age.
+	isOld := !isKnown && c.isOlderThanBackup(directory, entry.path, label)
+	if isOld && (isSameFile(entry.path, filepath.Join(directory, configurationName)) || filepath.Base(entry.path) == autoConfigurationName) {
 		isInherited, isKnown = true, true
 	}
 	if isKnown && (!isInherited || entry.name != targetTimelineName) {
@@ -192,7 +194,8 @@ func (c configuration) isInherited(ctx context.Context, directory string, entry 
 		return true, true, nil
 	}
 	state, err := a.findSourceState(ctx, Position{Timeline: timeline, LSN: a.recoveryStart})
-	return slices.Contains(state.Targets, entry.name+"="+entry.value), state.Host != "" && !state.IsUnverified, err
+	isKnown = state.Host != "" && !state.IsUnverified
+	return slices.Contains(state.Targets, entry.name+"="+entry.value) || isOld && !isKnown, isKnown, err
 }
 
 // findInManifest tells whether the backup had the entry's line. That is known if the

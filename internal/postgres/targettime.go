@@ -22,7 +22,7 @@ var zoneHours = map[string]int{"UTC": 0, "GMT": 0, "Z": 0, "WET": 0, "CET": 1, "
 
 var (
 	// targetTimePattern matches a date, a clock time, AM or PM, a year that follows the clock time, and the zone.
-	targetTimePattern = regexp.MustCompile(`(?i)^(.*?)[ T]+(\d\d?:[\d:.]+) *([AP]M\b)?( +\d{4}\b)? *(.*)$`)
+	targetTimePattern = regexp.MustCompile(`(?i)^(.*?)[ T]+(\d\d?:[\d:.]+)(?: *([AP]M)\b)?( +\d{4}\b)? *(.*)$`)
 	// shortOffsetPattern matches a numeric zone whose hours have one digit.
 	shortOffsetPattern = regexp.MustCompile(`^([+-])(\d(:\d\d)?)$`)
 )

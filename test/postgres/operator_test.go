@@ -268,14 +268,20 @@ func (r *operatorRun) promoteReplica() {
 	if signal != 0 {
 		r.stopDatabase(signal)
 	}
-	// Without a fence, it is enough that nothing appends any more, once the replica has read the log again.
-	if signal != 0 && r.random.IntN(2) == 0 {
+	// Without a fence, a promotion that arrives during a read of the log is canceled, and the next one succeeds.
+	isUnfenced := signal != 0 && r.random.IntN(2) == 0
+	if isUnfenced {
 		r.receiver.stop(syscall.SIGKILL)
-		replica.awaitRestoreAttempt()
 	} else {
 		r.expectStatus(0, "", "postgres", "fence", "--dsn", replica.dsn)
 	}
 	r.run("pg_ctl", "promote", "--no-wait", "--pgdata", name) // The snapshot of a pg_promote() call would block the remaining replay.
+	if isUnfenced && replica.awaitOutcome() == outcomeFailed {
+		replica.expectFailure("the promotion is canceled")
+		replica = r.restartStandby(name, "--skip-partial")
+		replica.awaitCondition("pg_is_in_recovery()")
+		r.run("pg_ctl", "promote", "--no-wait", "--pgdata", name)
+	}
 	r.expectAllCommits(replica.awaitWritable())
 	r.replaceDatabase(replica, name)
 	// The old database may have run until now.

@@ -33,6 +33,9 @@ func TestPostgresRecoveryRefusesAnOldTargetWithoutAManifest(t *testing.T) {
 	f.startManualRecovery("backup", "new", "recovery_target_time = '"+middle+" EST'"+promote, false).awaitWritable().expectOnlyCommits("1")
 	f.startManualRecovery("backup", "other-format", "recovery_target_time = '"+strings.ReplaceAll(middle, "-", "/")+" -5'"+promote, false).awaitWritable().expectOnlyCommits("1")
 
+	f.writeFile("prepared.conf", "recovery_target = immediate"+promote)
+	require.NoError(t, os.Chtimes(f.getPath("prepared.conf"), time.Time{}, time.Now().Add(-time.Hour)))
+	f.startManualRecovery("backup", "prepared", "include '../prepared.conf'", false).awaitWritable().expectOnlyCommits("")
 	f.writeFile("backup/postgresql.conf", "recovery_target = immediate"+promote)
 	require.NoError(t, os.Chtimes(f.getPath("backup", "postgresql.conf"), time.Time{}, time.Now().Add(-time.Hour)))
 	require.NoError(t, os.Remove(f.getPath("backup", "backup_manifest")))
