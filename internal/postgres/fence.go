@@ -19,6 +19,8 @@ import (
 
 const (
 	replayPollInterval = 100 * time.Millisecond
+	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
+	stoppingTimeout = 2 * defaultConnectTimeout
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
 	// It doubles with each restart, since the next one must connect and receive its segment from the start.
 	replayStallTimeout = 500 * time.Millisecond
@@ -120,14 +122,14 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
 	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
-	for report.State == wire.ReceiverQuery {
+	for startedAt := time.Now(); report.State == wire.ReceiverQuery; {
 		var err error
 		if report, err = queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
 			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
+		} else if report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming {
+			continue
 		}
-	}
-	// The receiver that made the last check may have ended.
-	if report.State != wire.ReceiverStreaming {
+		// The receiver that made the last check may have ended.
 		a, err := openLastSection(ctx, logClient)
 		if err != nil {
 			return nil, err
@@ -136,7 +138,11 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		if err != nil {
 			return nil, err
 		}
-		stored.mergeInto(report, a.endsWithShutdown(ctx))
+		isShutDown := a.endsWithShutdown(ctx)
+		if stored.mergeInto(report, isShutDown); !isShutDown && slices.Contains(report.StoppingHosts, stored.Host) && time.Since(startedAt) < stoppingTimeout {
+			report.State = wire.ReceiverQuery
+			wait.Sleep(ctx, replayPollInterval)
+		}
 	}
 	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
 	if report.UnverifiedReason != "" {
