@@ -8,6 +8,6 @@
 
 **Fix.** The blocks inside the damage are written once, beside the flushes, and as the disk scheduler grants. Only the two blocks that are shared with other log go through the doublewrite file. A neighbor's header suffices if it matches. A repair may start at any checkpoint inside the damage.
 
-**Cost.** Commits still wait for about five flushes for each piece of a repair.
+**Cost.** Commits still wait for about five flushes for each piece of a repair. At 100 MB/s, one wait of about 170 ms remained for each record of 16 MiB, and was not traced. The scan now reads 1 MiB at a time, since its single read was the likely cause.
 
 **Test.** `internal/storage/wal/repair_test.go`, and `TestMissingFilesAreRepairedFromThePeersFirstSegmentOn`.

@@ -65,3 +65,17 @@ func TestRepairStartsAtACheckpointInsideMissingFiles(t *testing.T) {
 	log.requireDamage(t, 8, 16)
 	log.repairAll(t)
 }
+
+func TestScanReadsALargeBatchInPieces(t *testing.T) {
+	t.Parallel()
+	const pieceCount = 8
+	log := newTestLog(t, 1, 1, pieceCount*scanWindowBytes)
+	calls := countCalls(log.memory, func() {
+		view := log.getSnapshot()
+		_, err := log.checkSegment(&view, view.getExtent(0))
+		require.NoError(t, err)
+	})
+	if count := calls[vfs.OperationRead]; count < pieceCount {
+		t.Fatalf("the scan made %d reads, expected at least %d", count, pieceCount)
+	}
+}

@@ -90,7 +90,11 @@ func (s *scanner) peek(position ids.Position, minBytes int) []byte {
 
 func (s *scanner) fillWindow() error {
 	offset := s.getFileOffset(s.windowStart)
-	err := vfs.ReadPadded(s.file, s.window, offset)
+	var err error
+	// One read of a large batch would queue all of it before a commit's flush.
+	for start := 0; start < len(s.window) && err == nil; start += scanWindowBytes {
+		err = vfs.ReadPadded(s.file, s.window[start:min(start+scanWindowBytes, len(s.window))], offset+int64(start))
+	}
 	if vfs.IsUnreadable(err) {
 		var unreadableEnd int64
 		unreadableEnd, err = vfs.SalvageRange(s.fs, s.path, s.window, offset)
