@@ -6,11 +6,13 @@
 
 **Cause.** The manifest's saved point trails by a second, and any invalid bytes after it were erased as a torn tail.
 
-**No fix can keep the record.** A crash may leave anything in a block that was being written, so the same bytes result from an unfinished write and from damage to a finished one. Only a second flush for each commit could tell them apart. Waiting for an override whenever all members have a torn tail would stop the restart after an ordinary power cut.
+**No fix can keep a record of the last flush.** A crash may leave anything in a block that was being written, so the same bytes result from an unfinished write and from damage to a finished one. Only a second flush for each commit could tell them apart. Waiting for an override whenever all members have a torn tail would stop the restart after an ordinary power cut.
 
 **Fix.** Recovery first repeats itself, so a transient read fault cuts nothing. It then copies the invalid bytes of the segment, the journal or the doublewrite file to `log/torn-*`, and logs a warning. If the node follows a primary, that one's log decides. If it leads, `check` reports `torn_tail` until the file is deleted.
 
 **Rejected.** Correcting one bit from the page's CRC. One torn page in 130,000 would pass as corrected, and the batch's CRC has the same polynomial, so a reader would get wrong bytes.
+
+**Still open.** Damage to an earlier flush since the saved point is cut off and reported too, although a later flush proves that it was durable: the files do not record where a flush ended. And a last batch whose final block reads as zeros is cut without a report, because any kill between two writes leaves the same bytes. `TestDamageBeforeLaterFlushesIsNoTornTail` and `TestLastBatchWhoseLastBlockIsZeroedIsReported` are expected to fail.
 
 **Cost.** A power cut of the whole commit set during a write can leave a warning that an operator must clear. A write that the device lost entirely leaves no trace.
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -129,4 +130,30 @@ func TestDamageFoundOnAFullVolumeIsKnownAfterARestart(t *testing.T) {
 	scrubWholeLog(t, log.Log)
 	log.crashAndOpen(t)
 	require.Equal(t, "intact ranges", log.ListIntactRanges(noLimit), []ids.Range{{First: log.getPoint(4), End: log.getPoint(8)}})
+}
+
+const recentDamageIssue = "Damage to the last second of log on every commit-set disk loses it"
+
+func TestDamageBeforeLaterFlushesIsNoTornTail(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 3000)
+	for range 4 {
+		appendAndFlush(t, log.Log, log.addRecords(3*blockSize))
+	}
+	log.flipBit(t, 2, blockSize)
+	log.crashAndOpen(t)
+	_, err := log.Seek(log.getEnd().Offset - 1)
+	knownbug.ExpectFailure(t, recentDamageIssue, "is after the end", err)
+}
+
+func TestLastBatchWhoseLastBlockIsZeroedIsReported(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 2*blockSize)
+	require.NoError(t, updateFile(log.memory, log.writer.path, func(file vfs.File) error { return writeZeros(file, 2*blockSize, 3*blockSize) }))
+	log.crashAndOpen(t)
+	var err error
+	if len(log.ListTornTails()) == 0 {
+		err = fmt.Errorf("no torn tail is reported at %+v", log.GetState().End)
+	}
+	knownbug.ExpectFailure(t, recentDamageIssue, "no torn tail", err)
 }
