@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 )
 
@@ -67,11 +68,13 @@ func TestSlowUploadsAndDownloadsOutlastEveryTimeout(t *testing.T) {
 	_, err := cluster.NewClient().Append(ctx, data)
 	cluster.Must(err)
 
-	address := cluster.FindProcess(primary).Address
-	original, err := os.ReadFile(cluster.GetContextPath())
+	// Any other process would report the primary's direct address, if it answered first.
+	slowContext, err := config.LoadContext(cluster.GetContextPath())
 	cluster.Must(err)
+	slowContext.Nodes, slowContext.Witnesses = []client.Endpoint{{Name: primary, Address: startSlowProxy(t, cluster.FindProcess(primary).Address)}}, nil
 	contextPath := filepath.Join(filepath.Dir(cluster.GetContextPath()), "slow.toml")
-	cluster.Must(os.WriteFile(contextPath, bytes.ReplaceAll(original, []byte(address), []byte(startSlowProxy(t, address))), 0o600))
+	encoded, err := slowContext.Encode(contextPath)
+	cluster.Must(errors.Join(err, os.WriteFile(contextPath, encoded, 0o600)))
 	options, err := client.LoadOptions(contextPath)
 	cluster.Must(err)
 	options.Hooks.OnConnectionError = func(node string, err error) { t.Errorf("the connection to %s failed: %v", node, err) }
