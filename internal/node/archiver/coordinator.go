@@ -213,7 +213,7 @@ func (c *Coordinator) electUploader(now time.Time, cluster *Cluster, candidates 
 		}
 		isLate := m.Lag > maxUploaderLag && m.Tail <= end // While it has a backlog to upload, its lag delays nothing.
 		return []int64{
-			countIf(m.Report.Write.Fault != ""), recency, lacking.Subtract(m.Stored).CountBytes(), countIf(isLate),
+			countIf(m.Report.Write.Fault != ""), recency, lacking.Subtract(m.Stored).CountBytes(), countIf(isLate), countIf(m.ID != c.uploader || !m.Report.IsStaging),
 			countIf(m.ID == primary.ID) + countIf(cluster.Configuration.IsInCommitSet(m.ID)), countIf(m.ID != c.uploader), countIf(m.Site != primary.Site),
 		}
 	}

@@ -61,3 +61,17 @@ func TestFullStoreThatExpiresAddsNoPenalty(t *testing.T) {
 		t.Errorf("the penalty is %v, expected %v from the first failure", duration, 2*retryDelay)
 	}
 }
+
+func TestUploaderStaysUntilItsStagedSegmentsAreCommitted(t *testing.T) {
+	f := newFixture()
+	members := f.Members
+	f.Members = members[:1]
+	f.advance(0)
+	f.Members = members
+	for _, expected := range []string{"primary", "local"} {
+		f.Members[primary].Report.IsStaging = expected == "primary"
+		if uploader := f.advance(retryDelay); uploader != expected {
+			t.Errorf("the uploader is %s, expected %s", uploader, expected)
+		}
+	}
+}

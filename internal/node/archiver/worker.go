@@ -204,7 +204,7 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if uploader == nil {
 		return jobs
 	}
-	if w.report.Extent = uploader.GetExtent(); !canUpload || now.Before(w.uploadAt) {
+	if w.report.Extent, w.report.IsStaging = uploader.GetExtent(), uploader.CountStaged() > 1; !canUpload || now.Before(w.uploadAt) {
 		return jobs
 	}
 	w.segmentBytes = configuration.Policy.SegmentBytes

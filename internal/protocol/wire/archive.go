@@ -135,6 +135,8 @@ type ArchiveReport struct {
 	Upload     ArchiveFailure `json:"upload,omitzero"`
 	// Epoch is that of its last finished step. Extent shows all that it has expired under earlier ones.
 	Epoch ids.Epoch `json:"epoch,omitempty"`
+	// IsStaging is true while it has sent several segments that await their turn, which a successor would read from disk.
+	IsStaging bool `json:"staging,omitempty"`
 	// Progress changes every few seconds while the store answers the uploader.
 	Progress uint64 `json:"progress,omitempty"`
 	// Read is the failure of a recent read, unless a later one succeeded.

@@ -32,6 +32,13 @@ func (u *Uploader) CanStage(source SegmentFinder, task *Task) bool {
 	return isFound
 }
 
+// CountStaged returns the number of segments that Stage has begun, and Advance has yet to reach.
+func (u *Uploader) CountStaged() int {
+	u.staging.mutex.Lock()
+	defer u.staging.mutex.Unlock()
+	return len(u.staging.segments)
+}
+
 // findStageable returns the oldest finished segment that is in memory and unclaimed. It requires the mutex.
 func (u *Uploader) findStageable(source SegmentFinder, task *Task) (oldest ids.Range, isFound bool) {
 	if u.staging.diskSurplus.Load() < 0 || u.isStopped.Load() {
