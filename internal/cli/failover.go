@@ -24,7 +24,8 @@ lost. When they cannot, 'status' says why and names one of these overrides. Each
 shows its evidence and asks first. To move a healthy primary, use 'switchover'.
 
 --trust-disks stops waiting for a process that has not returned since a restart of
-the others. It is safe unless a remaining disk was restored from an older image.
+the others. It is safe unless a remaining disk was emptied, damaged or restored
+from an older image.
 
 --allow-data-loss appoints the best log on any reachable node, async standbys
 included. Saved records that only unreachable nodes have are lost; when such a node
