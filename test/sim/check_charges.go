@@ -10,7 +10,10 @@ import (
 // maxUnchargedSamples is how many samples in a row a report and the limits that follow from it may be in flight.
 const maxUnchargedSamples = 25
 
-type chargeObservation struct{ chargeTickCount, unchargedSampleCount int }
+type chargeObservation struct {
+	chargeTickCount, unchargedSampleCount int
+	keptBytes                             int64
+}
 
 // checkChargedLog requires that the primary's status charges a standby or the archive with
 // all log that the node's limits make it keep outside its windows.
@@ -19,6 +22,8 @@ func (n *nodeShell) checkChargedLog() {
 		return
 	}
 	keptBytes, chargedBytes := n.measureChargedLog()
+	// The status is from a plan that may be almost as old as the previous sample.
+	keptBytes, n.keptBytes = min(keptBytes, n.keptBytes), keptBytes
 	if n.unchargedSampleCount++; keptBytes <= chargedBytes {
 		n.unchargedSampleCount = 0
 	} else if n.unchargedSampleCount > maxUnchargedSamples {
