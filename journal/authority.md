@@ -19,8 +19,8 @@ names that its configuration lacks.
    accepts an unknown *witness* whose certificate is newer than the last witness removal that it knows of. One time in the configuration
    covers every earlier removal, remembered or not. An unknown *node* is never believed: its `Attach` only says which witnesses to ask.
 
-What remains: a process cannot refuse a peer whose removal it has not learned, and an isolated one believes a witness certificate that
-was issued and never added.
+What remains: a process cannot refuse a peer whose removal it has not learned. A witness certificate that
+was issued and never added is [refused](bug-stale-process-believes-non-members.md) by a process that has a configuration.
 
 ## What went wrong
 

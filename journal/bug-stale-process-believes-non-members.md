@@ -1,11 +1,15 @@
-# A client or process with stale files believes servers that are not members (open)
+# A client or process with stale files believes servers that are not members (partly open)
 
 - **Found by:** a model that read the journal and the documents.
-- **Symptom:** a process that has been isolated for 5 s accepts a configuration from a witness certificate that was never added. One with an empty disk believes a removed
+- **Symptom:** a process that had been isolated for 5 s accepted a configuration, and so a trim, from a witness certificate that was never added. One with an empty disk believes a removed
   witness that its file lists, and a client a revoked server that its context does not list.
-- **Cause:** to such a process, a new member and a non-member look alike: each is a valid certificate that its files do not rule out. See [authority](authority.md).
-- **Rejected, without being built:**
-  - Believing only listed witnesses. A node could then not rejoin after its known peers were replaced, which is promised. An empty disk would gain nothing.
-  - Letting clients learn revocations from servers. The revoked server could revoke all others.
-  - A chain of configurations signed by the witnesses would reject a certificate that was never added. It needs a new stored format, and does not stop a removed majority.
-- **Test:** `authority.TestStaleNodeBelievesOnlyCurrentWitnesses`, which is expected to fail.
+- **Cause:** to such a process, a new member and a non-member looked alike: each is a valid certificate that its files do not rule out. See [authority](authority.md).
+- **Fix:** the witnesses share an Ed25519 key in their Raft state, which only an added witness receives, and the configuration has the public key.
+  Each announcement carries a signature of its sender's name. A process accepts an unknown witness only with that, or if its `config.toml` lists it.
+- **Cost:** the witness file holds a secret. A restore from a data node replaces the key, so a process that missed it and knows no current peer needs a current `config.toml`.
+- **Still open:** a client, and a process whose disk is empty or has no key yet.
+  - A server that was removed or revoked after the files were written can send exactly the messages that it sent before. The files are the same too, so no rule can accept it then and refuse it now.
+    Only a proof that expires could, and then no client could connect without a majority of the witnesses.
+  - A process without the key still believes a certificate that was never added. The key could be put in its bundle; that was not attempted.
+- **Test:** `sim.TestIsolatedNodeIgnoresAWitnessThatWasNeverAdded`, `witness.TestIsolatedWitnessIgnoresAWitnessThatWasNeverAdded`, `witness.TestGroupKeySurvivesARestartAndIsReplacedAfterARestore`.
+  `authority.TestStaleNodeBelievesOnlyCurrentWitnesses` and `authority.TestClientWithAnOldContextRefusesARevokedServer` are expected to fail.

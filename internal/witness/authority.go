@@ -73,6 +73,11 @@ func (c *Core) mayIntroduceMembers(from wire.Peer) bool {
 	return isIsolated || c.restart != nil && c.isSeed(from.Name)
 }
 
+// isEndorsed reports whether the operator or the witnesses vouch for name, the sender of announce.
+func (c *Core) isEndorsed(name string, announce *wire.Announce) bool {
+	return c.isSeed(name) || c.getNewestKnown().AcceptsEndorsement(name, announce.Endorsement)
+}
+
 // handleWitnessControl is the only entry for messages from witnesses.
 func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
 	isMember := c.isMemberWitness(from.Name)
@@ -80,9 +85,9 @@ func (c *Core) handleWitnessControl(from wire.Peer, control *wire.Control) {
 	case control.Poll != nil:
 		// A removed witness learns of its removal in this way.
 		if newest := c.getNewestKnown(); newest != nil && newest.Epoch > control.Poll.Epoch {
-			c.options.Send(from.Endpoint, &wire.Control{Announce: &wire.Announce{Configuration: newest}})
+			c.sendAnnounce(from.Endpoint, newest, wire.Nonce{})
 		}
-	case control.Announce != nil && (isMember || c.mayIntroduceMembers(from)):
+	case control.Announce != nil && (isMember || c.mayIntroduceMembers(from) && c.isEndorsed(from.Name, control.Announce)):
 		c.recordReported(control.Announce.Configuration)
 	case control.Witness != nil && isMember:
 		c.handleWitnessMessage(from.Endpoint, control.Witness)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"container/heap"
+	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -147,7 +148,7 @@ func (c *cluster) startHost(name string) {
 	}
 	options := CoreOptions{
 		FS: started.disk, Directory: testDirectory, Cluster: testCluster, Self: started.Endpoint, Boot: boot,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: c.newLogger(name),
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: c.newLogger(name), KeySeed: sha256.Sum256([]byte(boot)),
 		Send: func(to wire.Endpoint, control *wire.Control) { c.sendControl(started, to, control) },
 	}
 	for _, seed := range c.witnesses {

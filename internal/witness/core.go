@@ -7,6 +7,7 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,7 +36,9 @@ type CoreOptions struct {
 	Seeds  []wire.Endpoint
 	Boot   ids.BootID
 	Random *rand.Rand
-	Logger *slog.Logger
+	// KeySeed must be secret. It becomes the group's key if this witness leads a group that has none.
+	KeySeed [ed25519.SeedSize]byte
+	Logger  *slog.Logger
 	// Send must not block or call the Core. It may lose the message.
 	Send func(wire.Endpoint, *wire.Control)
 }
@@ -61,6 +64,7 @@ type Core struct {
 	leadership    *leadership
 	transferredAt time.Time
 	authority     authority
+	endorsement   endorsement
 
 	// announced is the configuration that reactToConfiguration last handled.
 	announced *topology.Configuration

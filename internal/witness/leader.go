@@ -69,6 +69,7 @@ func (c *Core) proposeChange(change topology.Change) {
 		return
 	}
 	change.Unreported = c.listUnreportedMembers()
+	groupKey := c.prepareGroupKey(&change)
 	next, err := c.applyChange(change)
 	if err != nil {
 		c.logger.Debug("refused a change", "kind", change.Kind, "actor", change.Actor, "reason", err)
@@ -80,7 +81,7 @@ func (c *Core) proposeChange(change topology.Change) {
 		c.transferLeadership(func(ids.WitnessID, *peer) bool { return true })
 		return
 	}
-	data := encodeJSON(command{Transition: &transition{Configuration: next, Entry: topology.NewHistoryEntry(current, next, change)}})
+	data := encodeJSON(command{Transition: &transition{Configuration: next, Entry: topology.NewHistoryEntry(current, next, change), GroupKey: groupKey}})
 	if members := diffWitnesses(current, next); len(members) > 0 {
 		err = c.group.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: members, Context: data})
 	} else {

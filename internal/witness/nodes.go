@@ -38,7 +38,7 @@ func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 	}
 	c.startRead(func(err error) {
 		if err == nil && c.replica.Halt == nil && c.getConfiguration().Epoch >= poll.Epoch {
-			c.options.Send(from, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration(), Nonce: poll.Nonce}})
+			c.sendAnnounce(from, c.getConfiguration(), poll.Nonce)
 		}
 	})
 }
@@ -77,7 +77,7 @@ func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 
 func (c *Core) announceIfNewer(to wire.Endpoint, knownEpoch ids.Epoch) {
 	if c.getConfiguration().Epoch > knownEpoch {
-		c.options.Send(to, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration()}})
+		c.sendAnnounce(to, c.getConfiguration(), wire.Nonce{})
 	}
 }
 

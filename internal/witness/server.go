@@ -2,6 +2,8 @@ package witness
 
 import (
 	"context"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -47,6 +49,8 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 	s := &Server{process: process, logger: logger, credentials: credentials}
 	dialer := &transport.Dialer{Credentials: credentials, Cluster: process.Cluster, Address: process.Address, Proxy: process.Proxy}
 	s.mesh = transport.NewMesh(dialer, transport.MeshHandlers{Receive: s.handleControl, Refused: s.handleRefused, Logger: logger})
+	var keySeed [ed25519.SeedSize]byte
+	_, _ = cryptorand.Read(keySeed[:]) // It never returns an error.
 	s.core, err = NewCore(CoreOptions{
 		FS:        vfs.OS,
 		Directory: process.DataDirectory,
@@ -55,6 +59,7 @@ func New(process *config.Process, logger *slog.Logger) (*Server, error) {
 		Seeds:     process.Witnesses,
 		Boot:      ids.NewBootID(),
 		Random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		KeySeed:   keySeed,
 		Logger:    logger,
 		Send:      s.mesh.Send,
 	}, time.Now())

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type command struct {
 type transition struct {
 	Configuration *topology.Configuration `json:"configuration"`
 	Entry         topology.HistoryEntry   `json:"entry"`
+	// GroupKey is set if the change publishes its public key.
+	GroupKey ed25519.PrivateKey `json:"group_key,omitempty"`
 }
 
 // savedOffset is a lower bound on what the primary of Term has saved.
@@ -60,6 +63,8 @@ type state struct {
 	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
 	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
 	WaivedTerm    uint64 `json:"waived_term,omitempty"`
+	// GroupKey is the private key of Configuration.WitnessKey. It never leaves the witnesses.
+	GroupKey ed25519.PrivateKey `json:"group_key,omitempty"`
 
 	// index and term identify the last applied Raft entry.
 	index, term uint64
@@ -158,6 +163,9 @@ func (s *state) applyTransition(next *transition) {
 		s.Halt, s.MayLackEpochs = nil, true
 	} else if next.Configuration.Epoch > s.Configuration.Epoch+1 {
 		s.MayLackEpochs = false
+	}
+	if next.GroupKey != nil {
+		s.GroupKey = next.GroupKey
 	}
 	s.Configuration = next.Configuration
 	s.appendHistory(next.Entry)

@@ -95,7 +95,7 @@ func (c *Core) prepareChange(change *topology.Change) error {
 		nonce := c.newNonce()
 		change.Request = ids.RequestID(fmt.Sprintf("%s-%d", nonce.Boot, nonce.Count))
 	}
-	change.Time, change.Evidence, change.Unreported = c.now.UTC(), nil, nil
+	change.Time, change.Evidence, change.Unreported, change.WitnessKey = c.now.UTC(), nil, nil, nil
 	if encoded, err := json.Marshal(change); err != nil {
 		return topology.Refuse("the change cannot be stored: %v", err)
 	} else if len(encoded) > maxChangeBytes {
@@ -226,7 +226,7 @@ func isSameRequest(requested, committed topology.Change) bool {
 // encodeArguments encodes change without its times, and without the fields that may differ between two attempts at one request.
 func encodeArguments(change topology.Change) []byte {
 	change.IfEpoch, change.Reason, change.Actor, change.Certificate, change.ByWriter = 0, "", "", "", false
-	change.Time, change.Copies, change.Evidence, change.Unreported = time.Time{}, nil, nil, nil
+	change.Time, change.Copies, change.Evidence, change.Unreported, change.WitnessKey = time.Time{}, nil, nil, nil, nil
 	change.AllowHistoryLoss = change.AllowHistoryLoss && change.Kind == topology.KindTrim // In other changes it is only a permission.
 	change.Until, change.Revocation.IssuedBefore = time.Time{}, time.Time{}
 	return encodeJSON(change)

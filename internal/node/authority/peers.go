@@ -1,7 +1,7 @@
 // Package authority decides which peers speak for the cluster, and when a node asks the witnesses.
 //
 // Only the members of the newest known configuration do. The one exception lets a node rejoin after all of the
-// peers that it knows were replaced: once it is isolated, it accepts a configuration from a witness that was not removed.
+// peers that it knows were replaced: once it is isolated, it accepts a configuration from a witness that was added and not removed.
 package authority
 
 import (
@@ -98,6 +98,11 @@ func (p *Peers) MayIntroduceMembers(from wire.Peer) bool {
 		return false
 	}
 	return p.IsIsolated() || !p.isConfirmed && p.isSeed(from.Name)
+}
+
+// IsEndorsed reports whether the operator or the witnesses vouch for name, the sender of announce.
+func (p *Peers) IsEndorsed(name string, announce *wire.Announce) bool {
+	return p.isSeed(name) || p.configuration.AcceptsEndorsement(name, announce.Endorsement)
 }
 
 // IsIsolated reports whether every known peer has been silent for topology.IsolationTimeout.

@@ -23,13 +23,13 @@ func TestOnlyAMemberWithALaterEpochRevokesTheNode(t *testing.T) {
 }
 
 func TestStaleNodeBelievesOnlyCurrentWitnesses(t *testing.T) {
-	isolated := newTestPeers()
+	isolated := NewPeers([]wire.Endpoint{{Name: "removed"}}, nil)
 	for now := time.Unix(1e9, 0); !isolated.IsIsolated(); now = now.Add(time.Second) {
 		isolated.PlanPoll(now, false, false, false)
 	}
 	for description, isBelieved := range map[string]bool{
-		"an isolated node believes a witness that was never added": isolated.MayIntroduceMembers(wire.Peer{Endpoint: wire.Endpoint{Name: "unknown"}, IsWitness: true}),
-		"an empty node believes a removed witness in its file":     NewPeers([]wire.Endpoint{{Name: "removed"}}, nil).IsMember("removed", true),
+		"an empty, isolated node believes a witness that was never added": isolated.MayIntroduceMembers(wire.Peer{Endpoint: wire.Endpoint{Name: "unknown"}, IsWitness: true}),
+		"an empty node believes a removed witness in its file":            isolated.IsMember("removed", true),
 	} {
 		var err error
 		if isBelieved {

@@ -27,7 +27,7 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 		n.sendControl(from.Endpoint, &wire.Control{Announce: &wire.Announce{Nonce: message.Poll.Nonce}})
 	case message.Announce != nil && n.peers.IsMember(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
-	case message.Announce != nil && n.peers.MayIntroduceMembers(from):
+	case message.Announce != nil && n.peers.MayIntroduceMembers(from) && n.peers.IsEndorsed(from.Name, message.Announce):
 		n.learnConfiguration(now, message.Announce.Configuration)
 	}
 }

@@ -93,6 +93,9 @@ func Apply(current *Configuration, change Change) (*Configuration, error) {
 	if err := current.guardHistory(next, change); err != nil {
 		return nil, err
 	}
+	if change.WitnessKey != nil {
+		next.WitnessKey = change.WitnessKey
+	}
 	next.Epoch++
 	next.skipLostEpochs(current, change)
 	next.markChangedWindows(current)

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -159,6 +160,8 @@ type Change struct {
 	Evidence *Evidence `json:"evidence,omitempty"`
 	// Unreported is set by a witness. It lists the members that may know epochs which the witnesses have lost.
 	Unreported []ids.MemberID `json:"unreported,omitempty"`
+	// WitnessKey is set by a witness, to replace Configuration.WitnessKey.
+	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
 }
 
 // Evidence is what a witness collected in one round, all of it after

@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ type Configuration struct {
 	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
 	// WitnessRemovedAt is the time of the latest removal of a witness.
 	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
+	// WitnessKey verifies the endorsements of witnesses. It is empty until their first change.
+	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
 	// SkippedEpochCount is how many of the numbers below Epoch this configuration's predecessors did not use.
 	SkippedEpochCount ids.Epoch `json:"skipped_epoch_count,omitempty"`
 	// NextID is the next unused member or witness ID.

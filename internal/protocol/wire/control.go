@@ -72,6 +72,8 @@ type Poll struct {
 type Announce struct {
 	Configuration *topology.Configuration `json:"configuration"`
 	Nonce         Nonce                   `json:"nonce,omitzero"`
+	// Endorsement is set by a witness; see topology.Configuration.AcceptsEndorsement.
+	Endorsement []byte `json:"endorsement,omitempty"`
 }
 
 // AppendFrame implements Message, for use on a replication connection.

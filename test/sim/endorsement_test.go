@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+func TestIsolatedNodeIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		var polled wire.Announce // Any witness certificate can poll for one, with the sender's endorsement.
+		c.delayControl = func(path route, message *wire.Control) time.Duration {
+			if message.Announce != nil && path.from.kind == kindWitness {
+				polled = *message.Announce
+			}
+			return 0
+		}
+		c.commitOrdinaryEpoch()
+		isolated := []*host{c.n6}
+		heal := c.partitionHosts(isolated, c.listOthers(isolated...))
+		c.n6.killProcess() // An attached link would count as contact.
+		c.n6.startProcess()
+		c.runFor(3 * topology.IsolationTimeout)
+
+		polled.Configuration = new(*c.getNewest())
+		polled.Configuration.Epoch += 100
+		sender := c.witnesses[0].getPeer()
+		sender.Name = "spare"
+		node := c.n6.getNode()
+		node.core.HandleControl(node.readClock(), sender, &wire.Control{Announce: &polled})
+		c.require(node.core.GetConfiguration().Epoch < polled.Configuration.Epoch, "the node adopted the epoch of a non-member")
+		heal()
+	})
+}
