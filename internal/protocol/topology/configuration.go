@@ -50,6 +50,8 @@ type Configuration struct {
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a
 	// removal succeeds while a mistyped name is refused.
 	RemovedWitnesses []string `json:"removed_witnesses,omitempty"`
+	// PendingWitnesses were added in an adopted epoch, and conflict with a witness whose removal is due. It is never modified.
+	PendingWitnesses []Witness `json:"pending_witnesses,omitempty"`
 	// WitnessRemovedAt is the time of the latest removal of a witness.
 	WitnessRemovedAt time.Time `json:"witness_removed_at,omitzero"`
 	// WitnessKey verifies the endorsements of witnesses. It is empty until their first change.

@@ -57,6 +57,7 @@ func removeWitness(c *Configuration, change Change) error {
 	if change.Time.After(c.WitnessRemovedAt) {
 		c.WitnessRemovedAt = change.Time.UTC()
 	}
+	c.insertPendingWitnesses()
 	return nil
 }
 
@@ -135,18 +136,33 @@ func adoptConfiguration(c *Configuration, change Change) error {
 		return err
 	}
 	for _, witness := range c.Witnesses {
-		if !adopted.HasProcess(witness.Name, true) && !slices.Contains(adopted.RemovedWitnesses, witness.Name) {
+		if !adopted.hasWitnessEndpoint(witness) && !slices.Contains(adopted.RemovedWitnesses, witness.Name) {
 			adopted.RemovedWitnesses = append(adopted.RemovedWitnesses, witness.Name)
 		}
 	}
-	added := slices.DeleteFunc(adopted.Witnesses, func(witness Witness) bool { return c.HasProcess(witness.Name, true) })
+	adopted.PendingWitnesses = slices.DeleteFunc(slices.Concat(adopted.Witnesses, adopted.PendingWitnesses), c.hasWitnessEndpoint)
 	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
-	for _, witness := range added {
-		witness.ID, witness.Learner = ids.WitnessID(adopted.allocateID()), true // Its Raft log is not this group's.
-		adopted.Witnesses = append(adopted.Witnesses, witness)
-	}
+	adopted.insertPendingWitnesses()
 	*c = *adopted
 	return nil
+}
+
+func (c *Configuration) hasWitnessEndpoint(witness Witness) bool {
+	existing := c.FindWitnessByName(witness.Name)
+	return existing != nil && existing.Address == witness.Address
+}
+
+// insertPendingWitnesses adds them as learners, since their Raft logs are not this group's. One
+// whose name or address is in use, or that exceeds MaxWitnesses, stays pending while a removal is due.
+func (c *Configuration) insertPendingWitnesses() {
+	pending := c.PendingWitnesses
+	c.PendingWitnesses = nil
+	isRemovalDue := slices.ContainsFunc(c.Witnesses, func(witness Witness) bool { return slices.Contains(c.RemovedWitnesses, witness.Name) })
+	for _, witness := range pending {
+		if witness.Learner = true; c.insertWitness(witness) != nil && isRemovalDue {
+			c.PendingWitnesses = append(c.PendingWitnesses, witness)
+		}
+	}
 }
 
 func (c *Configuration) insertWitness(witness Witness) error {
