@@ -6,4 +6,5 @@
 - **Fix:** it proposes only if a witness has said in the last 300 ms that it has a leader, or its term has just begun. Until then it can drop the candidate.
   One witness is enough, since one is enough to pass the proposal on.
 - **What remains:** a majority that is lost just before or after a proposal. The primary cannot know whether that was committed, so it must wait for both sets.
+  `sim.TestProposalWithoutWitnessesLeavesWritesIndependentOfItsCandidate` is expected to fail.
 - **Test:** `sim.TestStallWithoutWitnessesLeavesWritesIndependentOfAsyncStandbys`.

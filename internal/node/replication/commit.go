@@ -17,6 +17,8 @@ type commitState struct {
 	// markerEnd is the end of the term's start marker. Until it is saved, the
 	// primary does not know how much of the log that it inherited is saved.
 	markerEnd ids.Position
+	// startOffset is the offset of the term's first record.
+	startOffset ids.Offset
 	// waiters are in order of arrival.
 	waiters  []waiter
 	barriers barrier.Queue
@@ -59,8 +61,8 @@ func (p *primary) advanceSaved(now time.Time) {
 		durable = findEarliestPoint(durable, entry.standby.ack.Durable)
 		echo = min(echo, entry.standby.ack.Echo)
 	}
-	if p.lacksStandbys() && p.isSavedKnown() { // Only the start marker, which reads need, is saved with fewer copies.
-		durable = node.saved
+	if p.lacksStandbys() { // Only the start marker, which reads need, is saved with fewer copies.
+		durable = findEarliestPoint(durable, ids.Point{Position: p.markerEnd, Offset: p.startOffset})
 	}
 	if durable.Position >= p.markerEnd {
 		node.caughtUp = true

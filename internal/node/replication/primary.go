@@ -61,7 +61,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	n.logger.Info("leading a new term", "term", term, "end_offset", sequencer.end.Offset)
 	p := &primary{node: n, term: term, startedAt: now, sequencer: sequencer}
 	p.copyStart = n.log.GetState().First
-	p.markerEnd = sequencer.end.Position
+	p.markerEnd, p.startOffset = sequencer.end.Position, sequencer.end.Offset
 	p.planner = history.NewPlanner(now, n.keeper, p.markerEnd, linkTimeout)
 	if p.isRestart = !wasAwaited; now.Sub(n.follower.echoedAt) > 2*heartbeatInterval {
 		p.silentMember = n.follower.primary
