@@ -8,5 +8,6 @@
   Numbers that an earlier release stored as typed now take effect. A revocation by name covers each certificate that `cert list` shows whatever its time of issue,
   and the next one is stamped later than that.
 - **Still open:** nothing records a certificate that an earlier release wrote elsewhere, or that a copy of the authority issued, so only its time of issue can place it before a revocation.
+  `authority.TestRevocationByNameCoversACertificateThatIsNotListed` is expected to fail.
 - **Test:** `witness.TestRevokedSerialIsNormalizedOrRefused`, `pki.TestSerialThatAnEarlierReleaseStoredAsTypedIsRevoked`,
   `authority.TestWitnessRefusesToRevokeACertificateInUse`, `authority.TestRevocationByNameCoversACertificateFromAClockThatWasAhead`.

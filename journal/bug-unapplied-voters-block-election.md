@@ -8,5 +8,7 @@
   It replaces the special case for two voters.
 - **Rejected:** applying the entry. It may be a copy from an earlier Raft term, which a leader must still be able to replace.
 - **What remains:** if no node learned of the epoch either, nothing shows that it was committed, and the former voters still need their majority.
-  So the simulator still gives `--trust-disks` after a loss during such a change. With that turned off, 3,000 seeds passed.
-- **Test:** `witness.TestRemovalThatOnlyALostLeaderAppliedLeavesAMajority`.
+  The survivors then hold exactly what they would if the entry had never been committed, and the lost witness was one that the former voters cannot do without.
+  The simulator gives `--trust-disks` for this case only, and where a demotion leaves no intact majority. It also destroys disks during a pending removal now, up to a minority of the remaining voters.
+  `witness.TestPromotionThatNoOtherProcessLearnedOfLeavesAMajority` is expected to fail.
+- **Test:** `witness.TestRemovalThatOnlyALostLeaderAppliedLeavesAMajority`, `witness.TestPromotionThatOnlyALostLeaderAppliedLeavesAMajority`.

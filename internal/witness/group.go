@@ -205,7 +205,9 @@ func (c *Core) persistReady(ready raft.Ready) error {
 	// A witness that forgot that a membership change is committed would wait
 	// for a removed witness when it restarts.
 	changesMembers := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
-	if ready.MustSync || slices.ContainsFunc(ready.CommittedEntries, changesMembers) {
+	// Only an applied epoch shows that a restored log is newer than that of an earlier restore.
+	mayEndFirstEpoch := len(c.replica.History) == 1 && len(ready.CommittedEntries) > 0
+	if ready.MustSync || mayEndFirstEpoch || slices.ContainsFunc(ready.CommittedEntries, changesMembers) {
 		return c.storage.flush()
 	}
 	return nil

@@ -36,7 +36,7 @@ func (c *cluster) saveWitnessImages() (restore func()) {
 
 func (c *cluster) restartWithEmptyDisk(name string) {
 	c.killHost(name)
-	c.hosts[name].disk = vfs.NewMemory(1)
+	c.hosts[name].disk = vfs.NewMemory(uint64(c.now.UnixNano()))
 	c.startHost(name)
 }
 
@@ -153,8 +153,9 @@ func TestFirstTermAfterSkippedEpochsIsForced(t *testing.T) {
 	require.Equal(t, "the forced term", c.newest.ForcedTerm, c.newest.Term)
 }
 
-func TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch(t *testing.T) {
-	c := newHealthyCluster(t, 1)
+// newClusterRestoredTwice leaves w5 stopped, with the log of the first restore.
+func newClusterRestoredTwice(t *testing.T, seed uint64) *cluster {
+	c := newHealthyCluster(t, seed)
 	c.restoreWitnessesFrom("main-1", c.witnesses)
 	for range 3 { // Each restart raises the Raft term.
 		applyToNames(c.witnesses, c.killHost)
@@ -164,6 +165,11 @@ func TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch(t *testing.T) {
 	c.killHost("w5")
 	c.restoreWitnessesFrom("main-1", c.witnesses[:4])
 	c.runFor(3 * time.Second)
+	return c
+}
+
+func TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch(t *testing.T) {
+	c := newClusterRestoredTwice(t, 1)
 	expected := c.commitJSON("w1", `{"kind": "set_policy", "key": "sync_timeout", "value": "1s"}`).Epoch
 	c.runFor(time.Second)
 	applyToNames(c.witnesses[:4], func(name string) { require.NoError(t, c.hosts[name].core.storage.flush()) })

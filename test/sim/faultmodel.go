@@ -41,7 +41,7 @@ func (s *simulation) recordDemotion(next *topology.Configuration) {
 	regressed := selectElements(next.Witnesses, func(witness topology.Witness) bool {
 		return !witness.Learner && s.hostsByAddress[witness.Address].disk.hasRegressed
 	})
-	s.hasLostVoterInTransition = s.hasLostVoterInTransition || len(regressed) > next.CountVoters()-next.GetMajority()
+	s.hasLostVoterMajority = s.hasLostVoterMajority || len(regressed) > next.CountVoters()-next.GetMajority()
 }
 
 // mayDestroyData reports whether the fault model lets faultTarget lose data now.
@@ -82,5 +82,9 @@ func (s *simulation) mayDestroyWitnessData(faultTarget *host) bool {
 			regressedCount++
 		}
 	}
-	return s.witnessRemovalEpoch != newest.Epoch && regressedCount <= newest.CountVoters()-newest.GetMajority()
+	voterCount := newest.CountVoters()
+	if s.witnessRemovalEpoch == newest.Epoch { // The voters that remain need an intact majority too.
+		voterCount--
+	}
+	return 2*regressedCount < voterCount
 }

@@ -62,6 +62,8 @@ type simulation struct {
 	// hasLostVoterInTransition is set when a witness loses data while others
 	// still count the voters of an earlier epoch.
 	hasLostVoterInTransition bool
+	// hasLostVoterMajority is set when a demotion leaves no majority of the voters with intact disks.
+	hasLostVoterMajority bool
 }
 
 func newSimulation(seed uint64, output tracer) *simulation {
