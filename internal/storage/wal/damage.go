@@ -157,6 +157,9 @@ func (l *Log) diagnoseFailedRead(view *snapshot, source extent, span Range) (fou
 // position must be a batch boundary, or inside known damage. Truncate accepts the result.
 func (l *Log) FindIntactEnd(position ids.Position) (end ids.Point, err error) {
 	err = l.retryIfStale(func(view *snapshot) error {
+		if position > view.End.Position { // A truncation may have overtaken the caller.
+			return fmt.Errorf("%w: position %d is after the end %d", ErrOutOfRange, position, view.End.Position)
+		}
 		for end = view.First; position > view.First.Position; {
 			batch, err := l.readBatchBefore(view, position)
 			damaged, isDamaged := l.findDamage(position - 1)
