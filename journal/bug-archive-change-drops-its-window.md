@@ -6,8 +6,10 @@
 
 **Cause.** The guard knew of an own window only for a member.
 
-**Fix.** The archive's evidence says from where it may expire nothing. The change is refused if no member has a part of that, and records the loss if it is allowed.
+**Fix.** The archive's evidence says from where it may expire nothing. The change is refused if a part of that precedes the policy's window and no member keeps it for as long, and records the loss if it is allowed.
+
+**Failed attempt.** At first any member's copy counted. A tester showed that a shorter window releases it before the new archive has it.
 
 **Cost.** To leave an archive that alone has old log now takes `--allow-history-loss`.
 
-**Test.** `topology.TestChangeOfArchiveKeepsTheLastCopyOfItsOwnWindow`.
+**Test.** `topology.TestChangeOfArchiveKeepsTheLastCopyOfItsOwnWindow`, `topology.TestShorterWindowOfAMemberDoesNotReplaceTheArchive`.

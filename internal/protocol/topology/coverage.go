@@ -151,8 +151,14 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 	default:
 		a.subject.Held = a.subject.Ranges
 	}
-	if subject == ArchiveHolder { // Log that a member still has loses no last copy.
-		if a.ownStart, a.hasSuccessor = (ids.Point{Offset: c.ForcedTrimOffset}), true; a.subject.Epoch == c.Epoch {
+	hasSuccessor := func(window *HistoryWindow) bool {
+		return slices.ContainsFunc(c.Members, func(other Member) bool {
+			return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.keepsWindow(other.History, window)
+		})
+	}
+	if subject == ArchiveHolder {
+		a.hasSuccessor = hasSuccessor(new(c.Policy.Archive.GetWindow()))
+		if a.ownStart = (ids.Point{Offset: c.ForcedTrimOffset}); a.subject.Epoch == c.Epoch {
 			raisePoint(&a.ownStart, a.subject.OwnStart)
 		}
 	}
@@ -161,9 +167,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		if window, a.ownStart = member.History, (ids.Point{}); a.subject.Epoch == c.Epoch {
 			a.ownStart = a.subject.OwnStart
 		}
-		a.hasSuccessor = slices.ContainsFunc(c.Members, func(other Member) bool {
-			return other.ID != subject && !other.Retiring && other.State != StateNeedsResync && c.keepsWindow(other.History, window)
-		})
+		a.hasSuccessor = hasSuccessor(window)
 	}
 	for _, entry := range copies {
 		member := c.FindMember(entry.Member)
@@ -196,6 +200,9 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 func (a *assessment) findWindowLoss() ids.RangeSet {
 	if a.hasSuccessor {
 		return a.subject.Ranges.Subtract(a.covered).SelectFrom(a.ownStart)
+	}
+	if a.subject.Member == ArchiveHolder { // The next archive starts with the policy's window, and no older log is held for it.
+		return a.subject.Ranges.Subtract(a.covered.SelectFrom(a.policyStart)).SelectFrom(a.ownStart)
 	}
 	return a.subject.Ranges.SelectFrom(a.ownStart)
 }

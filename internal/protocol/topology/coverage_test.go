@@ -265,3 +265,17 @@ func TestChangeOfArchiveKeepsTheLastCopyOfItsOwnWindow(t *testing.T) {
 		t.Errorf("the allowed change ends with %v and the configuration %+v, expected the loss of offsets 200 to 899", err, next)
 	}
 }
+
+func TestShorterWindowOfAMemberDoesNotReplaceTheArchive(t *testing.T) {
+	for window, expected := range map[HistoryWindow]string{{Bytes: 1 << 20}: "100 to 899", {UntilTrim: true}: ""} {
+		current := newHistoryConfiguration(t)
+		current.Policy.Archive.URL, current.Archive.ID = "s3://old", "archive-1"
+		current.FindMember(4).History, current.FindMember(5).History = &window, nil
+		archived := editCopy(makeCopy(ArchiveHolder, 100, 950), func(c *Copy) { c.PolicyStart, c.OwnStart = ids.Point{}, ids.Point{} })
+		change := Change{Kind: KindSetPolicy, Key: "archive_url", Value: "s3://new"}
+		change.Copies = current.SelectEvidence(change, []Copy{archived, makeCopy(1, 900, 1000), makeCopy(4, 100, 1000)})
+		if actual := formatLoss(current, change); actual != expected {
+			t.Errorf("beside a member with the window %+v, the change loses %q, expected %q", window, actual, expected)
+		}
+	}
+}
