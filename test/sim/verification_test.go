@@ -2,12 +2,15 @@ package sim
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
 )
 
 // disableReads is a configure function under which neither the scrub nor a reader finds damage.
@@ -104,4 +107,29 @@ func TestDamagedCommitSetRecoversFromAnAsyncStandby(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "A commit set whose disks all have damage needs an override", "no primary is appointed", err)
 	})
+}
+
+func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
+	for name, change := range map[string]topology.Change{
+		"removal":        {Kind: topology.KindRemoveStandby, Name: "n6"},
+		"shorter window": {Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "default"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			configure := func(p *parameters) {
+				useArchiveWithRoom(p)
+				giveLongWindow(p)
+				p.policy.Archive.Age = 0
+			}
+			runScenario(t, configure, func(c *scenario) {
+				c.writeHistory(256 << 10)
+				c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
+				damaged := c.store.segments[slices.Sorted(maps.Keys(c.store.segments))[2]]
+				c.flipObjectBit(damaged.Key)
+				c.commitChange(c.attachCopies(change))
+				c.waitFor("n6 has given up that segment", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first >= damaged.End.Position })
+				isReplacement := func(segment archive.Segment) bool { return segment.End == damaged.End && segment.Key != damaged.Key }
+				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+			})
+		})
+	}
 }

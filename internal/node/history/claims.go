@@ -280,6 +280,9 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 		return mayLeave
 	}
 	subject := p.plan.Find(member.ID)
+	if archived, _ := p.findUnverifiedArchive(c, subject, p.members[member.ID].verificationEpoch); len(archived) > 0 {
+		return false
+	}
 	for index := range copies {
 		if described := &copies[index]; described.Member == member.ID {
 			for _, successor := range p.listSuccessors(c, member.ID) { // A longer window may turn out to miss its log.

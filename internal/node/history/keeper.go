@@ -59,11 +59,12 @@ type Keeper struct {
 	// emptyEpoch, verificationEpoch, unusable and unverified are those of wire.Holding.
 	emptyEpoch, verificationEpoch ids.Epoch
 	unusable, unverified          ids.RangeSet
-	// released is that of wire.Holding.
-	released wire.Release
-	catalog  Catalog
-	stored   *Stored
-	storedAt time.Time
+	// verifiedArchive and released are those of wire.Holding.
+	verifiedArchive ids.RangeSet
+	released        wire.Release
+	catalog         Catalog
+	stored          *Stored
+	storedAt        time.Time
 }
 
 // SetLimits takes those of a Ship.
@@ -164,7 +165,7 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	holding := &wire.Holding{
 		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
 		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
-		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified, Released: k.released,
+		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified, VerifiedArchive: k.verifiedArchive, Released: k.released,
 	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})
 	holding.First, holding.Damaged = finished[0].First.Position, ids.NewRangeSet(finished...).Subtract(holding.Ranges)

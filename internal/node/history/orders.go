@@ -54,6 +54,9 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		limits.OwnFrom = p.keeper.measureWindow(c.Now, c.Saved.Position, *recipient.History)
 	}
 	directory := &wire.Directory{Epoch: limits.Epoch, SharedFrom: ids.UnboundedPoint.Position, Unavailable: p.plan.Unavailable, Verification: p.verification}
+	if len(p.unverifiedArchive) > 0 && recipient.ID == p.findArchiveReader(c) {
+		directory.UnverifiedArchive = p.unverifiedArchive
+	}
 	directory.Absent = ids.NewRangeSet(ids.Range{End: c.Saved}).Subtract(p.plan.Available).Subtract(p.plan.Unavailable)
 	// Shipping brings the log after End, whose offset is unknown. With 0, the log before an empty one would seem to hold no record.
 	lacked := p.plan.Available.Subtract(assignment.Has).Subtract(ids.NewSuffix(ids.Point{Position: assignment.End, Offset: ids.UnboundedOffset}))

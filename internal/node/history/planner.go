@@ -72,6 +72,9 @@ type Planner struct {
 	lossProposedAt time.Time
 	verification   wire.Verification
 	handovers      map[ids.MemberID]handover
+	// verificationEnd was the end of the log when the latest verification began, and unverifiedArchive is that of wire.Directory.
+	verificationEnd   ids.Point
+	unverifiedArchive ids.RangeSet
 }
 
 // memberState is what the planner remembers of a standby, beyond its reports.

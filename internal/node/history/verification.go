@@ -1,10 +1,11 @@
 package history
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -25,9 +26,20 @@ type handover struct {
 func (p *Planner) updateVerification(c *Cluster) {
 	var ranges ids.RangeSet
 	var epoch ids.Epoch
+	if p.unverifiedArchive = nil; p.verificationEnd == ids.UnboundedPoint && c.IsSavedKnown {
+		p.verificationEnd = c.Saved
+	}
+	startVerification := func() ids.Epoch {
+		p.verificationEnd = ids.UnboundedPoint
+		return c.getEpoch()
+	}
 	for _, s := range c.Standbys {
 		if state, assignment := p.members[s.ID], p.plan.Find(s.ID); s.Retiring && !c.Configuration.IsInCommitSet(s.ID) {
-			state.verificationEpoch = cmp.Or(state.verificationEpoch, c.getEpoch())
+			if state.verificationEpoch == 0 {
+				state.verificationEpoch = startVerification()
+			}
+			_, offsets := p.findUnverifiedArchive(c, assignment, state.verificationEpoch)
+			p.unverifiedArchive = p.unverifiedArchive.Union(offsets)
 			ranges, epoch = ranges.Union(assignment.Has).Union(assignment.Pending), max(epoch, state.verificationEpoch)
 		} else {
 			state.verificationEpoch = 0
@@ -37,15 +49,16 @@ func (p *Planner) updateVerification(c *Cluster) {
 	for _, member := range c.Configuration.Members {
 		current := p.handovers[member.ID]
 		if current.shortenedEpoch != member.ShortenedEpoch {
-			current = handover{shortenedEpoch: member.ShortenedEpoch, verificationEpoch: c.getEpoch()}
+			current = handover{shortenedEpoch: member.ShortenedEpoch, verificationEpoch: startVerification()}
 		}
 		if current.verificationEpoch != 0 {
 			assignment := p.plan.Find(member.ID)
 			kept := p.findUnverifiedHandover(c, assignment, current.verificationEpoch)
-			if len(kept) == 0 && assignment.Contact == retention.Confirmed || p.isFilling(c, member.ID) {
+			archived, offsets := p.findUnverifiedArchive(c, assignment, current.verificationEpoch)
+			if kept = kept.Union(archived); len(kept) == 0 && assignment.Contact == retention.Confirmed || p.isFilling(c, member.ID) {
 				current.verificationEpoch = 0
 			} else {
-				current.keepFrom = kept.GetFirst().Position
+				current.keepFrom, p.unverifiedArchive = kept.GetFirst().Position, p.unverifiedArchive.Union(offsets)
 				assignment.KeepFrom = min(assignment.KeepFrom, current.keepFrom)
 				ranges, epoch = ranges.Union(kept), max(epoch, current.verificationEpoch)
 			}
@@ -71,6 +84,57 @@ func (p *Planner) findUnverifiedHandover(c *Cluster, subject *retention.Assignme
 		return unverified
 	}
 	return unverified.Subtract(ids.NewSuffix(subject.Windows.GetStart()))
+}
+
+// findUnverifiedArchive returns the log that subject leaves to the archive alone, and its offsets
+// that no member has read there since minEpoch. Both are nil once all of it has been read.
+func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignment, minEpoch ids.Epoch) (archived, offsets ids.RangeSet) {
+	archive, member := p.plan.Find(topology.ArchiveHolder), c.Configuration.FindMember(subject.Member)
+	if archive == nil || member.MayLoseHistory {
+		return nil, nil
+	} else if minEpoch == 0 {
+		return subject.Has.Intersect(archive.Has), nil
+	}
+	if archived = archive.Windows.Select(subject.Has.Intersect(archive.Has).Subtract(ids.NewSuffix(p.verificationEnd))); member.Retiring {
+		archived = subject.Windows.Select(archived)
+	} else if c.IsSavedKnown {
+		archived = archived.Subtract(subject.Windows.Select(archived))
+	}
+	for _, successor := range p.listSuccessors(c, subject.Member) {
+		if c.IsSavedKnown {
+			archived = archived.Subtract(successor.Windows.Select(successor.Has))
+		}
+	}
+	for _, part := range archived {
+		offsets = offsets.Union(newOffsetSet(part.First.Offset, part.End.Offset))
+	}
+	if p.keeper.verificationEpoch >= minEpoch {
+		offsets = offsets.Subtract(p.keeper.verifiedArchive)
+	}
+	for _, s := range c.Standbys {
+		if s.IsAttached && s.Holding.VerificationEpoch >= minEpoch {
+			offsets = offsets.Subtract(s.Holding.VerifiedArchive)
+		}
+	}
+	if len(offsets) == 0 {
+		return nil, nil
+	}
+	return archived, offsets
+}
+
+// findArchiveReader returns a reachable member that has read the archive, the primary last, or 0.
+func (p *Planner) findArchiveReader(c *Cluster) ids.MemberID {
+	for _, holder := range slices.Backward(p.plan.Assignments) {
+		if holder.Member != topology.ArchiveHolder && holder.Contact >= retention.Reachable && holder.Archive == c.Configuration.Archive.ID {
+			return holder.Member
+		}
+	}
+	return 0
+}
+
+// newOffsetSet returns the records from first up to end, with their offsets as positions.
+func newOffsetSet(first, end ids.Offset) ids.RangeSet {
+	return ids.NewRangeSet(ids.Range{First: ids.Point{Position: ids.Position(first), Offset: first}, End: ids.Point{Position: ids.Position(end), Offset: end}})
 }
 
 // listSuccessors returns the members other than subject that stay, and are reachable or expected back.
@@ -101,11 +165,12 @@ func (p *Planner) findUnverified(c *Cluster, member ids.MemberID, minEpoch ids.E
 // next, and the epoch of that request. The caller reports success with MarkVerified.
 func (k *Keeper) FindNextVerification(r *Replica, maxBytes int64) (next ids.Range, epoch ids.Epoch, isFound bool) {
 	if k.directory == nil || k.directory.Verification.Epoch == 0 {
-		k.verificationEpoch, k.unverified = 0, nil
+		k.verificationEpoch, k.unverified, k.verifiedArchive = 0, nil, nil
 		return ids.Range{}, 0, false
 	}
 	request, state := k.directory.Verification, k.log.GetState()
 	if k.verificationEpoch != request.Epoch { // Later log is verified as it arrives.
+		k.verifiedArchive = nil
 		k.verificationEpoch, k.unverified = request.Epoch, ids.NewRangeSet(append(k.log.ListDetached(), ids.Range{First: state.First, End: state.Stored})...)
 	}
 	requested := ids.NewRangeSet(ids.Range{First: ids.Point{Position: request.From}, End: ids.Point{Position: request.To}})
@@ -129,4 +194,25 @@ func (k *Keeper) MarkVerified(verified ids.Range, epoch ids.Epoch) {
 	if epoch == k.verificationEpoch {
 		k.unverified = k.unverified.Subtract(ids.NewRangeSet(verified))
 	}
+}
+
+// FindNextArchiveVerification returns the offset from which the node is to read the archive next, and the epoch of that request.
+func (k *Keeper) FindNextArchiveVerification() (from ids.Offset, epoch ids.Epoch, isFound bool) {
+	if k.directory == nil || k.directory.Verification.Epoch != k.verificationEpoch {
+		return 0, 0, false
+	}
+	remaining := k.directory.UnverifiedArchive.Subtract(k.verifiedArchive)
+	return remaining.GetFirst().Offset, k.verificationEpoch, len(remaining) > 0
+}
+
+// MarkArchiveVerified takes the result of a read that FindNextArchiveVerification asked for, and reports whether that was progress.
+func (k *Keeper) MarkArchiveVerified(check *wire.ArchiveCheck, epoch ids.Epoch) bool {
+	intact := newOffsetSet(check.First, check.End).Subtract(k.verifiedArchive)
+	for _, problem := range slices.Concat(check.Problems, check.Gaps) {
+		intact = intact.Subtract(newOffsetSet(problem.First, problem.End))
+	}
+	if epoch == k.verificationEpoch {
+		k.verifiedArchive = k.verifiedArchive.Union(intact)
+	}
+	return len(intact) > 0
 }

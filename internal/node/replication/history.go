@@ -49,6 +49,7 @@ func (n *Node) maintainHistory(now time.Time) {
 	}
 	n.reviewBackfill(now)
 	n.reviewVerification(now)
+	n.reviewArchiveVerification()
 	if f := &n.follower; f.link != nil {
 		if holding := n.describeHolding(); !reflect.DeepEqual(holding, f.sentHolding) {
 			f.sentHolding = holding

@@ -31,6 +31,8 @@ type Holding struct {
 	// Unverified is the log that it stored when it got the Verification of VerificationEpoch, and has not read from the device since.
 	VerificationEpoch ids.Epoch    `json:"verification_epoch,omitempty"`
 	Unverified        ids.RangeSet `json:"unverified,omitempty"`
+	// VerifiedArchive holds the archived records that it has read for that Verification. Each position is an offset.
+	VerifiedArchive ids.RangeSet `json:"verified_archive,omitempty"`
 	// Backfill is the range that it is copying, or is ready to.
 	Backfill ids.Range `json:"backfill,omitzero"`
 	// IsImporting is true while it copies from another site.
@@ -71,6 +73,8 @@ type Directory struct {
 	Offer  Offer        `json:"offer,omitzero"`
 	// Verification is zero unless a member is about to give up its copy.
 	Verification Verification `json:"verification,omitzero"`
+	// UnverifiedArchive holds the archived records that this member is to read for Verification. Each position is an offset.
+	UnverifiedArchive ids.RangeSet `json:"unverified_archive,omitempty"`
 }
 
 // Verification asks a member to read its log between From and To from the device. It starts again whenever Epoch changes.
