@@ -317,6 +317,7 @@ func TestRetiringMemberThatDiesStaysWhileNoReachableMemberHasItsLog(t *testing.T
 			c.runFor(200 * time.Millisecond)
 		}
 		retiring := holders[2]
+		c.runFor(time.Second) // A verification alone would have ended.
 		c.require(c.findMember(retiring) != nil, "%s has left the window with two copies", retiring)
 		applyToEach(holders[2:], (*host).killProcess)
 		c.runFor(11 * time.Second)

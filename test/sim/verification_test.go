@@ -133,3 +133,23 @@ func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeOfArchiveVerifiesTheCopyOfAMember(t *testing.T) {
+	configure := func(p *parameters) {
+		useArchiveWithRoom(p)
+		disableReads(p)
+		p.policy.Archive.Age, p.ownWindows = 0, []topology.HistoryWindow{{UntilTrim: true}}
+	}
+	runScenario(t, configure, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
+		c.n6.damageFirstSegment()
+		var err error
+		if next, refusal := topology.Apply(c.getNewest(), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})); refusal == nil {
+			if lost := c.selectGone(c.getArchivedCopy(c.getNewest()), next); len(lost) > 0 {
+				err = errors.New("the change gives up the only intact copy")
+			}
+		}
+		knownbug.ExpectFailure(t, "A change of archive_url does not verify the members' copies", "only intact copy", err)
+	})
+}
