@@ -102,6 +102,7 @@ has the current figures.
 
 Each entry says who found a bug, how it showed, its cause, the fix with its cost, and the test.
 
+- [An adoption added a witness that conflicted with a removed one](bug-adoption-adds-conflicting-witness.md)
 - [An adoption gave a removed witness its vote back](bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bug-advancing-download-times-out.md)
 - [Ambiguous HTTP appends were saved with other bytes](bug-ambiguous-http-append.md)
@@ -228,14 +229,16 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A failing commit check kept its last result](bug-stale-commit-check.md)
 - [Stale markers in the archive recorded a loss that did not happen](bug-stale-markers-record-a-loss.md)
 - [A stale node's answer ended a read](bug-stale-node-gives-final-answer.md)
-- [A client or process with stale files believes servers that are not members (open)](bug-stale-process-believes-non-members.md)
+- [A client or process with stale files believes servers that are not members (partly open)](bug-stale-process-believes-non-members.md)
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
+- [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
 - [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
 - [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
 - [A read by time called existing log released](bug-time-called-released.md)
 - [A trim never passed a frozen witness](bug-trim-stays-on-frozen-witness.md)
 - [Regular trims blocked other changes](bug-trims-starve-other-changes.md)
+- [A node panicked when a truncation overtook the search for its intact end](bug-truncation-overtakes-intact-end.md)
 - [One lost witness stopped an intact majority](bug-unapplied-voters-block-election.md)
 - [A removal or a trim exited with 0 before it was in effect](bug-unconfirmed-change-exits-with-zero.md)
 - [One file that could not be written or deleted stopped all deletion](bug-undeletable-file.md)
