@@ -64,6 +64,8 @@ func TestMetrics(t *testing.T) {
 		}
 	})
 	t.Run("a stopped standby holds log until its removal ends its series", func(t *testing.T) {
+		// The archive would take over the hold with its first upload.
+		cluster.MustRun("", "policy", "set", "archive_url", "none", "--allow-history-loss", "--yes", "--wait")
 		cluster.Must(cluster.Kill("east-1"))
 		cluster.MustRun(strings.Repeat(strings.Repeat("a", 1<<10)+"\n", 3<<10), "append")
 		if held := regexp.MustCompile(`epochlog_standby_held_bytes\{member="east-1"\} \d\.\d+e\+06`); !held.MatchString(scrape("main-1")) {

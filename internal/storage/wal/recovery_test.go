@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -42,6 +43,26 @@ func TestQuarantineOnAnotherFileSystem(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, "quarantined log", actual, expected)
+}
+
+// fullQuarantineFS has no space for a file in the quarantine.
+type fullQuarantineFS struct{ splitFS }
+
+func (f fullQuarantineFS) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	if strings.Contains(path, quarantineDirectoryName) && mode&vfs.Create != 0 {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Open(path, mode)
+}
+
+func TestFullQuarantineLeavesTheLogUsable(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 3, 2, 600)
+	require.NoError(t, log.Close())
+	log.Log = openLog(t, fullQuarantineFS{splitFS{log.memory}})
+	_, err := log.Quarantine(log.getPoint(0), "diverged")
+	require.ErrorContains(t, err, "no space left")
+	knownbug.ExpectFailure(t, "A quarantine on another file system can fill it", "no space left", log.Flush())
 }
 
 func TestDetachedRangeOutlastsTheManifest(t *testing.T) {
