@@ -42,8 +42,9 @@ func Main(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
 		panic(err)
 	}
-	// A race in a node then counts as a crash.
-	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
+	// A race in a node then counts as a crash. Below the threshold the detector clears its shadow memory in place.
+	// Remapping it interrupts every core, which stalls a process for seconds if the host preempts virtual cores.
+	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0 clear_shadow_mmap_threshold=1073741824"); err != nil {
 		panic(err)
 	}
 	directory, err := os.MkdirTemp("", "epochlog-binary-")
