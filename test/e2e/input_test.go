@@ -182,9 +182,10 @@ func TestOverloadIsRefusedAndLosesNothing(t *testing.T) {
 
 	// Nothing is saved, so the appends accumulate beyond what the primary admits. The
 	// standby is slow, not frozen: the primary would close a silent link, and then
-	// refuse appends for that reason instead.
+	// refuse appends for that reason instead. The standby answers once for each TLS
+	// record of 16 KiB, so that must take a small part of the link's timeout.
 	const writerCount = 80
-	c.Must(c.SetLink(linkemulator.Link{A: "main-1", B: "main-2", Shape: linkemulator.Shape{BytesPerSecond: 10_000}}))
+	c.Must(c.SetLink(linkemulator.Link{A: "main-1", B: "main-2", Shape: linkemulator.Shape{BytesPerSecond: 50_000}}))
 	var writers errgroup.Group
 	data, ctx := make([]byte, 1<<20), c.NewContext()
 	for range writerCount {

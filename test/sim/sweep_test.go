@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -54,6 +55,8 @@ var requiredStates = []string{
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The heap is small, and the default costs a quarter of the time.
+	// The few scenarios that store hundreds of megabytes would otherwise take over 2 GiB for each core.
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+1) << 30)
 	m.Run()
 }
 
