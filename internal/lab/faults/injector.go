@@ -166,6 +166,18 @@ func (i *Injector) waitUntilStable(ctx context.Context) error {
 		return err
 	}
 	i.endShortTimeouts(ctx)
+	return i.waitForEarlierAppends(ctx)
+}
+
+// waitForEarlierAppends keeps the backlog of a fault or a large record from counting against what follows.
+func (i *Injector) waitForEarlierAppends(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for start := time.Now(); i.session.checker.HasPendingAppend(start); {
+		if err := wait.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return describeFailure("an append did not end although the cluster is healthy", err)
+		}
+	}
 	return ctx.Err()
 }
 

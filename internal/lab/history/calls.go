@@ -44,6 +44,7 @@ func (c *Checker) BeginAppend(records ...[]byte) AppendCall {
 	c.mutex.Lock()
 	c.lastNumber++
 	call := AppendCall{Call: Call{start: time.Now(), floor: c.floor}, number: c.lastNumber, count: uint8(len(records))}
+	c.timeline.pendingAppends[call.number] = call.start
 	c.mutex.Unlock()
 	for index, data := range records {
 		recordIdentity{runID: c.runID, number: call.number, index: uint8(index), count: call.count}.encode(data)
@@ -88,6 +89,7 @@ func (c *Checker) RecordConflict(call AppendCall, endOffset ids.Offset) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.Conflicts++
+	delete(c.timeline.pendingAppends, call.number)
 	c.report.check(PromiseRightAnswers, call.ExpectedOffset != nil && endOffset != *call.ExpectedOffset,
 		"append %d received a conflict although the log's end, offset %d, met its condition", call.number, endOffset)
 	c.observeEnd(call.Call, endOffset, "a conflict")

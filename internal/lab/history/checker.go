@@ -74,7 +74,8 @@ func NewChecker(options Options) (*Checker, error) {
 	}
 	return &Checker{
 		options: options, runID: rand.Uint64(), report: newReport(), floor: options.StartOffset,
-		offsets: offsets, appends: appends, digests: digests, cluster: newClusterState(),
+		timeline: timeline{pendingAppends: map[uint64]time.Time{}},
+		offsets:  offsets, appends: appends, digests: digests, cluster: newClusterState(),
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -47,6 +48,8 @@ type timeline struct {
 	asyncChanges []asyncChange
 	// pauses is the union of the appends that failed or exceeded MaxPause.
 	pauses []Interval
+	// pendingAppends has the start of each append without an outcome, by its number.
+	pendingAppends map[uint64]time.Time
 }
 
 // RecordFault records a fault that starts now. Call it just before injecting
@@ -86,7 +89,15 @@ func (t *timeline) hasFault(node string, interval Interval, effects ...Effect) b
 	})
 }
 
+// HasPendingAppend reports whether an append that began before instant has no outcome yet.
+func (c *Checker) HasPendingAppend(instant time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.timeline.pendingAppends)), instant.After)
+}
+
 func (c *Checker) recordWait(call AppendCall, failed bool) {
+	delete(c.timeline.pendingAppends, call.number)
 	wait := Interval{Start: call.start, End: time.Now()}
 	if !failed && wait.End.Sub(wait.Start) <= c.options.MaxPause {
 		return
