@@ -49,8 +49,11 @@ func Parse(data []byte, maxVersion uint32) (body []byte, err error) {
 	if body, err = verifyBody(data, HeaderSize); err != nil {
 		return nil, err
 	}
-	return body, checkVersion(binary.LittleEndian.Uint32(data[8:]), maxVersion)
+	return body, checkVersion(GetVersion(data), maxVersion)
 }
+
+// GetVersion returns the version of an envelope that Parse has accepted.
+func GetVersion(data []byte) uint32 { return binary.LittleEndian.Uint32(data[8:]) }
 
 // UnversionedHeaderSize is the size of a header without the version field.
 const UnversionedHeaderSize = 8

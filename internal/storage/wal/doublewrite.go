@@ -30,8 +30,8 @@ const (
 	doublewriteName = "doublewrite"
 	// maxPatchBytes is where writing the bytes twice costs more than a second sync.
 	maxPatchBytes = 512 << 10
-	// patchHeaderSize covers the envelope, the segment and the file offset.
-	patchHeaderSize = envelope.HeaderSize + 5*8
+	// patchHeaderSize covers the envelope, the flush mark, the segment and the file offset.
+	patchHeaderSize = envelope.HeaderSize + flushMarkBytes + 5*8
 )
 
 // patch is content for a range of a segment's file. The zero value is empty.
@@ -61,7 +61,7 @@ func (p patch) applyTo(content []byte, offset int64) {
 // readPatch returns the content of the doublewrite file. A torn or unreadable
 // file is empty: the segments were complete when it was being written.
 // invalidBytes is then its content.
-func readPatch(fileSystem vfs.FS, directory string) (stored patch, invalidBytes []byte, err error) {
+func readPatch(fileSystem vfs.FS, directory string) (stored patch, mark flushMark, invalidBytes []byte, err error) {
 	content, unreadableOffsets, err := vfs.SalvageBlocks(fileSystem, filepath.Join(directory, doublewriteName))
 	var data []byte
 	if err == nil {
@@ -69,14 +69,15 @@ func readPatch(fileSystem vfs.FS, directory string) (stored patch, invalidBytes 
 	}
 	switch {
 	case errors.Is(err, envelope.ErrCorrupt) && (hasNonZeroByte(content) || len(unreadableOffsets) > 0):
-		return patch{}, content, nil
+		return patch{}, mark, content, nil
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt):
-		return patch{}, nil, nil
+		return patch{}, mark, nil, nil
 	case err != nil:
-		return patch{}, nil, fmt.Errorf("read the doublewrite file: %w", err)
+		return patch{}, mark, nil, fmt.Errorf("read the doublewrite file: %w", err)
 	}
 	input := record.NewDecoder(data)
-	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, nil, nil
+	mark = readFlushMark(&input, content)
+	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, mark, nil, nil
 }
 
 // doublewrite is the open doublewrite file. flushMutex guards it.
@@ -87,8 +88,9 @@ type doublewrite struct {
 	buffer []byte
 	// fileBytes is an upper bound on the size of the file.
 	fileBytes int64
-	// stored is the patch that the file may hold.
+	// stored and mark are what the file may hold.
 	stored patch
+	mark   flushMark
 	// invalidBytes is the content of a torn file, during recovery.
 	invalidBytes []byte
 }
@@ -99,8 +101,8 @@ func (l *Log) recoverDoublewrite() (err error) {
 	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
 		return err
 	}
-	stored, invalidBytes, err := readPatch(l.fs, l.directory)
-	l.doublewrite.stored, l.doublewrite.invalidBytes = stored, invalidBytes
+	stored, mark, invalidBytes, err := readPatch(l.fs, l.directory)
+	l.doublewrite.stored, l.doublewrite.mark, l.doublewrite.invalidBytes = stored, mark, invalidBytes
 	if err != nil || len(stored.data) == 0 || !slices.Contains(l.segments, stored.segment) {
 		return err
 	}
@@ -180,7 +182,7 @@ func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func(
 	if err := fill(staged.data); err != nil {
 		return err
 	}
-	appendFields(appendSegment(encoded[:envelope.HeaderSize], target), uint64(offset))
+	appendFields(appendSegment(appendFlushMark(encoded[:envelope.HeaderSize], l.storedMark), target), uint64(offset))
 	envelope.Seal(encoded[:length], FormatVersion)
 	clear(encoded[length:])
 	d.fileBytes = max(d.fileBytes, int64(len(encoded)))
@@ -190,7 +192,7 @@ func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func(
 	if err := d.file.Sync(); err != nil {
 		return err
 	}
-	d.stored = staged
+	d.stored, d.mark = staged, l.storedMark
 	l.setPending(staged)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 // emptyDoublewrite leaves the segments with the only copy of the log.
 func (l *testLog) emptyDoublewrite(t require.Test) {
 	t.Helper()
+	l.storedMark = l.doublewrite.mark // The last flush stays without a proof.
 	require.NoError(t, l.stageBytes(patch{}))
 }
 

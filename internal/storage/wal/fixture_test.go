@@ -76,7 +76,7 @@ func writeFixture(t *testing.T, directory string) {
 // zeroPatchedRange leaves the doublewrite file with the only copy of its bytes.
 func zeroPatchedRange(t *testing.T, directory string) {
 	t.Helper()
-	stored, _, err := readPatch(vfs.OS, directory)
+	stored, _, _, err := readPatch(vfs.OS, directory)
 	require.NoError(t, err)
 	require.Equal(t, "the fixture has a patch", len(stored.data) > 0, true)
 	require.NoError(t, updateFile(vfs.OS, filepath.Join(directory, stored.segment.formatName()), func(file vfs.File) error {

@@ -106,6 +106,9 @@ func (l *Log) flushLocked() error {
 		if err := l.checkWrittenFiles(); err != nil {
 			return err
 		}
+		if target.end == view.End {
+			l.storedMark = view.getEndMark()
+		}
 		if err := l.advanceStored(target.end); err != nil {
 			return err
 		}
@@ -175,8 +178,9 @@ func (l *Log) createSegment(target extent, trailer []byte) error {
 	if err := l.checkDirectory(); err != nil {
 		return err
 	}
-	// A patch of a truncated segment must not apply to a new or adopted one with its name.
-	if stored := l.doublewrite.stored; len(stored.data) > 0 && (l.writer == nil || stored.segment.start.Position >= target.start.Position) {
+	// A patch or a flush mark of a truncated segment must not apply to a new or adopted one with its name.
+	isTruncated := func(s segment) bool { return l.writer == nil || s.start.Position >= target.start.Position }
+	if d := &l.doublewrite; len(d.stored.data) > 0 && isTruncated(d.stored.segment) || d.mark.end.Position > 0 && isTruncated(d.mark.segment) {
 		if err := l.stageBytes(patch{}); err != nil {
 			return err
 		}
@@ -231,7 +235,7 @@ func (l *Log) advanceStored(durable ids.Point) error {
 		return l.failure
 	}
 	if l.state.Stored = durable; durable.Position > l.state.Durable.Position {
-		l.state.Durable = durable
+		l.state.Durable, l.durableMark = durable, l.storedMark
 	}
 	l.cache.evict(durable.Position)
 	l.space.isWriteRefused = false

@@ -86,8 +86,10 @@ type inspector struct {
 	visit     func(record.Batch) error
 	manifest  manifest
 	pending   patch
-	state     State
-	report    Report
+	// mark is that of the doublewrite file, and then the result of selectDurableMark.
+	mark   flushMark
+	state  State
+	report Report
 }
 
 func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
@@ -96,7 +98,7 @@ func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
 		return err
 	}
 	i.report.HasManifest, i.report.Saved = err == nil, i.manifest.saved
-	if i.pending, _, err = readPatch(i.fs, i.directory); err != nil {
+	if i.pending, i.mark, _, err = readPatch(i.fs, i.directory); err != nil {
 		return err
 	}
 	names, err := i.fs.List(quarantineDirectory)
@@ -137,13 +139,16 @@ func (i *inspector) inspectSegments() error {
 	i.state = State{}
 	segments = i.manifest.addMissingSegments(segments[:countSegmentsBefore(segments, i.manifest.getLimit())])
 	segments = segments[i.manifest.countReleased(segments):]
+	if len(segments) > 0 {
+		i.mark = i.manifest.selectDurableMark(segments[len(segments)-1], i.mark)
+	}
 	if err := i.inspectRun(segments, noLimit); err != nil {
 		return err
 	}
 	if len(segments) > 0 {
 		i.report.First = segments[0].start
-		if i.state.End.Position < i.manifest.saved.Position {
-			i.state.End, i.state.LastChecksum = i.manifest.saved, i.manifest.savedChecksum
+		if i.state.End.Position < i.mark.end.Position {
+			i.state.End, i.state.LastChecksum = i.mark.end, i.mark.checksum
 		}
 		if i.state.End.Position < i.report.First.Position {
 			i.state.End = i.report.First
@@ -182,6 +187,10 @@ func (i *inspector) inspectJournal() error {
 			return err
 		}
 	}
+	if content.hasGap(i.state, &i.manifest) {
+		i.report.Damage = append(i.report.Damage, Range{i.state.End.Position, content.mark.end.Position})
+		i.state.End, i.state.LastChecksum = content.mark.end, content.mark.checksum
+	}
 	return err
 }
 
@@ -206,7 +215,7 @@ func (i *inspector) inspectSegment(s *scanner, end ids.Position) {
 		// All of a quarantine was durable, so it has no torn tail.
 		end, damage = s.scan(max(s.findStaleEnd(s.start.Position), s.start.Position+1), noLimit, visit)
 	default:
-		end, damage = s.scanTail(i.manifest.saved.Position, i.manifest.getLimit(), visit)
+		end, damage = s.scanTail(i.mark.end.Position, i.manifest.getLimit(), visit)
 		i.report.HasTornTail = s.findStaleEnd(end) != end
 	}
 	summary.Bytes = s.getFileOffset(end)

@@ -20,7 +20,7 @@ import (
 // large pieces. It is a ring of pages, each of which describes itself, so that no record's bytes
 // are ever where recovery looks for a header:
 //
-//	envelope | log ID | generation | position | the log's bytes from position | zeros
+//	envelope | log ID | generation | position | flush mark | the log's bytes from position | zeros
 //
 // Each log has its own generations and fence. The rules:
 //
@@ -54,7 +54,7 @@ const (
 	maxFillBytes = 1 << 20
 
 	pageBytes       = vfs.MinBlockSize
-	pageHeaderBytes = envelope.HeaderSize + 3*8
+	pageHeaderBytes = envelope.HeaderSize + 3*8 + flushMarkBytes
 )
 
 // journalGeneration numbers the runs of pages, from 1.
@@ -117,7 +117,8 @@ type JournalWrite struct {
 	Offset int64
 
 	log *Log
-	end ids.Point
+	// startMark is that of the flush before this write, and endMark that of this one.
+	startMark, endMark flushMark
 	// next is the write that Join has added to this one, or nil.
 	next *JournalWrite
 }
@@ -128,16 +129,16 @@ type JournalWrite struct {
 func (l *Log) StartJournalWrite() *JournalWrite {
 	w := &l.journal.write
 	from, writeBytes := l.reserveJournalSpace()
-	if writeBytes == 0 || l.verifyUnflushed(from, w.end.Position) != nil {
+	if writeBytes == 0 || l.verifyUnflushed(from, w.endMark.end.Position) != nil {
 		return nil
 	}
 	w.Data = l.store.journal.takeBuffer(writeBytes)
 	for page := range slices.Chunk(w.Data, pageBytes) {
-		length := pageHeaderBytes + int(min(w.end.Position-from, pageBytes-pageHeaderBytes))
+		length := pageHeaderBytes + int(min(w.endMark.end.Position-from, pageBytes-pageHeaderBytes))
 		if l.copyFromCache(page[pageHeaderBytes:length], from) != nil {
 			return nil // A Flush has stored it meanwhile.
 		}
-		appendFields(page[:envelope.HeaderSize], uint64(l.id), uint64(l.journal.generation), uint64(from))
+		appendFlushMark(appendFields(page[:envelope.HeaderSize], uint64(l.id), uint64(l.journal.generation), uint64(from)), w.startMark)
 		envelope.Seal(page[:length], FormatVersion)
 		clear(page[length:])
 		from += ids.Position(length - pageHeaderBytes)
@@ -213,7 +214,7 @@ func (l *Log) reserveJournalSpace() (from ids.Position, writeBytes int64) {
 	}
 	own.end = state.End.Position
 	j.live, j.nextOffset = append(j.live, liveWrite{offset, l, own.generation, own.end}), offset+writeBytes
-	own.write = JournalWrite{File: j.file, Offset: offset, log: l, end: state.End}
+	own.write = JournalWrite{File: j.file, Offset: offset, log: l, startMark: l.durableMark, endMark: new(l.getSnapshotLocked()).getEndMark()}
 	return state.Durable.Position, writeBytes
 }
 
@@ -288,8 +289,8 @@ func (w *JournalWrite) Finish(err error) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.failure == nil && w.end.Position > l.state.Durable.Position {
-		l.state.Durable = w.end
+	if l.failure == nil && w.endMark.end.Position > l.state.Durable.Position {
+		l.state.Durable, l.durableMark = w.endMark.end, w.endMark
 	}
 	return l.failure
 }
@@ -400,11 +401,14 @@ type journalContent struct {
 	end        ids.Position
 	// pages is in order of position.
 	pages []journalPage
+	// mark is the latest in pages.
+	mark flushMark
 }
 
 type journalPage struct {
 	generation journalGeneration
 	position   ids.Position
+	mark       flushMark
 	data       []byte
 	// offset is that of the page in the file.
 	offset int64
@@ -429,8 +433,12 @@ func readJournal(fileSystem vfs.FS, directory string) (journalImage, error) {
 		body, err := envelope.Parse(page, FormatVersion)
 		input, offset := record.NewDecoder(body), image.fileBytes
 		log, generation, position := ids.LogID(input.ReadUint64()), journalGeneration(input.ReadUint64()), ids.Position(input.ReadUint64())
+		var mark flushMark
+		if err == nil {
+			mark = readFlushMark(&input, page)
+		}
 		if err == nil && !input.HasFailed() {
-			image.pages[log] = append(image.pages[log], journalPage{generation, position, input.GetRemainder(), offset})
+			image.pages[log] = append(image.pages[log], journalPage{generation, position, mark, input.GetRemainder(), offset})
 		} else if hasNonZeroByte(page) || slices.Contains(unreadableOffsets, offset) {
 			image.invalidPages[offset] = slices.Clone(page)
 		}
@@ -470,6 +478,9 @@ func selectContent(pages []journalPage, fence journalFence) journalContent {
 		if page.generation == content.generation && page.position < limit {
 			page.data = page.data[:min(page.getEnd(), limit)-page.position]
 			content.pages, content.end = append(content.pages, page), max(content.end, page.getEnd())
+			if page.mark.end.Position > content.mark.end.Position {
+				content.mark = page.mark
+			}
 		}
 	}
 	slices.SortFunc(content.pages, func(left, right journalPage) int { return cmp.Compare(left.position, right.position) })
@@ -478,15 +489,19 @@ func selectContent(pages []journalPage, fence journalFence) journalContent {
 
 func (p journalPage) getEnd() ids.Position { return p.position + ids.Position(len(p.data)) }
 
-// selectBatches returns the whole batches that continue the log which state describes.
-func (c *journalContent) selectBatches(state State) []byte {
-	var data []byte
+// readContiguous returns the bytes from position up to the first that no page has.
+func (c *journalContent) readContiguous(position ids.Position) (data []byte) {
 	for _, page := range c.pages {
-		if next := state.End.Position + ids.Position(len(data)); page.position <= next && next < page.getEnd() {
+		if next := position + ids.Position(len(data)); page.position <= next && next < page.getEnd() {
 			data = append(data, page.data[next-page.position:]...)
 		}
 	}
-	validBytes := 0
+	return data
+}
+
+// selectBatches returns the whole batches that continue the log which state describes.
+func (c *journalContent) selectBatches(state State) []byte {
+	data, validBytes := c.readContiguous(state.End.Position), 0
 	for batch, err := range record.Batches(data) {
 		if err != nil || batch.Verify() != nil || state.checkSuccessor(batch.Header) != nil {
 			break

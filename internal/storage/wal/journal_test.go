@@ -164,7 +164,7 @@ func TestJournalOverwritesOnlyStoredLog(t *testing.T) {
 			t, log := labeledTest{t, fmt.Sprintf("%d stored pages, writes of %d", storedPages, writePages)}, newJournaledLog(t, storedPages)
 			require.NoError(t, log.Flush())
 			livePages, expected := 0, log.clone()
-			for ; livePages <= ringPages && journalBatches(log.Log, log.addRecords(writePages*4000-100)) == nil; livePages += writePages {
+			for ; livePages <= ringPages && journalBatches(log.Log, log.addRecords(writePages*(pageBytes-pageHeaderBytes)-160)) == nil; livePages += writePages {
 				expected = log.clone()
 			}
 			if livePages > ringPages || livePages <= ringPages-2*writePages+1 {
@@ -176,15 +176,15 @@ func TestJournalOverwritesOnlyStoredLog(t *testing.T) {
 	}
 }
 
-func TestUnreadableOrFlippedJournalPageCostsOnlyTheLogFromThere(t *testing.T) {
+func TestUnreadableOrFlippedJournalPageCostsOnlyItsOwnLog(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(memory *vfs.Memory, path string, offset int64) error{
 		"unreadable":      (*vfs.Memory).MarkUnreadable,
 		"flipped header":  func(memory *vfs.Memory, path string, offset int64) error { return memory.FlipBit(path, 8*(offset+21)) },
 		"flipped payload": func(memory *vfs.Memory, path string, offset int64) error { return memory.FlipBit(path, 8*(offset+999)) },
 	} {
-		// Pages 0 and 1 are stored, and 2 to 4 are not.
-		for page, batchCount := range []int{7, 7, 4, 5, 6, 7} {
+		// Pages 0 and 1 are stored, and 2 to 4 are not. Page 4 is the last write.
+		for page, batchCount := range []int{7, 7, 7, 7, 6, 7} {
 			t, log := labeledTest{t, fmt.Sprintf("%s page %d", name, page)}, newJournaledLog(t, 2)
 			require.NoError(t, log.Flush())
 			for range 3 {
@@ -193,6 +193,10 @@ func TestUnreadableOrFlippedJournalPageCostsOnlyTheLogFromThere(t *testing.T) {
 			require.NoError(t, damage(log.memory, log.store.journal.path, int64(page)*pageBytes))
 			log.crashAndOpen(t)
 			log.batches = log.batches[:batchCount]
+			if page == 2 || page == 3 {
+				log.requireDamage(t, 2+page, 3+page)
+				log.repairAll(t)
+			}
 			requireContent(t, log.Log, log.history)
 			for range testJournalBytes / pageBytes {
 				appendAndJournal(t, log.Log, log.addRecords(3000))
@@ -206,7 +210,9 @@ func TestUnreadableOrFlippedJournalPageCostsOnlyTheLogFromThere(t *testing.T) {
 func TestPageAfterATornOneDoesNotReturn(t *testing.T) {
 	t.Parallel()
 	for _, isFull := range []bool{false, true} {
-		log := newJournaledLog(t, 2)
+		log := newJournaledLog(t, 0)
+		wholePage := log.addBatch(record.KindRecords, 0, make([]byte, pageBytes-pageHeaderBytes-record.HeaderSize))
+		appendAndJournal(t, log.Log, slices.Concat(wholePage, log.addRecords(3000)))
 		require.NoError(t, log.memory.FlipBit(log.store.journal.path, 0))
 		if isFull {
 			log.memory.SetCopyOnWrite()
@@ -287,7 +293,7 @@ func TestJournalThatDoesNotContinueTheSegmentsIsNotReplayed(t *testing.T) {
 }
 
 func encodePage(log ids.LogID, generation journalGeneration, position ids.Position, data []byte) []byte {
-	return envelope.Append(nil, FormatVersion, append(appendFields(nil, uint64(log), uint64(generation), uint64(position)), data...))
+	return envelope.Append(nil, FormatVersion, append(appendFlushMark(appendFields(nil, uint64(log), uint64(generation), uint64(position)), flushMark{}), data...))
 }
 
 func TestIntactPageWithWrongContentIsNotReplayed(t *testing.T) {
@@ -311,7 +317,7 @@ func TestRecordThatHoldsJournalPagesIsOnlyARecord(t *testing.T) {
 	page := encodePage(ids.DefaultLog, 99, 0, nil) // As a page, it would void all others.
 	for shift := range page {
 		log := newJournaledLog(t, 0)
-		appendAndJournal(t, log.Log, log.addBatch(record.KindRecords, 0, append(make([]byte, shift), bytes.Repeat(page, 300)...)))
+		appendAndJournal(t, log.Log, log.addBatch(record.KindRecords, 0, append(make([]byte, shift), bytes.Repeat(page, 3*pageBytes/len(page))...)))
 		log.crashAndOpen(t)
 		requireContent(t, log.Log, log.history)
 	}

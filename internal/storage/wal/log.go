@@ -32,7 +32,7 @@ import (
 
 const (
 	// FormatVersion is the version of the log directory, stored in its manifest.
-	FormatVersion = 4
+	FormatVersion = 5
 	// DefaultCacheBytes holds a whole segment of the default size.
 	DefaultCacheBytes = 96 << 20
 	// DefaultReserveBytes leaves room for appends that were already accepted
@@ -93,6 +93,8 @@ type Log struct {
 	flushMutex  sync.Mutex
 	staging     [maxConcurrentWrites][]byte
 	doublewrite doublewrite
+	// storedMark goes into the next patch. It is not after State.Stored.
+	storedMark flushMark
 
 	// maintenanceMutex serializes changes to the manifest and to unused files.
 	// Flush acquires it only in fenceStalePages.
@@ -121,6 +123,8 @@ type Log struct {
 	saved   ids.Point
 	cache   cache
 	journal journalState
+	// durableMark goes into the next journal pages. It is not after State.Durable.
+	durableMark flushMark
 	// unverifiedEnd is the end of the last batch from AppendSplit.
 	unverifiedEnd ids.Position
 	// segments is never modified in place, so a copy of it is a snapshot.
@@ -141,7 +145,7 @@ type Log struct {
 	damage []Range
 	// suspected holds the segments that had damage before the restart, until they are read again.
 	suspected []Range
-	// termsInferred is set if recovery could not read the last checkpoint.
+	// termsInferred is set if recovery could not read the last checkpoint, or the start of a later term.
 	termsInferred bool
 	// termDamage is the damage that may then hide the start of a term. It is all after exactTermsEnd.
 	termDamage    []Range

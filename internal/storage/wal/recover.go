@@ -42,6 +42,10 @@ func (l *Log) recoverLog() (err error) {
 			return err
 		}
 	}
+	unverified, err := l.restoreFromJournal(&journaled)
+	if err != nil {
+		return err
+	}
 	if err := l.keepTornTails(&journaled); err != nil {
 		return err
 	}
@@ -60,6 +64,11 @@ func (l *Log) recoverLog() (err error) {
 	}
 	if err := l.selectTermDamage(); err != nil {
 		return err
+	}
+	if unverified != nil {
+		if _, err := l.checkSegment(new(l.getSnapshot()), *unverified); err != nil {
+			return err
+		}
 	}
 	if err := l.checkFiles(); err != nil {
 		return err
@@ -170,9 +179,10 @@ func (l *Log) recoverTail(journaled *journalContent) error {
 	l.state = State{First: l.segments[0].start, LastCheckpoint: last.start}
 	l.termsInferred = true
 	var end, staleEnd ids.Position
+	durable := l.manifest.selectDurableMark(last, l.doublewrite.mark)
 	err := l.scanSegment(last, func(s *scanner) {
-		s.knownEnd, s.knownChecksum = l.manifest.saved.Position, l.manifest.savedChecksum
-		end, l.damage = s.scanTail(l.manifest.saved.Position, l.manifest.getLimit(), func(batch record.Batch) {
+		s.knownEnd, s.knownChecksum = durable.end.Position, durable.checksum
+		end, l.damage = s.scanTail(durable.end.Position, l.manifest.getLimit(), func(batch record.Batch) {
 			l.termsInferred = l.termsInferred && batch.Start != last.start
 			l.state.replay(batch)
 			tailIndex.add(batch.Header)
@@ -193,12 +203,18 @@ func (l *Log) recoverTail(journaled *journalContent) error {
 		return l.removeLastSegment(journaled)
 	}
 	if end != l.state.End.Position {
-		l.state.End, l.state.LastChecksum = l.manifest.saved, l.manifest.savedChecksum
+		l.state.End, l.state.LastChecksum = durable.end, durable.checksum
 		l.cache.reset(end)
 	}
 	l.state.Durable, l.state.Stored, l.indexes = l.state.End, l.state.End, []*index{tailIndex}
+	l.state.Terms = durable.addTerm(l.state.Terms)
 	if err := l.recoverTerms(); err != nil {
 		return err
+	}
+	l.storedMark = new(l.getSnapshot()).getEndMark()
+	l.durableMark = l.storedMark
+	if mark := l.doublewrite.mark; mark.segment.start == last.start {
+		staleEnd = max(staleEnd, mark.end.Position)
 	}
 	if stored := l.doublewrite.stored; stored.segment == last {
 		staleEnd = max(staleEnd, last.start.Position+ids.Position(stored.getEnd()))
@@ -255,12 +271,14 @@ func (l *Log) recoverTerms() error {
 // selectTermDamage runs after recoverTerms. Terms only rise, so damage between two batches of one term hides none.
 func (l *Log) selectTermDamage() error {
 	if !l.termsInferred {
-		return nil
+		l.exactTermsEnd = l.manifest.saved
 	}
 	damage := subtractRange(l.damage, Range{0, l.exactTermsEnd.Position})
-	if l.exactTermsEnd.Position > 0 {
+	if l.exactTermsEnd.Position > 0 || !l.termsInferred {
 		index := slices.IndexFunc(damage, func(damaged Range) bool {
-			return slices.ContainsFunc(l.state.Terms, func(term record.TermStart) bool { return term.Start.Position == damaged.To })
+			return slices.ContainsFunc(l.state.Terms, func(term record.TermStart) bool {
+				return damaged.From < term.Start.Position && term.Start.Position <= damaged.To
+			})
 		})
 		if index < 0 {
 			return nil
@@ -273,7 +291,7 @@ func (l *Log) selectTermDamage() error {
 			l.exactTermsEnd = intactEnd
 		}
 	}
-	l.termDamage = subtractRange(damage, Range{0, l.exactTermsEnd.Position})
+	l.termsInferred, l.termDamage = true, subtractRange(damage, Range{0, l.exactTermsEnd.Position})
 	return nil
 }
 

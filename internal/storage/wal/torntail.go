@@ -15,7 +15,7 @@ import (
 )
 
 // A crash may leave anything in the blocks that were being written. So recovery cannot tell
-// an unfinished write from a finished one that was damaged since, and cuts both off. It first
+// an unfinished last flush from a finished one that was damaged since, and cuts both off. It first
 // copies those bytes to a file, which is reported until a peer's log makes it irrelevant.
 const (
 	// tornTailFormat takes the position and offset of the recovered end, and the source of the bytes.
@@ -110,10 +110,7 @@ func (l *Log) keepTornTails(journaled *journalContent) error {
 	if l.writer == nil || l.manifest.isTruncating {
 		return nil
 	}
-	recovered := l.state
-	for batch := range record.CheckedBatches(journaled.selectBatches(l.state)) {
-		recovered.advance(batch.Header)
-	}
+	recovered := journaled.computeReplayedState(l.state)
 	if recovered.LastCheckpoint == l.writer.start {
 		if err := l.keepTornSegment(l.writer.segment, recovered); err != nil {
 			return err

@@ -132,19 +132,7 @@ func TestDamageFoundOnAFullVolumeIsKnownAfterARestart(t *testing.T) {
 	require.Equal(t, "intact ranges", log.ListIntactRanges(noLimit), []ids.Range{{First: log.getPoint(4), End: log.getPoint(8)}})
 }
 
-const recentDamageIssue = "Damage to the last second of log on every commit-set disk loses it"
-
-func TestDamageBeforeLaterFlushesIsNoTornTail(t *testing.T) {
-	t.Parallel()
-	log := newTestLog(t, 1, 1, 3000)
-	for range 4 {
-		appendAndFlush(t, log.Log, log.addRecords(3*blockSize))
-	}
-	log.flipBit(t, 2, blockSize)
-	log.crashAndOpen(t)
-	_, err := log.Seek(log.getEnd().Offset - 1)
-	knownbug.ExpectFailure(t, recentDamageIssue, "is after the end", err)
-}
+const recentDamageIssue = "Damage to the last flush on every commit-set disk loses it"
 
 func TestLastBatchWhoseLastBlockIsZeroedIsReported(t *testing.T) {
 	t.Parallel()

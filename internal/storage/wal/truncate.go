@@ -101,6 +101,11 @@ func (l *Log) truncateMemory(to ids.Point, checksum record.Checksum, lastIndex *
 			*point = to
 		}
 	}
+	for _, mark := range []*flushMark{&l.durableMark, &l.storedMark} {
+		if to.Position < mark.end.Position {
+			*mark = new(l.getSnapshotLocked()).getEndMark()
+		}
+	}
 	l.space.isWriteRefused = false
 	return true
 }
@@ -139,6 +144,7 @@ func (l *Log) emptyLog(quarantineName string) error {
 	first := l.state.First.Position
 	l.generation++
 	l.state, l.segments, l.indexes, l.termsInferred = State{}, nil, nil, false
+	l.durableMark, l.storedMark = flushMark{}, flushMark{}
 	l.forgetDamage(Range{getDetachedEnd(l.detached), noLimit})
 	l.cache.reset(0)
 	l.space.isWriteRefused = false

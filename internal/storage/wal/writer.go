@@ -202,7 +202,8 @@ func (l *Log) planWrite(w *segmentWriter, end ids.Position, trailer []byte) (seg
 	case l.pending.segment == w.segment && l.pending.getEnd() == tail.getEnd() && l.pending.offset%l.blockSize == 0 && l.pending.data != nil:
 		write.prefix = l.pending.data
 	default:
-		write.prefix, write.mustStagePrefix = tail.data, len(tail.data) > 0
+		// An empty prefix is staged too, for its flush mark.
+		write.prefix, write.mustStagePrefix = tail.data, w.end > w.start.Position
 		return write, l.applyPending()
 	}
 	return write, nil
