@@ -27,7 +27,12 @@ func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []str
 
 func TestSiteOutlivesAKilledAndAPausedRelay(t *testing.T) {
 	t.Parallel()
-	c := startLoadedCluster(t, newTopology(newSite("main", 3, 2), newSite("east", 4, 1)))
+	description := newTopology(newSite("main", 3, 2), newSite("east", 4, 1))
+	// A candidate for the commit set is fed directly, and a slow machine always has some.
+	for index, node := range description.Nodes {
+		description.Nodes[index].AsyncOnly = node.Site == "east"
+	}
+	c := startLoadedCluster(t, stabilizeCommitSet(description))
 	east := []string{"east-1", "east-2", "east-3", "east-4"}
 	c.MustRun("", "policy", "set", "site_relay", "true")
 	c.AwaitStatus("the text of status names a relay", func(*admin.Status) bool {

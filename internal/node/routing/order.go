@@ -37,12 +37,14 @@ func (r *Router) reviewOrder(site *site, s *Standby) {
 		s.cancelOrder()
 	case source.Ack.Echo < s.assignment && !s.IsRelayed():
 		s.pace.keptUpAt = connectedBy // The order is still queued.
+	case s.Ack.RelayAssignment == s.assignment && !s.IsRelayed():
+		s.pace = paceMonitor{keptUpAt: r.now} // The primary feeds it during its trial, which says nothing about the relay.
 	case r.isOverdue(s, s.pace.keptUpAt):
 		r.Logger.Info("a standby does not keep up with its relay, and is fed directly", "standby", s.Member.Name, "relay", source.Member.Name)
 		s.cancelOrder()
 		s.directUntil = connectedBy
 	case s.IsRelayed():
-		s.pace.observe(r.now, s.getReceived(), source.getReceived())
+		s.pace.observe(r.now, s.getReceived(), min(source.getReceived(), r.primary.Saved)) // A warm relay has unsaved log too.
 	}
 	s.sharesBacklog = s.source != nil && s.source == site.relay &&
 		r.primary.Saved > max(s.source.Cursor, s.Cursor)+ids.Position(float64(r.primary.WriteBytesPerSecond)*closeInterval.Seconds())
