@@ -12,7 +12,7 @@
 
 **Rejected.** Correcting one bit from the page's CRC. One torn page in 130,000 would pass as corrected, and the batch's CRC has the same polynomial, so a reader would get wrong bytes.
 
-**Still open.** Damage to an earlier flush since the saved point is cut off and reported too, although a later flush proves that it was durable: the files do not record where a flush ended. And a last batch whose final block reads as zeros is cut without a report, because any kill between two writes leaves the same bytes. `TestDamageBeforeLaterFlushesIsNoTornTail` and `TestLastBatchWhoseLastBlockIsZeroedIsReported` are expected to fail.
+**Still open.** A last flush whose final block reads as zeros is cut without a report, because any kill between two writes leaves the same bytes. `TestLastBatchWhoseLastBlockIsZeroedIsReported` is expected to fail. For earlier flushes, see [bug-damage-before-later-flush.md](bug-damage-before-later-flush.md).
 
 **Cost.** A power cut of the whole commit set during a write can leave a warning that an operator must clear. A write that the device lost entirely leaves no trace.
 

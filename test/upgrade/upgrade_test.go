@@ -25,7 +25,9 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/portset"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -131,6 +133,15 @@ func expectHistory(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
+// expectCurrentLogDirectories checks that an earlier release would refuse each log before this build adds to it.
+func expectCurrentLogDirectories(t *testing.T, c *clustertest.Cluster, status *admin.Status) {
+	for _, member := range status.Members {
+		manifest, err := os.ReadFile(filepath.Join(c.GetDataDirectory(member.Name), "log", "hint"))
+		require.NoError(t, err)
+		require.Equal(t, "log directory version of "+member.Name, envelope.GetVersion(manifest), wal.FormatVersion)
+	}
+}
+
 func TestKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
 	for _, release := range []string{"c337096ee795", "9caaa5da337e", "12a52cf4b6b3"} {
 		t.Run(release, func(t *testing.T) { expectClusterOpensWhole(t, "testdata/"+release+".tar.gz") })
@@ -146,6 +157,7 @@ func expectClusterOpensWhole(t *testing.T, fixturePath string) {
 		t.Fatalf("the cluster has %d records and %d members, expected %d or one more, and 4", end, len(status.Members), savedCount)
 	}
 	expectHistory(t, c)
+	expectCurrentLogDirectories(t, c, status)
 	expectRetryIsRecognized(t, c)
 	expectRecordsOnEveryMember(t, c, end)
 	if result := c.Run("", "read", "--node", "east-2", "--timeout", "1s"); result.Status == 0 || result.Stdout != "" {
