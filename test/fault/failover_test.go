@@ -137,9 +137,11 @@ func TestAnotherCandidateReplacesOneThatIsLost(t *testing.T) {
 func TestEmptyStandbyDoesNotLeadAfterPowerCut(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, newTopology(newSite("main", 3, 0), newSite("quorum", 0, 3)))
-	before := c.GetStatus()
+	// Without the pause, a failover between two of the kills could appoint main-2 while it still has its log.
+	c.Must(c.inject.Pause("main-1", "main-2", "main-3"))
 	c.Must(c.inject.Kill("main-1", "main-2", "main-3"))
 	c.Must(c.inject.Wipe("main-2"))
+	before := c.GetStatus()
 	// The appointee can pass nothing on before it dies.
 	c.Must(c.inject.AddPartition(linkemulator.Partition{From: []string{"main-2"}, To: []string{"main-1", "main-3"}}))
 	c.Must(c.inject.Restore("main-1", "main-2", "main-3"))

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/operations/admin"
@@ -101,7 +102,16 @@ func TestPrimaryWithTheLogOfAnotherClusterReplacesNoOtherLog(t *testing.T) {
 
 func testPrimaryWithForeignLog(t *testing.T, hasSavedPoint bool) {
 	const foreignCount = 100
-	c, other := clustertest.Start(t, newTopology(newSite("main", 4, 3))), clustertest.Start(t, newTopology(newSite("main", 3, 3)))
+	// The foreign log leads only if main-2 is in the commit set, and both logs have the same last term.
+	startCluster := func(nodeCount int) *clustertest.Cluster {
+		description := stabilizeCommitSet(newTopology(newSite("main", nodeCount, 3)))
+		description.Policy.FailureTimeout = time.Minute
+		for index, node := range description.Nodes {
+			description.Nodes[index].AsyncOnly = node.Name == "main-4"
+		}
+		return clustertest.Start(t, description)
+	}
+	c, other := startCluster(4), startCluster(3)
 	c.MustRun("own\n", "append")
 	c.MustRun("", "read", "--node", "main-4", "--min-offset", "0")
 	source := other.GetStatus().Primary
