@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,14 +14,22 @@ import (
 func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []string) {
 	c.t.Helper()
 	c.awaitRecords(windowRecords)
+	// The lag itself has no bound, because the primary holds standbys back while its commits are delayed.
+	var requiredOffset uint64
 	c.AwaitStatus("one of "+strings.Join(names, ", ")+" feeds the others", func(status *admin.Status) bool {
-		return slices.ContainsFunc(names, func(candidate string) bool {
+		isRelayed := slices.ContainsFunc(names, func(candidate string) bool {
 			relay, targets = candidate, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == candidate })
 			return !slices.ContainsFunc(targets, func(name string) bool {
 				member := status.FindMember(name)
-				return member.Relay != relay || member.LagRecords == nil || *member.LagRecords > windowRecords/2
+				return member.Relay != relay || member.LagRecords == nil
 			})
 		})
+		if !isRelayed || status.SavedOffset == nil {
+			return false
+		}
+		savedOffset := uint64(*status.SavedOffset)
+		requiredOffset = cmp.Or(requiredOffset, savedOffset+windowRecords/2)
+		return !slices.ContainsFunc(targets, func(name string) bool { return savedOffset < requiredOffset+*status.FindMember(name).LagRecords })
 	})
 	return relay, targets
 }
