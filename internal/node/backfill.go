@@ -66,10 +66,9 @@ func (r *Replica) runTransfer(started replication.Transfer) {
 	if started.Archive != nil {
 		err = started.Archive.SendSegments(ctx, &started.Request, h.readLimits.ArchiveBudget, write)
 	} else {
-		// Nearby, a new connection costs a stripe of history nothing, and gives the few transfers another path.
 		request := started.Request
 		request.Log = r.linkEnd.Log
-		err = h.fetchFrames(ctx, started.Source.Endpoint, &request, !started.IsDiskBound(), wire.TypeSegmentData, func(body []byte) error {
+		err = h.fetchFrames(ctx, started.Source.Endpoint, &request, started.Transfer, wire.TypeSegmentData, func(body []byte) error {
 			data, err := wire.ParseSegmentData(body)
 			if err != nil {
 				return err
@@ -92,7 +91,7 @@ func (r *Replica) yieldToShipping(ctx context.Context) {
 
 // FetchRecords implements reads.Replica.
 func (r *Replica) FetchRecords(ctx context.Context, forward history.Forward, request wire.ReadRequest, handle func(*wire.ReadData) error) error {
-	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, false, wire.TypeReadData, func(body []byte) error {
+	return r.host.fetchFrames(ctx, forward.Holder, &wire.Fetch{Log: request.Log, Member: forward.Member, Read: &request}, nil, wire.TypeReadData, func(body []byte) error {
 		if len(body) == 0 {
 			return handle(nil) // It is a keepalive.
 		}
@@ -138,14 +137,19 @@ func (c *idleConnections) take(matches func(*idleConnection) bool) (conn *transp
 	return conn
 }
 
-// fetchFrames sends request to a member, and passes the body of each frame of its answer to handle.
-func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, isReused bool, expected wire.Type, handle func(body []byte) error) (err error) {
+// fetchFrames sends request to a member, and passes the body of each frame of its answer to handle. stripe is nil for a read.
+func (h *Host) fetchFrames(ctx context.Context, peer wire.Endpoint, request *wire.Fetch, stripe *backfill.Transfer, expected wire.Type, handle func(body []byte) error) (err error) {
+	// Nearby, a new connection costs a stripe of history nothing, and gives the few transfers another path.
+	isReused := stripe != nil && !stripe.IsDiskBound()
 	conn := h.idleFetchConnections.take(func(idle *idleConnection) bool { return isReused && idle.peer == peer })
 	if conn == nil {
 		if conn, err = h.dialer.Dial(ctx, peer, wire.ServiceHistory); err != nil {
 			return err
 		}
 		conn.BufferInput()
+	}
+	if stripe != nil {
+		stripe.CountArrivedBytes.Store(new(conn.CountReceivedBytes))
 	}
 	// A transfer is canceled once the log has its last piece, which may be just before the end of the answer is read.
 	isRead := make(chan struct{})

@@ -52,6 +52,8 @@ type Transfer struct {
 	Canceled chan struct{}
 	// ReceivedBytes is increased by the host, on any goroutine.
 	ReceivedBytes atomic.Int64
+	// CountArrivedBytes may be set by the host. Its result changes while a large frame is still arriving.
+	CountArrivedBytes atomic.Pointer[func() int64]
 
 	span      ids.Range
 	startedAt time.Time
@@ -59,6 +61,8 @@ type Transfer struct {
 	idleTime  time.Duration
 	// countedBytes is ReceivedBytes at the last Update, and deliveredBytes the size of its pieces.
 	countedBytes, deliveredBytes int64
+	// arrivedBytes is the result of CountArrivedBytes at the last Update.
+	arrivedBytes int64
 }
 
 // IsDiskBound is true for history from the node's own site or the archive. More such transfers would only lengthen queues.
@@ -328,7 +332,11 @@ func (q *queue) retire(now time.Time) {
 func (q *queue) countProgress(transfer *Transfer) bool {
 	addedBytes := transfer.ReceivedBytes.Load() - transfer.countedBytes
 	transfer.countedBytes, q.copiedBytes = transfer.countedBytes+addedBytes, q.copiedBytes+addedBytes
-	return addedBytes > 0
+	arrivedBytes := transfer.arrivedBytes
+	if count := transfer.CountArrivedBytes.Load(); count != nil {
+		transfer.arrivedBytes = (*count)()
+	}
+	return addedBytes > 0 || transfer.arrivedBytes != arrivedBytes
 }
 
 func (q *queue) dropTransfers(isDropped func(*Transfer) bool) {

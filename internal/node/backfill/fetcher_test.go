@@ -159,6 +159,9 @@ func TestNextTransferAfterAnEvent(t *testing.T) {
 			f.advance(4 * time.Second)
 			f.current.ReceivedBytes.Add(1)
 		}, 4 * time.Second, ""},
+		"a frame that is still arriving is no timeout": {func(f *fixture) {
+			f.current.CountArrivedBytes.Store(new(func() int64 { return f.now.Unix() }))
+		}, time.Minute, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := &fixture{now: time.Unix(1, 0), need: newNeed(0, 10, newSource(1, distanceLocal, 0, 10), newSource(2, distanceRemote, 0, 10))}
