@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,12 +18,27 @@ import (
 const (
 	filePermissions      = 0o600
 	directoryPermissions = 0o700
+
+	// An open waits up to descriptorTimeout for a free file descriptor.
+	descriptorTimeout    = 10 * time.Second
+	descriptorRetryDelay = 10 * time.Millisecond
 )
 
 // OS is the operating system's file system.
 var OS FS = osFS{}
 
 type osFS struct{}
+
+// openFile outlasts a short lack of file descriptors, because a failed open during a flush stops the process.
+func openFile(path string, flags int) (*os.File, error) {
+	for waitTime := time.Duration(0); ; waitTime += descriptorRetryDelay {
+		file, err := os.OpenFile(path, flags, filePermissions)
+		if waitTime >= descriptorTimeout || !errors.Is(err, unix.EMFILE) && !errors.Is(err, unix.ENFILE) {
+			return file, err
+		}
+		time.Sleep(descriptorRetryDelay)
+	}
+}
 
 func (osFS) Open(path string, mode Mode) (File, error) {
 	flags := os.O_RDONLY
@@ -35,9 +51,9 @@ func (osFS) Open(path string, mode Mode) (File, error) {
 	if mode&Direct != 0 {
 		flags |= unix.O_DIRECT
 	}
-	file, err := os.OpenFile(path, flags, filePermissions)
+	file, err := openFile(path, flags)
 	if errors.Is(err, unix.EINVAL) { // tmpfs before Linux 6.6 has no O_DIRECT.
-		file, err = os.OpenFile(path, flags&^unix.O_DIRECT, filePermissions)
+		file, err = openFile(path, flags&^unix.O_DIRECT)
 	}
 	if err != nil {
 		return nil, err
@@ -77,7 +93,7 @@ func (o osFS) MkdirAll(path string) error {
 }
 
 func (osFS) List(directory string) ([]string, error) {
-	file, err := os.Open(directory)
+	file, err := openFile(directory, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +103,7 @@ func (osFS) List(directory string) ([]string, error) {
 }
 
 func (osFS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
+	file, err := openFile(directory, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
