@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -239,6 +241,9 @@ func TestBusyMachinesCauseNoChurn(t *testing.T) {
 			c.schedule(c.drawScale(time.Millisecond, 80*time.Millisecond), paused.resumeProcess)
 		}
 		c.require(c.getNewest().Epoch <= epoch+1, "the commit set changed %d times", c.getNewest().Epoch-epoch)
+		if c.getNewest().Epoch > epoch {
+			knownbug.AllowFailure(t, "Busy machines can cause a needless swap", "was replaced", errors.New("a synchronous standby was replaced by one that pauses as often"))
+		}
 	})
 }
 
