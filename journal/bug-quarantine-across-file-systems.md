@@ -6,8 +6,10 @@
 
 **Cause.** The quarantine is outside `log/`, and segments were only renamed into it.
 
-**Fix.** After `EXDEV` the file is copied durably, and then deleted.
+**Fix.** After `EXDEV` the file is renamed into `log/quarantine/` instead.
 
-**Cost.** Such a quarantine needs free space on the data directory's volume.
+**Failed attempt.** Copying the file, which [could fill the other volume](bug-quarantine-fills-volume.md).
+
+**Cost.** Such a quarantine takes space on the log's volume until an operator deletes it.
 
 **Test.** `TestQuarantineOnAnotherFileSystem`.

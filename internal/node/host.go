@@ -103,7 +103,11 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 	if err != nil {
 		return nil, err
 	}
-	if h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name); err == nil {
+	err = h.store.ListLogs()[0].RunEssentialWrite(func() (err error) {
+		h.identities, err = replication.LoadIdentity(h.store.GetFS(), process.DataDirectory, process.Cluster, process.Name)
+		return err
+	})
+	if err == nil {
 		err = h.openPollers()
 	}
 	if err != nil {

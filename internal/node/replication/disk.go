@@ -147,6 +147,8 @@ type diskState struct {
 	roleEpoch ids.Epoch
 	// identityStartedAt is zero unless the identity is being stored, and identityRetryAt unless that failed.
 	identityStartedAt, identityRetryAt time.Time
+	// identityError is the result of the last attempt.
+	identityError error
 
 	isRecordingSaved bool
 	savedStorage     timer
@@ -159,12 +161,20 @@ func (n *Node) startDiskRequest(request *DiskRequest) {
 // newIdentityRequest only retries after a failure. A node with a full disk must
 // still follow the epoch that frees its log.
 func (n *Node) newIdentityRequest() *DiskRequest {
-	identity := n.identity
+	identity, stored := n.identity, &n.disk.storedIdentity
+	// The ledger changes so often that it would use up the ballast.
+	isEssential := identity.getEpoch() != stored.getEpoch() || identity.Member != stored.Member
 	return &DiskRequest{
 		Kind: DiskStoreIdentity, IsUrgent: n.isStoringRole(),
-		run: func(disk *Disk) error { return disk.Identities.StoreIdentity(disk.Log.GetID(), identity) },
+		run: func(disk *Disk) error {
+			store := func() error { return disk.Identities.StoreIdentity(disk.Log.GetID(), identity) }
+			if isEssential {
+				return disk.Log.RunEssentialWrite(store)
+			}
+			return store()
+		},
 		complete: func(now time.Time, err error) {
-			if n.disk.identityStartedAt = (time.Time{}); err != nil {
+			if n.disk.identityStartedAt, n.disk.identityError = (time.Time{}), err; err != nil {
 				n.logger.Error("cannot store the configuration", "error", err)
 				n.disk.identityRetryAt = now.Add(identityRetryDelay)
 				return

@@ -27,7 +27,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		HasDamagedHistory: (n.hasDamagedHistory() || n.hasDetachedDamage()) && !n.keeper.IsAllDamageAbandoned(new(n.describeReplica(now))),
 	}
 	status.Report.Epoch = n.getStoredEpoch() // So that no operator sees it fall after a restart.
-	if err := n.log.GetMaintenanceError(); err != nil {
+	if err := cmp.Or(n.log.GetMaintenanceError(), n.disk.identityError); err != nil {
 		status.MaintenanceError = err.Error()
 	}
 	for _, tail := range n.log.ListTornTails() {

@@ -83,6 +83,20 @@ func (s *Store) shrinkBallast() bool {
 	return err == nil && size > 0 && file.Sync() == nil // A file system may reuse the blocks only after that.
 }
 
+// RunEssentialWrite is runWithBallast for a file outside the log directory, which may be on another volume.
+func (l *Log) RunEssentialWrite(write func() error) error {
+	return l.store.runWithBallast(func() error {
+		err := write()
+		if !vfs.IsNoSpace(err) {
+			return err
+		}
+		if freeBytes, _ := l.fs.GetFreeBytes(l.directory); freeBytes > l.store.getMaxBallastBytes() {
+			return err // The ballast would not help.
+		}
+		return markNoSpace(err)
+	})
+}
+
 // runWithBallast repeats write while the volume is full and the ballast can make space.
 func (s *Store) runWithBallast(write func() error) error {
 	for {

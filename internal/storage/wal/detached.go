@@ -205,7 +205,6 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 		if removal.quarantineName, err = l.createQuarantine("diverged"); err != nil {
 			return "", fmt.Errorf("quarantine a detached range: %w", err)
 		}
-		quarantineDirectory = l.getQuarantinePath(removal.quarantineName)
 	}
 	kept := slices.Clone(view.detached)
 	for len(kept) > 0 {
@@ -216,7 +215,7 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 		last := run.segments[len(run.segments)-1]
 		lastTerm := terms.FindTermBefore(last.start.Position)
 		if !run.isPartOf(terms) {
-			end, err := l.quarantineDivergedTail(extent{last, run.end}, terms, limit, quarantineDirectory)
+			end, err := l.quarantineDivergedTail(extent{last, run.end}, terms, limit, removal.quarantineName)
 			if err == nil && end != last.start {
 				run.end, run.lastTerm = end, terms.FindTermBefore(end.Position)
 				break
@@ -237,12 +236,15 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 	l.detached = kept
 	l.forgetDamage(Range{getDetachedEnd(kept), noLimit})
 	l.mutex.Unlock()
-	return quarantineDirectory, l.failTruncation(l.emptyDirectory(removal))
+	if err := l.failTruncation(l.emptyDirectory(removal)); err != nil || removal.quarantineName == "" {
+		return "", err
+	}
+	return l.finishQuarantine(removal.quarantineName), nil
 }
 
 // quarantineDivergedTail returns the end, by limit, of the batches of source that are part of the log with
-// terms, and copies the others to directory. It returns the start of source if that keeps no record.
-func (l *Log) quarantineDivergedTail(source extent, terms record.TermHistory, limit ids.Position, directory string) (ids.Point, error) {
+// terms, and copies the others to a quarantine. It returns the start of source if that keeps no record.
+func (l *Log) quarantineDivergedTail(source extent, terms record.TermHistory, limit ids.Position, quarantineName string) (ids.Point, error) {
 	end := source.start
 	err := l.scanSegment(source.segment, func(s *scanner) {
 		s.scan(source.end.Position, source.end.Position, func(batch record.Batch) {
@@ -254,7 +256,7 @@ func (l *Log) quarantineDivergedTail(source extent, terms record.TermHistory, li
 	if err != nil || end.Offset == source.start.Offset {
 		return source.start, err
 	}
-	return end, l.copySegmentTail(source, end, directory)
+	return end, l.copySegmentTail(source, end, quarantineName)
 }
 
 // readTermBefore returns the term of the batch before a segment, which its checkpoint has too, or 0 if both are damaged.

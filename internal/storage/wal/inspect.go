@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -101,14 +100,9 @@ func (i *inspector) readMetadata(quarantineDirectory string) (err error) {
 	if i.pending, i.mark, _, err = readPatch(i.fs, i.directory); err != nil {
 		return err
 	}
-	names, err := i.fs.List(quarantineDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, name := range names {
-		i.report.Quarantines = append(i.report.Quarantines, filepath.Join(quarantineDirectory, name))
-	}
-	return nil
+	parents := slices.Compact([]string{quarantineDirectory, filepath.Join(i.directory, quarantineDirectoryName)})
+	i.report.Quarantines, err = listQuarantines(i.fs, parents...)
+	return err
 }
 
 func (i *inspector) inspectSegments() error {

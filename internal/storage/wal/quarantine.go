@@ -41,29 +41,51 @@ func (l *Log) Quarantine(from ids.Point, label string) (directory string, err er
 		return "", fmt.Errorf("quarantine the log: %w", err)
 	}
 	name, err := l.createQuarantine(label)
-	directory = l.getQuarantinePath(name)
 	if err == nil && isPartial {
-		err = l.copySegmentTail(view.findExtent(from.Position), from, directory)
+		err = l.copySegmentTail(view.findExtent(from.Position), from, name)
 	}
 	if err != nil {
 		return "", fmt.Errorf("quarantine the log: %w", err)
 	}
-	return directory, l.truncateLocked(from, name)
+	if err := l.truncateLocked(from, name); err != nil {
+		return "", err
+	}
+	return l.finishQuarantine(name), nil
 }
 
 func (l *Log) getQuarantinePath(name string) string {
 	return filepath.Join(l.dataDirectory, quarantineDirectoryName, formatSubdirectory(l.id), name)
 }
 
+// getInnerQuarantinePath stands in for getQuarantinePath if the log directory is a file system of its own.
+func (l *Log) getInnerQuarantinePath(name string) string {
+	return filepath.Join(l.directory, quarantineDirectoryName, name)
+}
+
+// listQuarantines returns the paths of the quarantines in parentDirectories, which need not exist.
+func listQuarantines(fileSystem vfs.FS, parentDirectories ...string) ([]string, error) {
+	paths := []string{}
+	for _, parent := range parentDirectories {
+		names, err := fileSystem.List(parent)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, name := range names {
+			paths = append(paths, filepath.Join(parent, name))
+		}
+	}
+	return paths, nil
+}
+
 // createQuarantine returns the name of a new directory, numbered after the others.
 func (l *Log) createQuarantine(label string) (string, error) {
-	names, err := l.fs.List(l.getQuarantinePath(""))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	paths, err := listQuarantines(l.fs, l.getQuarantinePath(""), l.getInnerQuarantinePath(""))
+	if err != nil {
 		return "", err
 	}
 	highest := 0
-	for _, name := range names {
-		digits, _, _ := strings.Cut(name, "-")
+	for _, path := range paths {
+		digits, _, _ := strings.Cut(filepath.Base(path), "-")
 		if number, err := strconv.Atoi(digits); err == nil {
 			highest = max(highest, number)
 		}
@@ -75,35 +97,49 @@ func (l *Log) createQuarantine(label string) (string, error) {
 
 // copySegmentTail copies the part of source at and after from. A whole segment
 // needs no copy, because the truncation moves its file.
-func (l *Log) copySegmentTail(source extent, from ids.Point, directory string) error {
+func (l *Log) copySegmentTail(source extent, from ids.Point, quarantineName string) error {
 	if from == source.start {
 		return nil
 	}
-	path := filepath.Join(directory, segment{from, source.start.Position, source.previousUnixNano}.formatName())
+	path := l.reserveSparePath()
 	err := updateFile(l.fs, path, func(file vfs.File) error {
 		return l.copySegment(io.NewOffsetWriter(file, 0), source.segment, Range{from.Position, source.end.Position})
 	})
+	if err == nil {
+		err = l.moveToQuarantine(path, quarantineName, segment{from, source.start.Position, source.previousUnixNano})
+	}
 	if errors.Is(err, ErrNoSpace) {
-		return errors.Join(err, l.fs.Remove(path), l.fs.Remove(directory))
+		return errors.Join(err, l.fs.Remove(path), l.fs.Remove(l.getQuarantinePath(quarantineName)))
 	}
 	if err != nil {
+		l.addGarbage(path, 0)
 		return err
 	}
-	return l.fs.SyncDirectory(directory)
+	return l.syncQuarantine(quarantineName)
 }
 
-// moveSegment renames the file of source to path, or copies it if that is on another file system.
-func (l *Log) moveSegment(source segment, path string) error {
-	err := l.fs.Rename(l.getPath(source), path)
-	if !errors.Is(err, syscall.EXDEV) {
-		return err
+// moveToQuarantine gives the file at path the name of target. It never copies, so it cannot fill another volume.
+func (l *Log) moveToQuarantine(path, quarantineName string, target segment) error {
+	return l.store.runWithBallast(func() error {
+		err := l.fs.Rename(path, filepath.Join(l.getQuarantinePath(quarantineName), target.formatName()))
+		if directory := l.getInnerQuarantinePath(quarantineName); errors.Is(err, syscall.EXDEV) {
+			if err = l.fs.MkdirAll(directory); err == nil {
+				err = l.fs.Rename(path, filepath.Join(directory, target.formatName()))
+			}
+		}
+		return markNoSpace(err)
+	})
+}
+
+func (l *Log) syncQuarantine(name string) error {
+	return errors.Join(l.fs.SyncDirectory(l.getQuarantinePath(name)), ignoreError(l.fs.SyncDirectory(l.getInnerQuarantinePath(name)), fs.ErrNotExist))
+}
+
+// finishQuarantine returns the directory that has received the files.
+func (l *Log) finishQuarantine(name string) string {
+	if _, err := l.fs.List(l.getInnerQuarantinePath(name)); err != nil {
+		return l.getQuarantinePath(name)
 	}
-	data, err := vfs.SalvageFile(l.fs, l.getPath(source))
-	if err == nil {
-		err = vfs.WriteFileAtomic(l.fs, path, data)
-	}
-	if err != nil {
-		return err
-	}
-	return l.fs.Remove(l.getPath(source))
+	_ = l.fs.Remove(l.getQuarantinePath(name)) // An empty directory does no harm.
+	return l.getInnerQuarantinePath(name)
 }

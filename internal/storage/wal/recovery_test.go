@@ -2,24 +2,28 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
-// splitFS has the quarantine on a file system of its own.
+// splitFS has the log directory on a file system of its own.
 type splitFS struct{ vfs.FS }
 
+func isInLogDirectory(path string) bool {
+	return strings.HasPrefix(path, filepath.Join(testDirectory, logDirectoryName))
+}
+
 func (s splitFS) Rename(oldPath, newPath string) error {
-	if strings.Contains(oldPath, quarantineDirectoryName) != strings.Contains(newPath, quarantineDirectoryName) {
+	if isInLogDirectory(oldPath) != isInLogDirectory(newPath) {
 		return syscall.EXDEV
 	}
 	return s.FS.Rename(oldPath, newPath)
@@ -45,11 +49,11 @@ func TestQuarantineOnAnotherFileSystem(t *testing.T) {
 	require.Equal(t, "quarantined log", actual, expected)
 }
 
-// fullQuarantineFS has no space for a file in the quarantine.
+// fullQuarantineFS has no space for a file outside the log directory.
 type fullQuarantineFS struct{ splitFS }
 
 func (f fullQuarantineFS) Open(path string, mode vfs.Mode) (vfs.File, error) {
-	if strings.Contains(path, quarantineDirectoryName) && mode&vfs.Create != 0 {
+	if !isInLogDirectory(path) && mode&vfs.Create != 0 {
 		return nil, syscall.ENOSPC
 	}
 	return f.FS.Open(path, mode)
@@ -60,9 +64,33 @@ func TestFullQuarantineLeavesTheLogUsable(t *testing.T) {
 	log := newTestLog(t, 3, 2, 600)
 	require.NoError(t, log.Close())
 	log.Log = openLog(t, fullQuarantineFS{splitFS{log.memory}})
-	_, err := log.Quarantine(log.getPoint(0), "diverged")
-	require.ErrorContains(t, err, "no space left")
-	knownbug.ExpectFailure(t, "A quarantine on another file system can fill it", "no space left", log.Flush())
+	var directories []string
+	for _, index := range []int{4, 0} {
+		directory, err := log.Quarantine(log.getPoint(index), "diverged")
+		require.NoError(t, err)
+		directories = append(directories, directory)
+	}
+	require.NoError(t, errors.Join(log.Flush(), log.Close()))
+	report, _ := inspectReadOnly(t, log.memory, testDirectory)
+	require.Equal(t, "quarantines", report.Quarantines, directories)
+}
+
+// fullDirectoryFS has no space for the directory entry of a rename.
+type fullDirectoryFS struct{ vfs.FS }
+
+func (fullDirectoryFS) Rename(_, _ string) error { return syscall.ENOSPC }
+
+func TestTruncationDeletesFilesThatItCannotRename(t *testing.T) {
+	t.Parallel()
+	for _, batchCount := range []int{2, 0} {
+		log := newTestLog(t, 3, 2, 600)
+		require.NoError(t, log.Close())
+		log.Log = openLog(t, fullDirectoryFS{log.memory})
+		require.NoError(t, log.Truncate(log.getPoint(batchCount)))
+		log.batches = log.batches[:batchCount]
+		log.crashAndOpen(t)
+		requireContent(t, log.Log, log.history)
+	}
 }
 
 func TestDetachedRangeOutlastsTheManifest(t *testing.T) {

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -181,18 +180,17 @@ func (l *Log) applyTruncation() error {
 	return err
 }
 
-// removeTruncatedFiles only renames, because deleting a large file is slow. It
-// returns the segments that remain.
+// removeTruncatedFiles returns the segments that remain.
 func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]segment, error) {
 	keptCount := countSegmentsBefore(segments, removal.end)
-	quarantine := l.getQuarantinePath(removal.quarantineName)
 	for index, removed := range segments[keptCount:] {
-		path := filepath.Join(quarantine, removed.formatName())
+		var err error
 		if removal.quarantineName == "" || removed.start.Position < removal.first {
-			path = l.reserveSparePath()
-			l.addGarbage(path, estimateFileBytes(segments, keptCount+index))
+			err = l.discardFile(l.getPath(removed), estimateFileBytes(segments, keptCount+index))
+		} else {
+			err = l.moveToQuarantine(l.getPath(removed), removal.quarantineName, removed)
 		}
-		if err := l.moveSegment(removed, path); err != nil && removed.start.Position >= l.manifest.getDetachedEnd() {
+		if err != nil && removed.start.Position >= l.manifest.getDetachedEnd() {
 			return nil, err
 		} else if err != nil { // It is released, and cannot pass for log, so Maintain may try again.
 			l.mutex.Lock()
@@ -201,11 +199,21 @@ func (l *Log) removeTruncatedFiles(segments []segment, removal truncation) ([]se
 		}
 	}
 	if removal.quarantineName != "" {
-		if err := l.fs.SyncDirectory(quarantine); err != nil {
+		if err := l.syncQuarantine(removal.quarantineName); err != nil {
 			return nil, err
 		}
 	}
 	return segments[:keptCount], l.fs.SyncDirectory(l.directory)
+}
+
+// discardFile leaves the deletion, which is slow for a large file, to Maintain, unless the rename fails.
+func (l *Log) discardFile(path string, fileBytes int64) error {
+	sparePath := l.reserveSparePath()
+	l.addGarbage(sparePath, fileBytes)
+	if l.fs.Rename(path, sparePath) == nil {
+		return nil
+	}
+	return l.fs.Remove(path)
 }
 
 func (l *Log) finishTruncation() error {
