@@ -80,6 +80,7 @@ func startCluster(t *testing.T, syncStandbyCount int, configure func(*config.Nod
 	}
 	policy := topology.NewPolicy(topology.HistoryWindow{UntilTrim: true})
 	policy.SyncStandbys, policy.SegmentBytes, policy.FailureTimeout, policy.MaxRecordBytes = syncStandbyCount, 1<<20, time.Minute, record.MaxRecordBytes
+	policy.SyncTimeout = time.Minute
 	directory := filepath.Join(t.TempDir(), "cluster")
 	cluster := must(provision.Init(&config.Topology{Policy: policy, Nodes: describe(names...), Witnesses: describe("witness-1")}, directory))(t)
 	admin := must(config.LoadContext(cluster.Bundles[len(names)+1].Path))(t)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -69,6 +70,9 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 			t.Fatalf("%d connections carry log, expected %d for each link", busyCount.Load(), 1+wire.StripeCount)
 		}
 		// A sender finds its connection full only when a write blocks, and the kernel's send buffer can hold 4 MiB.
+		// A busy machine appends more slowly than one connection carries, so only a larger record is sure to fill it.
+		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+		client.requireSaved(bytes.Repeat(data, 4))
 		for range 3 {
 			writeRound()
 		}

@@ -47,7 +47,7 @@ func TestStartCompletesATruncationOnAFullVolume(t *testing.T) {
 	log := newTestLog(t, 3, 2, 3000)
 	log.openWithReserve(t)
 	log.memory.SetFault(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationRename {
+		if operation == vfs.OperationRename || operation == vfs.OperationRemove {
 			return syscall.EIO
 		}
 		return nil
