@@ -12,7 +12,7 @@ Only log that was read since then counts as a copy. Damage that this finds is re
 keeps its older log in the same way. Archived objects that would become the only copy are read too, which a second tester found missing. The fault model has neither exclusion any more.
 
 **Cost.** The removal of a running member takes a second epoch, and as long as the others need to read its log with the bandwidth that commits leave.
-A new primary or a restart begins the reading again. A stopped member still goes at once, unverified; its disk is untouched, and `standby resync` takes it back.
+A new primary or a restart begins the reading again. A stopped member without a longer window still goes at once, unverified; its disk is untouched, and `standby resync` takes it back.
 
 **Test.** `sim.TestRetiringMemberRepairsUndetectedDamageBeforeItLeaves`, `sim.TestDelayedCommitSetProposalDoesNotRemoveTheOnlyIntactCopy`,
 `sim.TestMemberWithAShorterWindowRepairsUndetectedDamageBeforeItReleases`, `sim.TestArchiveIsVerifiedBeforeItHasTheOnlyCopy`.

@@ -136,7 +136,8 @@ func (f *changeFlags) executeChange(command *cobra.Command, client *admin.Client
 		}
 	}
 	growsCommitSet := change.Key == "sync_standbys" && len(outcome.Configuration.CommitSet) <= outcome.Configuration.Policy.SyncStandbys
-	if !f.wait && !isAwaitedByDefault(change.Kind) && !growsCommitSet {
+	retiresArchive := change.Key == "archive_url" && outcome.Configuration.Archive.RetiringEpoch != 0
+	if !f.wait && !isAwaitedByDefault(change.Kind) && !growsCommitSet && !retiresArchive {
 		return report, nil
 	}
 	return report, f.awaitChange(command, client, change, report)

@@ -243,6 +243,10 @@ func (c *cluster) setArchive(next *store, flag lossFlag) bool {
 	if !c.submitWithFlag(flag, "policy", "set", "archive_url", url) {
 		return false
 	}
+	// A fault may delay the verification without limit. The second command commits nothing unless the first is still pending.
+	if c.store != nil && flag == keepHistory && c.submitWithFlag(allowLoss, "policy", "set", "archive_url", url) {
+		flag = allowLoss
+	}
 	if c.store, c.ledger.archive, c.ledger.orphans = next, nil, nil; flag == allowLoss {
 		c.ledger.excuse(unprotected, c.ledger.listPromises()...)
 	}

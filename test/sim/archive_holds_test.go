@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -126,24 +125,27 @@ func TestArchivedHoldIsLimitedInAnOutageOfTheStore(t *testing.T) {
 	})
 }
 
-func TestHoleThatOnlyANodeWithoutAccessCanFillIsChargedToTheArchive(t *testing.T) {
-	runScenario(t, useArchiveForever, func(c *scenario) {
-		c.setOwnWindow(c.n6, "until_trim")
-		c.store.unreachable[c.n6] = true
-		position := ids.Position(c.writeHistory(32<<10)) + 1
-		c.writeHistory(512 << 10)
-		c.runFor(3 * time.Second)
-		c.deleteSegments(func(segment archive.Segment) bool { return segment.GetRange().Contains(position) })
-		c.waitFor("the hole is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
-		c.setOwnWindow(c.n6, "default")
-		c.runFor(5 * time.Second)
-		c.require(c.getArchiveStatus().HeldBytes >= 512<<10, "the archive is charged with %d bytes, expected 512 KiB or more", c.getArchiveStatus().HeldBytes)
-		var err error
-		if _, isKept := c.n6.getNode().getStatus().Copy.Ranges.Find(position + 256<<10); isKept {
-			err = errors.New("n6 keeps archived log outside its window")
-		}
-		knownbug.ExpectFailure(t, "A node that cannot upload the last copy of a lost object keeps all later log", "keeps archived log", err)
-	})
+func TestUploaderFillsAHoleFromANodeWithoutAccess(t *testing.T) {
+	for name, holeBytes := range map[string]ids.Position{"one object": 1, "many objects": 128 << 10} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, useArchiveForever, func(c *scenario) {
+				c.setOwnWindow(c.n6, "until_trim")
+				c.store.unreachable[c.n6] = true
+				position := ids.Position(c.writeHistory(32<<10)) + 1
+				c.writeHistory(512 << 10)
+				c.runFor(3 * time.Second)
+				c.deleteSegments(func(segment archive.Segment) bool {
+					return segment.End.Position > position && segment.Start.Position < position+holeBytes
+				})
+				c.waitFor("the hole is reported", func() bool { return len(c.getArchiveStatus().Extent.Missing) > 0 })
+				c.waitFor("the archive is charged with the log of n6", func() bool { return c.getArchiveStatus().HeldBytes >= 512<<10 })
+				c.setOwnWindow(c.n6, "default")
+				c.waitFor("n6 has released later log", func() bool { return c.n6.getNode().first > position+256<<10 })
+				c.findObject(position)
+				c.findObject(position + holeBytes - 1)
+			})
+		})
+	}
 }
 
 func TestGapIsRecordedUnderAPrimaryWithALongerWindow(t *testing.T) {

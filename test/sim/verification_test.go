@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -99,21 +97,15 @@ func TestDamagedCommitSetRecoversFromAnAsyncStandby(t *testing.T) {
 		c.waitFor("the commit set has two members", func() bool { return len(c.getNewest().CommitSet) == 2 })
 		applyToEach(c.listHosts(kindNode), (*host).cutPower)
 		applyToEach(c.listHosts(kindNode), (*host).startProcess)
-		term := c.getNewest().Term
-		var err error
-		if c.runFor(10 * time.Second); c.getNewest().Term == term {
-			err = errors.New("no primary is appointed")
-			c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: c.getNewest().Epoch})
-		}
-		knownbug.ExpectFailure(t, "A commit set whose disks all have damage needs an override", "no primary is appointed", err)
+		c.waitForNewTerm()
+		c.waitForWrites()
 	})
 }
 
 func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
-	for name, change := range map[string]topology.Change{
-		"removal":        {Kind: topology.KindRemoveStandby, Name: "n6"},
-		"shorter window": {Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "default"},
-	} {
+	removal := topology.Change{Kind: topology.KindRemoveStandby, Name: "n6"}
+	shortening := topology.Change{Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "default"}
+	for name, changes := range map[string][]topology.Change{"removal": {removal}, "shorter window": {shortening}, "both": {shortening, removal}} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(p *parameters) {
 				useArchiveWithRoom(p)
@@ -125,7 +117,12 @@ func TestArchiveIsVerifiedBeforeItHasTheOnlyCopy(t *testing.T) {
 				c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
 				damaged := c.store.segments[slices.Sorted(maps.Keys(c.store.segments))[2]]
 				c.flipObjectBit(damaged.Key)
-				c.commitChange(c.attachCopies(change))
+				for _, change := range changes {
+					c.waitFor("every node knows the newest epoch", func() bool {
+						return !slices.ContainsFunc(c.listHosts(kindNode), func(h *host) bool { return h.getNode().getEpoch() != c.getNewest().Epoch })
+					})
+					c.commitChange(c.attachCopies(change))
+				}
 				c.waitFor("n6 has given up that segment", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first >= damaged.End.Position })
 				isReplacement := func(segment archive.Segment) bool { return segment.End == damaged.End && segment.Key != damaged.Key }
 				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
@@ -140,16 +137,112 @@ func TestChangeOfArchiveVerifiesTheCopyOfAMember(t *testing.T) {
 		disableReads(p)
 		p.policy.Archive.Age, p.ownWindows = 0, []topology.HistoryWindow{{UntilTrim: true}}
 	}
-	runScenario(t, configure, func(c *scenario) {
-		c.writeHistory(256 << 10)
-		c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
-		c.n6.damageFirstSegment()
-		var err error
-		if next, refusal := topology.Apply(c.getNewest(), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"})); refusal == nil {
-			if lost := c.selectGone(c.getArchivedCopy(c.getNewest()), next); len(lost) > 0 {
-				err = errors.New("the change gives up the only intact copy")
-			}
+	for name, injectFault := range map[string]func(*scenario){
+		"same term": func(*scenario) {},
+		"failover":  func(c *scenario) { c.n1.killProcess() },
+		"stopped member": func(c *scenario) {
+			c.n6.killProcess()
+			c.waitFor("n1 knows of the change", func() bool { return c.n1.getNode().getEpoch() == c.getNewest().Epoch })
+			saved := c.n1.getNode().saved.getEnd().Position
+			c.saveBytes(256 << 10)
+			c.runPastHolderTimeout()
+			c.require(c.n1.getNode().first <= saved, "n1 has released log that the next archive needs")
+			c.n6.startProcess()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, configure, func(c *scenario) {
+				c.writeHistory(256 << 10)
+				c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 256<<10 })
+				c.n6.damageFirstSegment()
+				c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"}))
+				injectFault(c)
+				c.waitFor("archive_url is none", func() bool { return c.getNewest().Policy.Archive.URL == "" })
+				c.policy.Archive.URL = ""
+				c.requireCount("covered log lost its last copy", 0)
+			})
+		})
+	}
+}
+
+// runPastHolderTimeout idles until the primary no longer expects a stopped member back.
+func (c *scenario) runPastHolderTimeout() {
+	c.stopLoad()
+	c.runFor(12 * time.Second)
+	c.isLoadEnabled = true
+}
+
+// giveTwoLongWindows is a configure function under which n5 and n6 keep all log, and nothing reads it.
+func giveTwoLongWindows(p *parameters) {
+	disableReads(p)
+	p.ownWindows = []topology.HistoryWindow{{Age: time.Hour}, {Age: time.Hour}}
+}
+
+func TestCopyIsKeptWhileItsSuccessorIsStopped(t *testing.T) {
+	for name, change := range map[string]topology.Change{
+		"removal":        {Kind: topology.KindRemoveStandby, Name: "n6"},
+		"shorter window": {Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "default"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, giveTwoLongWindows, func(c *scenario) {
+				c.writeHistory(512 << 10)
+				c.runFor(time.Second)
+				c.n5.damageFirstSegment()
+				guarded := c.attachCopies(change)
+				c.n5.killProcess()
+				c.commitChange(guarded)
+				c.runPastHolderTimeout()
+				c.n5.startProcess()
+				c.waitFor("n6 has given up its copy", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first > 256<<10 })
+				c.requireCount("covered log lost its last copy", 0)
+			})
+		})
+	}
+}
+
+func TestStoppedMemberWithTheOnlyIntactCopyIsNotRemoved(t *testing.T) {
+	runScenario(t, giveTwoLongWindows, func(c *scenario) {
+		c.writeHistory(512 << 10)
+		c.runFor(time.Second)
+		c.n5.damageFirstSegment()
+		c.n6.killProcess()
+		c.require(c.tryRemoval(c.n6), "the removal of n6 is refused")
+		c.runPastHolderTimeout()
+		c.require(c.findMember(c.n6) != nil, "n6 is removed with the only intact copy of the first segment")
+		c.n6.startProcess()
+		c.waitForRemoval(c.n6)
+		c.requireCount("covered log lost its last copy", 0)
+	})
+}
+
+func TestFinishedHandoverIsNotRepeatedInALaterTerm(t *testing.T) {
+	runScenario(t, giveTwoLongWindows, func(c *scenario) {
+		c.writeHistory(128 << 10)
+		c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindSetMember, Name: c.n6.Name, Key: "history", Value: "default"}))
+		waitForRelease := func() {
+			end := c.getNewestTimeline().getTip().getEnd().Position
+			c.waitFor("n6 has released the log that was saved", func() bool { return c.n6.getNode().first > end })
 		}
-		knownbug.ExpectFailure(t, "A change of archive_url does not verify the members' copies", "only intact copy", err)
+		waitForRelease()
+		waitForRelease()
+		c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: time.Minute}
+		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})
+		c.waitForNewTerm()
+		waitForRelease()
+	})
+}
+
+func TestUnverifiedArchiveDoesNotReplaceTheCopyOfASuccessor(t *testing.T) {
+	runScenario(t, func(p *parameters) { useArchiveForever(p); giveTwoLongWindows(p) }, func(c *scenario) {
+		c.writeHistory(256 << 10)
+		c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 128<<10 })
+		c.n5.damageFirstSegment()
+		key := c.findObject(0).Key
+		c.flipObjectBit(key)
+		c.n5.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskVerify: 2 * time.Second}
+		c.require(c.tryRemoval(c.n6), "the removal of n6 is refused")
+		c.waitForRemoval(c.n6)
+		c.require(!c.n5.hasFlippedBit(), "n6 has left with the only intact copy of the first segment")
+		c.flipObjectBit(key)
 	})
 }

@@ -34,6 +34,12 @@ func (a *segmentAge) observe(now time.Time, checkpoint ids.Point, end ids.Offset
 // ObserveLastSegment takes that segment's start and end once in each period. It reports whether the
 // segment must be finished now, so that no record waits for longer than archive_interval.
 func (c *Coordinator) ObserveLastSegment(now time.Time, policy *topology.ArchivePolicy, checkpoint ids.Point, end ids.Offset, period time.Duration) (isDue bool) {
+	if previous := c.lastSegment; previous.checkpoint != checkpoint && !previous.emptyAt.IsZero() {
+		c.finishedSegments = append(c.finishedSegments, previous)
+	}
+	for c.extent != nil && len(c.finishedSegments) > 0 && c.finishedSegments[0].checkpoint.Position < c.extent.End.Position {
+		c.finishedSegments = c.finishedSegments[1:]
+	}
 	c.lastSegment.observe(now, checkpoint, end)
 	return now.Sub(c.lastSegment.emptyAt) >= max(1, policy.GetInterval()-2*period)
 }
@@ -43,6 +49,9 @@ func (c *Coordinator) MeasureLag(now time.Time, cluster *Cluster, hold ids.Posit
 	start := cluster.Log.FindSegmentStart(hold)
 	if start.Offset >= cluster.Saved.Offset {
 		return 0
+	}
+	if len(c.finishedSegments) > 0 && c.finishedSegments[0].checkpoint == start {
+		return now.Sub(c.finishedSegments[0].emptyAt)
 	}
 	if next, isFinished := cluster.Log.FindSegmentAfter(start.Position); isFinished || c.lastSegment.emptyAt.IsZero() {
 		return measureAge(now, max(next.Position, 1)-1)

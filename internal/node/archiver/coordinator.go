@@ -102,6 +102,10 @@ type Coordinator struct {
 	failure     wire.ArchiveFailure
 	penalties   map[ids.MemberID]penalty
 	lastSegment segmentAge
+	// finishedSegments holds the earlier values of lastSegment that are not archived yet.
+	finishedSegments []segmentAge
+	// writers is that of retention.Holder.
+	writers []ids.MemberID
 }
 
 // penalty is for how long a node ranks last after its failure at failedAt.
@@ -142,6 +146,12 @@ func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 		}
 	} else if now.Sub(c.electedAt) >= retryDelay && (c.failure.Fault == "" || c.uploader == 0) { // In an outage, each keeps its turn until it has a result.
 		c.electUploader(now, cluster, candidates)
+	}
+	c.writers = nil
+	for _, candidate := range candidates {
+		if candidate.Report.Write.Fault == "" {
+			c.writers = append(c.writers, candidate.ID)
+		}
 	}
 }
 
@@ -262,6 +272,7 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 // An object that any node has failed to read is no copy until the uploader has checked it.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
+	holder.Writers, holder.Uploader = c.writers, c.uploader
 	for _, suspect := range c.suspects.GetList() {
 		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {
 			unchecked := holder.Has.Intersect(ids.NewRangeSet(suspect.Range))

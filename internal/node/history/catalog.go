@@ -12,6 +12,8 @@ import (
 type Peer struct {
 	Endpoint wire.Endpoint
 	Readable ids.RangeSet
+	// Damaged holds its segments that have no intact copy on any reachable holder.
+	Damaged ids.RangeSet
 }
 
 // Catalog says where readers find the records that precede the node's contiguous log. It is immutable.
@@ -124,16 +126,29 @@ type Forward struct {
 	// Member is this node's ID, and End the offset at which the holder's range or this node's gap ends.
 	Member ids.MemberID
 	End    ids.Offset
+	// IsDamaged is true if the holder is known to lack some of those records.
+	IsDamaged bool
 }
 
 // ListForwards returns the members, nearest first, to ask for a record that this node does not store.
-func (c *Catalog) ListForwards(offset ids.Offset) (forwards []Forward) {
+func (c *Catalog) ListForwards(offset ids.Offset) []Forward { return c.listForwards(offset, false) }
+
+// ListDamagedForwards is ListForwards for the members that have damage in the record's segment.
+func (c *Catalog) ListDamagedForwards(offset ids.Offset) []Forward {
+	return c.listForwards(offset, true)
+}
+
+func (c *Catalog) listForwards(offset ids.Offset, isDamaged bool) (forwards []Forward) {
 	if offset < c.trimOffset || c.IsStored(offset) {
 		return nil
 	}
 	for _, peer := range c.peers {
-		if stored, found := peer.Readable.FindOffset(offset); found {
-			forwards = append(forwards, Forward{peer.Endpoint, c.member, min(stored.End.Offset, c.storedFirst)})
+		ranges := peer.Readable
+		if isDamaged {
+			ranges = peer.Damaged
+		}
+		if stored, found := ranges.FindOffset(offset); found {
+			forwards = append(forwards, Forward{peer.Endpoint, c.member, min(stored.End.Offset, c.storedFirst), isDamaged})
 		}
 	}
 	return forwards
@@ -148,7 +163,7 @@ type HolderStart struct {
 // ListHolderStarts returns the reachable members' starts, lowest first, and the nearest first among equal ones.
 func (c *Catalog) ListHolderStarts() (starts []HolderStart) {
 	for _, peer := range c.peers {
-		starts = append(starts, HolderStart{Forward{peer.Endpoint, c.member, c.storedFirst}, c.findFirstVisible(peer.Readable)})
+		starts = append(starts, HolderStart{Forward{Holder: peer.Endpoint, Member: c.member, End: c.storedFirst}, c.findFirstVisible(peer.Readable)})
 	}
 	slices.SortStableFunc(starts, func(left, right HolderStart) int { return cmp.Compare(left.First, right.First) })
 	return starts

@@ -17,7 +17,7 @@ const (
 )
 
 // FindChange returns the most urgent change by which the primary records or ends a claim: it sets
-// the baseline, drops a hold at a stated limit, lets a retiring member leave, or records a loss or its end.
+// the baseline, drops a hold at a stated limit, lets a retiring holder leave, or records a loss or its end.
 func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 	if p.plan.IsBaselineDue {
 		return topology.Change{Kind: topology.KindSetBaseline, Absent: p.plan.Absent}, true
@@ -32,6 +32,9 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 		if s.Retiring && !c.Configuration.IsInCommitSet(s.ID) && p.MayLeave(c, s.Member, false) {
 			return topology.Change{Kind: topology.KindFinishRemoval, Name: s.Name}, true
 		}
+	}
+	if retiring, found := p.handovers[topology.ArchiveHolder]; found && c.IsSavedKnown && len(p.findUnreplacedArchive(c, retiring.verificationEpoch)) == 0 {
+		return topology.Change{Kind: topology.KindReplaceArchive, Reason: "the members have verified their copies of the archived log"}, true
 	}
 	// What a member with a window of its own loses keeps growing until it joins again.
 	isGrowing := slices.ContainsFunc(c.Standbys, func(s Standby) bool { return s.State == topology.StateNeedsResync && s.History != nil })
@@ -286,9 +289,11 @@ func (p *Planner) MayLeave(c *Cluster, member *topology.Member, assumesSwap bool
 	for index := range copies {
 		if described := &copies[index]; described.Member == member.ID {
 			for _, successor := range p.listSuccessors(c, member.ID) { // A longer window may turn out to miss its log.
-				described.Held = described.Held.Union(successor.Windows.Select(subject.Has.Intersect(successor.Has)))
+				described.Held = described.Held.Union(subject.Has.Intersect(selectKeptLog(successor)))
 			}
-		} else if described.Member != topology.ArchiveHolder {
+		} else if described.Member == topology.ArchiveHolder {
+			described.Ranges = described.Ranges.Subtract(p.selectSuccessorsLog(c, member.ID))
+		} else {
 			unverified := p.findUnverified(c, described.Member, p.members[member.ID].verificationEpoch)
 			described.Ranges = described.Ranges.Subtract(unverified.Intersect(subject.Has.Union(subject.Pending)))
 		}

@@ -255,6 +255,7 @@ func (k *Keeper) UpdateNeeds(r *Replica) Needs {
 	}
 	needs.IsComplete = len(needs.Missing) == 0 && len(needs.Unavailable) == 0 && k.directory.Epoch >= r.Member.WindowsEpoch &&
 		len(windows.Select(lacked).SelectRecords()) == 0
+	needs.Missing = needs.Missing.Union(k.directory.ArchiveHole.Intersect(offered).Intersect(lacked))
 	return needs
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+// maxHoleSegments bounds the log that the uploader copies at a time for a hole in the archive.
+const maxHoleSegments = 4
+
 // Order is one member's part of a plan. It is zero for a standby that is not attached.
 type Order struct {
 	Limits    wire.Limits
@@ -65,18 +68,40 @@ func (p *Planner) makeOrder(c *Cluster, recipient *topology.Member, sources []wi
 		directory.SharedFrom = shared.Position
 	}
 	toFetch, toForward := append(slices.Clip(assignment.Windows), shared).Select(lacked), p.plan.Windows.Select(lacked)
+	if directory.ArchiveHole = p.selectArchiveHole(c, assignment); len(directory.ArchiveHole) > 0 {
+		toFetch, limits.KeepFrom = toFetch.Union(directory.ArchiveHole), min(limits.KeepFrom, directory.ArchiveHole.GetFirst().Position)
+	}
 	if state := p.members[recipient.ID]; state != nil && len(toFetch) > 0 {
 		state.offers = append(state.offers, offer{toFetch, c.Now})
 	}
 	for _, source := range sources {
 		member := c.Configuration.FindMember(source.Member)
-		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Ranges.Intersect(toForward)) > 0)
+		source.Damaged = source.Damaged.Subtract(p.plan.Available)
+		isUseful := len(toFetch) > 0 || member != nil && (member.History != nil || len(source.Damaged) > 0 || len(source.Ranges.Intersect(toForward)) > 0)
 		if isUseful && source.Member != recipient.ID {
-			if source.Pending, source.Damaged, source.Unusable, source.Unverified = nil, nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
+			if source.Pending, source.Unusable, source.Unverified = nil, nil, nil; len(toFetch) == 0 || member == nil || member.Site != recipient.Site {
 				source.Backfill, source.IsImporting = ids.Range{}, false
 			}
 			directory.Sources = append(directory.Sources, source)
 		}
 	}
 	return Order{limits, directory, len(retention.Claim{assignment.Windows[0], shared}.Select(lacked)) > 0}
+}
+
+// selectArchiveHole returns the next log that node is to copy only in order to upload it. The holder of that log
+// could otherwise release nothing after it. The node first releases the previous part, so that no large hole fills its disk.
+func (p *Planner) selectArchiveHole(c *Cluster, node *retention.Assignment) ids.RangeSet {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	if archive == nil || archive.Contact < retention.Reachable || archive.Uploader != node.Member || !slices.Contains(archive.Writers, node.Member) ||
+		len(node.Has) > 1 && node.Has[0].End.Position <= node.Windows.GetStart().Position {
+		return nil
+	}
+	holes := archive.Held.Intersect(p.plan.Available).Subtract(ids.NewSuffix(ids.Point{Position: min(archive.End, node.End), Offset: ids.UnboundedOffset}))
+	for _, id := range archive.Writers {
+		if writer := p.plan.Find(id); writer != nil {
+			holes = holes.Subtract(writer.Has)
+		}
+	}
+	end := holes.GetEnd().Position
+	return holes.SelectFrom(ids.Point{Position: end - min(end, maxHoleSegments*ids.Position(c.Configuration.Policy.SegmentBytes))})
 }

@@ -14,7 +14,7 @@ type ReadableHolder struct {
 // ListHolders returns the reachable members, nearest first.
 func (c *Catalog) ListHolders() (holders []ReadableHolder) {
 	for _, peer := range c.peers {
-		holders = append(holders, ReadableHolder{Forward{peer.Endpoint, c.member, c.storedFirst}, peer.Readable})
+		holders = append(holders, ReadableHolder{Forward{Holder: peer.Endpoint, Member: c.member, End: c.storedFirst}, peer.Readable})
 	}
 	return holders
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -12,7 +13,7 @@ import (
 // A copy may have damage that no read has found yet. So it replaces that of a member which retires, or gets a shorter
 // window, only once it has been read from the device since. Until then that member can still supply a repair.
 
-// handover is the progress of a member with a shorter window in leaving its older log to the others.
+// handover is the progress of a member with a shorter window, or of a retiring archive, in leaving its log to the others.
 type handover struct {
 	shortenedEpoch ids.Epoch
 	// verificationEpoch is that of the first wire.Verification that counts, or 0 once the handover is complete.
@@ -65,6 +66,15 @@ func (p *Planner) updateVerification(c *Cluster) {
 		}
 		handovers[member.ID] = current
 	}
+	if retiringEpoch := c.Configuration.Archive.RetiringEpoch; retiringEpoch != 0 {
+		current := p.handovers[topology.ArchiveHolder]
+		if current.shortenedEpoch != retiringEpoch {
+			current = handover{shortenedEpoch: retiringEpoch, verificationEpoch: startVerification()}
+		}
+		current.keepFrom = p.holdLogForNextArchive(c)
+		ranges, epoch = ranges.Union(p.findUnreplacedArchive(c, current.verificationEpoch)), max(epoch, current.verificationEpoch)
+		handovers[topology.ArchiveHolder] = current
+	}
 	if p.handovers = handovers; epoch == 0 {
 		p.verification = wire.Verification{}
 	} else {
@@ -72,18 +82,81 @@ func (p *Planner) updateVerification(c *Cluster) {
 	}
 }
 
-// findUnverifiedHandover returns the log outside the windows of subject that other members keep for theirs, and none of those has verified since epoch.
-func (p *Planner) findUnverifiedHandover(c *Cluster, subject *retention.Assignment, epoch ids.Epoch) ids.RangeSet {
+// findUnverifiedClaims returns the log that members other than subject keep for their windows, and none of those has
+// verified since epoch. It leaves out the part of archived that only members which are not expected back keep.
+func (p *Planner) findUnverifiedClaims(c *Cluster, subject ids.MemberID, epoch ids.Epoch, archived ids.RangeSet) ids.RangeSet {
 	var claimed, verified ids.RangeSet
-	for _, holder := range p.listSuccessors(c, subject.Member) {
-		kept := holder.Windows.Select(holder.Has)
+	for _, holder := range p.listSuccessors(c, subject) {
+		kept := selectKeptLog(holder)
+		if !p.isExpected(c, holder.Member) {
+			kept = kept.Subtract(archived).Subtract(c.Configuration.GetLostRanges())
+		}
 		claimed, verified = claimed.Union(kept), verified.Union(kept.Subtract(p.findUnverified(c, holder.Member, epoch)))
 	}
-	unverified := subject.Has.Intersect(claimed).Subtract(verified)
+	return claimed.Subtract(verified)
+}
+
+// selectKeptLog returns the log that holder may have in its windows.
+func selectKeptLog(holder *retention.Assignment) ids.RangeSet {
+	if holder.Contact == retention.Unknown && !holder.IsNew {
+		return holder.Windows.Select(everything)
+	}
+	return holder.Windows.Select(holder.Has)
+}
+
+// selectHandedOverLog returns the log that subject has for a window which it has shortened, or ends by retiring.
+func selectHandedOverLog(c *Cluster, subject *retention.Assignment) (selected ids.RangeSet) {
+	member := c.Configuration.FindMember(subject.Member)
+	if member.ShortenedEpoch != 0 {
+		selected = subject.Has.Subtract(ids.NewSuffix(cmp.Or(member.ShortenedEnd, ids.UnboundedPoint)))
+	}
+	if member.Retiring {
+		selected = selected.Union(subject.Windows.Select(subject.Has))
+	}
+	return selected
+}
+
+// findUnverifiedHandover returns the log outside the windows of subject that other members keep for theirs, and none of those has verified since epoch.
+func (p *Planner) findUnverifiedHandover(c *Cluster, subject *retention.Assignment, epoch ids.Epoch) ids.RangeSet {
+	var archived ids.RangeSet
+	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
+		archived = archive.Windows.Select(archive.Has)
+	}
+	unverified := selectHandedOverLog(c, subject).Intersect(p.findUnverifiedClaims(c, subject.Member, epoch, archived))
 	if !c.IsSavedKnown { // A window in bytes may start later than it seems to.
 		return unverified
 	}
 	return unverified.Subtract(ids.NewSuffix(subject.Windows.GetStart()))
+}
+
+// findUnreplacedArchive returns the log of a retiring archive that a member claims, and that has no other copy which was verified since epoch.
+func (p *Planner) findUnreplacedArchive(c *Cluster, epoch ids.Epoch) ids.RangeSet {
+	var missing ids.RangeSet
+	archive := p.plan.Find(topology.ArchiveHolder)
+	for _, member := range c.Configuration.Members {
+		missing = missing.Union(archive.Has.Intersect(p.plan.Find(member.ID).Missing))
+	}
+	for _, holder := range p.listSuccessors(c, archive.Member) {
+		missing = missing.Subtract(holder.Has.Subtract(p.findUnverified(c, holder.Member, epoch)))
+	}
+	archived := p.plan.DescribeCopy(archive, c.getEpoch()).Ranges
+	return archived.Intersect(p.findUnverifiedClaims(c, archive.Member, epoch, nil)).Union(missing).SelectRecords()
+}
+
+// holdLogForNextArchive stops the release of log, which would leave it to the retiring archive alone. It returns
+// the oldest position that a reachable member has.
+func (p *Planner) holdLogForNextArchive(c *Cluster) ids.Position {
+	oldest := ids.UnboundedPoint.Position
+	for _, member := range c.Configuration.Members {
+		node := p.plan.Find(member.ID)
+		if !c.Configuration.Policy.Archive.AllowsGap || !p.isFilling(c, member.ID) {
+			node.KeepFrom = 0
+		}
+		if node.Contact >= retention.Reachable {
+			oldest = min(oldest, node.Has.GetFirst().Position)
+		}
+	}
+	return oldest
 }
 
 // findUnverifiedArchive returns the log that subject leaves to the archive alone, and its offsets
@@ -95,16 +168,11 @@ func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignmen
 	} else if minEpoch == 0 {
 		return subject.Has.Intersect(archive.Has), nil
 	}
-	if archived = archive.Windows.Select(subject.Has.Intersect(archive.Has).Subtract(ids.NewSuffix(p.verificationEnd))); member.Retiring {
-		archived = subject.Windows.Select(archived)
-	} else if c.IsSavedKnown {
+	archived = archive.Windows.Select(selectHandedOverLog(c, subject).Intersect(archive.Has).Subtract(ids.NewSuffix(p.verificationEnd)))
+	if !member.Retiring && c.IsSavedKnown {
 		archived = archived.Subtract(subject.Windows.Select(archived))
 	}
-	for _, successor := range p.listSuccessors(c, subject.Member) {
-		if c.IsSavedKnown {
-			archived = archived.Subtract(successor.Windows.Select(successor.Has))
-		}
-	}
+	archived = archived.Subtract(p.selectSuccessorsLog(c, subject.Member))
 	for _, part := range archived {
 		offsets = offsets.Union(newOffsetSet(part.First.Offset, part.End.Offset))
 	}
@@ -122,10 +190,22 @@ func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignmen
 	return archived, offsets
 }
 
-// findArchiveReader returns a reachable member that has read the archive, the primary last, or 0.
+// selectSuccessorsLog returns the log that members verify in the place of subject, so that nobody verifies it in the archive.
+func (p *Planner) selectSuccessorsLog(c *Cluster, subject ids.MemberID) (kept ids.RangeSet) {
+	for _, successor := range p.listSuccessors(c, subject) {
+		if c.IsSavedKnown && p.isExpected(c, successor.Member) {
+			kept = kept.Union(successor.Windows.Select(successor.Has))
+		}
+	}
+	return kept
+}
+
+// findArchiveReader returns a reachable member that has read the archive, the primary last, or 0. It passes over one that alone has lost its access.
 func (p *Planner) findArchiveReader(c *Cluster) ids.MemberID {
+	writers := p.plan.Find(topology.ArchiveHolder).Writers
 	for _, holder := range slices.Backward(p.plan.Assignments) {
-		if holder.Member != topology.ArchiveHolder && holder.Contact >= retention.Reachable && holder.Archive == c.Configuration.Archive.ID {
+		hasAccess := holder.Archive == c.Configuration.Archive.ID && (len(writers) == 0 || slices.Contains(writers, holder.Member))
+		if holder.Member != topology.ArchiveHolder && holder.Contact >= retention.Reachable && hasAccess {
 			return holder.Member
 		}
 	}
@@ -137,10 +217,10 @@ func newOffsetSet(first, end ids.Offset) ids.RangeSet {
 	return ids.NewRangeSet(ids.Range{First: ids.Point{Position: ids.Position(first), Offset: first}, End: ids.Point{Position: ids.Position(end), Offset: end}})
 }
 
-// listSuccessors returns the members other than subject that stay, and are reachable or expected back.
+// listSuccessors returns the members other than subject that stay. A silent one counts until it has lost its hold.
 func (p *Planner) listSuccessors(c *Cluster, subject ids.MemberID) (successors []*retention.Assignment) {
 	for _, member := range c.Configuration.Members {
-		if member.ID != subject && !member.Retiring && p.isExpected(c, member.ID) {
+		if member.ID != subject && !member.Retiring && (member.State != topology.StateNeedsResync || p.isExpected(c, member.ID)) {
 			successors = append(successors, p.plan.Find(member.ID))
 		}
 	}

@@ -28,10 +28,19 @@ func (s *Service) ServeForwarded(ctx context.Context, conn *transport.Conn, requ
 
 // sendForwarded gets the next records from other members, until the node has them itself or their range ends.
 func (r *readStream) sendForwarded(ctx context.Context, view *readview.View) error {
+	return r.sendFromMembers(ctx, view.ListForwards)
+}
+
+// sendFromDamagedSegment gets the intact records of a segment that has no intact copy.
+func (r *readStream) sendFromDamagedSegment(ctx context.Context, view *readview.View) error {
+	return r.sendFromMembers(ctx, view.ListDamagedForwards)
+}
+
+func (r *readStream) sendFromMembers(ctx context.Context, listForwards func(ids.Offset) []history.Forward) error {
 	s := r.service
 	first, _ := r.cursor.GetRange()
 	var streamError error
-	err := s.askHolders(ctx, view.ListForwards(first), func(forward history.Forward) wire.ReadRequest {
+	err := s.askHolders(ctx, listForwards(first), func(forward history.Forward) wire.ReadRequest {
 		next, end := r.cursor.GetRange()
 		return wire.ReadRequest{From: &next, Count: uint64(max(min(end, forward.End), next+1) - next)}
 	}, func(data *wire.ReadData) (isLast bool, err error) {
@@ -125,6 +134,8 @@ func (s *Service) askHolders(ctx context.Context, forwards []history.Forward, ma
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case forward.IsDamaged && errors.Is(err, &wire.Error{Code: wire.CodeDamaged}):
+			err = errNoHolder
 		case !errors.Is(err, errReleased):
 			failure = wire.NewError(wire.CodeUnavailable, "the node lacks that log, and cannot read it from %s: %v", forward.Holder.Name, err)
 		}

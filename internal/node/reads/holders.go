@@ -52,8 +52,8 @@ func (r *readStream) sendAbsent(ctx context.Context, view *readview.View) error 
 		return refusal
 	}
 	r.sink.isRecent.Store(false)
-	var failures [2]error
-	for index, send := range []func(context.Context, *readview.View) error{r.sendForwarded, r.sendArchived} {
+	var failures [3]error
+	for index, send := range []func(context.Context, *readview.View) error{r.sendForwarded, r.sendArchived, r.sendFromDamagedSegment} {
 		failures[index] = send(ctx, view)
 		if broken, isBroken := errors.AsType[*brokenStreamError](failures[index]); isBroken {
 			return broken.cause
@@ -68,7 +68,8 @@ func (r *readStream) sendAbsent(ctx context.Context, view *readview.View) error 
 	if errors.Is(failures[0], errReleased) && !errors.Is(view.ExplainAbsence(first), errReleased) {
 		failures[0] = errNoHolder // Another member may still have what that one released.
 	}
-	return chooseRefusal(view.ExplainAbsence(first), failures[0], failures[1])
+	refusal := chooseRefusal(view.ExplainAbsence(first), failures[0], failures[1])
+	return chooseRefusal(refusal, errNoHolder, failures[2])
 }
 
 // chooseRefusal says released only if every holder is known not to have the log. absence is the node's own account.

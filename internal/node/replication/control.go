@@ -64,6 +64,10 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
 		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)
 	}
+	report.DamageStart, _, _ = n.log.GetDamage()
+	for _, to := range n.iterateDamage(0) {
+		report.DamageEnd = to
+	}
 	for _, to := range n.iterateDamage(state.LastCheckpoint.Position) {
 		report.TailDamageEnd = to
 	}

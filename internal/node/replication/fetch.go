@@ -252,8 +252,9 @@ func (n *Node) stopBackfill() {
 func (n *Node) updateCatalog() {
 	var peers []history.Peer
 	for _, source := range slices.SortedStableFunc(slices.Values(n.listHolders()), func(left, right backfill.Source) int { return cmp.Compare(left.Distance, right.Distance) }) {
-		if source.Member != topology.ArchiveHolder {
-			peers = append(peers, history.Peer{Endpoint: source.Endpoint, Readable: source.GetReadable()})
+		if offered := n.keeper.GetDirectory().Sources; source.Member != topology.ArchiveHolder {
+			index := slices.IndexFunc(offered, func(other wire.Source) bool { return other.Member == source.Member })
+			peers = append(peers, history.Peer{Endpoint: source.Endpoint, Readable: source.GetReadable(), Damaged: offered[index].Damaged})
 		}
 	}
 	n.keeper.UpdateCatalog(new(n.describeReplica(n.tickedAt)), peers)

@@ -42,7 +42,7 @@ func (n *Node) reviewVerification(now time.Time) {
 			n.reviewVerification(now)
 		} else if next != v.failedRange && !errors.Is(err, wal.ErrReleased) {
 			v.failedRange = next
-			n.logger.Warn("cannot verify log for the removal of a member", "first_offset", next.First.Offset, "end_offset", next.End.Offset, "error", err)
+			n.logger.Warn("cannot verify log that another holder is about to give up", "first_offset", next.First.Offset, "end_offset", next.End.Offset, "error", err)
 		}
 	}
 	v.isReading = true

@@ -119,6 +119,10 @@ func (l *findingList) diagnoseArchive(status *Status) {
 	if status.Archive == nil {
 		return
 	}
+	if archive := &status.Configuration.Archive; archive.RetiringEpoch != 0 {
+		l.add(SeverityWarning, "archive_retiring", "", "archive_url becomes %s once the members that keep the archived log have verified it, and no log is released until then; "+
+			"to cancel that, set archive_url to %s", cmp.Or(archive.NextURL, "none"), status.Archive.URL)
+	}
 	for _, name := range status.Archive.HeldMembers {
 		l.add(SeverityOK, "hold_in_archive", "", "the hold of %s is in the archive, from which it catches up", name)
 	}
@@ -233,6 +237,9 @@ func (l *findingList) diagnoseUploads(status *Status, view *wire.ArchiveStatus) 
 // describeArchiveChange adds what any change means for the archive.
 func (p planner) describeArchiveChange() {
 	previous, next := p.previous.Policy.Archive, p.next.Policy.Archive
+	if p.next.Archive.RetiringEpoch > p.previous.Epoch {
+		next.URL = p.next.Archive.NextURL
+	}
 	if location, err := url.Parse(next.URL); err == nil && location.Scheme == "file" && next.URL != previous.URL {
 		if _, err := os.Stat(location.Path); errors.Is(err, fs.ErrNotExist) {
 			p.addNote("%s does not exist on this machine; the nodes create it if its parent exists, so check that it is on the shared volume", location.Path)

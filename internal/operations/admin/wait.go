@@ -136,6 +136,16 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		if change.Key == "sync_eligible" && member != nil && !member.SyncEligible && status.Configuration.IsInCommitSet(member.ID) {
 			return newPending("another node to replace %s in the commit set", member.Name)
 		}
+	case topology.KindSetPolicy:
+		switch requested, current := &committed.Archive, status.Configuration; {
+		case change.Key != "archive_url" || requested.RetiringEpoch == 0:
+		case current.Archive.RetiringEpoch == requested.RetiringEpoch:
+			return newPending("the members to verify their copies of the archived log")
+		case current.Policy.Archive.URL != requested.NextURL:
+			return newAbandoned("a later change of archive_url replaced this one; see 'epochlog history'")
+		default:
+			return assessAdoption(status, current.Archive.Generation)
+		}
 	case topology.KindTrim:
 		return assessAdoption(status, committed.Epoch)
 	}

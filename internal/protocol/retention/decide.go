@@ -42,6 +42,9 @@ type Holder struct {
 	Holes ids.RangeSet
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
 	ExpiredInheritance ids.RangeSet
+	// Writers holds the members that can write to the archive, and Uploader the one that is elected, or 0.
+	Writers  []ids.MemberID
+	Uploader ids.MemberID
 }
 
 // Input is all that Decide depends on.

@@ -65,6 +65,7 @@ var rules = map[Kind]rule{
 	KindSetLogKind:        {OriginPrimary, setLogKind},
 	KindConfirmArchive:    {OriginPrimary, confirmArchive},
 	KindDropArchiveHold:   {OriginPrimary, skipArchive},
+	KindReplaceArchive:    {OriginPrimary, finishArchiveChange},
 	KindFinishRemoval:     {OriginPrimary, finishRemoval},
 	KindRecordLoss:        {OriginPrimary, recordLoss},
 	KindRecordRestoration: {OriginPrimary, recordRestoration},

@@ -43,6 +43,11 @@ type Archive struct {
 	Ancestors []Ancestor `json:"ancestors,omitempty"`
 	// FormerAncestors holds the Ancestors of an earlier URL. Their cursors stay valid, although their objects are out of reach.
 	FormerAncestors []Ancestor `json:"former_ancestors,omitempty"`
+	// InheritedAges keeps a restored cluster from taking all inherited log for new. It is immutable.
+	InheritedAges []InheritedAge `json:"inherited_ages,omitempty"`
+	// RetiringEpoch, unless it is 0, asked to set archive_url to NextURL. That waits until the members have verified their copies.
+	RetiringEpoch ids.Epoch `json:"retiring_epoch,omitempty"`
+	NextURL       string    `json:"next_url,omitempty"`
 }
 
 func (a *Archive) listAllAncestors() []Ancestor { return slices.Concat(a.FormerAncestors, a.Ancestors) }
@@ -51,6 +56,12 @@ func (a *Archive) listAllAncestors() []Ancestor { return slices.Concat(a.FormerA
 type Ancestor struct {
 	Cluster ids.ClusterID `json:"cluster"`
 	End     ids.Point     `json:"end"`
+}
+
+// InheritedAge says that the log before End was at least Age old when the cluster was created.
+type InheritedAge struct {
+	End ids.Point     `json:"end"`
+	Age time.Duration `json:"age_ns"`
 }
 
 // getInheritedEnd returns the offset at which a restored cluster starts, or 0.
@@ -150,6 +161,44 @@ func (p ArchivePolicy) addValues(values map[string]string) {
 	if p.AllowsGap {
 		values["archive_on_full"] = "gap"
 	}
+}
+
+// requestArchiveURL keeps an archive that has log as a source of repairs, until the primary finishes its retirement.
+// A request for the current URL cancels that.
+func (c *Configuration) requestArchiveURL(change Change) error {
+	requested := c.Policy.Archive
+	if err := requested.SetValue(change.Key, change.Value); err != nil {
+		return err // It omits the value, which may hold a credential.
+	}
+	hasLog := len(change.Copies) > 0 && len(c.assessCopies(ArchiveHolder, change.Copies).subject.Ranges) > 0
+	switch isRetiring := c.Archive.RetiringEpoch != 0; {
+	case requested == c.Policy.Archive && !isRetiring:
+		return ErrAlreadyDone
+	case requested == c.Policy.Archive:
+		c.Archive.RetiringEpoch, c.Archive.NextURL = 0, ""
+	case change.AllowHistoryLoss || !hasLog:
+		c.replaceArchive(requested.URL)
+	case isRetiring && requested.URL == c.Archive.NextURL:
+		return ErrAlreadyDone
+	default:
+		c.Archive.RetiringEpoch, c.Archive.NextURL = c.Epoch+1, requested.URL
+	}
+	return nil
+}
+
+func (c *Configuration) replaceArchive(nextURL string) {
+	c.Policy.Archive.URL, c.Archive = nextURL, Archive{Generation: c.Epoch + 1, FormerAncestors: c.Archive.listAllAncestors()}
+	for index := range c.Members {
+		c.Members[index].ArchiveHold = nil
+	}
+}
+
+func finishArchiveChange(c *Configuration, _ Change) error {
+	if c.Archive.RetiringEpoch == 0 {
+		return Refuse("no change of archive_url is pending")
+	}
+	c.replaceArchive(c.Archive.NextURL)
+	return nil
 }
 
 func confirmArchive(c *Configuration, change Change) error {

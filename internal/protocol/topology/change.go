@@ -65,6 +65,8 @@ const (
 	KindConfirmArchive Kind = "confirm_archive"
 	// KindDropArchiveHold is KindSkipArchive under archive_on_full = "gap".
 	KindDropArchiveHold Kind = "drop_archive_hold"
+	// KindReplaceArchive sets archive_url to Archive.NextURL.
+	KindReplaceArchive Kind = "replace_archive"
 	// KindFinishRemoval removes the retiring member Name, which is not in the commit set.
 	KindFinishRemoval Kind = "finish_removal"
 	// KindRecordLoss records that no holder has Lost.
@@ -195,6 +197,9 @@ type Report struct {
 	Healthy bool `json:"healthy"`
 	// Damaged is true while the node knows of unrepaired damage in its log.
 	Damaged bool `json:"damaged,omitempty"`
+	// DamageStart and DamageEnd enclose all damage that the node knows of, and are 0 if there is none.
+	DamageStart ids.Position `json:"damage_start,omitempty"`
+	DamageEnd   ids.Position `json:"damage_end,omitempty"`
 	// TailDamageEnd, if positive, is the end of the damage after its last checkpoint. As a primary, it takes no write until that is repaired.
 	// It is unbounded if damage hides the start of a term, by which standbys would cut their logs wrongly.
 	TailDamageEnd ids.Position `json:"tail_damage_end,omitempty"`

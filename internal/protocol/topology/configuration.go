@@ -109,6 +109,8 @@ type Member struct {
 	WindowsEpoch ids.Epoch `json:"windows_epoch,omitempty"`
 	// ShortenedEpoch last gave it a window of its own that does not include the previous one.
 	ShortenedEpoch ids.Epoch `json:"shortened_epoch,omitempty"`
+	// ShortenedEnd was the end of its log then, or is zero if that is unknown. The previous window covered no later log.
+	ShortenedEnd ids.Point `json:"shortened_end,omitzero"`
 	// ArchiveHold is the position at which a release without a ledger moved the member's hold to the archive. Nothing sets it now.
 	ArchiveHold *ids.Position `json:"archive_hold,omitempty"`
 }

@@ -83,7 +83,9 @@ func (c *Configuration) markChangedWindows(previous *Configuration) {
 func (c *Configuration) FindHistorySubject(change Change) (holder ids.MemberID, isFound bool) {
 	switch member := c.FindMemberByName(change.Name); {
 	case change.Kind == KindSetPolicy && change.Key == "archive_url":
-		return ArchiveHolder, c.Archive.ID != "" || len(c.Archive.Ancestors) > 0
+		requested := c.Policy.Archive
+		isChanged := requested.SetValue(change.Key, change.Value) == nil && requested != c.Policy.Archive
+		return ArchiveHolder, isChanged && (c.Archive.ID != "" || len(c.Archive.Ancestors) > 0)
 	case member != nil && change.Kind == KindRemoveStandby:
 		return member.ID, true
 	case member != nil && change.Kind == KindSetMember && change.Key == "history":

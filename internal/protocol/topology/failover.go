@@ -111,14 +111,15 @@ func appointBestLog(c *Configuration, change Change) error {
 	if change.Kind.IsOverride() {
 		c.ForcedTerm, c.Archive.StartOffset, c.Archive.Released = c.Term, min(c.Archive.StartOffset, best.End.Offset), nil
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
+		c.truncateLosses(best.End)
 	}
 	return nil
 }
 
 // ChooseBestLog returns the report of the process that a change of kind
 // KindRecover, KindTrustDisks or KindAllowDataLoss appoints: the highest last
-// term and end position among undamaged logs, and the earliest of equals.
-// KindAllowDataLoss takes a damaged log too, rather than give up its intact records.
+// term and end position among undamaged or repairable logs, and the earliest of equals.
+// KindAllowDataLoss takes any other damaged log too, rather than give up its intact records.
 // If the last segment of that cannot be repaired, the result ends before the damage.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
@@ -134,7 +135,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			missing = append(missing, c.getMemberName(member))
 		case report.Process == c.Primary() && report.Healthy:
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
-		case report.Damaged && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
+		case report.Damaged && !evidence.canRepairLog(c, report) && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
 		case best == nil || c.compareReports(report, best) > 0:
 			best = report
 		}
@@ -157,6 +158,19 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
 	}
 	return best, nil
+}
+
+// canRepairLog reports whether another reporting node can supply all that damaged cannot read, once that is the primary.
+func (e *Evidence) canRepairLog(c *Configuration, damaged *Report) bool {
+	from, to := damaged.DamageStart, max(damaged.DamageEnd, damaged.TailDamageEnd)
+	return damaged.Healthy && damaged.DamageEnd > 0 && slices.ContainsFunc(e.Reports, func(other Report) bool {
+		sharedEnd := other.End.Position
+		if other.LastTerm != damaged.LastTerm {
+			sharedEnd = min(sharedEnd, other.Saved.Position)
+		}
+		isIntact := other.DamageEnd <= from && (other.DamageEnd > 0 || !other.Damaged) || other.DamageStart >= to
+		return other.Confirmed && other.Healthy && min(other.LastTerm, damaged.LastTerm) >= c.ForcedTerm && isIntact && other.First.Position <= from && to <= sharedEnd
+	})
 }
 
 // canRepairTail reports whether the log after the last checkpoint of damaged is intact there, or on another reporting node.

@@ -55,7 +55,12 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("witness %s lost its disk and is a learner", previous.FindWitness(change.Witness.ID).Name)
 	case KindAdopt:
 		return fmt.Sprintf("continued from epoch %d; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
+	case KindReplaceArchive:
+		return "set archive_url to " + cmp.Or(current.Policy.Archive.URL, "none")
 	case KindSetPolicy:
+		if current.Archive.RetiringEpoch > previous.Epoch {
+			return "started to set archive_url to " + cmp.Or(current.Archive.NextURL, "none")
+		}
 		return fmt.Sprintf("set %s to %s", change.Key, strings.TrimSpace(change.Value))
 	case KindSetMember:
 		return fmt.Sprintf("set %s of %s to %s", change.Key, change.Name, strings.TrimSpace(change.Value))

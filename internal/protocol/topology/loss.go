@@ -74,6 +74,17 @@ func (c *Configuration) addLoss(ranges ids.RangeSet, change Change, cause string
 	}
 }
 
+// truncateLosses is for an override, after which the positions from end on hold other records.
+func (c *Configuration) truncateLosses(end ids.Point) {
+	reused, previous := ids.NewSuffix(end), c.Losses
+	c.Losses, c.Baseline.Absent = nil, c.Baseline.Absent.Subtract(reused)
+	for _, loss := range previous {
+		if loss.Ranges, loss.Restored = loss.Ranges.Subtract(reused).SelectRecords(), loss.Restored.Subtract(reused); len(loss.Ranges) > 0 {
+			c.Losses = append(c.Losses, loss)
+		}
+	}
+}
+
 func recordLoss(c *Configuration, change Change) error {
 	if len(change.Lost) == 0 || len(change.Lost) > MaxLosses {
 		return Refuse("a loss has %d ranges, expected 1 to %d", len(change.Lost), MaxLosses)

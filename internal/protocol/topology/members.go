@@ -61,8 +61,8 @@ func removeStandby(c *Configuration, change Change) error {
 	if err := c.checkSyncSetWithout(member); err != nil {
 		return err
 	}
-	// A reachable member stays until the primary has had the other copies verified.
-	id, mayLeave := member.ID, c.assessCopies(member.ID, change.Copies).subject.IsSilent
+	// A member stays until the primary has had the other copies verified. A silent one need not, unless it has log that the commit set lacks.
+	id, mayLeave := member.ID, c.assessCopies(member.ID, change.Copies).subject.IsSilent && (change.AllowHistoryLoss || c.keepsWindow(nil, member.History))
 	member.Retiring = true
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
 	return nil
@@ -110,7 +110,7 @@ func setMember(c *Configuration, change Change) error {
 	case "sync_eligible":
 		return c.setSyncEligible(member, change.Value)
 	case "history":
-		return c.setMemberHistory(member, change.Value)
+		return c.setMemberHistory(member, change.Value, change.Copies)
 	default:
 		return Refuse("unknown member key %q; expected sync_eligible or history", change.Key)
 	}
@@ -137,7 +137,7 @@ func (c *Configuration) setSyncEligible(member *Member, value string) error {
 	return nil
 }
 
-func (c *Configuration) setMemberHistory(member *Member, value string) error {
+func (c *Configuration) setMemberHistory(member *Member, value string, copies []Copy) error {
 	window, err := parseMemberHistory(value)
 	if err != nil {
 		return err
@@ -146,7 +146,12 @@ func (c *Configuration) setMemberHistory(member *Member, value string) error {
 		return ErrAlreadyDone
 	}
 	if !c.keepsWindow(window, member.History) {
-		member.ShortenedEpoch = c.Epoch + 1
+		member.ShortenedEpoch, member.ShortenedEnd = c.Epoch+1, ids.Point{}
+		for _, entry := range copies {
+			if entry.Member == member.ID && !entry.IsSilent && entry.Epoch == c.Epoch || entry.IsCurrent {
+				raisePoint(&member.ShortenedEnd, entry.Ranges.GetEnd())
+			}
+		}
 	}
 	member.History = window
 	return nil

@@ -66,10 +66,11 @@ func ParseHistoryWindow(text string) (HistoryWindow, error) {
 }
 
 func setPolicy(c *Configuration, change Change) error {
+	if change.Key == "archive_url" {
+		return c.requestArchiveURL(change)
+	}
 	previous := c.Policy
-	if err := c.Policy.setValue(change.Key, change.Value); err != nil && change.Key == "archive_url" {
-		return err // The value may hold a credential.
-	} else if err != nil {
+	if err := c.Policy.setValue(change.Key, change.Value); err != nil {
 		return Refuse("cannot set policy key %q to %q: %v", change.Key, change.Value, err)
 	}
 	if err := c.Policy.Validate(); err != nil {
@@ -97,12 +98,6 @@ func setPolicy(c *Configuration, change Change) error {
 			"wait for its switchover, or run `epochlog standby set %[1]s sync_eligible true` first", primary.Name)
 	}
 	c.clearUnusableSwitchoverTarget()
-	if c.Policy.Archive.URL != previous.Archive.URL {
-		c.Archive = Archive{Generation: c.Epoch + 1, FormerAncestors: c.Archive.listAllAncestors()}
-		for index := range c.Members {
-			c.Members[index].ArchiveHold = nil
-		}
-	}
 	return nil
 }
 

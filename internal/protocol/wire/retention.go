@@ -75,6 +75,8 @@ type Directory struct {
 	Verification Verification `json:"verification,omitzero"`
 	// UnverifiedArchive holds the archived records that this member is to read for Verification. Each position is an offset.
 	UnverifiedArchive ids.RangeSet `json:"unverified_archive,omitempty"`
+	// ArchiveHole is log that this member, the uploader, is to copy because no node that has it can upload it.
+	ArchiveHole ids.RangeSet `json:"archive_hole,omitempty"`
 }
 
 // Verification asks a member to read its log between From and To from the device. It starts again whenever Epoch changes.
