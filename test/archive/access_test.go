@@ -28,6 +28,7 @@ func TestEmptiedStoreIsRefilledAfterARestart(t *testing.T) {
 	for _, name := range nodeNames {
 		f.Must(f.Start(name))
 	}
+	f.AwaitStatus("writes are accepted", func(status *admin.Status) bool { return status.Writable })
 	f.appendRecords(1)
 	f.awaitComplete()
 }
