@@ -235,7 +235,7 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 	task := &archive.Task{
 		Log: ids.DefaultLog, Branch: archive.Branch{Terms: w.terms, Kind: configuration.LogKind, TrimOffset: configuration.ForcedTrimOffset},
 		Saved: local.Saved, Absent: local.Absent, Unowed: configuration.Baseline.Absent, StartOffset: configuration.Archive.StartOffset, ForcedTerm: configuration.ForcedTerm,
-		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(),
+		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.

@@ -139,6 +139,11 @@ func (k *Keeper) UpdateAges(r *Replica) {
 	for _, sample := range k.primaryAges[:arrivedCount] {
 		k.ages.insert(sample)
 	}
+	for _, inherited := range r.Configuration.Archive.InheritedAges {
+		if end := inherited.End; end.Position <= r.Saved.Position {
+			k.ages.insert(ageSample{end.Position, end.Offset, k.log.GetState().Terms.FindTermBefore(end.Position), r.Now.Add(-inherited.Age)})
+		}
+	}
 	savedBy := r.Now
 	if k.primaryAges = k.primaryAges[arrivedCount:]; len(k.primaryAges) > 0 {
 		savedBy = k.primaryAges[0].savedBy

@@ -42,8 +42,31 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	}
 	genesis.Epoch, genesis.LogKind, genesis.TrimOffset, genesis.ForcedTrimOffset = ids.Epoch(continuation.Term), snapshot.Branch.Kind, trimOffset, trimOffset
 	genesis.Archive.Ancestors, genesis.Archive.StartOffset = continuation.Ancestors, min(firstOffset, snapshot.Last.Start.Offset)
+	if err := inheritWindowStarts(ctx, genesis, snapshot); err != nil {
+		return nil, err
+	}
 	genesis.Baseline = topology.Baseline{} // The first primary finds out which log it has inherited.
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
+}
+
+// inheritWindowStarts keeps the windows of genesis from covering log that the lost cluster had trimmed, or released by age.
+func inheritWindowStarts(ctx context.Context, genesis *topology.Configuration, snapshot *archive.Snapshot) error {
+	trimOffset, err := snapshot.ReadNodeTrimOffset(ctx)
+	if err != nil {
+		return err
+	}
+	genesis.TrimOffset = max(genesis.TrimOffset, min(trimOffset, snapshot.Last.End.Offset))
+	for _, window := range genesis.Baseline.Windows {
+		if window.Age == 0 {
+			continue
+		}
+		end, err := snapshot.FindAgeLimit(ctx, window.Age)
+		if err != nil {
+			return err
+		}
+		genesis.Archive.InheritedAges = append(genesis.Archive.InheritedAges, topology.InheritedAge{End: end, Age: window.Age})
+	}
+	return nil
 }
 
 // writeLog stores batches as the saved log of a new data directory.

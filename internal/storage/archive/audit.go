@@ -65,7 +65,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 		return u.replaceStart(ctx, l, next)
 	}
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
-		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkFirstGap,
+		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkFirstGap, storeTrim,
 	} {
 		if stepError := step(ctx, l, source, task); errors.Is(stepError, ErrFull) { // Expiry needs the remaining steps.
 			err = stepError
@@ -134,9 +134,9 @@ func (u *Uploader) storeClaim(ctx context.Context, l *Log, _ Source, task *Task)
 		return err
 	}
 	u.start.forcedTerm = task.ForcedTerm
-	if isFound && newest.forcedTerm == task.ForcedTerm {
-		if u.start.releasedOffset = max(u.start.releasedOffset, newest.releasedOffset); newest.expired.Position > u.start.expired.Position {
-			u.start.expired = newest.expired
+	if stored := l.carryStart(newest, task.ForcedTerm); isFound && stored.forcedTerm == task.ForcedTerm {
+		if u.start.releasedOffset = max(u.start.releasedOffset, stored.releasedOffset); stored.expired.Position > u.start.expired.Position {
+			u.start.expired = stored.expired
 		}
 	} else if !u.audit.isStartKnown {
 		if u.start.expired, err = l.findFirstPoint(ctx); err != nil {

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
 // startNameFormat has the complements of the fields of a start, so that the newest sorts first.
 const startNameFormat = "%016x-%016x-%016x-%016x.json"
 
-var gapNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){1,2}\.json$`)
+var gapNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){1,2}(-[0-9a-f]{2})?\.json$`)
 
 // Claim is the log that an archive should have. It tells log that was given up from log that is lost.
 type Claim struct {
@@ -32,6 +33,8 @@ type Gap struct {
 	RecordedAt time.Time `json:"recorded_at"`
 	// Term wrote the batch that starts at To.
 	Term ids.Term `json:"term"`
+	// CopyNumber is positive if the record was stored again beside an unreadable one.
+	CopyNumber int `json:"copy_number,omitempty"`
 }
 
 func (g *Gap) getRanges() ids.RangeSet { return ids.NewRangeSet(ids.Range{First: g.From, End: g.To}) }
@@ -65,6 +68,19 @@ func (l *Log) findNewestStart(ctx context.Context, cluster ids.ClusterID) (newes
 		return start{ids.Term(^fields[0]), expired, ids.Offset(^fields[3])}, err == nil, err
 	}
 	return start{}, false, nil
+}
+
+// carryStart returns what stored says of the log that the override of forcedTerm has kept.
+func (l *Log) carryStart(stored start, forcedTerm ids.Term) start {
+	index := slices.IndexFunc(l.terms, func(term record.TermStart) bool { return term.Term >= forcedTerm })
+	if stored.forcedTerm >= forcedTerm || index < 0 {
+		return stored
+	}
+	fork := l.terms[index].Start
+	if fork.Position < stored.expired.Position {
+		stored.expired = fork
+	}
+	return start{forcedTerm, stored.expired, min(stored.releasedOffset, fork.Offset)}
 }
 
 // ReadClaim returns the claim that the store records.
@@ -144,26 +160,46 @@ func (l *Log) listGaps(ctx context.Context) (gaps []Gap, err error) {
 }
 
 func (g *Gap) getKey(l *Log) string {
-	return fmt.Sprintf("%s/gaps/%016x-%016x-%016x.json", l.getDirectory(), g.To.Offset, g.Term, g.From.Offset)
-}
-
-func (l *Log) writeGap(ctx context.Context, gap Gap) error {
-	return ignoreExisting(writeDocument(ctx, l.archive.store, gap.getKey(l), gap))
-}
-
-// FindFirstClaimed returns the lowest offset, from minOffset on, that an object has or should have.
-func (l *Log) FindFirstClaimed(ctx context.Context, minOffset ids.Offset) (ids.Offset, error) {
-	first, err := l.FindFirstOffset(ctx, minOffset)
-	if errors.Is(err, ErrNotFound) {
-		first = ids.UnboundedOffset
-	} else if err != nil {
-		return 0, err
+	name := fmt.Sprintf("%s/gaps/%016x-%016x-%016x", l.getDirectory(), g.To.Offset, g.Term, g.From.Offset)
+	if g.CopyNumber > 0 {
+		name += fmt.Sprintf("-%02x", g.CopyNumber)
 	}
-	claim, err := l.ReadClaim(ctx)
-	for _, claimed := range claim.GetRanges() {
-		if claimed.End.Offset > minOffset {
-			return min(first, max(claimed.First.Offset, minOffset)), err
+	return name + ".json"
+}
+
+// writeGap uses the first key that has no unreadable object. If there is none, the gap counts as lost log, and uploads go on.
+func (l *Log) writeGap(ctx context.Context, gap Gap) error {
+	for gap.CopyNumber = 0; gap.CopyNumber <= maxCopyNumber; gap.CopyNumber++ {
+		if err := writeDocument(ctx, l.archive.store, gap.getKey(l), gap); !errors.Is(err, ErrExists) {
+			return err
+		}
+		if err := readDocument(ctx, l.archive.store, gap.getKey(l), new(Gap)); !isUnreadable(err) {
+			return err
 		}
 	}
-	return first, err
+	return nil
+}
+
+// FindFirstClaimed returns the lowest offset, from minOffset on, that an object has or should have. It skips
+// an ancestor's objects once their log has expired, since they outlast this cluster's later ones.
+func (l *Log) FindFirstClaimed(ctx context.Context, minOffset ids.Offset) (ids.Offset, error) {
+	claim, err := l.ReadClaim(ctx)
+	if err != nil {
+		return 0, err
+	}
+	first := ids.UnboundedOffset
+	for segment, err := range l.ListSegments(ctx, minOffset) {
+		if err != nil {
+			return 0, err
+		} else if !l.isInherited(&segment) || segment.End.Position > claim.Expired.Position {
+			first = max(segment.Start.Offset, minOffset)
+			break
+		}
+	}
+	for _, claimed := range claim.GetRanges() {
+		if claimed.End.Offset > minOffset {
+			return min(first, max(claimed.First.Offset, minOffset)), nil
+		}
+	}
+	return first, nil
 }

@@ -127,6 +127,15 @@ func (s *Snapshot) ListRanges(ctx context.Context) (readable, cold ids.RangeSet,
 	return listed.getReadable().Intersect(visible), listed.getUnreadable(ErrCold).Intersect(visible), nil
 }
 
+// FindAgeLimit returns the end of the last segment that is older than the newest record by more than age, or the zero Point.
+func (s *Snapshot) FindAgeLimit(ctx context.Context, age time.Duration) (ids.Point, error) {
+	before, _, err := s.searchSegments(ctx, func(segment *Segment) bool { return segment.UnixNano >= s.Last.UnixNano-age.Nanoseconds() })
+	if before == nil {
+		return ids.Point{}, err
+	}
+	return before.End, nil
+}
+
 // GetCluster returns the cluster whose archive this is.
 func (s *Snapshot) GetCluster() ids.ClusterID { return s.archive.Cluster }
 

@@ -41,6 +41,8 @@ type Task struct {
 	Unowed ids.RangeSet
 	// StartOffset gives up the log before it that the archive lacks when it reaches that offset.
 	StartOffset ids.Offset
+	// NodeTrimOffset is the TrimOffset of the configuration. Only that of Branch hides archived records.
+	NodeTrimOffset ids.Offset
 	// Released is that of topology.Archive.
 	Released ids.RangeSet
 	// ForcedTerm is the last term that an override began, or 0.

@@ -93,7 +93,7 @@ func (l *Log) refreshClaim(ctx context.Context, claim *Claim, previous, next *Se
 // addHole reports the log between previous, which may be nil, and next.
 func addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Segment) {
 	hole := ids.Range{First: claim.Expired, End: next.Start}
-	if previous != nil && previous.End.Position > hole.First.Position {
+	if previous != nil {
 		hole.First = previous.End
 	}
 	missing := ids.NewRangeSet(hole).Intersect(claim.GetRanges())
@@ -101,8 +101,12 @@ func addHole(check *wire.ArchiveCheck, claim *Claim, previous, next *Segment) {
 		check.Problems = append(check.Problems, wire.ArchiveProblem{First: lost.First.Offset, End: lost.End.Offset, Reason: "the objects are missing"})
 	}
 	for _, gap := range ids.NewRangeSet(hole).Subtract(missing) {
+		reason := "released before it was archived"
+		if gap.End.Position <= claim.Expired.Position {
+			reason = "expired"
+		}
 		if previous != nil {
-			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: gap.First.Offset, End: gap.End.Offset, Reason: "released before it was archived"})
+			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: gap.First.Offset, End: gap.End.Offset, Reason: reason})
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package provision
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/storage/archive"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
+)
+
+// openHourlyLog has segmentCount finished segments of one record, each an hour after the last.
+func openHourlyLog(t *testing.T, segmentCount int) *wal.Log {
+	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = log.Close() })
+	appendBatch := func(kind record.Kind, recordCount int, encode func([]byte) []byte) {
+		state := log.GetState()
+		require.NoError(t, log.Append(record.Seal(encode(make([]byte, record.HeaderSize)), record.Header{
+			PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: 1, Start: state.End, Kind: kind,
+			UnixNano: int64(int(state.End.Offset)+recordCount) * time.Hour.Nanoseconds(),
+		}).Bytes))
+	}
+	entry := record.Entry{RecordCount: 1, Payload: record.Payload{}.AppendRecord([]byte("record"))}
+	for index := range segmentCount + 1 {
+		if index > 0 {
+			appendBatch(record.KindRecords, 1, entry.AppendTo)
+		}
+		appendBatch(record.KindCheckpoint, 0, (&record.Checkpoint{Terms: log.GetState().Terms}).AppendTo)
+	}
+	require.NoError(t, log.Flush())
+	return log
+}
+
+func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
+	store, log := new(archive.MemoryStore), openHourlyLog(t, 10)
+	created, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost"})
+	require.NoError(t, err)
+	task := &archive.Task{
+		Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords}, Saved: log.GetState().End.Position,
+		NodeTrimOffset: 3, AuditInterval: time.Second, ReadClock: time.Now,
+	}
+	for uploader := archive.NewUploader(nil); uploader.HasWork(log, task); {
+		require.NoError(t, uploader.Advance(t.Context(), created, log, task))
+	}
+	snapshot, err := archive.ReadSnapshot(t.Context(), store, "")
+	require.NoError(t, err)
+	description := loadSample(t)
+	description.Policy.History = topology.HistoryWindow{Age: 150 * time.Minute}
+	restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", snapshot)
+	require.NoError(t, err)
+
+	genesis := restored.Genesis
+	require.Equal(t, "TrimOffset and ForcedTrimOffset", []ids.Offset{genesis.TrimOffset, genesis.ForcedTrimOffset}, []ids.Offset{3, 0})
+	require.Equal(t, "end of the log that is older than the window", genesis.Archive.InheritedAges[0].End.Offset, 7)
+}
