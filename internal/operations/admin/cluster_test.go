@@ -19,6 +19,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/wait"
 	"github.com/epochlog/epochlog/internal/witness"
 )
 
@@ -35,6 +36,7 @@ type fakeCluster struct {
 type fakeProcess struct {
 	ProcessStatus
 	isKilled, isFrozen bool
+	replyDelay         time.Duration
 	// serve answers every path except PathProcess. An error breaks the connection.
 	serve func(*http.Request) (status int, body any, err error)
 }
@@ -168,6 +170,9 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 		trace.GotConn(httptrace.GotConnInfo{})
 	}
 	var err error
+	if process.replyDelay > 0 && wait.Sleep(request.Context(), process.replyDelay) != nil {
+		return nil, request.Context().Err()
+	}
 	status, body := http.StatusOK, any(process.ProcessStatus)
 	if request.URL.Path != PathProcess {
 		if status, body, err = process.serve(request); err != nil {

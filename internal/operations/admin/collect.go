@@ -23,8 +23,12 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 // collectStatus is GetStatus, except that it returns a partial status as soon
 // as isSufficient, if not nil, accepts one.
 func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) bool) (*Status, error) {
+	return c.collectStatusWithin(ctx, c.ReplyTimeout, isSufficient)
+}
+
+func (c *Client) collectStatusWithin(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
 	round := &statusRound{
-		client: c, replies: replySet{}, requested: map[wire.Endpoint]bool{},
+		client: c, timeout: replyTimeout, replies: replySet{}, requested: map[wire.Endpoint]bool{},
 		arrivals: make(chan arrival), done: make(chan struct{}),
 	}
 	defer close(round.done)
@@ -59,6 +63,7 @@ func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) b
 // statusRound is one request to each known process.
 type statusRound struct {
 	client    *Client
+	timeout   time.Duration
 	requested map[wire.Endpoint]bool
 	replies   replySet
 	arrivals  chan arrival
@@ -77,7 +82,7 @@ func (r *statusRound) requestStatuses(ctx context.Context, endpoints []wire.Endp
 		}
 		r.requested[endpoint] = true
 		go func() {
-			process, err := r.client.fetchProcessStatus(ctx, endpoint)
+			process, err := r.client.fetchProcessStatus(ctx, r.timeout, endpoint)
 			select {
 			case r.arrivals <- arrival{endpoint, processReply{process, err}}:
 			case <-r.done:
@@ -113,13 +118,13 @@ func (r *statusRound) finish(configuration *topology.Configuration) (*Status, er
 	return nil, fmt.Errorf("no process of the cluster reported its status (%s)", strings.Join(descriptions, "; "))
 }
 
-func (c *Client) fetchProcessStatus(ctx context.Context, endpoint wire.Endpoint) (*ProcessStatus, error) {
+func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) (*ProcessStatus, error) {
 	path := PathProcess
 	if known := c.LearnConfiguration(nil); known != nil {
 		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
 	}
 	process := &ProcessStatus{}
-	if err := c.callEndpoint(ctx, c.ReplyTimeout, endpoint.Address, path, nil, process); err != nil {
+	if err := c.callEndpoint(ctx, timeout, endpoint.Address, path, nil, process); err != nil {
 		return nil, err
 	}
 	c.LearnConfiguration(process.Configuration)

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -13,6 +15,9 @@ import (
 // epochPropagationTimeout is how long the members get to learn of the newest epoch
 // before their copies of the log count as missing.
 const epochPropagationTimeout = 500 * time.Millisecond
+
+// slowReplyTimeout replaces ReplyTimeout in the last status round before a refusal. All rounds fit in a witness's timeout for a change.
+const slowReplyTimeout = 3 * time.Second
 
 // Committer commits changes. A witness.Server is one.
 type Committer interface {
@@ -74,6 +79,13 @@ func (c *Client) guardChange(ctx context.Context, change topology.Change, planne
 	deadline := time.Now().Add(epochPropagationTimeout) // A slow first round must leave time for a second.
 	for err == nil && len(findHistoryLoss(status, planned.Previous, change)) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval) == nil {
 		status, err = c.collectStatus(ctx, isSufficient)
+	}
+	// A member that misses ReplyTimeout may only be busy, which is no reason to refuse.
+	if err == nil && slices.ContainsFunc(status.Members, func(member MemberStatus) bool { return !member.Reachable }) && isRefused(status, change, planned.Previous, planned.Current) {
+		retryCtx, cancel := context.WithTimeout(ctx, slowReplyTimeout+c.ReplyTimeout)
+		defer cancel()
+		retried, _ := c.collectStatusWithin(retryCtx, slowReplyTimeout, isSufficient) // Without it, the refusal stands.
+		status = cmp.Or(retried, status)
 	}
 	if err != nil {
 		return nil, witness.ErrUnavailable // With a configuration, only the end of ctx fails it.

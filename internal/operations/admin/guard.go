@@ -64,6 +64,11 @@ func isDecided(status *Status, change topology.Change, previous, next *topology.
 		hasFullEvidence(status, previous, change)
 }
 
+// isRefused reports whether status lacks an answer without which the guards or the witness refuse change.
+func isRefused(status *Status, change topology.Change, previous, next *topology.Configuration) bool {
+	return findObstacle(status, change, previous, next) != "" || !change.AllowHistoryLoss && len(findHistoryLoss(status, previous, change)) > 0
+}
+
 func findSwitchoverObstacle(status *Status, next *topology.Configuration) string {
 	if status.primary == nil {
 		return fmt.Sprintf("a switchover needs the primary's consent, but %s", status.Reason)

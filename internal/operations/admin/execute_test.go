@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/epochlog/epochlog/internal/protocol/topology"
+)
+
+func TestSlowStatusReplyDoesNotRefuseAChange(t *testing.T) {
+	for _, change := range []topology.Change{{Kind: topology.KindRequestSwitchover, Name: "main-2"}, newRemoval("east-1")} {
+		for _, name := range []string{"main-1", "main-2"} {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newFakeCluster(t, "main-1", "main-2", "main-3", "east-1")
+				cluster.processes[name].replyDelay = 2 * DefaultReplyTimeout
+				_, _, err := executeChange(t, cluster, ChangeRequest{Change: change})
+				expectEqual(t, "error with a slow "+name, nil, err)
+
+				cluster.processes[name].replyDelay = 60 * DefaultReplyTimeout
+				_, committer, _ := executeChange(t, cluster, ChangeRequest{Change: change})
+				expectEqual(t, "epoch with a silent "+name, 2, committer.configuration.Epoch)
+			})
+		}
+	}
+}
