@@ -37,7 +37,7 @@ func TestPipelineAndReaderOutliveFailovers(t *testing.T) {
 	cluster := clustertest.Start(t, nil)
 	c, ctx := cluster.NewClient(), cluster.NewContext()
 	faults := []func(primary string){
-		func(string) { cluster.MustRun("", "switchover", "--yes") },
+		func(string) { cluster.MustRunWhenReachable("switchover", "--yes") },
 		func(primary string) { cluster.Must(cluster.Pause(primary)) },
 		func(primary string) { cluster.Must(cluster.Kill(primary)) },
 	}

@@ -6,14 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 func newRandomBytes(byteCount int) []byte {
@@ -36,14 +40,21 @@ func verifyRecord(ctx context.Context, c *client.Client, offset client.Offset, e
 // A GetBounds frame that is written during a large append must not land inside it.
 func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, nil)
+	topology := clustertest.NewStableTopology()
+	topology.Policy.FailureTimeout = time.Minute // A failover would close the connection.
+	cluster := clustertest.Start(t, topology)
 	options, err := client.LoadOptions(cluster.GetContextPath())
 	cluster.Must(err)
-	options.Hooks.OnConnectionError = func(node string, err error) { t.Errorf("the connection to %s failed: %v", node, err) }
+	options.Hooks.OnConnectionError = func(node string, err error) {
+		// A node closes a connection at an invalid frame. A timeout shows only that the machine is busy.
+		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, os.ErrDeadlineExceeded) && !strings.HasPrefix(err.Error(), "no answer") {
+			t.Errorf("the connection to %s failed: %v", node, err)
+		}
+	}
 	c, err := client.New(options)
 	cluster.Must(err)
 	defer c.Close()
-	ctx, cancel := context.WithCancel(cluster.NewContext())
+	ctx, reportProgress, cancel := wait.WithProgressTimeout(t.Context(), clustertest.Timeout)
 	var group errgroup.Group
 	group.Go(func() error {
 		for {
@@ -60,10 +71,10 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 		for _, mebibytes := range []int{2, 15, 5, 9} {
 			data := source[len(source)-mebibytes<<20:]
 			offset, err := c.Append(ctx, data)
-			if err == nil {
+			if reportProgress(); err == nil {
 				err = verifyRecord(ctx, c, offset, data)
 			}
-			if err != nil {
+			if reportProgress(); err != nil {
 				return err
 			}
 		}
@@ -106,10 +117,16 @@ func TestThousandsOfGoroutinesAppendPipelineAndReadOnOneClient(t *testing.T) {
 		return source[goroutine:][:byteCount]
 	}
 	offsets := make([][appendsPerGoroutine]client.Offset, goroutineCount)
-	group, ctx := errgroup.WithContext(cluster.NewContext())
+	ctx, reportProgress, cancel := wait.WithProgressTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	for goroutine := range goroutineCount {
 		group.Go(func() error {
-			getOwnRecord := func(index int) []byte { return getRecord(goroutine, index) }
+			defer reportProgress()
+			getOwnRecord := func(index int) []byte {
+				reportProgress()
+				return getRecord(goroutine, index)
+			}
 			if err := appendRecords(ctx, c, goroutine%2 == 1, getOwnRecord, offsets[goroutine][:]); err != nil {
 				return err
 			}

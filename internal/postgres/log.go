@@ -8,6 +8,7 @@ import (
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/network/poller"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 // queryTimeout exceeds the time for which a node holds its reply to a wire.ReceiverQuery.
@@ -88,12 +89,8 @@ func describeLog(ctx context.Context, log receiverLog) (bounds client.Bounds, pr
 // withProgressTimeout returns a context that ends once the returned log has delivered no record for timeout.
 // A fixed deadline would never suffice to read a WAL record of 1 GB over a slow link.
 func withProgressTimeout(ctx context.Context, log receiverLog, timeout time.Duration) (context.Context, progressLog, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %s: %w", timeout, context.DeadlineExceeded)) })
-	return ctx, progressLog{log, func() { timer.Reset(timeout) }}, func() {
-		timer.Stop()
-		cancel(nil)
-	}
+	ctx, reportProgress, cancel := wait.WithProgressTimeout(ctx, timeout)
+	return ctx, progressLog{log, reportProgress}, cancel
 }
 
 // progressLog calls onRecord for each record that is read.

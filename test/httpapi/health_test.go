@@ -33,7 +33,7 @@ func TestHealthListener(t *testing.T) {
 	awaitStatus("witness-3", "/metrics", http.StatusNotFound)
 	awaitStatus("east-1", "/standby?max_lag=2s", http.StatusOK)
 
-	cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-1"))
+	clustertest.WaitUntil(t, func() error { return cluster.RemoveStandby(cluster.NewContext(), "east-1") }) // It is refused while a node is stalled.
 	awaitStatus("east-1", "/readyz", http.StatusServiceUnavailable)
 	awaitStatus("east-1", "/livez", http.StatusOK)
 	cluster.Must(cluster.Kill("witness-1", "witness-2"))

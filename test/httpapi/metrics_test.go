@@ -68,14 +68,20 @@ func TestMetrics(t *testing.T) {
 		cluster.MustRun("", "policy", "set", "archive_url", "none", "--allow-history-loss", "--yes", "--wait")
 		cluster.Must(cluster.Kill("east-1"))
 		cluster.MustRun(strings.Repeat(strings.Repeat("a", 1<<10)+"\n", 3<<10), "append")
-		if held := regexp.MustCompile(`epochlog_standby_held_bytes\{member="east-1"\} \d\.\d+e\+06`); !held.MatchString(scrape("main-1")) {
-			t.Errorf("metrics do not match %s:\n%s", held, scrape("main-1"))
-		}
-		cluster.Must(cluster.RemoveStandby(cluster.NewContext(), "east-1"))
-		for _, name := range []string{"main-1", "main-2", "witness-1"} {
-			if text := scrape(name); strings.Contains(text, "east-1") {
-				t.Errorf("%s still exports a series of east-1:\n%s", name, text)
+		clustertest.WaitUntil(t, func() error {
+			if held, text := regexp.MustCompile(`epochlog_standby_held_bytes\{member="east-1"\} \d\.\d+e\+06`), scrape("main-1"); !held.MatchString(text) {
+				return fmt.Errorf("metrics do not match %s:\n%s", held, text)
 			}
+			return nil
+		})
+		clustertest.WaitUntil(t, func() error { return cluster.RemoveStandby(cluster.NewContext(), "east-1") }) // It is refused while a node is stalled.
+		for _, name := range []string{"main-1", "main-2", "witness-1"} {
+			clustertest.WaitUntil(t, func() error {
+				if text := scrape(name); strings.Contains(text, "east-1") {
+					return fmt.Errorf("%s still exports a series of east-1:\n%s", name, text)
+				}
+				return nil
+			})
 		}
 	})
 }

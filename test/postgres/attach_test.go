@@ -127,7 +127,7 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 		f.cluster.Must(fault.end(failed))
 	}
 	f.cluster.AwaitHealthy()
-	f.cluster.MustRun("", "switchover", "--yes")
+	f.cluster.MustRunWhenReachable("switchover", "--yes")
 	transactions.awaitProgress()
 	f.awaitDatabase("the receiver runs in the primary", func(database *admin.DatabaseStatus) bool {
 		return database.IsEmbedded && database.Receiver == f.cluster.GetStatus().Primary && database.Synchronous != nil && *database.Synchronous
@@ -191,7 +191,7 @@ func TestPostgresStatusShowsWhetherCommitsAreProtected(t *testing.T) {
 
 	// The log's primary is a spare like any other, and the log keeps the receiver's reports through a switchover.
 	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--wait")
-	f.cluster.MustRun("", "switchover", "--yes")
+	f.cluster.MustRunWhenReachable("switchover", "--yes")
 	f.awaitDatabase("attached, with a spare", func(database *admin.DatabaseStatus) bool { return database.Attached && database.SpareCount == 1 })
 	third.stop(syscall.SIGTERM)
 	primary.changeSetting("synchronous_commit", "on")

@@ -25,7 +25,9 @@ const (
 // episode is one round of overlapping faults.
 type episode struct {
 	*scheduler
-	random *rand.Rand
+	// resetTimeout restarts the timeout of the episode, for one that has a fixed amount of work and injects no fault.
+	resetTimeout func()
+	random       *rand.Rand
 	// configuration is the one at the start of the episode.
 	configuration *topology.Configuration
 	// The disks that were replaced so far, which the fault model limits.

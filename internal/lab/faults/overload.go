@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/history"
+	"github.com/epochlog/epochlog/internal/wait"
 )
 
 const (
@@ -41,8 +42,11 @@ func (e *episode) overloadClient(ctx context.Context) error {
 	for range overloadRounds {
 		for index, goroutineCount := range []int{overloadFactor * fittingCount, fittingCount} {
 			start := time.Now()
-			round, cancel := context.WithTimeout(ctx, recoveryTimeout/4)
-			err := e.session.appendConcurrently(round, overloaded, goroutineCount, overloadRecordCount, overloadRecordBytes)
+			round, reportProgress, cancel := wait.WithProgressTimeout(ctx, recoveryTimeout/4)
+			err := e.session.appendConcurrently(round, overloaded, goroutineCount, overloadRecordCount, overloadRecordBytes, func() {
+				reportProgress()
+				e.resetTimeout()
+			})
 			if cancel(); err != nil {
 				return fmt.Errorf("append %d records from %d goroutines through one client: %w", overloadRecordCount, goroutineCount, err)
 			}
@@ -58,7 +62,7 @@ func (e *episode) overloadClient(ctx context.Context) error {
 	return nil
 }
 
-func (s *Session) appendConcurrently(ctx context.Context, through *client.Client, goroutineCount, recordCount, recordBytes int) error {
+func (s *Session) appendConcurrently(ctx context.Context, through *client.Client, goroutineCount, recordCount, recordBytes int, onSaved func()) error {
 	var group errgroup.Group
 	for first := range goroutineCount {
 		group.Go(func() error {
@@ -67,6 +71,7 @@ func (s *Session) appendConcurrently(ctx context.Context, through *client.Client
 				if err := s.appendChecked(ctx, through, data); err != nil {
 					return err
 				}
+				onSaved()
 			}
 			return nil
 		})

@@ -50,7 +50,7 @@ func (s *scheduler) restoreRetention(ctx context.Context) error {
 }
 
 func (e *episode) appendFiller(ctx context.Context, byteCount int64) error {
-	return e.session.appendConcurrently(ctx, e.session.client, fillerConcurrency, int(byteCount/fillerRecordBytes), fillerRecordBytes)
+	return e.session.appendConcurrently(ctx, e.session.client, fillerConcurrency, int(byteCount/fillerRecordBytes), fillerRecordBytes, func() {})
 }
 
 // waitForStandby returns the position of the saved log's end as it was at the

@@ -93,23 +93,23 @@ func (i *Injector) RunSchedule(ctx context.Context, schedule Schedule) {
 }
 
 func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	ctx, resetTimeout, cancel := wait.WithProgressTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	status, err := s.waitForRecovery(ctx)
 	if err != nil {
-		return err
+		return errors.Join(err, context.Cause(ctx))
 	}
 	kind := s.Episodes[(number-1)%uint64(len(s.Episodes))]
 	s.Log("episode %d (%s): epoch %d, commit set %s, saved offset %d",
 		number, kind, status.Epoch, strings.Join(status.Configuration.ListCommitSetNames(), " "), s.session.checker.GetFloor())
 	// A source for each episode keeps one different draw from changing the rest.
-	e := &episode{scheduler: s, random: rand.New(rand.NewPCG(s.Seed, number)), configuration: status.Configuration}
+	e := &episode{scheduler: s, random: rand.New(rand.NewPCG(s.Seed, number)), configuration: status.Configuration, resetTimeout: resetTimeout}
 	for _, step := range []func(context.Context) error{
 		func(ctx context.Context) error { return episodeKinds[kind](e, ctx) },
 		s.restoreRetention, s.restoreMembership, s.waitForProgress, s.session.waitForSharedClients,
 	} {
 		if err := step(ctx); err != nil {
-			return err
+			return errors.Join(err, context.Cause(ctx))
 		}
 	}
 	return nil

@@ -54,10 +54,10 @@ func (c *Configuration) startOver(change Change) error {
 		primary = change.Evidence.FindReport(c.Primary().Member)
 	}
 	switch {
-	case primary == nil || primary.Process != c.Primary():
-		return Refuse(prefix + "the primary must be reachable")
 	case c.Database != nil:
 		return Refuse(prefix + "first run `epochlog postgres detach`")
+	case primary == nil || primary.Process != c.Primary():
+		return Refuse(prefix + "the primary must be reachable")
 	case primary.HasReceiver:
 		return Refuse(prefix + "first stop the receiver")
 	case change.Offset < primary.End.Offset:
