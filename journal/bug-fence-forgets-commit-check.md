@@ -8,6 +8,6 @@
 
 **Fix.** The receiver stores it in the log, in a record that earlier releases skip. The fence reads that unless a receiver streams.
 
-**Cost.** One small record for each WAL segment, and after a change one for each append until the segment ends. A setting that changes while no receiver reaches the server cannot be seen.
+**Cost.** One small record for each WAL segment, and after a change one for each append until the segment ends. A setting that changes while no receiver reaches the server needed [another fix](bug-fence-ignores-reachable-primary.md).
 
 **Test.** `TestPostgresCommitCheckCoversOldConnectionsAndOutlastsTheReceiver`, `TestSourceStateFormatVersion4`

@@ -8,6 +8,6 @@
 
 **Fix.** On the same timeline, a server at another address than the last source needs the slot, an equal commit or 16 MiB of equal records.
 
-**Cost.** Such a database must be restored from the log. At the last source's own address, or on a new timeline, no evidence remains, and the flag is still the operator's word.
+**Cost.** Such a database must be restored from the log. [A later fix](bug-unproven-server-attaches.md) covers the last source's own address, and new timelines.
 
 **Test.** `TestPostgresRefusesAnUnprovenServerAtAnotherAddress`

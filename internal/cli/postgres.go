@@ -63,7 +63,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 	flags.StringVar(&options.DSN, "dsn", "", "libpq connection `string`; PGHOST, PGUSER, ~/.pgpass and the like also apply")
 	flags.StringVar(&options.Slot, "slot", "epochlog", "physical replication slot, created if missing")
 	flags.StringVar(&options.ApplicationName, "application-name", "epochlog", "`name` to list in synchronous_standby_names")
-	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a server that lacks transactions in the log, as after point-in-time recovery, or cannot prove that it has them")
+	flags.BoolVar(&options.AllowFork, "allow-fork", false, "follow a server that lacks transactions in the log, as after point-in-time recovery")
 	flags.Var((*units.Duration)(&options.AsyncTimeout), "async-timeout", "fail when commits have not had to wait for the receiver for this long; 0 never fails")
 	addAcceptAsyncFlag(flags, &options.AcceptedNames)
 	return command

@@ -24,10 +24,10 @@ func newPostgresFenceCommand() *cobra.Command {
 timeline, so that no further COMMIT returns on the old primary. The receiver
 continues once it reaches a promoted server. Repeating the command is safe.
 
-It refuses if the receiver has found a setting that lets the old primary's commits
+It refuses if it or the receiver finds a setting that lets the old primary's commits
 return without the log, unless --accept-async names it here or for the receiver.
 Here, "server" names the old primary's own settings, and "unverified" a primary
-that the receiver could not check.
+that answers but cannot be checked.
 
 With --dsn, it first checks that the replica's commits will wait for the receiver,
 and after fencing waits until the replica has replayed all WAL in the log.

@@ -114,6 +114,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 					merged.Exceptions = status.Exceptions
 				}
 				merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
+				merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
 				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
 				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 			}
@@ -122,6 +123,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 		if streaming.CheckID == g.checkID.Load() {
 			return streaming
 		} else if !wait.Receive(ctx, changed) {
+			streaming.CheckID = 0
 			if checkID := g.checkID.Load(); streaming.KeepaliveCheckID == checkID {
 				streaming.State, streaming.CheckID = wire.ReceiverQuery, checkID
 			}

@@ -182,6 +182,13 @@ func findDuplicateStandbys(standbyNames, receiverName string, connectedNames []s
 	return duplicates
 }
 
+// addException does nothing if report has an exception of that name.
+func addException(report *wire.ReceiverStatus, added wire.AsyncException) {
+	if !slices.ContainsFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == added.Name }) {
+		report.Exceptions = append(report.Exceptions, added)
+	}
+}
+
 // boundExceptions makes exceptions fit in a report. What replaces the excess has no name, so it cannot be accepted.
 func boundExceptions(exceptions []wire.AsyncException) []wire.AsyncException {
 	const keptCount = wire.MaxAsyncExceptions - 1

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	replayPollInterval = 100 * time.Millisecond
+	fenceApplicationName = "epochlog fence"
+	replayPollInterval   = 100 * time.Millisecond
 	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
 	stoppingTimeout = 2 * defaultConnectTimeout
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
@@ -116,17 +117,18 @@ func openLastSection(ctx context.Context, logClient *client.Client) (*archive, e
 	return a, err
 }
 
-// checkOldPrimary fails unless the receiver's last check has found that a fence would stop every COMMIT.
+// checkOldPrimary fails unless the last check, by a receiver or else by this process, has found that a fence would stop every COMMIT.
 // It adds the exceptions that are accepted for the receiver to options.
 func checkOldPrimary(ctx context.Context, logClient *client.Client, options *FenceOptions) (*wire.ReceiverStatus, error) {
 	reporter := logClient.NewReceiverReporter()
 	defer reporter.Close()
 	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
+	var probe primaryProbe
 	for startedAt := time.Now(); report.State == wire.ReceiverQuery; {
 		var err error
 		if report, err = queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
 			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
-		} else if report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming {
+		} else if report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
 			continue
 		}
 		// The receiver that made the last check may have ended.
@@ -139,7 +141,12 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			return nil, err
 		}
 		isShutDown := a.endsWithShutdown(ctx)
-		if stored.mergeInto(report, isShutDown); !isShutDown && slices.Contains(report.StoppingHosts, stored.Host) && time.Since(startedAt) < stoppingTimeout {
+		if report.State != wire.ReceiverStreaming {
+			stored.mergeInto(report, isShutDown)
+		}
+		probe.checkSource(ctx, a.systemID, stored, *options)
+		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
+		if (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
 			wait.Sleep(ctx, replayPollInterval)
 		}
@@ -218,7 +225,7 @@ func connectReplica(ctx context.Context, dsn string) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["application_name"], config.ValidateConnect = "epochlog fence", nil
+	config.RuntimeParams["application_name"], config.ValidateConnect = fenceApplicationName, nil
 	connected, err := connectSQL(ctx, databaseHost{Config: config, dsn: dsn})
 	return &replica{server: *connected}, err
 }

@@ -77,11 +77,29 @@ func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing, stopping 
 		_, isAnswer := errors.AsType[*pgconn.PgError](err)
 		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) || errors.Is(err, errFenceBypassed) {
 			refusing = append(refusing, identifyHost(hosts[index]))
-		} else if isAnswer && strings.Contains(err.Error(), "is shutting down") { // A server that is starting has the same SQLSTATE.
+		} else if isShuttingDown(err) {
 			stopping = append(stopping, identifyHost(hosts[index]))
 		}
 	}
 	return refusing, stopping
+}
+
+func isShuttingDown(err error) bool {
+	return hasSQLState(err, classShutdown) && strings.Contains(err.Error(), "is shutting down") // A server that is starting has the same SQLSTATE.
+}
+
+// listCheckedHosts returns the hosts that accepted the login, and are standbys or may not continue the log.
+func (e hostErrors) listCheckedHosts(hosts []databaseHost) (checked []string) {
+	for index, err := range e {
+		if errors.Is(err, errStandbyServer) || isServerRefused(err) {
+			checked = append(checked, identifyHost(hosts[index]))
+		}
+	}
+	return checked
+}
+
+func isServerRefused(err error) bool {
+	return errors.Is(err, errFenced) || errors.Is(err, ErrMismatch) || errors.Is(err, errNotFencedIn)
 }
 
 // identifyHost is formatHost, with this machine's name if the address means another server on each machine.

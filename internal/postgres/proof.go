@@ -31,6 +31,8 @@ const (
 	evidenceComplete
 	// evidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
 	evidenceCheckpoint
+	// evidenceCompleteCheckpoint is both of those.
+	evidenceCompleteCheckpoint
 	evidenceUnique
 )
 
@@ -42,10 +44,8 @@ func newDivergenceError(position Position) error {
 	return fmt.Errorf("%w: the server's WAL before %s differs, so the server is a copy that diverged; %s", ErrMismatch, position, adviceToRestore)
 }
 
-// proveSharedWAL fails unless the server has the log's WAL up to shared, of which compareWAL has found too little. System ID, history and
-// LSN are all equal for two copies that were promoted at one point, or started without a recovery.
-// journal/postgres-timelines.md explains what counts as proof.
-func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Position, found evidence) error {
+// checkContinuation fails if the server's WAL after shared is missing, or does not link to the log's.
+func (a *archive) checkContinuation(ctx context.Context, source *server, shared Position) error {
 	if source.slotStart > shared.LSN {
 		// Another receiver may have moved the slot, and let the server recycle the WAL, since the log was read.
 		if bounds, err := a.getBounds(ctx); err != nil || bounds.SavedOffset > a.endOffset {
@@ -67,14 +67,31 @@ func (a *archive) proveSharedWAL(ctx context.Context, source *server, shared Pos
 			}
 		}
 	}
-	if source.hasConfirmed(shared) {
+	return nil
+}
+
+// checkIdentity fails unless found, the slot or the start time rules out a copy that wrote other records of equal lengths.
+// No WAL would show the seam between two such servers, so not even AllowFork overrides it.
+// journal/postgres-timelines.md explains what counts as proof.
+func (a *archive) checkIdentity(ctx context.Context, source *server, shared Position, found evidence, last sourceState) error {
+	required := evidenceCompleteCheckpoint
+	if source.flushed.Timeline > a.last.Timeline {
+		// A promoted or restored server has no slot, and a new backup may hold no commit.
+		if required = evidenceComplete; a.isSuffix {
+			required = evidenceCheckpoint
+		}
+	} else if source.hasMovedFrom(last.Host) {
+		required = evidenceUnique
+	}
+	if found >= required || source.hasConfirmed(shared) {
 		return nil
 	}
-	if found == evidenceComplete && !a.isSuffix && source.flushed.Timeline > shared.Timeline {
-		return nil // A promoted server has no slot. It still has to pass checkSuccession.
+	if isSame, err := source.hasStartTime(ctx, last.StartedAt); isSame || err != nil && !isLoginRefused(err) {
+		return err
 	}
-	return fmt.Errorf("%w before %s, because it has recycled that WAL and has no slot that confirmed it; if it is the database that wrote it, or was recovered from this log, pass --allow-fork; otherwise %s",
-		errUnproven, shared, adviceToRestore)
+	return fmt.Errorf("%w before %s: that came from %s, and this server has neither the slot nor a commit of it; %s, with wal_keep_size set; "+
+		"or to keep this server's data instead, start the log over with `epochlog trim`, and take a new base backup",
+		errUnproven, shared, cmp.Or(last.Host, "an unknown host"), adviceToRestore)
 }
 
 // hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to shared.
@@ -124,8 +141,10 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 			return evidenceUnique, nil // A bulk load must not delay a failover by all of its WAL.
 		}
 	}
-	if comparedBytes > 0 {
-		found = max(found, evidenceComplete)
+	if found == evidenceCheckpoint {
+		found = evidenceCompleteCheckpoint
+	} else if comparedBytes > 0 {
+		found = evidenceComplete
 	}
 	return found, nil
 }

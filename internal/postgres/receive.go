@@ -67,7 +67,7 @@ type ReceiveOptions struct {
 	Slot string
 	// ApplicationName is the name for synchronous_standby_names.
 	ApplicationName string
-	// AllowFork follows a server that lacks WAL records in the log, or cannot prove that it has them.
+	// AllowFork follows a server that lacks WAL records in the log.
 	AllowFork bool
 	// AsyncTimeout, if positive, is how long the server may let commits return
 	// without waiting for the receiver before Receive fails.
@@ -240,6 +240,7 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) 
 		if conn == nil {
 			r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 				status.RefusingHosts, status.StoppingHosts = failures.listRefusingHosts(hosts)
+				status.CheckedHosts = failures.listCheckedHosts(hosts)
 			})
 			return failures
 		}
@@ -278,7 +279,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 		return err
 	}
 	lastHost := state.Host
-	state.Host, state.AcceptedNames = identifyHost(source.host), r.options.AcceptedNames
+	state.Host, state.User, state.AcceptedNames = identifyHost(source.host), source.host.User, r.options.AcceptedNames
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	current, err := source.readSettings(setupCtx)
 	if err != nil {
@@ -371,9 +372,8 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 		if source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(state.Host) && r.isLastSource(ctx, source, state) {
 			state.Host = identifyHost(source.host)
 		}
-		resumed, err = r.planResume(ctx, a, source, state.Host)
-		isRefused := errors.Is(err, errFenced) || errors.Is(err, ErrMismatch) || errors.Is(err, errNotFencedIn)
-		if isRefused && identifyHost(source.host) == state.Host && !slices.Contains(state.ExceptionNames, serverException) {
+		resumed, err = r.planResume(ctx, a, source, state)
+		if isServerRefused(err) && identifyHost(source.host) == state.Host && !slices.Contains(state.ExceptionNames, serverException) {
 			if current, readErr := source.readSettings(ctx); readErr == nil && current.checkSynchronous(r.options.ApplicationName) != nil {
 				err = fmt.Errorf("%w; %w", err, errFenceBypassed)
 			}

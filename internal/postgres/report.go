@@ -70,7 +70,8 @@ func (r *reporter) setProblem(state wire.ReceiverState, err error) {
 	r.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = state, describeProblem(err), "", 0
 		if state == wire.ReceiverSpare {
-			status.Exceptions, status.UnverifiedReason, status.RefusingHosts, status.StoppingHosts = nil, "", nil, nil // Another receiver checks the server from now on.
+			// Another receiver checks the server from now on.
+			status.Exceptions, status.UnverifiedReason, status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, "", nil, nil, nil
 		}
 	})
 }

@@ -62,8 +62,8 @@ func planStart(endOffset client.Offset, source *server) cursor {
 }
 
 // planResume returns the cursor after the log's last record, or an error if
-// the server may not continue the log. lastHost is that of the log's sourceState.
-func (r *receiver) planResume(ctx context.Context, a *archive, source *server, lastHost string) (cursor, error) {
+// the server may not continue the log. last is the log's sourceState.
+func (r *receiver) planResume(ctx context.Context, a *archive, source *server, last sourceState) (cursor, error) {
 	if err := a.checkDatabase(source); err != nil {
 		return cursor{}, err
 	}
@@ -78,18 +78,14 @@ func (r *receiver) planResume(ctx context.Context, a *archive, source *server, l
 	if err == nil {
 		found, err = a.compareWAL(ctx, source, shared)
 	}
-	if err == nil && found < evidenceCheckpoint {
-		if err = a.proveSharedWAL(ctx, source, shared, found); r.options.AllowFork && errors.Is(err, errUnproven) {
-			err = nil
-		}
+	if err == nil && (found < evidenceCheckpoint || found < evidenceUnique && source.slotStart > shared.LSN) {
+		err = a.checkContinuation(ctx, source, shared)
 	}
 	if err == nil {
-		err = r.checkSuccession(ctx, a, source, lastHost)
+		err = r.checkSuccession(ctx, a, source, last.Host)
 	}
-	// No WAL would show the seam between two servers on one timeline, so not even AllowFork accepts this.
-	if err == nil && source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(lastHost) && found != evidenceUnique && !source.hasConfirmed(shared) {
-		err = fmt.Errorf("%w before %s: that came from %s, and this server has neither the slot nor a commit of it; "+
-			"if it is the same server, connect to it under that address; otherwise %s", errUnproven, shared, lastHost, adviceToRestore)
+	if err == nil {
+		err = a.checkIdentity(ctx, source, shared, found, last)
 	}
 	if err != nil {
 		return cursor{}, err

@@ -70,6 +70,14 @@ func (s settings) checkSynchronous(name string) error {
 	return nil
 }
 
+// listExceptions returns the failure of checkSynchronous as an exception.
+func (s settings) listExceptions(name string) []wire.AsyncException {
+	if err := s.checkSynchronous(name); err != nil {
+		return []wire.AsyncException{{Name: serverException, Reason: describeProblem(err)}}
+	}
+	return nil
+}
+
 // checkCommitLevel takes any spelling of a value of synchronous_commit, since ALTER ROLE stores it as typed.
 func checkCommitLevel(level string) error {
 	switch strings.ToLower(level) {
@@ -198,10 +206,7 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
 func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
-	exceptions, unverifiedReason := slices.Clone(w.exceptions), ""
-	if err := w.current.checkSynchronous(w.options.ApplicationName); err != nil {
-		exceptions = slices.Insert(exceptions, 0, wire.AsyncException{Name: serverException, Reason: describeProblem(err)})
-	}
+	exceptions, unverifiedReason := slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions), ""
 	if exceptions = boundExceptions(exceptions); !w.isVerified {
 		unverifiedReason = describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; it needs a free walsender, and "+
 			"pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
@@ -217,7 +222,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
 		status.Exceptions, status.UnverifiedReason, status.CheckID = exceptions, unverifiedReason, checkID
-		status.RefusingHosts, status.StoppingHosts = nil, nil
+		status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, nil, nil
 		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil || isLoginRefused(w.lastError))
 	})
 	return isSettled

@@ -23,6 +23,8 @@ const sectionStateIndex = 2
 type sourceState struct {
 	// Host is the server's address, from identifyHost.
 	Host string `json:"host"`
+	// User is the receiver's role, with which a fence that has no DSN logs in.
+	User string `json:"user,omitempty"`
 	// StartedAt is when its postmaster started, which tells it from a copy at any address.
 	StartedAt string `json:"started_at,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
@@ -42,9 +44,7 @@ func (s sourceState) encodeJSON() string {
 // shutdown, which refuses every check but leaves no commit unsaved.
 func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 	for _, name := range s.ExceptionNames {
-		if !slices.ContainsFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == name }) {
-			report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)})
-		}
+		addException(report, wire.AsyncException{Name: name, Reason: fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)})
 	}
 	report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
 	if isShutDown {
@@ -108,6 +108,22 @@ func (s *server) readStartTime(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return string(row[0]), nil
+}
+
+// hasStartTime reports whether the server has been running since startedAt, which is a StartedAt or empty.
+func (s *server) hasStartTime(ctx context.Context, startedAt string) (bool, error) {
+	if startedAt == "" {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
+	defer cancel()
+	queried, err := connectSQL(ctx, s.host)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = queried.conn.Close(ctx) }()
+	actual, err := queried.readStartTime(ctx)
+	return actual == startedAt && getAddress(queried.conn) == getAddress(s.conn), err
 }
 
 // endsWithShutdown reports whether the log certainly ends with a shutdown checkpoint.

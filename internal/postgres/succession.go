@@ -64,14 +64,7 @@ func (r *receiver) isLastSource(ctx context.Context, source *server, state sourc
 	if slices.Contains(r.aliases, pair) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
-	defer cancel()
-	queried, err := connectSQL(ctx, source.host)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = queried.conn.Close(ctx) }()
-	if startedAt, err := queried.readStartTime(ctx); err != nil || startedAt != state.StartedAt || getAddress(queried.conn) != getAddress(source.conn) {
+	if isSame, _ := source.hasStartTime(ctx, state.StartedAt); !isSame { // The stricter rules for another server then apply.
 		return false
 	}
 	r.aliases = append(r.aliases, pair)

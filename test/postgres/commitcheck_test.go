@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
@@ -153,4 +154,25 @@ func TestPostgresFenceRefusesAFencedOrStoppingPrimaryThatCanCommit(t *testing.T)
 	primary.awaitExit()
 	f.awaitCheck(2, "not attached")
 	f.cluster.MustRun("", "postgres", "fence")
+}
+
+func TestPostgresFenceChecksAPrimaryThatNoReceiverReaches(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	f.awaitStoredText(`"started_at"`)
+	receiver.stop(syscall.SIGTERM)
+	f.awaitCheck(2, "no receiver is running")
+	expectRefusal := func(text string, arguments ...string) {
+		t.Helper()
+		command := clustertest.NewCommand(t.Context(), t, append([]string{"--context", f.cluster.GetContextPath(), "postgres", "fence"}, arguments...)...)
+		command.Env = append(os.Environ(), "PGCONNECT_TIMEOUT=60")
+		startProcess(t, command, syscall.SIGKILL).expectFailure(text)
+	}
+	primary.changeSetting("synchronous_commit", "local")
+	expectRefusal("--accept-async 'server'")
+	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
+	primary.changeSetting("synchronous_commit", "on")
+	expectRefusal("--accept-async 'role:loader'", "--dsn", "postgres://postgres@/postgres?host="+t.TempDir())
+	expectRefusal("--accept-async 'unverified'", "--dsn", "user=absent host="+t.TempDir())
 }

@@ -3,51 +3,55 @@ package postgres
 import (
 	"errors"
 	"fmt"
-	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
 func TestPostgresFenceSeesASettingThatNoCheckHasRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary()
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	link := startProxy(t, primary.getAddress())
+	receiver := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	primary.execute("CREATE TABLE commits (id bigint)")
 	receiver.stop(syscall.SIGTERM)
+	link.setBlocked(true)
 	primary.changeSetting("synchronous_commit", "local")
 	var err error
 	if f.cluster.Run("", "postgres", "fence").Status == 0 {
 		primary.execute("INSERT INTO commits VALUES (1)")
 		err = errors.New("a COMMIT returned after the fence")
 	}
-	knownbug.ExpectFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
+	// The fence refuses if the receiver's only check has timed out.
+	knownbug.AllowFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
 }
 
-func TestPostgresAllowForkRefusesACopyAtTheDatabasesAddress(t *testing.T) {
+func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	original, diverged := f.startDivergedCopy()
+	_, diverged := f.startDivergedCopy()
+	f.appendCheckpointOfCopy(diverged)
 	diverged.stop(syscall.SIGINT)
+	f.writeFile("copy/recovery.signal", "")
 	var err error
-	if receiver, _ := f.offerServer(original.restart("copy"), "--allow-fork"); receiver != nil {
-		if rows := f.startRecovery("backup", "restored", "").awaitOutcome(); rows != outcomeFailed && rows != "[1]" {
-			err = fmt.Errorf("the attached server has the rows [1], and a restore %s", rows)
-		}
+	if receiver, _ := f.offerServer(f.startServer("copy", "restore_command=false").awaitWritable()); receiver != nil {
+		err = errors.New("the log accepted the copy")
 	}
-	knownbug.AllowFailure(t, "A diverged copy that has recycled its WAL can attach", `a restore \[0\]`, err)
+	knownbug.AllowFailure(t, "A diverged copy with an equal checkpoint can attach", "accepted the copy", err)
 }
 
-// The Go runtime cannot start within this limit, and exits with 2.
-func TestPostgresRecoveryWithoutTheTrapAbortsIfRestoreWALNeverStarts(t *testing.T) {
+// The outer shell lowers the limit, and the inner one is that of restore_command.
+func TestPostgresRecoveryWithoutTheTrapAbortsIfTheShellCannotFork(t *testing.T) {
 	t.Parallel()
-	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -c 0; ulimit -v 300000; "$0" postgres restore-wal 00000002.history output`, clustertest.GetBinary(t))
-	command.Dir = t.TempDir()
-	_ = command.Run() // Its status is the result.
+	command := newInstallation(t).newProgram("/bin/bash", "-c", `ulimit -u 1; exec sh -c /bin/true`)
+	output, _ := command.CombinedOutput() // Its status is the result.
 	var err error
-	if status := command.ProcessState.ExitCode(); status >= 0 && status <= 125 {
-		err = fmt.Errorf("PostgreSQL takes status %d for the end of the WAL", status)
+	if status := command.ProcessState.ExitCode(); status > 0 && status <= 125 {
+		err = fmt.Errorf("PostgreSQL takes status %d for the end of the WAL: %s", status, strings.TrimSpace(string(output)))
 	}
 	knownbug.AllowFailure(t, "A `restore_command` without the trap can end a recovery early", "for the end of the WAL", err)
 }

@@ -308,7 +308,6 @@ func (r *oracleRun) promoteTwins() {
 		second.stop(syscall.SIGINT)
 		second = r.startArchivingServer(second.name, "wal_keep_size=0")
 		second.awaitWritable().execute("CHECKPOINT")
-		arguments = nil // With no WAL left to compare, --allow-fork is the operator's word that this is the database.
 	}
 	if receiver, _ := r.offerServer(second.server, arguments...); receiver != nil {
 		r.t.Fatalf("the log accepted a second server on timeline %d, with the arguments %q", first.timeline, arguments)

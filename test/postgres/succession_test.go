@@ -77,14 +77,35 @@ func TestPostgresRefusesAnUnprovenServerAtAnotherAddress(t *testing.T) {
 	}
 	expectRefusal("--allow-fork")
 
-	// The log gets the checkpoint that the original would have written in the same second.
+	f.appendCheckpointOfCopy(diverged)
+	expectRefusal()
+}
+
+// appendCheckpointOfCopy gives the log the checkpoint that the original would have written in the same second.
+func (f *fixture) appendCheckpointOfCopy(diverged *server) {
 	diverged.changeSetting("wal_keep_size", "64MB")
 	numbers, err := query[int64](diverged, "SELECT div(pg_switch_wal() - '0/0', 1 << 20)::bigint")
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	f.appendSegment(diverged, "copy", uint64(numbers[0]))
 	_, err = f.newPostgresClient().Append(f.cluster.NewContext(), f.awaitStoredText(`{"host":`))
-	require.NoError(t, err)
-	expectRefusal()
+	require.NoError(f.t, err)
+}
+
+func TestPostgresAllowForkRefusesACopyAtTheDatabasesAddress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	original, diverged := f.startDivergedCopy()
+	diverged.stop(syscall.SIGINT)
+	diverged = original.restart("copy", quietSetting)
+	expectRefusal := func(evidence string) {
+		t.Helper()
+		if receiver, cause := f.offerServer(diverged, "--allow-fork"); receiver != nil || !strings.Contains(cause, "the log does not match the database") {
+			t.Fatalf("with %s the log accepted the copy, or refused it with %q", evidence, cause)
+		}
+	}
+	expectRefusal("no equal WAL")
+	f.appendCheckpointOfCopy(diverged)
+	expectRefusal("an equal checkpoint")
 }
 
 func TestPostgresReceiverPassesAHostThatHangsAfterTheLogin(t *testing.T) {

@@ -156,7 +156,7 @@ func TestPostgresRefusesASecondServersChildWithoutTheLogsWAL(t *testing.T) {
 	second.stop(syscall.SIGINT)
 	f.copyDirectory("second", "child", "recovery.signal")
 	child := f.startServer("child", "restore_command=false", keepWALSetting).awaitWritable()
-	if receiver, cause := f.offerServer(child); receiver != nil || !strings.Contains(cause, "cannot prove") {
+	if receiver, cause := f.offerServer(child, "--allow-fork"); receiver != nil || !strings.Contains(cause, "cannot prove") {
 		t.Fatalf("the log accepted the child, or refused it with %q, expected \"cannot prove\"", cause)
 	}
 }
@@ -166,21 +166,23 @@ func TestPostgresSlotProvesWALThatTheServerHasRecycled(t *testing.T) {
 	f := newFixture(t, nil)
 	primary, receiver := f.startPrimary(quietSetting)
 	primary.takeBackup("backup")
-	primary.suspendBackgroundWriter()
-	for index, hasSlot := range []bool{true, false} {
+	f.awaitStoredText(`"started_at"`)
+	resumeWriter := primary.suspendBackgroundWriter()
+	for index, hasSlot := range []bool{false, true} {
 		primary.execute(fmt.Sprintf("INSERT INTO commits VALUES (%d)", index), "SELECT pg_switch_wal()")
 		primary.awaitCondition("restart_lsn = pg_current_wal_lsn() FROM pg_replication_slots")
 		receiver.stop(syscall.SIGTERM)
 		primary.awaitCondition("NOT active FROM pg_replication_slots")
 		primary.recycleWAL()
 		primary.awaitCondition("min(name) = pg_walfile_name(pg_current_wal_lsn()) FROM pg_ls_waldir()")
-		if hasSlot {
-			receiver = f.startReceiver(primary)
+		if hasSlot { // Without the restart, its start time would be a proof too.
+			resumeWriter()
+			primary.stop(syscall.SIGINT)
+			primary = primary.restart("primary", quietSetting, synchronousSetting)
 		} else {
 			primary.execute("SELECT pg_drop_replication_slot('epochlog')")
-			f.startReceiver(primary).expectFailure("cannot prove")
-			receiver = f.startReceiver(primary, "--allow-fork")
 		}
+		receiver = f.startReceiver(primary)
 	}
 	primary.execute("INSERT INTO commits VALUES (2)")
 	f.startRecovery("backup", "restored", "").awaitWritable().expectRows("{0,1,2}")

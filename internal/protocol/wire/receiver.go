@@ -84,7 +84,10 @@ type ReceiverStatus struct {
 	RefusingHosts []string `json:"refusing_hosts,omitempty"`
 	// StoppingHosts holds those that are shutting down instead, which their open connections may delay without a limit.
 	StoppingHosts []string `json:"stopping_hosts,omitempty"`
+	// CheckedHosts holds those that a detached receiver has logged in to, and found to be standbys or unable to continue the log.
+	CheckedHosts []string `json:"checked_hosts,omitempty"`
 	// CheckID identifies the latest ReceiverQuery: in a reply the node's, and in a report the one that preceded the check.
+	// It is 0 in the answer to a ReceiverQuery for which no check was made.
 	CheckID uint64 `json:"check_id,omitempty"`
 	// KeepaliveCheckID is the CheckID that preceded the server's latest keepalive message.
 	KeepaliveCheckID uint64 `json:"keepalive_check_id,omitempty"`

@@ -1,0 +1,104 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+)
+
+// probeConnectTimeout is the default connect_timeout of a primaryProbe, in seconds. A silent primary delays the fence by it.
+const probeConnectTimeout = "2"
+
+// primaryProbe is the fence's own check of the old primary, for when no receiver has made one.
+type primaryProbe struct {
+	exceptions []wire.AsyncException
+	// err is set if a server that may be a primary has answered, but could not be checked.
+	err error
+}
+
+// checkSource replaces the result. It does not repeat a refused login, since each fills the server's log.
+func (p *primaryProbe) checkSource(ctx context.Context, systemID SystemID, source sourceState, options FenceOptions) {
+	if isLoginRefused(p.err) {
+		return
+	}
+	*p = primaryProbe{}
+	address, _, _ := strings.Cut(source.Host, " on ")
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return // A log of an earlier release stores no host.
+	}
+	dsn := setDSNParameter(setDSNParameter(options.DSN, "host", name), "port", port)
+	if options.DSN == "" && source.User != "" {
+		dsn = setDSNParameter(dsn, "user", source.User)
+	}
+	if config, err := pgconn.ParseConfig(dsn); err == nil && config.ConnectTimeout == 0 {
+		dsn = setDSNParameter(dsn, "connect_timeout", probeConnectTimeout)
+	}
+	hosts, err := parseHosts([]string{setDSNParameter(dsn, "target_session_attrs", "primary")}, fenceApplicationName)
+	if p.err = err; err != nil || identifyHost(hosts[0]) != source.Host { // It may be a loopback address of another machine.
+		return
+	}
+	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
+	if err == nil {
+		p.exceptions, p.err = (&server{conn: conn, host: hosts[0]}).readAllExceptions(ctx, systemID, options.ApplicationName)
+		_ = conn.Close(ctx)
+	} else if mayBePrimary(err) {
+		p.err = err
+	}
+}
+
+// mayBePrimary reports whether the error of a connection attempt is an answer of a server that may still commit.
+func mayBePrimary(err error) bool {
+	if errors.Is(err, errStandbyServer) {
+		return false
+	} else if _, isAnswer := errors.AsType[*pgconn.PgError](err); isAnswer {
+		return !hasSQLState(err, classShutdown) || isShuttingDown(err)
+	}
+	_, isOfNetwork := errors.AsType[net.Error](err)
+	return !isOfNetwork && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) // Any other error is of TLS or of the login.
+}
+
+// readAllExceptions returns the exceptions of the server's own settings and of its defaults, or none for another database.
+func (s *server) readAllExceptions(ctx context.Context, systemID SystemID, receiverName string) ([]wire.AsyncException, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(settingsTimeout, s.host.ConnectTimeout))
+	defer cancel()
+	if err := s.describe(ctx); err != nil || s.systemID != systemID {
+		return nil, err
+	}
+	current, err := s.readSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	exceptions := current.listExceptions(receiverName)
+	queried, err := connectSQL(ctx, s.host)
+	if err != nil {
+		return exceptions, err
+	}
+	defer func() { _ = queried.conn.Close(ctx) }()
+	others, err := queried.listExceptions(ctx, current, receiverName, 0)
+	// The walsender of a receiver that is cut off may remain, and cannot be told from a second standby of its name.
+	others = slices.DeleteFunc(others, func(exception wire.AsyncException) bool {
+		return exception.Name == "standby:"+strings.ToLower(receiverName)
+	})
+	return append(exceptions, others...), err
+}
+
+// mergeInto adds the result to a report. If isUndecided, a receiver's next attempt or the end of a shutdown may change it.
+func (p *primaryProbe) mergeInto(report *wire.ReceiverStatus, host string, isShutDown bool) (isUndecided bool) {
+	for _, exception := range p.exceptions {
+		addException(report, exception)
+	}
+	if p.err == nil || report.UnverifiedReason != "" || slices.Contains(report.CheckedHosts, host) || isShutDown && isShuttingDown(p.err) {
+		return false
+	}
+	report.UnverifiedReason = fmt.Sprintf("neither a receiver nor this command could check that the commits of %s wait for the log: %v", host, hostErrors{p.err})
+	return true
+}
