@@ -8,18 +8,24 @@ import (
 )
 
 // isolateOversizedCall handles CodeTooLarge for the oldest request, whose calls may share it
-// because the record limit was lowered after Connect. If no request can be stored, it queues
+// because the record limit was lowered after Connect. If that request cannot be stored, it queues
 // each call alone, under a new sequence, and returns true. No result may be outstanding.
 func (p *Producer) isolateOversizedCall() bool {
 	shared := p.requests[0]
 	if _, largestBytes, _ := shared.payload.Measure(); largestBytes > 1 {
 		p.maxRecordBytes = min(p.maxRecordBytes, largestBytes-1)
 	}
-	if len(shared.calls) == 1 || shared.sequence <= p.lastUnsettledSequence {
+	if len(shared.calls) == 1 || shared.mayBeStored {
 		return false
 	}
+	// A transmission of a later request is stored only after its predecessor, so retiring their sequences settles them all.
 	for _, later := range p.requests[1:] {
-		later.sequence, later.isResolved = 0, false
+		later.sequence, later.isResolved, later.mayBeStored, later.isFrozen = 0, false, false, false
+		for index := range later.calls {
+			if canceled := &later.calls[index]; canceled.stream == nil {
+				canceled.isWithdrawn, later.hasWithdrawnCall = true, true
+			}
+		}
 	}
 	pieces := shared.splitCalls()
 	p.bufferedBytes -= shared.getBufferedBytes()
@@ -27,6 +33,7 @@ func (p *Producer) isolateOversizedCall() bool {
 		p.bufferedBytes += piece.getBufferedBytes()
 	}
 	p.requests = slices.Replace(p.requests, 0, 1, pieces...)
+	p.dropRequests()
 	return true
 }
 

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -28,4 +29,24 @@ func TestLoweredRecordLimitFailsOnlyTheOversizedAppends(t *testing.T) {
 	}
 	require.Equal(t, "log", primary.log, []string{"a", "b"})
 	require.Equal(t, "refusals", isTooLarge, []bool{true, false, true, true, false})
+}
+
+func TestCanceledAppendDoesNotSpreadARecordLimitRefusal(t *testing.T) {
+	p, primary := newConnectedProducer(), modelPrimary{offsets: map[ids.Sequence]ids.Offset{}}
+	submitRecord(t, p, new(Stream), wire.AnyOffset, strings.Repeat("x", modelMaxRecordBytes+1))
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")
+	first, _ := p.Next()
+	pipeline := &Stream{Ordered: true}
+	submitRecord(t, p, pipeline, wire.AnyOffset, "canceled")
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "b")
+	second, _ := p.Next()
+	p.Cancel(pipeline, context.Canceled)
+	for _, result := range []wire.AppendResult{primary.handleAppend(first), primary.handleAppend(second)} {
+		p.HandleResult(result)
+	}
+	for p.Resume(); p.HasNext(); p.Resume() {
+		request, _ := p.Next()
+		p.HandleResult(primary.handleAppend(request))
+	}
+	require.Equal(t, "log", primary.log, []string{"a", "b"})
 }
