@@ -8,6 +8,6 @@
 
 **Fix.** The record's own timestamp counts. The receiver measures the difference between the clocks of the server and the log's primary, and rounds it toward a refusal.
 
-**Cost.** If the log fails over between the fence and the attach, the skew between its two primaries still counts.
+**Cost.** None. A failover of the log between the fence and the attach needed [another fix](bug-fence-time-of-earlier-primary.md).
 
 **Test.** `TestFenceWithoutAReplicaStoresNoClockOfItsHost`

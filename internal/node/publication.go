@@ -23,7 +23,9 @@ type publication struct {
 
 // publishedRole is immutable.
 type publishedRole struct {
-	location      wire.Location
+	location wire.Location
+	// termStartTime is when this process learned of the term of location.
+	termStartTime time.Time
 	configuration *topology.Configuration
 	// getAnnouncement encodes location once for all sessions, whose clients then parse it once too.
 	getAnnouncement func() wire.Message
@@ -37,7 +39,10 @@ func (r *Replica) publish(now time.Time, hasLocationChange bool) {
 	r.sharedView.Store(nil)
 	r.viewMutex.Unlock()
 	if hasLocationChange {
-		role := &publishedRole{location: r.core.GetLocation(), configuration: r.core.GetConfiguration()}
+		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, configuration: r.core.GetConfiguration()}
+		if previous := r.role.Load(); previous != nil && previous.location.Term == role.location.Term {
+			role.termStartTime = previous.termStartTime
+		}
 		role.getAnnouncement = sync.OnceValue(func() wire.Message { return encodedFrame(role.location.AppendFrame(nil)) })
 		r.role.Store(role)
 	}

@@ -113,7 +113,7 @@ func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence)
 			if err != nil {
 				return false, logError{err}
 			}
-			*current = current.convertLogTime(s.maxClockOffset - time.Until(cmp.Or(primary.NodeTime, time.Now())))
+			*current = current.convertLogTime(primary.TermStartTime, s.maxClockOffset-time.Until(cmp.Or(primary.NodeTime, time.Now())))
 		}
 		if current.timeline != 0 {
 			return unixMicroseconds(binary.NativeEndian.Uint64(data)+postgresEpochMicroseconds) >= current.time, nil
@@ -130,8 +130,10 @@ func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence)
 }
 
 // convertLogTime returns the fence for a server whose clock is at most clockOffset ahead of the log's.
-func (f fence) convertLogTime(clockOffset time.Duration) fence {
-	return fence{timeline: f.timeline, time: selectEarlier(f.time, unixMicroseconds(int64(f.logTime)+clockOffset.Microseconds()))}
+// A fence of an earlier term has the timestamp of another clock, and is only known to precede termStartTime.
+func (f fence) convertLogTime(termStartTime time.Time, clockOffset time.Duration) fence {
+	logTime := max(int64(f.logTime), termStartTime.UnixMicro())
+	return fence{timeline: f.timeline, time: selectEarlier(f.time, unixMicroseconds(logTime+clockOffset.Microseconds()))}
 }
 
 // readRecord returns the header of the server's record at lsn. If that refers to no block, it also returns the first dataBytes of its data.

@@ -100,6 +100,8 @@ type ReceiverStatus struct {
 	NodeTime          time.Time  `json:"node_time,omitzero"`
 	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
+	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
+	TermStartTime time.Time `json:"term_start_time,omitzero"`
 }
 
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.

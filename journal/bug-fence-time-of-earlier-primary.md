@@ -1,0 +1,13 @@
+# A fence's timestamp was read on the clock of a later primary
+
+**Found by.** A model, from reading the code. It was not run with real skew.
+
+**Symptom.** After a fence without `--dsn` and a failover of the log to a node whose clock is ahead, a copy that was promoted before the fence could attach.
+
+**Cause.** The receiver converted the timestamp with the current primary's clock.
+
+**Fix.** The primary reports when its term began, and no fence counts as earlier.
+
+**Cost.** A standby that is promoted after such a fence, but has not attached when the log fails over, has to be named with `postgres attach`.
+
+**Test.** `TestFenceWithoutAReplicaStoresNoClockOfItsHost`
