@@ -54,7 +54,9 @@ func TestPostgresFenceAndStatusCoverTheDefaultsOfDatabasesAndRoles(t *testing.T)
 	f.cluster.MustRun("", "postgres", "fence", "--dsn", getDSN(standby))
 	f.cluster.MustRun("", "postgres", "fence", "--lift")
 
-	// Without a receiver, the replica shows a default, even one that it replays only after the fence.
+	// If the primary cannot be checked, the replica shows a default, even one that it replays only after the fence.
+	require.NoError(t, os.WriteFile(f.getPath("primary", "pg_hba.conf"), []byte("host all postgres 127.0.0.1/32 trust\nhost replication all 127.0.0.1/32 trust\n"), 0o600))
+	primary.changeSetting("work_mem", "5MB") // It waits for the reload.
 	standby.stopStreaming()
 	standby.execute("SELECT pg_wal_replay_pause()")
 	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
@@ -63,13 +65,13 @@ func TestPostgresFenceAndStatusCoverTheDefaultsOfDatabasesAndRoles(t *testing.T)
 	f.awaitCheck(2, "no receiver is running")
 	savedOffset := *f.cluster.GetStatus().SavedOffset
 	fence := startProcess(t, f.newProgram(f.getPath("epochlog"), "postgres", "fence", "--context", f.issueBundle("writer", "fence"),
-		"--dsn", getDSN(standby), "--accept-async", "role:loader"), syscall.SIGKILL)
+		"--dsn", getDSN(standby), "--accept-async", "role:loader", "--accept-async", "unverified"), syscall.SIGKILL)
 	f.cluster.AwaitStatus("the fence is saved", func(status *admin.Status) bool {
 		return fence.hasExited() || status.SavedOffset != nil && *status.SavedOffset > savedOffset
 	})
 	standby.execute("SELECT pg_wal_replay_resume()")
 	fence.expectFailure("do not promote: after this replica's promotion, some commits would not wait for the log: for database:reports")
-	f.cluster.MustRun("", "postgres", "fence", "--dsn", getDSN(standby), "--accept-async", "database:reports")
+	f.cluster.MustRun("", "postgres", "fence", "--dsn", getDSN(standby), "--accept-async", "database:reports", "--accept-async", "unverified")
 }
 
 func TestPostgresFenceSeesTheServersValueBehindADefaultOfItsOwnRole(t *testing.T) {
