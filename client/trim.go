@@ -25,6 +25,8 @@ const (
 	trimRetryDelay  = 200 * time.Millisecond
 	// trimHedgeDelay is how long a witness may be silent before the next one is asked too.
 	trimHedgeDelay = 250 * time.Millisecond
+	// trimRejectionGrace is how long the other processes have to answer after most witnesses' addresses have rejected the Client.
+	trimRejectionGrace = 1500 * time.Millisecond
 )
 
 // Trim discards the records before offset, which must not exceed the saved
@@ -68,6 +70,8 @@ type trimCall struct {
 
 	pendingCount int
 	isCommitted  bool
+	// rejectedAt is when the trimRejectionGrace began, or zero.
+	rejectedAt time.Time
 	// refusal is an answer that no retry would change.
 	outcome, refusal, lastErr error
 }
@@ -77,6 +81,8 @@ type trimWitness struct {
 	timeout     time.Duration
 	isPending   bool
 	isConnected atomic.Bool
+	// rejection is the last result if the certificates did not match, which may concern only this address.
+	rejection error
 }
 
 type trimResult struct {
@@ -103,6 +109,7 @@ func (t *trimCall) askWitnesses(ctx context.Context) {
 		if sources := slices.Concat(view.Candidates, view.Witnesses); isOpen() {
 			refreshing.Go(func() { t.client.fetchConfiguration(ctx, sources[round%len(sources)]) }) // The witnesses may have been replaced.
 			t.awaitResult(ctx.Done(), trimRetryDelay)
+			t.checkRejections(round+1 >= len(sources))
 		}
 	}
 	// Canceling a request that a witness has received would turn a refusal into an unknown outcome.
@@ -115,6 +122,25 @@ func (t *trimCall) askWitnesses(ctx context.Context) {
 		t.applyResult(<-t.results)
 	}
 	refreshing.Wait()
+}
+
+// checkRejections ends the call once most of the known witnesses have rejected it, and each process was asked for others.
+func (t *trimCall) checkRejections(hasAskedAll bool) {
+	var rejections []error
+	endpoints := t.client.cluster.GetView().Witnesses
+	for _, endpoint := range endpoints {
+		if witness := t.witnesses[endpoint]; witness != nil && witness.rejection != nil {
+			rejections = append(rejections, witness.rejection)
+		}
+	}
+	switch {
+	case 2*len(rejections) <= len(endpoints):
+		t.rejectedAt = time.Time{}
+	case t.rejectedAt.IsZero():
+		t.rejectedAt = time.Now()
+	case hasAskedAll && t.refusal == nil && time.Since(t.rejectedAt) >= trimRejectionGrace:
+		t.refusal = rejections[0]
+	}
 }
 
 // startRequest returns false if the witness has a request in flight.
@@ -148,15 +174,17 @@ func (t *trimCall) awaitResult(canceled <-chan struct{}, timeout time.Duration) 
 }
 
 func (t *trimCall) applyResult(result trimResult) {
-	result.witness.isPending = false
+	result.witness.isPending, result.witness.rejection = false, nil
 	if t.pendingCount--; result.mayBeApplied {
 		t.outcome = ErrUnknown
 	}
 	switch {
 	case result.err == nil:
 		t.isCommitted = true
-	case result.status/100 == 4 && result.status != http.StatusMisdirectedRequest || isRejection(result.err):
+	case result.status/100 == 4 && result.status != http.StatusMisdirectedRequest:
 		t.refusal = result.err
+	case isRejection(result.err):
+		result.witness.rejection, t.lastErr = result.err, result.err
 	case !result.isCanceled:
 		t.lastErr = result.err
 	}
