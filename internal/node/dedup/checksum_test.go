@@ -1,6 +1,8 @@
 package dedup
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"testing"
 	"time"
 
@@ -19,4 +21,16 @@ func TestRetryIsRecognizedInACheckpointWithoutChecksums(t *testing.T) {
 		t.Errorf("the retry has offset %d, duplicate %t; expected offset 9", offset, isDuplicate)
 	}
 	require.Equal(t, "the next checkpoint", replay.GetTable().AppendCheckpoint(time.Unix(0, 0), nil, nil), body)
+}
+
+func TestReusedSequenceIsRefusedForRecordsThatEndWithTheirCRC(t *testing.T) {
+	newRequest := func(data []byte) *wire.Append {
+		payload := record.Payload(nil).AppendRecord(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
+		return &wire.Append{Producer: makeProducerID(0), Sequence: 1, Payload: payload, Checksum: payload.ComputeChecksum()}
+	}
+	table, stored, other := NewTable(), newRequest([]byte("a")), newRequest([]byte("b"))
+	require.Equal(t, "checksum", other.Checksum, stored.Checksum)
+	addAppend(table, stored, 0, time.Time{})
+	code, _, _ := table.ClassifyAppend(other)
+	require.Equal(t, "code", code, wire.CodeChecksumMismatch)
 }

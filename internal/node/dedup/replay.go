@@ -63,7 +63,7 @@ func (r *Replay) replayBatch(batch record.Batch) error {
 		if entry.RecordCount == 0 {
 			r.table.Release(entry.Producer)
 		} else {
-			r.table.Add(&entry, entry.Payload.ComputeChecksum(), offset, unixSeconds)
+			r.table.Add(&entry, offset, unixSeconds)
 		}
 		offset += ids.Offset(entry.RecordCount)
 	}

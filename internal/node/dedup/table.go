@@ -6,6 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -108,7 +110,7 @@ func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids
 					continue
 				}
 				// Callers choose sequences only over HTTP, where only the last one can be retried.
-				hasOtherPayload := stored.Sequence == lastSequence && producer.HasLastChecksum && producer.LastChecksum != request.Checksum
+				hasOtherPayload := stored.Sequence == lastSequence && producer.HasLastChecksum && producer.LastChecksum != hashPayload(request.Payload)
 				if hasOtherPayload {
 					return wire.CodeChecksumMismatch, stored.Offset, false
 				}
@@ -123,8 +125,13 @@ func (t *Table) ClassifyAppend(request *wire.Append) (code wire.Code, offset ids
 	return wire.CodeOK, 0, false
 }
 
-// Add records that entry, whose payload has checksum, was stored at offset.
-func (t *Table) Add(entry *record.Entry, checksum record.Checksum, offset ids.Offset, unixSeconds int64) {
+// hashPayload is no CRC32C, which is equal for all records of one length that end with their own.
+func hashPayload(payload record.Payload) record.Checksum {
+	return record.Checksum(xxhash.Sum64(payload))
+}
+
+// Add records that entry was stored at offset.
+func (t *Table) Add(entry *record.Entry, offset ids.Offset, unixSeconds int64) {
 	if t.advanceClock(unixSeconds); entry.Producer == (ids.ProducerID{}) {
 		return
 	}
@@ -136,7 +143,10 @@ func (t *Table) Add(entry *record.Entry, checksum record.Checksum, offset ids.Of
 		index = t.insert(entry.Producer)
 	}
 	producer := &t.producers[index]
-	producer.LastActive, producer.LastChecksum, producer.HasLastChecksum = unixSeconds, checksum, true
+	// A pipelined append is not from HTTP, so it needs no hash.
+	if producer.LastActive, producer.LastChecksum, producer.HasLastChecksum = unixSeconds, 0, entry.UnresolvedCount == 0; producer.HasLastChecksum {
+		producer.LastChecksum = hashPayload(entry.Payload)
+	}
 	producer.Appends = slices.DeleteFunc(producer.Appends, func(stored record.ProducerAppend) bool {
 		return entry.Sequence-stored.Sequence > ids.Sequence(entry.UnresolvedCount)
 	})

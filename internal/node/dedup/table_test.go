@@ -20,7 +20,7 @@ func makeProducerID(number int) ids.ProducerID {
 }
 
 func addAppend(table *Table, request *wire.Append, offset ids.Offset, now time.Time) {
-	table.Add(&record.Entry{Producer: request.Producer, Sequence: request.Sequence, UnresolvedCount: request.UnresolvedCount}, request.Checksum, offset, now.Unix())
+	table.Add(&record.Entry{Producer: request.Producer, Sequence: request.Sequence, UnresolvedCount: request.UnresolvedCount, Payload: request.Payload}, offset, now.Unix())
 }
 
 func TestProducerTableKeepsOrderAndRecognizesRetries(t *testing.T) {

@@ -16,7 +16,7 @@ func appendFirstSequence(t *testing.T, s *sequencer, now time.Time, producer ids
 	payload := record.Payload(nil).AppendRecord(nil)
 	s.add(now, &record.Entry{Producer: producer, Sequence: 1, RecordCount: 1, Payload: payload}, payload.ComputeChecksum())
 	require.NoError(t, s.seal(now, 1<<30))
-	return &wire.Append{Producer: producer, Sequence: 1, Checksum: payload.ComputeChecksum()}
+	return &wire.Append{Producer: producer, Sequence: 1, Checksum: payload.ComputeChecksum(), Payload: payload}
 }
 
 // appendEachMinute lets duration pass in the log, and returns its end.

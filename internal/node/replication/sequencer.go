@@ -81,7 +81,7 @@ func (s *sequencer) add(now time.Time, entry *record.Entry, checksum record.Chec
 		s.open, s.openChecksums = (&record.Entry{Producer: s.released[0]}).AppendTo(s.open), append(s.openChecksums, 0)
 		s.released = s.released[1:]
 	}
-	s.producers.Add(entry, checksum, s.getNextOffset(), now.Unix())
+	s.producers.Add(entry, s.getNextOffset(), now.Unix())
 	s.openRecordCount += entry.RecordCount
 	if len(entry.Payload) >= minTailBytes {
 		s.open, s.tail, s.tailChecksum = entry.AppendPrefix(s.open), entry.Payload, checksum

@@ -37,7 +37,7 @@ type Producer struct {
 	// Appends lists the appends that it may still retry, oldest first. It is
 	// never empty.
 	Appends []ProducerAppend
-	// LastChecksum is that of the last append's payload. Earlier releases stored none.
+	// LastChecksum is the lower half of the XXH64 of the last append's payload. Earlier releases stored none.
 	LastChecksum    Checksum
 	HasLastChecksum bool
 }
