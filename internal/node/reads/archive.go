@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 // readAheadTimeout is how long a reader may take over one message before it loses what was read ahead for it.
 const readAheadTimeout = 250 * time.Millisecond
+
+// archiveStallTimeout is how long a started read may stay stalled on the archive before it ends as unavailable.
+const archiveStallTimeout = 7 * time.Second
 
 // findFirstArchived returns the first offset that the archive should have, or UnboundedOffset if that cannot precede the node's.
 func (s *Service) findFirstArchived(ctx context.Context, view *readview.View) (ids.Offset, error) {
@@ -125,6 +129,7 @@ func (r *readStream) sendArchived(ctx context.Context, view *readview.View) erro
 		} else if _, isBroken := errors.AsType[*brokenStreamError](err); isBroken {
 			return err
 		} else if err != nil {
+			defer r.disk.startArchiveWait()()
 			return r.service.explainArchiveFailure(ctx, &archived, view, err)
 		}
 		for piece := r.cutMessage(&batches); len(piece) > 0; piece = r.cutMessage(&batches) {
@@ -149,11 +154,24 @@ func (r *readStream) awaitArchived(reader *archive.Reader) (batches []byte, err 
 	}()
 	heartbeat := time.NewTicker(wire.ReadHeartbeatInterval)
 	defer heartbeat.Stop()
-	for isDone := false; !isDone; {
+	for isDone, workingAt := false, time.Now(); !isDone; {
 		select {
 		case <-done:
 			isDone = true
 		case <-heartbeat.C:
+		}
+		if reader.IsQueued() {
+			r.disk.recordArchiveProgress()
+		}
+		switch {
+		case isDone || !r.hasStarted || !r.disk.isStalled():
+			workingAt = time.Now()
+		case time.Since(workingAt) < archiveStallTimeout:
+			continue // Without heartbeats, a native reader moves to another node.
+		default:
+			reader.Interrupt()
+			<-done
+			return nil, fmt.Errorf("the store has sent nothing for %s", diskStallTimeout+archiveStallTimeout)
 		}
 		if isDone && !r.hasStarted && err == nil || !isDone && r.hasStarted {
 			if sendError := r.sendHeartbeat(new(r.service.getView())); sendError != nil {

@@ -40,6 +40,7 @@ type testNode struct {
 	t        *testing.T
 	view     atomic.Pointer[readview.View]
 	archived archiver.View
+	store    hangingStore
 }
 
 func startNode(t *testing.T) *testNode {
@@ -89,7 +90,7 @@ func (n *testNode) saveRecord(data []byte) ids.Offset {
 
 // moveToArchive archives and releases all records.
 func (n *testNode) moveToArchive() {
-	handle, err := archive.Create(n.t.Context(), new(archive.MemoryStore), archive.Identity{ID: "id", Cluster: "cluster"})
+	handle, err := archive.Create(n.t.Context(), &n.store, archive.Identity{ID: "id", Cluster: "cluster"})
 	require.NoError(n.t, err)
 	state := n.log.GetState()
 	task := archive.Task{ReadClock: time.Now, Branch: archive.Branch{Terms: state.Terms, Kind: topology.LogKindRecords}, Saved: state.End.Position}

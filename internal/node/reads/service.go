@@ -128,8 +128,8 @@ func (s *Service) read(ctx context.Context, request wire.ReadRequest, sink wire.
 	}
 	scheduled := s.newScheduledSink(ctx, sink)
 	stream := &readStream{service: s, sink: scheduled, output: readOutput{sink: scheduled}, isNative: isNative, chunkBytes: readChunkBytes, disk: diskProgress{limits: s.limits}}
+	ctx = archive.WithProgress(ctx, stream.disk.recordArchiveProgress)
 	if frames, hasFrames := sink.(*frameSink); hasFrames && request.AcceptsKeepalives {
-		ctx = archive.WithProgress(ctx, stream.disk.recordArchiveProgress)
 		defer frames.startKeepalives(stream.disk.isStalled)()
 	}
 	if stream.cursor, err = stream.openCursor(ctx, request, &view, isForwarded); err != nil {

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,7 +36,8 @@ var chunkBuffers [bits.UintSize]sync.Pool
 // whenever Next has to wait, so a short or slow read takes little memory. It is not safe
 // for concurrent use.
 type Reader struct {
-	archive *Archive
+	archive  *Archive
+	isQueued atomic.Bool
 	// log is nil for a reader of one given object.
 	log    *Log
 	budget *semaphore.Weighted
@@ -148,7 +150,9 @@ func (r *Reader) fillQueue() {
 			r.budget.Release(reservedBytes)
 		case len(r.queue) == 0:
 			count, sizeClass = 1, bits.Len(uint(measure(1)-1))
+			r.isQueued.Store(true)
 			r.failure = r.budget.Acquire(r.ctx, 1<<sizeClass)
+			r.isQueued.Store(false)
 		default:
 			return
 		}
@@ -234,6 +238,9 @@ func (r *Reader) loadIndex(segment *Segment, offset ids.Offset, err error) (*seg
 
 // Interrupt makes Next fail. Unlike the other methods, it may overlap a call.
 func (r *Reader) Interrupt() { r.cancel() }
+
+// IsQueued reports whether Next waits for memory, and not for the store. It is safe for concurrent use.
+func (r *Reader) IsQueued() bool { return r.isQueued.Load() }
 
 // Close waits for the requests in progress.
 func (r *Reader) Close() {
