@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -49,4 +50,17 @@ func TestCanceledAppendDoesNotSpreadARecordLimitRefusal(t *testing.T) {
 		p.HandleResult(primary.handleAppend(request))
 	}
 	require.Equal(t, "log", primary.log, []string{"a", "b"})
+}
+
+func TestResentRequestFailsOnlyItsOversizedAppend(t *testing.T) {
+	p, primary := newConnectedProducer(), modelPrimary{offsets: map[ids.Sequence]ids.Offset{}}
+	submitRecord(t, p, new(Stream), wire.AnyOffset, strings.Repeat("x", modelMaxRecordBytes+1))
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")
+	p.Next()
+	p.Connect(0, modelMaxRecordBytes)
+	for ; p.HasNext(); p.Resume() {
+		request, _ := p.Next()
+		p.HandleResult(primary.handleAppend(request))
+	}
+	knownbug.ExpectFailure(t, "An oversized append can fail others in a failover", "another append", p.TakeCompletions(nil)[1].Err)
 }
