@@ -71,7 +71,7 @@ It needs PostgreSQL 15 or later, and a log that holds nothing else.`,
 
 func addAcceptAsyncFlag(flags *pflag.FlagSet, names *[]string) {
 	flags.StringArrayVar(names, "accept-async", nil,
-		"accept that commits do not wait for the log because of this `exception`: database:NAME, role:NAME, role:NAME@DATABASE or standby:NAME; repeatable")
+		"accept that commits do not wait for the log because of this `exception`: database:NAME, role:NAME, role:NAME@DATABASE, subscription:NAME or standby:NAME; repeatable")
 }
 
 // hideDSNInUsageErrors makes a command take no arguments, and replaces the usage

@@ -23,6 +23,7 @@ var (
 	causePattern = regexp.MustCompile(`^[^":]*`)
 	// misplacedPasswordPattern matches a value that swallowed a password, as in "user= password=x".
 	misplacedPasswordPattern = regexp.MustCompile(`(?i)password\s*=|://`)
+	commitOptionPattern      = regexp.MustCompile(`(?i)(-c\s*|--)synchronous[_-]commit=\S*`)
 
 	errStandbyServer  = errors.New("the server is a standby, and the receiver attaches only to a primary")
 	errReadOnlyServer = errors.New("the server has default_transaction_read_only on, and target_session_attrs is read-write")
@@ -38,6 +39,11 @@ func ParseDSN(dsn string) (*pgconn.Config, error) {
 	}
 	if err := checkPasswordPlacement(config); err != nil {
 		return nil, err
+	}
+	// The connection's own value would hide the server's from the commit check.
+	delete(config.RuntimeParams, "synchronous_commit")
+	if options, isSet := config.RuntimeParams["options"]; isSet {
+		config.RuntimeParams["options"] = commitOptionPattern.ReplaceAllString(options, "")
 	}
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = defaultConnectTimeout

@@ -31,11 +31,13 @@ const (
 FROM pg_catalog.pg_db_role_setting s CROSS JOIN pg_catalog.unnest(s.setconfig) setting
 LEFT JOIN pg_catalog.pg_roles r ON r.oid = s.setrole LEFT JOIN pg_catalog.pg_database d ON d.oid = s.setdatabase
 WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') ORDER BY 1, 2`
+	// subscriptionsQuery lists the setting that each apply worker uses in place of the server's.
+	subscriptionsQuery = `SELECT subname, subsynccommit FROM pg_catalog.pg_subscription WHERE subenabled ORDER BY 1`
 	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state.
 	standbysQuery = `SELECT pid, r.application_name FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
 WHERE a.state IS DISTINCT FROM 'idle' AND pid NOT IN (pg_catalog.pg_backend_pid(), %d)`
-	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege.
-	backendsQuery = `SELECT pid, usename, datname FROM pg_catalog.pg_stat_activity
+	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege, without which the server's is returned.
+	backendsQuery = `SELECT pid, usename, datname, extract(epoch FROM coalesce(backend_start, pg_catalog.pg_postmaster_start_time()))::bigint FROM pg_catalog.pg_stat_activity
 WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication) ORDER BY 1`
 )
 
@@ -44,6 +46,7 @@ func connectSQL(ctx context.Context, host databaseHost) (*server, error) {
 	connectDatabase := func(name string) (*pgconn.PgConn, error) {
 		config := host.Copy()
 		config.Database, config.RuntimeParams["replication"] = name, "database"
+		config.RuntimeParams["default_transaction_isolation"] = "read committed"    // A hot standby refuses serializable.
 		config.Password = findPassword(host.dsn, config, name, replicationDatabase) // A role has one password.
 		return pgconn.ConnectConfig(ctx, config)
 	}
@@ -81,6 +84,14 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 			exceptions = append(exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %v", name, err)})
 		}
 	}
+	if rows, err = s.queryRows(ctx, subscriptionsQuery); err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if name, err := "subscription:"+string(row[0]), checkCommitLevel(string(row[1])); err != nil {
+			exceptions = append(exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %v", name, err)})
+		}
+	}
 	duplicates, err := s.listDuplicateStandbys(ctx, current.standbyNames, receiverName, receiverPID)
 	for _, name := range duplicates {
 		exceptions = append(exceptions, wire.AsyncException{Name: "standby:" + name,
@@ -109,8 +120,7 @@ func (b asyncBackends) updateBackends(ctx context.Context, source *server, curre
 	for _, name := range correctedNames {
 		var processIDs []string
 		for _, row := range rows {
-			processID, role, database := string(row[0]), string(row[1]), string(row[2])
-			names := []string{formatDefaultName(role, database), formatDefaultName(role, ""), formatDefaultName("", database), formatDefaultName("", "")}
+			processID, names := string(row[0]), listDefaultNames(string(row[1]), string(row[2]))
 			if slices.Contains(names, name) && (b[name] == nil || slices.Contains(b[name], processID)) {
 				processIDs = append(processIDs, processID)
 			}
@@ -123,6 +133,11 @@ func (b asyncBackends) updateBackends(ctx context.Context, source *server, curre
 			name, len(processIDs), strings.Join(processIDs[:min(len(processIDs), maxListedPIDs)], ", "))})
 	}
 	return remaining, nil
+}
+
+// listDefaultNames names the defaults that apply to a backend.
+func listDefaultNames(role, database string) []string {
+	return []string{formatDefaultName(role, database), formatDefaultName(role, ""), formatDefaultName("", database), formatDefaultName("", "")}
 }
 
 // formatDefaultName names a row of pg_db_role_setting, in which either name may be empty.

@@ -27,7 +27,7 @@ const (
 	replayStallTimeout = 500 * time.Millisecond
 )
 
-// ErrNotFenced marks a failure of Fence that left the log unchanged.
+// ErrNotFenced marks a failure of Fence that saved no fence.
 var ErrNotFenced = errors.New("nothing was fenced")
 
 // FenceOptions configures Fence.
@@ -95,7 +95,7 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	}
 	state, err := awaitReplay(ctx, logClient, added.timeline, candidate)
 	if err == nil && candidate != nil {
-		err = candidate.checkExceptions(ctx, options) // The WAL that it has replayed since may have changed a default.
+		err = candidate.checkExceptions(ctx, a, options) // The WAL that it has replayed since may have changed a default.
 	}
 	state.UnverifiedReason = oldPrimary.UnverifiedReason
 	if err != nil {
@@ -141,10 +141,14 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			return nil, err
 		}
 		isShutDown := a.endsWithShutdown(ctx)
-		if report.State != wire.ReceiverStreaming {
-			stored.mergeInto(report, isShutDown)
+		probe.checkSource(ctx, a, stored, *options)
+		if err := probe.storeResult(ctx, remoteLog{logClient}, a, &stored); errors.Is(err, client.ErrConflict) {
+			report.State = wire.ReceiverQuery
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("save the check of the old primary: %w", err)
 		}
-		probe.checkSource(ctx, a.systemID, stored, *options)
+		stored.mergeInto(report, isShutDown)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
 		if (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
@@ -258,7 +262,7 @@ func (r *replica) checkPromotable(ctx context.Context, a *archive, options Fence
 	if err := a.checkSystemID(r.systemID); err != nil {
 		return err
 	}
-	if err := r.checkExceptions(ctx, options); err != nil {
+	if err := r.checkExceptions(ctx, a, options); err != nil {
 		return err
 	}
 	if err := checkPatroni(ctx, r.conn, options.ApplicationName); err != nil {
@@ -271,7 +275,7 @@ func (r *replica) checkPromotable(ctx context.Context, a *archive, options Fence
 }
 
 // checkExceptions fails unless every configured default makes a COMMIT wait for the receiver after the promotion.
-func (r *replica) checkExceptions(ctx context.Context, options FenceOptions) error {
+func (r *replica) checkExceptions(ctx context.Context, a *archive, options FenceOptions) error {
 	current, err := r.readSettings(ctx)
 	if err != nil {
 		return err
@@ -291,7 +295,19 @@ func (r *replica) checkExceptions(ctx context.Context, options FenceOptions) err
 	if err != nil {
 		return err
 	}
-	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", exceptions, options.AcceptedNames)
+	state, _, err := a.readSourceState(ctx)
+	if err != nil {
+		return err
+	}
+	backends, err := state.listAsyncDefaults().findBackends(ctx, &r.server)
+	if err != nil {
+		return err
+	}
+	remaining, err := backends.updateBackends(ctx, &r.server, exceptions)
+	if err != nil {
+		return err
+	}
+	return refuseExceptions("after this replica's promotion, some commits would not wait for the log", slices.Concat(exceptions, remaining), options.AcceptedNames)
 }
 
 // checkWALAfter fails if the replica is ahead of end and cannot send the WAL from

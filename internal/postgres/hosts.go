@@ -75,7 +75,7 @@ func (e hostErrors) setRejection(index int, host databaseHost, err error) {
 func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing, stopping []string) {
 	for index, err := range e {
 		_, isAnswer := errors.AsType[*pgconn.PgError](err)
-		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) || errors.Is(err, errFenceBypassed) {
+		if isAnswer && !hasSQLState(err, classShutdown) && !errors.Is(err, errStandbyServer) || errors.Is(err, errUnproven) {
 			refusing = append(refusing, identifyHost(hosts[index]))
 		} else if isShuttingDown(err) {
 			stopping = append(stopping, identifyHost(hosts[index]))
@@ -84,14 +84,16 @@ func (e hostErrors) listRefusingHosts(hosts []databaseHost) (refusing, stopping 
 	return refusing, stopping
 }
 
+// isShuttingDown errs toward true for a translated message, since a server that is starting has the same SQLSTATE.
 func isShuttingDown(err error) bool {
-	return hasSQLState(err, classShutdown) && strings.Contains(err.Error(), "is shutting down") // A server that is starting has the same SQLSTATE.
+	answer, _ := errors.AsType[*pgconn.PgError](err)
+	return hasSQLState(err, stateCannotConnectNow) && answer.Detail == "" && !strings.Contains(answer.Message, "is starting up") && !strings.Contains(answer.Message, "is in recovery mode")
 }
 
 // listCheckedHosts returns the hosts that accepted the login, and are standbys or may not continue the log.
 func (e hostErrors) listCheckedHosts(hosts []databaseHost) (checked []string) {
 	for index, err := range e {
-		if errors.Is(err, errStandbyServer) || isServerRefused(err) {
+		if errors.Is(err, errStandbyServer) || isServerRefused(err) && !errors.Is(err, errUnchecked) {
 			checked = append(checked, identifyHost(hosts[index]))
 		}
 	}

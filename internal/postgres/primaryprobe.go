@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,21 +12,24 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // probeConnectTimeout is the default connect_timeout of a primaryProbe, in seconds. A silent primary delays the fence by it.
 const probeConnectTimeout = "2"
 
-// primaryProbe is the fence's own check of the old primary, for when no receiver has made one.
+// primaryProbe is a check of the old primary while no receiver streams from it.
 type primaryProbe struct {
 	exceptions []wire.AsyncException
 	// err is set if a server that may be a primary has answered, but could not be checked.
 	err error
+	// isSource is true if the server is on the log's timeline.
+	isSource bool
 }
 
 // checkSource replaces the result. It does not repeat a refused login, since each fills the server's log.
-func (p *primaryProbe) checkSource(ctx context.Context, systemID SystemID, source sourceState, options FenceOptions) {
+func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourceState, options FenceOptions) {
 	if isLoginRefused(p.err) {
 		return
 	}
@@ -48,7 +52,7 @@ func (p *primaryProbe) checkSource(ctx context.Context, systemID SystemID, sourc
 	}
 	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
 	if err == nil {
-		p.exceptions, p.err = (&server{conn: conn, host: hosts[0]}).readAllExceptions(ctx, systemID, options.ApplicationName)
+		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, options.ApplicationName)
 		_ = conn.Close(ctx)
 	} else if mayBePrimary(err) {
 		p.err = err
@@ -66,13 +70,35 @@ func mayBePrimary(err error) bool {
 	return !isOfNetwork && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) // Any other error is of TLS or of the login.
 }
 
-// readAllExceptions returns the exceptions of the server's own settings and of its defaults, or none for another database.
-func (s *server) readAllExceptions(ctx context.Context, systemID SystemID, receiverName string) ([]wire.AsyncException, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(settingsTimeout, s.host.ConnectTimeout))
+// checkServer finds nothing on a server of another database.
+func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *server, receiverName string) {
+	ctx, cancel := context.WithTimeout(ctx, max(settingsTimeout, checked.host.ConnectTimeout))
 	defer cancel()
-	if err := s.describe(ctx); err != nil || s.systemID != systemID {
-		return nil, err
+	if p.err = checked.describe(ctx); p.err == nil && checked.systemID == a.systemID {
+		p.isSource = checked.flushed.Timeline == a.last.Timeline
+		p.exceptions, p.err = checked.readAllExceptions(ctx, receiverName)
 	}
+}
+
+// storeResult updates state, which is that of a, and saves it if it has changed, so that the result outlasts the server.
+// A corrected default stays until a streaming receiver has seen its connections end.
+func (p *primaryProbe) storeResult(ctx context.Context, log receiverLog, a *archive, state *sourceState) error {
+	names := slices.DeleteFunc(slices.Clone(state.ExceptionNames), func(name string) bool { return p.err == nil && name != "" && !isDefaultName(name) })
+	for _, exception := range boundExceptions(slices.Clone(p.exceptions)) {
+		names = append(names, exception.Name)
+	}
+	normalizeNames := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	if names = normalizeNames(names); !p.isSource || slices.Equal(names, normalizeNames(state.ExceptionNames)) {
+		return nil
+	}
+	state.ExceptionNames = names
+	appends := log.NewPipeline(ctx, nil)
+	err := appends.AppendAt(a.endOffset, func(client.Offset, error) {}, append(a.encodeMarker(kindSourceState, a.last.Timeline), state.encodeJSON()...))
+	return cmp.Or(appends.Close(), err)
+}
+
+// readAllExceptions returns the exceptions of the server's own settings too.
+func (s *server) readAllExceptions(ctx context.Context, receiverName string) ([]wire.AsyncException, error) {
 	current, err := s.readSettings(ctx)
 	if err != nil {
 		return nil, err

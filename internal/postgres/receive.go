@@ -52,6 +52,7 @@ const (
 	stateUnknownDatabase       = "3D000"
 	stateObjectInUse           = "55006"
 	stateSyntaxError           = "42601"
+	stateCannotConnectNow      = "57P03"
 	classShutdown              = "57P"
 )
 
@@ -373,16 +374,14 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 			state.Host = identifyHost(source.host)
 		}
 		resumed, err = r.planResume(ctx, a, source, state)
-		if isServerRefused(err) && identifyHost(source.host) == state.Host && !slices.Contains(state.ExceptionNames, serverException) {
-			if current, readErr := source.readSettings(ctx); readErr == nil && current.checkSynchronous(r.options.ApplicationName) != nil {
-				err = fmt.Errorf("%w; %w", err, errFenceBypassed)
-			}
+		if isServerRefused(err) && identifyHost(source.host) == state.Host {
+			err = r.checkRefusedSource(ctx, a, source, state, err)
 		}
 		if err != nil {
 			return resumed, state, err
 		}
 		if resumed.storedState, resumed.sectionState = cmp.Or(a.tailState, sectionState), sectionState; source.flushed.Timeline > a.last.Timeline {
-			state = sourceState{}
+			state = sourceState{AsyncDefaults: state.listAsyncDefaults()}
 		}
 	}
 	isSlotInvalidated := r.invalidatedAt == getAddress(source.conn)
@@ -395,4 +394,19 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 		resumed = planStart(a.endOffset, source)
 	}
 	return resumed, state, err
+}
+
+// checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
+func (r *receiver) checkRefusedSource(ctx context.Context, a *archive, source *server, state sourceState, refusal error) error {
+	var probe primaryProbe
+	probe.checkServer(ctx, a, source, r.options.ApplicationName)
+	if err := probe.storeResult(ctx, r.log, a, &state); err != nil {
+		return logError{err}
+	}
+	if len((&wire.ReceiverStatus{Exceptions: probe.exceptions, AcceptedNames: r.options.AcceptedNames}).ListUnaccepted()) > 0 {
+		return fmt.Errorf("%w; %w", refusal, errFenceBypassed)
+	} else if probe.err != nil {
+		return fmt.Errorf("%w; %w", refusal, errUnchecked)
+	}
+	return refusal
 }

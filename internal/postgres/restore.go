@@ -131,6 +131,9 @@ func restoreFile(ctx context.Context, logClient *client.Client, options RestoreO
 	if err := recordRequiredEnd(directory, openArchive); err != nil {
 		return err
 	}
+	if err := checkStandbyBranch(directory, parsed, openArchive); err != nil {
+		return err
+	}
 	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
 	isTargeted := isArchiveRecovery(directory) && hasRecoveryTarget(directory)
 	err := fetchFile(ctx, options, parsed, path, isTargeted, openArchive)

@@ -14,7 +14,8 @@ const adviceToRestore = "stop this server and restore a base backup from the log
 
 var (
 	errFenced        = errors.New("fenced for a promotion")
-	errFenceBypassed = errors.New("the server's own settings now let its commits return without the log")
+	errFenceBypassed = errors.New("the server's settings now let its commits return without the log")
+	errUnchecked     = errors.New("its settings could not be checked")
 )
 
 // cursor is the point at which WAL continues the log.

@@ -111,7 +111,7 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 		}
 		received, receiveErr := s.conn.ReceiveMessage(ctx)
 		if receiveErr != nil {
-			return nil, receiveErr
+			return nil, cmp.Or(context.Cause(ctx), receiveErr)
 		}
 		_, mustEnd := received.(*pgproto3.CopyDone)
 		switch message := received.(type) {
@@ -122,9 +122,10 @@ func (s *server) readWAL(ctx context.Context, from, to LSN) (wal []byte, err err
 				data, parseErr := pglogrepl.ParseXLogData(message.Data[1:])
 				wal, err, s.maxClockOffset = append(wal, data.WALData...), parseErr, data.ServerTime.Sub(requestedAt)
 				mustEnd = err != nil || LSN(len(wal)) >= to-from
-				if s.onProgress != nil {
-					s.onProgress()
-				}
+			}
+			// The server sends its backlog until it has read CopyDone.
+			if s.onProgress != nil && len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
+				s.onProgress()
 			}
 		case *pgproto3.ErrorResponse:
 			err = pgconn.ErrorResponseToPgError(message)

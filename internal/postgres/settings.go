@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -263,6 +264,17 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	exceptions, err := source.listExceptions(ctx, w.current, w.options.ApplicationName, w.walsenderPID)
 	if err != nil {
 		return err
+	}
+	unixSeconds, err := source.readUnixSeconds(ctx)
+	if err != nil {
+		return err
+	}
+	if w.state.AsyncDefaults = w.state.listAsyncDefaults().applyCheck(exceptions, unixSeconds); w.state.StartedAt == "" { // It is the first check of this timeline.
+		inherited, err := w.state.AsyncDefaults.findBackends(ctx, source)
+		if err != nil {
+			return err
+		}
+		maps.Copy(w.backends, inherited)
 	}
 	remaining, err := w.backends.updateBackends(ctx, source, exceptions)
 	if err != nil {

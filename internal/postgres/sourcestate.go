@@ -31,6 +31,8 @@ type sourceState struct {
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`
 	AcceptedNames  []string `json:"accepted,omitempty"`
+	// AsyncDefaults outlasts the server, since the connections of its standbys survive their promotion.
+	AsyncDefaults asyncDefaults `json:"async_defaults,omitempty"`
 	// Targets holds NAME=VALUE for each recovery target among the server's settings, which its backups inherit.
 	Targets []string `json:"targets,omitempty"`
 }

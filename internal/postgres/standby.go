@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -181,6 +182,29 @@ func restoreForStandby(ctx context.Context, logClient *client.Client, options Re
 		return errors.Join(err, writeErr)
 	}
 	return fmt.Errorf("%w; %w", err, ErrRetryLater)
+}
+
+// checkStandbyBranch withholds a segment that the log's timeline has left from a standby that is to follow that timeline.
+// PostgreSQL asks for one if its request for the history file has failed, and repeats that request after ErrNotFound.
+func checkStandbyBranch(directory string, name fileName, openArchive func() (*archive, error)) error {
+	if !name.isSegment || !hasFile(directory, standbySignalName) {
+		return nil
+	}
+	if settings, err := readServerConfiguration(directory); err != nil || cmp.Or(settings.find(targetTimelineName).value, "latest") != "latest" {
+		return nil //nolint:nilerr // The settings that cannot be read may name a timeline.
+	}
+	a, err := openArchive()
+	if err != nil || name.timeline >= a.last.Timeline {
+		return err
+	}
+	start, err := a.locateSegment(name)
+	if err != nil {
+		return err
+	}
+	if index := a.history.find(name.timeline); index < 0 || start.LSN+a.segmentBytes > a.history[index].end {
+		return fmt.Errorf("the log continues on timeline %d, so this segment is %w", a.last.Timeline, ErrNotFound)
+	}
+	return nil
 }
 
 // findNewSegment returns the first segment of the timeline that a server at the end of its recovery

@@ -14,7 +14,7 @@ var (
 	slotPattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
 	// roleNamePattern excludes the "=" and ":" of a connection string, and so a misplaced password.
 	roleNamePattern  = regexp.MustCompile(`^[\pL\pN_.@$-]+$`)
-	exceptionPattern = regexp.MustCompile(`^(database|role|standby):.{1,127}$`)
+	exceptionPattern = regexp.MustCompile(`^(database|role|standby|subscription):.{1,127}$`)
 	sslModes         = []string{"disable", "allow", "prefer", "require", "verify-ca", "verify-full"}
 )
 
@@ -58,7 +58,7 @@ func (d *Database) Validate() error {
 // ValidateAcceptedNames checks the values of --accept-async.
 func ValidateAcceptedNames(names []string) error {
 	if len(names) > maxAcceptedNames || slices.ContainsFunc(names, func(name string) bool { return !exceptionPattern.MatchString(name) }) {
-		return Refuse("--accept-async takes at most %d values of the form database:NAME, role:NAME, role:NAME@DATABASE or standby:NAME", maxAcceptedNames)
+		return Refuse("--accept-async takes at most %d values of the form database:NAME, role:NAME, role:NAME@DATABASE, subscription:NAME or standby:NAME", maxAcceptedNames)
 	}
 	return nil
 }
