@@ -119,8 +119,6 @@ type receiver struct {
 	invalidatedAt string
 	// rivalStart is where the timeline of a server began that was open while another receiver streamed.
 	rivalStart Position
-	// aliases holds pairs of addresses that have led to one running server.
-	aliases [][2]string
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	// serverTimeout is the time.Duration of the latest settings.
@@ -370,8 +368,10 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 	}
 	// Only a server that is accepted gets a slot. Any other would retain WAL forever, and the slot counts as evidence later.
 	if !isEmpty {
-		if source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(state.Host) && r.isLastSource(ctx, source, state) {
-			state.Host = identifyHost(source.host)
+		if source.flushed.Timeline == a.last.Timeline && source.hasMovedFrom(state.Host) {
+			if isSame, _ := source.hasStartTime(ctx, state.StartedAt); isSame { // Otherwise the stricter rules for another server apply.
+				state.Host = identifyHost(source.host)
+			}
 		}
 		resumed, err = r.planResume(ctx, a, source, state)
 		if isServerRefused(err) && identifyHost(source.host) == state.Host {

@@ -48,12 +48,13 @@ func getStandbyMarkerPath(directory string) string {
 }
 
 // updateStandbyMarker needs no flush: a server that restarts runs restore_command again before it can be promoted.
+// Its value is false if the server started with a target, whatever its files say later.
 func updateStandbyMarker(directory string) error {
 	switch {
 	case readServerFile(directory, standbyMarkerName, new(bool)):
 		return nil
 	case hasFile(directory, standbySignalName):
-		return writeServerFile(directory, standbyMarkerName, true)
+		return writeServerFile(directory, standbyMarkerName, !hasRecoveryTarget(directory))
 	default:
 		return ignoreNotExist(os.Remove(getStandbyMarkerPath(directory)))
 	}
@@ -84,7 +85,13 @@ func recordRequiredEnd(directory string, openArchive func() (*archive, error)) e
 		return nil
 	}
 	settings, err := readServerConfiguration(directory)
-	if timeline := settings.find(targetTimelineName); err != nil || settings.findTarget().name != "" || timeline.name != "" && (timeline.value != "latest" || timeline.path == "") {
+	target := settings.findTarget()
+	if timeline := settings.find(targetTimelineName); target.name == "" && (timeline.value != "latest" || timeline.path == "") {
+		target = timeline
+	}
+	if target.path != "" {
+		return writeServerFile(directory, requiredEndName, Position{}) // The server keeps its target if the file loses it.
+	} else if err != nil || target.name != "" {
 		return nil //nolint:nilerr // The settings that cannot be read may have a target.
 	}
 	a, err := openArchive()
@@ -97,7 +104,7 @@ func recordRequiredEnd(directory string, openArchive func() (*archive, error)) e
 // checkRecoveryEnd undoes the end of a recovery that lacks commits, as after a restore_command that could not start.
 func checkRecoveryEnd(ctx context.Context, logClient *client.Client, options RestoreOptions, parent Timeline, newSegment fileName) error {
 	var required Position
-	if !readServerFile(options.DataDirectory, requiredEndName, &required) {
+	if !readServerFile(options.DataDirectory, requiredEndName, &required) || required == (Position{}) {
 		return nil
 	}
 	return checkBeforeOpening(options.DataDirectory, recoverySignalName, newSegment, func() error {
@@ -232,7 +239,7 @@ func checkPromotion(ctx context.Context, logClient *client.Client, options Resto
 	if _, err := os.Stat(getStandbyMarkerPath(directory)); err != nil {
 		return ignoreNotExist(err)
 	}
-	if hasRecoveryTarget(directory) {
+	if mustReplayAll := true; readServerFile(directory, standbyMarkerName, &mustReplayAll) && !mustReplayAll {
 		return nil
 	}
 	return checkBeforeOpening(directory, standbySignalName, newSegment, func() error {

@@ -28,7 +28,7 @@ func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *serv
 	}
 	var cause error
 	if isNewTimeline {
-		if isMeant, err := source.isMeantBy(ctx, r.log, &a.fence); err != nil || isMeant {
+		if isMeant, err := source.isMeantBy(ctx, r.log, &a.fence, a.last.Timeline); err != nil || isMeant {
 			return err
 		}
 		cause = r.checkOtherReceivers(ctx, source)
@@ -56,19 +56,6 @@ func (r *receiver) checkOtherReceivers(ctx context.Context, source *server) erro
 		r.rivalStart = start
 	}
 	return cause
-}
-
-// isLastSource reports whether source is the server that state describes, under another address.
-func (r *receiver) isLastSource(ctx context.Context, source *server, state sourceState) bool {
-	pair := [2]string{state.Host, identifyHost(source.host)}
-	if slices.Contains(r.aliases, pair) {
-		return true
-	}
-	if isSame, _ := source.hasStartTime(ctx, state.StartedAt); !isSame { // The stricter rules for another server then apply.
-		return false
-	}
-	r.aliases = append(r.aliases, pair)
-	return true
 }
 
 // checkWaitingReceivers keeps a copy with a receiver of its own from continuing the timeline of lastHost.
@@ -104,9 +91,25 @@ func checkOtherHosts(ctx context.Context, hosts []databaseHost) error {
 // isMeantBy reports whether a server on a new timeline is a standby that was promoted after the fence,
 // or without a fence, after its primary had shut down cleanly and had sent it that last checkpoint.
 // It converts the fence's logTime to the server's clock, so that a repetition of the fence admits the same servers.
-func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence) (bool, error) {
+func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence, logTimeline Timeline) (bool, error) {
+	// Each timeline counts, or a copy would qualify by one more promotion.
+	for _, later := range s.history {
+		if later.timeline <= max(logTimeline, current.timeline) {
+			continue
+		} else if later.end <= later.begin {
+			return false, nil
+		}
+		if isMeant, err := s.isPromotionMeant(ctx, log, current, later.begin); !isMeant {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isPromotionMeant is isMeantBy for the timeline that starts at begin.
+func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, current *fence, begin LSN) (bool, error) {
 	// The timeline of a promoted standby starts with this record, whose data starts with the time.
-	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(s.getTimelineStart().LSN, 0), 8)
+	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(begin, 0), 8)
 	if err == nil && first.recordType == typeEndOfRecovery {
 		if current.logTime != 0 {
 			primary, err := log.describePrimary(ctx)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
@@ -81,4 +83,61 @@ func TestPostgresStandbyThatMissesAHistoryFileGetsNoAbandonedWAL(t *testing.T) {
 	rows, err := query[string](standby, "SELECT id::text FROM commits ORDER BY id")
 	require.NoError(t, err)
 	require.Equal(t, "rows", strings.Join(rows, ","), "1,3")
+}
+
+func TestPostgresPromotedTestRestoreDoesNotDisplaceTheDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.startRecovery("backup", "copy", "").awaitWritable().stop(syscall.SIGINT)
+	f.writeFile("copy/standby.signal", "")
+	promoted := f.startServer("copy", keepWALSetting)
+	promoted.awaitCondition("pg_is_in_recovery()")
+	promoted.execute("SELECT pg_promote()")
+	f.startReceiver(joinHosts("", promoted.getPort(), primary.getPort())).awaitOutput("the server may be a copy")
+}
+
+func TestPostgresRecoveryOpensAtATargetThatWasRemovedFromItsFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	f.awaitStoredText(`"started_at"`)
+	primary.takeBackup("backup")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_create_restore_point('target')", "INSERT INTO commits VALUES (2)")
+	for _, name := range []string{"recovery", "standby"} {
+		f.copyDirectory("backup", name, name+".signal")
+		f.writeFile(name+"/postgresql.auto.conf", "recovery_target_name = 'target'\n")
+		restored := f.startServer(name, "restore_command="+f.formatRestoreCommand(""))
+		restored.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
+		restored.execute("ALTER SYSTEM RESET recovery_target_name", "SELECT pg_wal_replay_resume()")
+		restored.awaitWritable().expectOnlyCommits("1")
+	}
+}
+
+func TestPostgresSpareRefusesASnapshotAtItsAliasOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	f.awaitStoredText(`"started_at"`)
+	link := startProxy(t, primary.getAddress())
+	spare := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	clustertest.WaitUntil(t, func() error {
+		if output := spare.readLog(); !strings.Contains(output, "is active") && !strings.Contains(output, "streaming WAL") {
+			return errors.New("the spare has not reached the database")
+		}
+		return nil
+	})
+	primary.stop(syscall.SIGINT)
+	f.copyDirectory("primary", "snapshot")
+	snapshot := f.startServer("snapshot", quietSetting).awaitWritable()
+	if strings.Contains(spare.readLog(), "streaming WAL") {
+		t.Skip("a stall of the first receiver has made the alias the last source")
+	}
+	receiver.awaitOutput("connection refused")
+	link.target.Store(new(snapshot.getAddress()))
+	spare.awaitOutput("another receiver still lists the database")
 }

@@ -14,6 +14,7 @@ import (
 // the end of a connection, as in a partition.
 type proxy struct {
 	address   string
+	target    atomic.Pointer[string]
 	isBlocked atomic.Bool
 	// bytesPerSecond, if positive, limits each direction of each connection.
 	bytesPerSecond atomic.Int64
@@ -26,6 +27,7 @@ func startProxy(t testing.TB, target string) *proxy {
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	p := &proxy{address: listener.Addr().String()}
+	p.target.Store(&target)
 	awaitUnblocked := func() bool {
 		for p.isBlocked.Load() && t.Context().Err() == nil {
 			wait.Sleep(t.Context(), 10*time.Millisecond)
@@ -58,7 +60,7 @@ func startProxy(t testing.TB, target string) *proxy {
 				if wait.Sleep(t.Context(), time.Duration(p.connectDelay.Load())); !awaitUnblocked() {
 					return
 				}
-				if dialed, err := net.Dial("tcp", target); err == nil {
+				if dialed, err := net.Dial("tcp", *p.target.Load()); err == nil {
 					go forward(accepted, dialed)
 					forward(dialed, accepted)
 				}
