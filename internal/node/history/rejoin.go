@@ -35,6 +35,8 @@ type Rejoin struct {
 	stateChangedAt time.Time
 	// holdDelay follows a dropped hold, and testDelay precedes the next test.
 	holdDelay, testDelay time.Duration
+	// testDuration grows while only the last acknowledgement is late, as on an overloaded machine.
+	testDuration time.Duration
 	// The write rate of a test is the mean since waitingSince, so that a pause
 	// between two bursts does not pass it.
 	waitingSince    time.Time
@@ -87,12 +89,15 @@ func (r *Rejoin) Advance(now time.Time, saved ids.Position, s *Standby, roundTri
 		r.deferTest(now, saved, testBackoff.Min, "its disk is full")
 	case r.hasPassed, roundTrip == 0, s.AckedAt.Sub(r.waitingSince) < r.testDelay: // A frozen standby stays attached for a while.
 	case test == nil:
-		duration := min(max(testRoundTrips*roundTrip, minTestDuration), testBackoff.Max) // The round trip may be an outlier.
+		duration := min(max(testRoundTrips*roundTrip, minTestDuration, r.testDuration), testBackoff.Max) // The round trip may be an outlier.
 		rate := float64(measureDistance(r.waitingPosition, saved)) / now.Sub(r.waitingSince).Seconds()
 		r.test = &linkTest{startedAt: now, deadline: now.Add(duration), writeBytesPerSecond: rate, targetBytes: int64(requiredRateFactor * rate * duration.Seconds())}
 	case test.finalStamp != 0 && s.Ack.Echo >= test.finalStamp:
 		r.test, r.hasPassed, r.blockedReason = nil, true, ""
 	case now.After(test.deadline):
+		if test.finalStamp != 0 {
+			r.testDuration = 2 * test.deadline.Sub(test.startedAt)
+		}
 		delay := testBackoff.GetNextDelay(r.testDelay)
 		r.deferTest(now, saved, delay, fmt.Sprintf("its link is too slow to catch up, and is tested again after %v", delay))
 	}
