@@ -143,12 +143,13 @@ func (c *Core) findUnappliedVoters() *topology.Configuration {
 // The entry stays unapplied: it may be a copy from an earlier Raft term, which the elected leader replaces.
 func (c *Core) adoptCommittedVoters(committed *topology.Configuration) {
 	next := c.findUnappliedVoters()
-	if committed == nil || next == nil || next.FindWitness(c.group.id) == nil || committed.Cluster != c.options.Cluster || committed.Epoch < next.Epoch {
+	if next == nil || next.FindWitness(c.group.id) == nil {
 		return
 	}
 	applied := c.getConfiguration()
-	wasNeeded := applied.GetMajority() == applied.CountVoters() && !applied.FindWitness(c.group.id).Learner // No other entry can have been committed.
-	if !wasNeeded && (committed.Epoch != next.Epoch || !slices.Equal(committed.Witnesses, next.Witnesses)) {
+	// If every majority includes this witness, every later leader has the entry, so no proof is needed.
+	wasNeeded := applied.GetMajority() == applied.CountVoters() && !applied.FindWitness(c.group.id).Learner
+	if !wasNeeded && (committed == nil || committed.Cluster != c.options.Cluster || committed.Epoch != next.Epoch || !slices.Equal(committed.Witnesses, next.Witnesses)) {
 		return
 	}
 	for _, change := range diffWitnesses(applied, next) {

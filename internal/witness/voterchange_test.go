@@ -45,12 +45,21 @@ func TestPromotionThatOnlyALostLeaderAppliedLeavesAMajority(t *testing.T) {
 }
 
 func TestPromotionThatNoOtherProcessLearnedOfLeavesAMajority(t *testing.T) {
-	c := loseLeaderAfterPromotion(t, 1, false)
+	for seed := range uint64(20) {
+		c := loseLeaderAfterPromotion(t, seed, false)
+		c.waitUntil("every witness votes", 10*time.Second, c.isHealthy)
+	}
+}
+
+func TestRemovalThatNoOtherProcessLearnedOfLeavesAMajority(t *testing.T) {
+	c := loseLeaderAfterRemoval(t, 1, false)
 	var err error
 	if c.runFor(10 * time.Second); c.findLeader() == "" {
 		err = errors.New("the witnesses have no leader")
-		applyToNames(c.witnesses, c.waiveRestartRule)
 	}
+	c.restartWithEmptyDisk("w1")
+	c.runFor(2 * time.Second)
+	c.waiveRestartRule("w1")
 	c.waitUntil("every witness votes", 10*time.Second, c.isHealthy)
 	knownbug.ExpectFailure(t, "A witness lost during a change of the voters can stop the others", "no leader", err)
 }
