@@ -6,5 +6,7 @@
 - **Fix:** it proposes only if a witness has said in the last 300 ms that it has a leader, or its term has just begun. Until then it can drop the candidate.
   One witness is enough, since one is enough to pass the proposal on.
 - **What remains:** a majority that is lost just before or after a proposal. The primary cannot know whether that was committed, so it must wait for both sets.
+  It sees the same silence if a partition hides a majority that has committed the swap. That majority then appoints a member of the new set, which may be the candidate,
+  and a record saved without the candidate is lost. A promise by the candidate to refuse that appointment would need it to run, and would block the failover instead.
   `sim.TestProposalWithoutWitnessesLeavesWritesIndependentOfItsCandidate` is expected to fail.
 - **Test:** `sim.TestStallWithoutWitnessesLeavesWritesIndependentOfAsyncStandbys`.

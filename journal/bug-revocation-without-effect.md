@@ -8,6 +8,9 @@
   Numbers that an earlier release stored as typed now take effect. A revocation by name covers each certificate that `cert list` shows whatever its time of issue,
   and the next one is stamped later than that.
 - **Still open:** nothing records a certificate that an earlier release wrote elsewhere, or that a copy of the authority issued, so only its time of issue can place it before a revocation.
+  No rule can do better: a certificate that was issued before the revocation by a clock 30 minutes ahead has the same fields as one that a correct clock issues after it, and the second must work.
+  A margin would refuse the renewal that follows a leaked key. A renewal stamped after the margin would escape the next revocation from another host, even with correct clocks.
+  A certificate could name the revocation that it follows, but neither an external authority nor a copy that cannot reach the cluster knows of it.
   `authority.TestRevocationByNameCoversACertificateThatIsNotListed` is expected to fail.
 - **Test:** `witness.TestRevokedSerialIsNormalizedOrRefused`, `pki.TestSerialThatAnEarlierReleaseStoredAsTypedIsRevoked`,
   `authority.TestWitnessRefusesToRevokeACertificateInUse`, `authority.TestRevocationByNameCoversACertificateFromAClockThatWasAhead`.

@@ -8,6 +8,6 @@
   A restored Raft log derives its term and index from the epochs that were used, since the epoch itself no longer fits.
 - **Rejected:** the greater of that time and the epoch plus the constant. Two skips within three hours would run ahead of the clock, and a third would fall below them.
 - **Cost:** epochs and terms have 13 digits after a skip.
-- **What remains:** clocks that differ by more than the time between the two skips order them wrongly. Without a clock the second site cannot tell how often the first one skipped,
-  so no number is high enough. `topology.TestSkipExceedsALostSkipByAClockThatWasAhead` is expected to fail.
+- **Limit:** clocks that differ by more than the time between the two skips order them wrongly. Without a clock the second site cannot tell how often the first one skipped,
+  so no number is high enough. [The lists of forced terms](bug-clocks-order-separate-overrides.md) detect that case.
 - **Test:** `witness.TestOverrideOutranksLostEpochsThatIncludeASkip`.

@@ -38,7 +38,7 @@ func (c *Core) describeDisk() *diskReport {
 	report.Term, report.Commit = c.replica.getHardState().GetTerm(), c.replica.index
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
 	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getConfiguration().Witnesses)
-	report.LastEpoch = report.Epoch
+	report.LastEpoch, report.ForcedTerms = report.Epoch, c.getConfiguration().ListForcedTerms()
 	for _, entry := range c.replica.listUnappliedEntries() {
 		if pending, err := decodeCommand(entry); err == nil && pending.Transition != nil {
 			report.Witnesses = mergeWitnesses(report.Witnesses, pending.Transition.Configuration.Witnesses)

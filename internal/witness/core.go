@@ -206,6 +206,7 @@ func (c *Core) runDecisions() {
 		c.reactToConfiguration()
 	}
 	c.completeReads()
+	c.batchReads()
 	c.advanceSubmissions()
 	if c.isLeader() {
 		c.advanceFailover()

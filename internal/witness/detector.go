@@ -32,6 +32,7 @@ type detector struct {
 	unhealthy    bool
 	replaced     bool
 	wasSuspected bool
+	hasReplied   bool
 
 	savedOffset ids.Offset
 	// isSaving is true if the latest reply raised savedOffset.
@@ -138,6 +139,7 @@ func (c *Core) handlePrimaryReply(reply *wire.ProbeReply) {
 	if report.Process.Boot != d.primary.Boot {
 		d.replaced = true
 	} else {
+		d.hasReplied = true
 		d.silence, d.awaiting, d.refusalCount, d.unhealthy = 0, false, 0, !report.Healthy
 		if report.Epoch >= ids.Epoch(d.term) {
 			d.isSaving = report.Saved.Offset > d.savedOffset

@@ -52,9 +52,7 @@ func (c *Core) advanceFailover() {
 	if !c.canProposeChange() {
 		return
 	}
-	if !c.isRoundCurrent(leading.round) {
-		leading.round = c.startRound()
-	}
+	leading.round = c.renewRound(leading.round)
 	found := c.attemptAppointment(leading.round)
 	if c.hasElapsed(leading.round.since, roundTimeout) && found != leading.blocker {
 		if leading.blocker = found; found.description != "" {

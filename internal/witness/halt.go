@@ -57,8 +57,12 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	}
 	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
 	hasHaltEpoch := newest.Epoch >= cause.Epoch
-	if newest.ForcedTerm < c.getConfiguration().ForcedTerm { // To adopt it would undo that override.
+	if !newest.IncludesForcedTerm(c.getConfiguration().ForcedTerm) { // To adopt it would undo that override.
 		newest = *c.getConfiguration()
+	}
+	if term := findOtherOverride(&newest, change.Evidence); term != 0 && change.Kind != topology.KindAllowDataLoss {
+		return topology.Refuse("%s, and separate overrides began terms %d and %d; `%s` continues from the first, and quarantines the records saved after the second",
+			c.describeHalt(cause), newest.ForcedTerm, term, commandAllowDataLoss)
 	}
 	if newest.Epoch < cause.Epoch {
 		if change.Kind != topology.KindAllowDataLoss && !hasHaltEpoch {
@@ -66,8 +70,21 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 				c.describeHalt(cause), cause.Node, commandAllowDataLoss)
 		}
 		newest.SkipEpochs(cause.Epoch - newest.Epoch)
-		change.Evidence.Configuration = &newest
+		change.Evidence.Configuration, change.Evidence.SkipsEpochs = &newest, true
 	}
 	change.Kind = topology.KindAdopt
 	return nil
+}
+
+// findOtherOverride returns a data node's forced term that adopted does not include, or 0.
+func findOtherOverride(adopted *topology.Configuration, evidence *topology.Evidence) ids.Term {
+	if offered := evidence.Configuration; offered != nil && !adopted.IncludesForcedTerm(offered.ForcedTerm) {
+		return offered.ForcedTerm
+	}
+	for _, report := range evidence.Reports {
+		if !adopted.IncludesForcedTerm(report.ForcedTerm) {
+			return report.ForcedTerm
+		}
+	}
+	return 0
 }

@@ -68,7 +68,11 @@ func (c *Core) proposeChange(change topology.Change) {
 	if isHalted := c.replica.Halt != nil || c.leadership.haltInFlight; isHalted != (change.Kind == topology.KindAdopt) {
 		return
 	}
-	change.Unreported = c.listUnreportedMembers()
+	if c.canSkipEpochs(change.Kind) {
+		change.Unreported = c.listUnreportedMembers()
+	} else if c.mustAwaitPrimary(change.Kind) {
+		return
+	}
 	groupKey := c.prepareGroupKey(&change)
 	next, err := c.applyChange(change)
 	if err != nil {
@@ -109,7 +113,7 @@ func (c *Core) proposeCommand(proposed command) bool {
 
 func (c *Core) tickLeadership() {
 	if c.leadership.round != nil {
-		c.sendRoundRequests(c.leadership.round)
+		c.tickRound(c.leadership.round)
 	}
 	c.expireSnapshots()
 	c.recordSavedOffset()

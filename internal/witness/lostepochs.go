@@ -38,9 +38,9 @@ func (c *Core) advanceEpochSurvey() {
 	}
 }
 
-func (c *Core) recordNodeEpoch(name string, epoch ids.Epoch) {
+func (c *Core) recordNodeEpoch(name string, report topology.Report) {
 	if c.leadership != nil && c.leadership.epochSurvey != nil {
-		c.leadership.epochSurvey.reported[name] = epoch <= c.getConfiguration().Epoch
+		c.leadership.epochSurvey.reported[name] = report.Epoch <= c.getConfiguration().Epoch && report.ForcedTerm <= c.getConfiguration().ForcedTerm
 	}
 }
 
@@ -52,6 +52,19 @@ func (c *Core) listUnreportedMembers() (unreported []ids.MemberID) {
 		}
 	}
 	return unreported
+}
+
+// canSkipEpochs reports whether a process would run the forced term that a skip starts. Without one, the
+// next appointment would lack the saved offset, and an unreported member's return should halt the witnesses instead.
+func (c *Core) canSkipEpochs(kind topology.Kind) bool {
+	isAppointment := kind.IsOverride() || kind == topology.KindFailover || kind == topology.KindRecover
+	return isAppointment || kind.GetOrigin() == topology.OriginPrimary || c.detector.hasReplied && c.detector.getUnreachableReason() == ""
+}
+
+// mustAwaitPrimary reports whether a lost epoch could undo an operator's change. It exempts those that an appointment may depend on.
+func (c *Core) mustAwaitPrimary(kind topology.Kind) bool {
+	isExempt := kind == topology.KindPauseFailover || kind == topology.KindAddWitness || kind == topology.KindRemoveWitness
+	return c.replica.MayLackEpochs && c.replica.Halt == nil && kind.GetOrigin() == topology.OriginOperator && !isExempt && !c.canSkipEpochs(kind)
 }
 
 // isAwaitingEpochSurvey reports whether the reachable members have yet to report.

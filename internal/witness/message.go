@@ -62,6 +62,8 @@ type diskReport struct {
 	Epoch ids.Epoch `json:"epoch"`
 	// LastEpoch is the highest epoch in the log. An earlier release leaves it 0.
 	LastEpoch ids.Epoch `json:"last_epoch,omitempty"`
+	// ForcedTerms is Configuration.ListForcedTerms of the applied configuration. An earlier release leaves it empty.
+	ForcedTerms []ids.Term `json:"forced_terms,omitempty"`
 	// Witnesses marks as a voter every witness that is one in the applied
 	// configuration, or in any later one in the log.
 	Witnesses []topology.Witness `json:"witnesses,omitempty"`

@@ -64,7 +64,7 @@ func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 	c.checkNodeEpoch(from.Name, reply.Report.Epoch)
 	c.announceIfNewer(from, reply.Report.Epoch)
 	c.storedEpochs[c.getConfiguration().FindMemberByName(from.Name).ID] = reply.StoredEpoch
-	c.recordNodeEpoch(from.Name, reply.Report.Epoch)
+	c.recordNodeEpoch(from.Name, reply.Report)
 	if from.Name == c.getPrimaryMember().Name {
 		c.handlePrimaryReply(reply)
 	}

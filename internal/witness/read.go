@@ -26,7 +26,9 @@ type read struct {
 	since   time.Time
 	// index is 0 until the leader has confirmed its leadership with a majority.
 	index uint64
-	done  func(error)
+	// isRequested is true once the leader was asked for index.
+	isRequested bool
+	done        func(error)
 }
 
 // ReadConfiguration calls done, within this call or a later one, with a
@@ -51,12 +53,20 @@ func (c *Core) startRead(done func(error)) {
 	}
 	nonce := c.newNonce()
 	c.reads = append(c.reads, &read{context: fmt.Appendf(nil, "%s/%d", nonce.Boot, nonce.Count), since: c.now, done: done})
-	c.requestReadIndex()
+}
+
+// batchReads keeps one request in flight, since each costs a message to and from every witness.
+// Reads that start meanwhile share the next one, so slow witnesses get fewer requests.
+func (c *Core) batchReads() {
+	if !slices.ContainsFunc(c.reads, func(pending *read) bool { return pending.isRequested && pending.index == 0 }) {
+		c.requestReadIndex()
+	}
 }
 
 // requestReadIndex asks for the latest read only. Its answer serves the earlier ones too.
 func (c *Core) requestReadIndex() {
 	if count := len(c.reads); count > 0 && c.reads[count-1].index == 0 && c.findLeader() != nil {
+		c.reads[count-1].isRequested = true
 		c.group.node.ReadIndex(c.reads[count-1].context)
 	}
 }

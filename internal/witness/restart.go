@@ -120,11 +120,37 @@ func (c *Core) findNewestReport() string {
 // the higher one even so, if it is from an earlier restore of the same epoch.
 func (c *Core) lacksCommittedEpoch(report *diskReport) bool {
 	for _, other := range c.restart.reports {
-		if report.LastEpoch != 0 && other.Epoch > report.LastEpoch && other.Epoch > report.Epoch {
+		if report.LastEpoch != 0 && other.Epoch > report.LastEpoch && other.Epoch > report.Epoch && !c.followsAbandonedOverride(other) {
+			return true
+		}
+	}
+	return c.followsAbandonedOverride(report)
+}
+
+// followsAbandonedOverride reports whether more disks follow a separate override than that of report.
+// The later of two was committed on a majority without the earlier one, whichever epoch is higher.
+func (c *Core) followsAbandonedOverride(report *diskReport) bool {
+	for _, other := range c.restart.reports {
+		isSeparate := len(report.ForcedTerms) > 0 && !other.includesOverrideOf(report) && !report.includesOverrideOf(other)
+		if isSeparate && c.countDisksWithOverrideOf(other) > c.countDisksWithOverrideOf(report) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *Core) countDisksWithOverrideOf(report *diskReport) (count int) {
+	for _, other := range c.restart.reports {
+		if other.includesOverrideOf(report) {
+			count++
+		}
+	}
+	return count
+}
+
+// includesOverrideOf is false if either report lacks ForcedTerms.
+func (r *diskReport) includesOverrideOf(other *diskReport) bool {
+	return len(other.ForcedTerms) > 0 && topology.IncludesForcedTerm(r.ForcedTerms, slices.Max(other.ForcedTerms))
 }
 
 func (c *Core) getNewestReport() *diskReport { return c.restart.reports[c.findNewestReport()] }

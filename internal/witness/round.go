@@ -20,7 +20,7 @@ const (
 
 // round collects votes from the witnesses and reports from the data nodes. Its
 // nonce is fresh and it ends with its epoch, so nothing older can count. It asks
-// again on every tick, and keeps the latest answers.
+// repeatedly, and keeps the latest answers.
 type round struct {
 	nonce   wire.Nonce
 	epoch   ids.Epoch
@@ -30,6 +30,10 @@ type round struct {
 	refused map[string]bool
 	// reached holds the members that answered this witness itself.
 	reached map[string]bool
+	// firstSince is the start of the first of the expired rounds that this one continues.
+	firstSince time.Time
+	// idleTicks counts the ticks since it last repeated its requests.
+	idleTicks int
 	// widenedAt is when it began to probe members outside the commit set too.
 	widenedAt time.Time
 	// nodeConfiguration is the newest one that a data node sent during a halt.
@@ -44,17 +48,29 @@ type heldVoteRequest struct {
 	receivedAt time.Time
 }
 
-func (c *Core) startRound() *round {
+// renewRound returns previous if it is current, and otherwise starts a round. previous may be nil.
+func (c *Core) renewRound(previous *round) *round {
+	isSameEpoch := previous != nil && previous.epoch == c.getConfiguration().Epoch
+	if isSameEpoch && !c.hasElapsed(previous.since, roundLifetime) {
+		return previous
+	}
 	started := &round{
-		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now,
+		nonce: c.newNonce(), epoch: c.getConfiguration().Epoch, since: c.now, firstSince: c.now,
 		votes: map[ids.WitnessID]topology.Vote{}, reports: map[string]topology.Report{}, refused: map[string]bool{}, reached: map[string]bool{},
+	}
+	if isSameEpoch {
+		started.firstSince = previous.firstSince
 	}
 	c.sendRoundRequests(started)
 	return started
 }
 
-func (c *Core) isRoundCurrent(candidate *round) bool {
-	return candidate != nil && candidate.epoch == c.getConfiguration().Epoch && !c.hasElapsed(candidate.since, roundLifetime)
+// tickRound repeats the requests with a backoff. At a constant rate, they would keep slow processes too busy to answer in time.
+func (c *Core) tickRound(active *round) {
+	if active.idleTicks++; time.Duration(active.idleTicks)*TickInterval >= min(c.now.Sub(active.firstSince)/8, lateReplyTimeout) {
+		active.idleTicks = 0
+		c.sendRoundRequests(active)
+	}
 }
 
 func (c *Core) widenRound(active *round) {

@@ -145,7 +145,7 @@ func (c *Core) tickSubmissions() {
 		if pending.forwarded != nil {
 			c.sendToLeader(message{Forward: pending.forwarded})
 		} else if pending.round != nil {
-			c.sendRoundRequests(pending.round)
+			c.tickRound(pending.round)
 			c.requestTrimDeferral(pending, lateReplyTimeout)
 		}
 	}

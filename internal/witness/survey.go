@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -11,6 +12,9 @@ import (
 
 // minPrefixDigits keeps the short serial numbers of an authority that counts from being taken for prefixes of each other.
 const minPrefixDigits = 4
+
+// refusalTimeout is how long a change waits for missing replies before it is refused.
+const refusalTimeout = 3500 * time.Millisecond
 
 // Evidence is what an operator needs to assess an override.
 type Evidence struct {
@@ -39,13 +43,14 @@ type MemberEvidence struct {
 // processes. It reports whether the request can be decided now.
 func (c *Core) surveyCluster(pending *submission) bool {
 	change := pending.request.Change
+	if c.mustAwaitPrimary(change.Kind) && !c.hasElapsed(pending.since, refusalTimeout) {
+		return false
+	}
 	isBeyondKnownSaved := change.Kind == topology.KindTrim && change.Offset > c.getKnownSavedOffset()
 	if !change.Kind.IsOverride() && change.Kind != topology.KindRemoveWitness && !isBeyondKnownSaved && !c.getConfiguration().IsStartOver(change) {
 		return true
 	}
-	if !c.isRoundCurrent(pending.round) {
-		pending.round = c.startRound()
-	}
+	pending.round = c.renewRound(pending.round)
 	active := pending.round
 	if change.Kind.IsOverride() {
 		c.widenRound(active)
@@ -54,7 +59,15 @@ func (c *Core) surveyCluster(pending *submission) bool {
 		c.widenRound(active)
 		return c.hasElapsed(active.since, reportTimeout)
 	}
-	return c.isRoundComplete(active)
+	if !c.isRoundComplete(active) {
+		return false
+	}
+	if !change.Kind.IsOverride() || c.hasAllReports(active) && c.hasAllVotes(active) || c.hasElapsed(active.firstSince, refusalTimeout) {
+		return true
+	}
+	change.IfEpoch = cmp.Or(change.IfEpoch, active.epoch)
+	_, err := c.checkChange(&change, active)
+	return err == nil
 }
 
 func (c *Core) getKnownSavedOffset() ids.Offset {
@@ -76,6 +89,8 @@ func (c *Core) checkChange(change *topology.Change, survey *round) (*topology.Co
 	switch {
 	case err != nil:
 		return nil, err
+	case c.mustAwaitPrimary(change.Kind):
+		return nil, topology.Refuse("a data node that has not answered since the witnesses' disks were overridden could undo this change; start every data node, or restore a primary first")
 	case change.Kind == topology.KindRemoveWitness:
 		return next, cmp.Or(c.checkWitnessMajority(next, survey), c.checkNodesAreInformed(next))
 	case change.Kind == topology.KindRevoke:

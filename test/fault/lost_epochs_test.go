@@ -53,7 +53,9 @@ func TestSiteThatReturnsWithLostEpochsFollowsTheOverride(t *testing.T) {
 
 func TestRunningPrimaryStartsAForcedTermToReplaceAnUnreportedStandby(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 0), newSite("west", 0, 3))))
+	description := stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 0), newSite("west", 0, 3)))
+	description.Policy.FailureTimeout = description.Policy.SyncTimeout // A stall of the machine must not move the primary.
+	c := clustertest.Start(t, description)
 	c.MustRun("before\n", "append")
 	c.Must(c.Kill("west"))
 	c.Must(c.Kill("main-3"))

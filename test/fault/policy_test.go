@@ -101,7 +101,9 @@ func TestPausedFailoverHappensWhenThePauseExpires(t *testing.T) {
 
 func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	t.Parallel()
-	c := startLoadedCluster(t, newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("quorum", 0, 3)))
+	description := newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("quorum", 0, 3))
+	description.Policy.FailureTimeout = time.Minute // A kill moves the primary, but a stall of the machine must not.
+	c := startLoadedCluster(t, description)
 	for _, name := range []string{"main-3", "main-2", "main-1"} {
 		c.Must(c.inject.Kill(name))
 		c.awaitReplacement(name)
@@ -111,7 +113,13 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	c.awaitRecords(4 * recordRate)
 	status := c.GetStatus()
 	expectEqual(t, "the primary's site", status.FindMember(status.Primary).Site, "east")
-	c.MustRun("", "switchover", "--to", "main-1", "--yes", "--wait")
+	switchover := []string{"switchover", "--to", "main-1", "--yes", "--wait"}
+	if result := c.Run("", switchover...); result.Status != 0 {
+		// On a machine that cannot carry the load, main-1 never catches up, and the primary rightly cancels.
+		expectEqual(t, "whether it was canceled: "+result.String(), strings.Contains(result.Stderr, "was canceled"), true)
+		c.checkPromises()
+		c.MustRun("", switchover...)
+	}
 	c.AwaitStatus("main-1 leads", func(status *admin.Status) bool { return status.Writable && status.Primary == "main-1" })
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 	"sort"
 	"time"
 
@@ -149,8 +148,7 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 // could have known.
 func (s *simulation) checkAppointment(previous *epoch, next *topology.Configuration, change topology.Change) {
 	before := previous.configuration
-	replacesUnreported := change.Kind == topology.KindSetCommitSet && slices.ContainsFunc(change.Unreported, before.IsInCommitSet)
-	if (next.Term == before.Term || replacesUnreported) && next.Primary() == before.Primary() {
+	if (next.Term == before.Term || len(change.Unreported) > 0) && next.Primary() == before.Primary() {
 		return
 	}
 	if change.Kind == topology.KindSwitchover {

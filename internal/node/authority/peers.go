@@ -19,6 +19,8 @@ const (
 	pollInterval = time.Second
 	// confirmInterval is the period at which a linearizable read is repeated.
 	confirmInterval = 100 * time.Millisecond
+	// maxConfirmInterval limits the backoff of a node that has had no answer since it started.
+	maxConfirmInterval = 400 * time.Millisecond
 	// witnessContactTimeout is the age at which a probe no longer shows that a witness could commit a proposal.
 	witnessContactTimeout = 300 * time.Millisecond
 )
@@ -32,6 +34,8 @@ type Peers struct {
 	isConfirmed   bool
 	// revokedEpoch is the highest epoch in which a member said that this node's certificate is revoked.
 	revokedEpoch ids.Epoch
+	// hasSeenOtherOverride is true from DetectOtherOverride until a linearizable read succeeds.
+	hasSeenOtherOverride bool
 
 	polledAt  time.Time
 	pollCount int
@@ -61,8 +65,16 @@ func (p *Peers) IsConfirmed() bool { return p.isConfirmed }
 // HandleAnswer takes the epoch of a linearizable read, and reports whether it is the first that confirms the node.
 func (p *Peers) HandleAnswer(epoch ids.Epoch) (isFirst bool) {
 	isFirst = !p.isConfirmed && epoch >= p.startEpoch // A lower one comes from witnesses that lost their disks.
-	p.isolation, p.isConfirmed = 0, p.isConfirmed || isFirst
+	p.isolation, p.isConfirmed, p.hasSeenOtherOverride = 0, p.isConfirmed || isFirst, false
 	return isFirst
+}
+
+// DetectOtherOverride reports whether offered, which may be nil, has a higher epoch but lacks this node's
+// forced term. The next polls are then linearizable reads.
+func (p *Peers) DetectOtherOverride(offered *topology.Configuration) bool {
+	isOther := offered != nil && p.configuration != nil && offered.Epoch > p.configuration.Epoch && !offered.IncludesForcedTerm(p.configuration.ForcedTerm)
+	p.hasSeenOtherOverride = p.hasSeenOtherOverride || isOther
+	return isOther
 }
 
 // RecordRevocation takes a peer's refusal of this node's certificate in epoch, and reports whether IsRevoked became true.
@@ -111,8 +123,10 @@ func (p *Peers) IsIsolated() bool { return p.isolation >= topology.IsolationTime
 // PlanPoll returns the witnesses to poll now, if any, and whether that must be a linearizable read.
 func (p *Peers) PlanPoll(now time.Time, needsConfirmation, isFollowing, hasAttachedLink bool) (targets []wire.Endpoint, needsNonce bool) {
 	interval := pollInterval
-	if needsNonce = needsConfirmation || !p.isConfirmed; needsNonce {
+	if needsNonce = needsConfirmation || !p.isConfirmed; needsConfirmation {
 		interval = confirmInterval
+	} else if needsNonce { // After a power cut every node asks, and must not keep slow witnesses overloaded.
+		interval = min(max(p.isolation/4, confirmInterval), maxConfirmInterval)
 	}
 	if now.Sub(p.polledAt) < interval {
 		return nil, false
@@ -125,7 +139,7 @@ func (p *Peers) PlanPoll(now time.Time, needsConfirmation, isFollowing, hasAttac
 		p.pollCount++
 		targets = targets[p.pollCount%len(targets):][:1]
 	}
-	return targets, needsNonce || p.isolation > 0
+	return targets, needsNonce || p.isolation > 0 || p.hasSeenOtherOverride
 }
 
 // ListWitnesses includes the seeds until the node is confirmed, because the stored configuration may be so old that its witnesses are gone.

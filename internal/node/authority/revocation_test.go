@@ -38,3 +38,21 @@ func TestStaleNodeBelievesOnlyCurrentWitnesses(t *testing.T) {
 		knownbug.ExpectFailure(t, "A client or process with stale files believes servers that are not members", "believes", err)
 	}
 }
+
+func TestNodeWithoutTheWitnessKeyAcceptsOnlyItsSeeds(t *testing.T) {
+	peers := newTestPeers()
+	require.Equal(t, "IsEndorsed for an unknown witness", peers.IsEndorsed("unknown", &wire.Announce{}), false)
+	require.Equal(t, "IsEndorsed for a seed", peers.IsEndorsed("seed", &wire.Announce{}), true)
+}
+
+func TestUnconfirmedNodeBacksOff(t *testing.T) {
+	peers, pollCount := newTestPeers(), 0
+	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += 10 * time.Millisecond {
+		if targets, _ := peers.PlanPoll(time.Unix(1e9, 0).Add(elapsed), false, false, false); len(targets) > 0 {
+			pollCount++
+		}
+	}
+	if pollCount < 50 || pollCount > 60 {
+		t.Errorf("the node polled %d times in 20 s, expected 50 to 60", pollCount)
+	}
+}

@@ -28,12 +28,16 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 	case message.Announce != nil && n.peers.IsMember(from.Name, true):
 		n.handleAnnounce(now, message.Announce)
 	case message.Announce != nil && n.peers.MayIntroduceMembers(from) && n.peers.IsEndorsed(from.Name, message.Announce):
-		n.learnConfiguration(now, message.Announce.Configuration)
+		n.adoptConfiguration(now, message.Announce.Configuration) // The node knows no witness that could confirm it.
 	}
 }
 
 func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
-	if !n.learnConfiguration(now, announce.Configuration) || announce.Nonce.Boot != n.boot {
+	if announce.Nonce.Boot != n.boot {
+		n.learnConfiguration(now, announce.Configuration)
+		return
+	}
+	if !n.adoptConfiguration(now, announce.Configuration) {
 		return
 	}
 	if n.peers.HandleAnswer(announce.Configuration.Epoch) {
@@ -60,6 +64,9 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		LastTerm:    state.Terms.LastTerm(),
 		First:       state.First,
 		End:         state.End,
+	}
+	if configuration := n.GetConfiguration(); configuration != nil {
+		report.ForcedTerm = configuration.ForcedTerm
 	}
 	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
 		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)

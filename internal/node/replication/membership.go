@@ -10,9 +10,15 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// learnConfiguration adopts a committed configuration if it is newer than the
-// current one. It returns false if it is not a configuration of this cluster, or an override abandoned it.
+// learnConfiguration is adoptConfiguration, but also returns false for a configuration that follows
+// another override than this node's. Only the current witnesses can say which of the two was abandoned.
 func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) bool {
+	return !n.peers.DetectOtherOverride(next) && n.adoptConfiguration(now, next)
+}
+
+// adoptConfiguration adopts a committed configuration if it is newer than the
+// current one. It returns false if it is not a configuration of this cluster, or an override abandoned it.
+func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) bool {
 	if next == nil || next.Cluster != n.identity.Cluster || len(next.CommitSet) == 0 {
 		return false
 	}

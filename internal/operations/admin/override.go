@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
+
+// blockerSettleTime is how long a new leader must give one reason for appointing nobody. Its first may only be that reports are late.
+const blockerSettleTime = 1500 * time.Millisecond
 
 // TrustDisksRequest is the body of a POST to PathTrustDisks.
 type TrustDisksRequest struct {
@@ -86,34 +90,56 @@ func planWaiver(status *Status) *Outcome {
 	}
 }
 
-// OverrideWitnesses waives the restart rule on each witness that waits in
-// status. It returns once the group has a majority and has either found a
-// primary or said why it cannot appoint one.
+// OverrideWitnesses waives the restart rule on each witness that waits in status, or starts to
+// wait before the group has a majority. It returns once the group has one, and has either
+// found a primary or said why it cannot appoint one.
 func (c *Client) OverrideWitnesses(ctx context.Context, status *Status) (*Status, error) {
 	var request TrustDisksRequest
 	if AreWitnessDisksEmpty(status) {
 		request.Restore = findRestoreSource(status)
 	}
+	if err := c.sendTrustDisks(ctx, status, request); err != nil {
+		return nil, err
+	}
+	var blocker string
+	var blockedSince time.Time
+	isSettled := func(status *Status) bool {
+		leader := findWitnessLeader(status)
+		if !status.WitnessMajority || leader == nil {
+			return false
+		}
+		if current := leader.Detail + leader.report.Command; current != blocker {
+			blocker, blockedSince = current, status.Time
+		}
+		return status.primary != nil || leader.report.Halted || blocker != "" && status.Time.Sub(blockedSince) >= blockerSettleTime
+	}
+	settled, err := c.pollStatus(ctx, isSettled, func(status *Status) {
+		if !status.WitnessMajority && request.Restore == nil {
+			_ = c.sendTrustDisks(ctx, status, request) // The next poll repeats it.
+		}
+	})
+	if err != nil {
+		if settled != nil && !settled.WitnessMajority {
+			err = fmt.Errorf("%s: %w", describeMissingMajority(settled), ctx.Err())
+		}
+		return nil, fmt.Errorf("the override was delivered, but %w", err)
+	}
+	if complete, err := c.GetStatus(ctx); err == nil && isSettled(complete) {
+		return complete, nil
+	}
+	return settled, nil
+}
+
+func (c *Client) sendTrustDisks(ctx context.Context, status *Status, request TrustDisksRequest) error {
 	for _, witness := range listReachableWitnesses(status) {
 		if !witness.NeedsTrustDisks && request.Restore == nil {
 			continue
 		}
 		if err := c.callEndpoint(ctx, requestTimeout, witness.Address, PathTrustDisks, request, &TrustDisksResult{}); err != nil {
-			return nil, fmt.Errorf("witness %s: %w", witness.Name, err)
+			return fmt.Errorf("witness %s: %w", witness.Name, err)
 		}
 	}
-	isSettled := func(status *Status) bool {
-		leader := findWitnessLeader(status)
-		return status.WitnessMajority && leader != nil && (status.primary != nil || leader.Detail != "")
-	}
-	status, err := c.WaitUntil(ctx, isSettled)
-	if err != nil {
-		if status != nil && !status.WitnessMajority {
-			err = fmt.Errorf("%s: %w", describeMissingMajority(status), ctx.Err())
-		}
-		return nil, fmt.Errorf("the override was delivered, but %w", err)
-	}
-	return c.GetStatus(ctx)
+	return nil
 }
 
 // NeedsOverride reports whether the witness leader asks for an override that kind covers.

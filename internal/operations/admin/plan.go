@@ -289,9 +289,14 @@ func (p planner) describeSwitchover() {
 
 func (p planner) describeOverride() {
 	// Halted witnesses turn the override into an adoption, which appoints nobody.
-	if p.next.ForcedTerm != ids.Term(p.next.Epoch) {
-		p.Evidence = nil
+	if p.Evidence == nil {
 		p.addRisk("the witnesses continue from a data node's configuration; any later epoch that no reachable node knows is lost, and so may be the records saved in it")
+		if p.next.ForcedTerm != p.previous.ForcedTerm && p.next.Primary() != p.previous.Primary() {
+			p.addRisk("that configuration follows an override, which gave up any record that %s has saved since", p.previous.FindMember(p.previous.Primary().Member).Name)
+		}
+		if diverged := listMembersOfOtherOverrides(p.status, p.next); len(diverged) > 0 {
+			p.addRisk(otherOverrideRisk, formatNames(diverged))
+		}
 		return
 	}
 	evidence := p.Evidence

@@ -10,6 +10,8 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
+const otherOverrideRisk = "the records that %s saved after a separate override are lost"
+
 // RestoreSource names the data node from which witnesses with empty disks take the
 // configuration, and the epoch that the operator confirmed.
 type RestoreSource struct {
@@ -59,12 +61,16 @@ func planRestore(status *Status, allowsDataLoss bool) (*Outcome, error) {
 		}
 	}
 	source, reachableCount := findRestoreSource(status), len(listReachableWitnesses(status))
+	diverged := listMembersOfOtherOverrides(status, status.Configuration)
 	switch {
 	case source == nil:
 		return nil, fmt.Errorf("the witnesses' disks are empty, and no reachable member has epoch %d, the newest known one", status.Epoch)
 	case reachableCount < status.Configuration.GetMajority():
 		return nil, fmt.Errorf("the witnesses' disks are empty, and only %d of the %d that are needed run; start the others under their old names and addresses",
 			reachableCount, status.Configuration.GetMajority())
+	case len(diverged) > 0 && !allowsDataLoss:
+		return nil, fmt.Errorf("the witnesses' disks are empty, and %s followed another override than %s; stop the nodes whose records may be lost, or run 'epochlog failover --allow-data-loss'",
+			formatNames(diverged), source.Node.Name)
 	case len(missingInCommitSet) > 0 && !allowsDataLoss:
 		return nil, fmt.Errorf("the witnesses' disks are empty, and an epoch after %d may be known only to %s; start or reconnect that, or run 'epochlog failover --allow-data-loss'",
 			status.Epoch, formatNames(missingInCommitSet))
@@ -80,5 +86,18 @@ func planRestore(status *Status, allowsDataLoss bool) (*Outcome, error) {
 	if len(missingInCommitSet) > 0 {
 		outcome.Risks = append(outcome.Risks, fmt.Sprintf("if %s saved records in a later epoch, they are lost", formatNames(missingInCommitSet)))
 	}
+	if len(diverged) > 0 {
+		outcome.Risks = append(outcome.Risks, fmt.Sprintf(otherOverrideRisk, formatNames(diverged)))
+	}
 	return outcome, nil
+}
+
+// listMembersOfOtherOverrides returns the reachable members whose forced term configuration does not include.
+func listMembersOfOtherOverrides(status *Status, configuration *topology.Configuration) (names []string) {
+	for _, member := range status.Members {
+		if member.node != nil && !configuration.IncludesForcedTerm(member.node.Report.ForcedTerm) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -75,6 +76,7 @@ func createCluster(description *config.Topology, genesis *topology.Configuration
 	if err := errors.Join(vfs.OS.MkdirAll(directory), os.Mkdir(paths[0], 0o700)); err != nil {
 		return nil, err
 	}
+	genesis.InitializeEpochSkips(time.Now())
 	bundles, err := writeCluster(description, genesis, firstBatches, directory, rootsPEM)
 	if err != nil {
 		for _, path := range paths {

@@ -175,6 +175,8 @@ type Evidence struct {
 	RecordedSaved ids.Offset `json:"recorded_saved_offset,omitempty"`
 	// Configuration is the newest one that a data node returned, for KindAdopt.
 	Configuration *Configuration `json:"configuration,omitempty"`
+	// SkipsEpochs is true if Configuration was advanced past epochs that the adoption abandons.
+	SkipsEpochs bool `json:"skips_epochs,omitempty"`
 }
 
 // Vote is one witness's finding that the primary of Epoch is unreachable.
@@ -187,8 +189,9 @@ type Vote struct {
 // Report is a data node's account of itself, in reply to a witness's probe.
 type Report struct {
 	Process Process `json:"process"`
-	// Epoch is the newest configuration that the node knows.
-	Epoch ids.Epoch `json:"epoch"`
+	// Epoch and ForcedTerm are those of the newest configuration that the node knows.
+	Epoch      ids.Epoch `json:"epoch"`
+	ForcedTerm ids.Term  `json:"forced_term,omitempty"`
 	// Confirmed is true once the witnesses have confirmed its membership
 	// since it started. Until then Process.Member is not to be trusted.
 	Confirmed bool `json:"confirmed"`

@@ -45,6 +45,8 @@ type Configuration struct {
 	// earlier terms that diverges from it is quarantined, even if it was saved.
 	ForcedTerm          ids.Term  `json:"forced_term,omitempty"`
 	FailoverPausedUntil time.Time `json:"failover_paused_until,omitzero"`
+	// EarlierForcedTerms holds the latest earlier values of ForcedTerm, in ascending order. It is never modified.
+	EarlierForcedTerms []ids.Term `json:"earlier_forced_terms,omitempty"`
 	// Revocations lists the certificates that every process refuses.
 	Revocations []Revocation `json:"revocations,omitempty"`
 	// RemovedWitnesses names the latest removed witnesses, so that repeating a
@@ -58,6 +60,8 @@ type Configuration struct {
 	WitnessKey ed25519.PublicKey `json:"witness_key,omitempty"`
 	// SkippedEpochCount is how many of the numbers below Epoch this configuration's predecessors did not use.
 	SkippedEpochCount ids.Epoch `json:"skipped_epoch_count,omitempty"`
+	// EpochClockOffset is by how much the first epoch exceeded the Unix time in milliseconds. Every skip adds it to the clock.
+	EpochClockOffset ids.Epoch `json:"epoch_clock_offset,omitempty"`
 	// NextID is the next unused member or witness ID.
 	NextID uint64 `json:"next_id"`
 }

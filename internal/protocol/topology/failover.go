@@ -109,7 +109,8 @@ func appointBestLog(c *Configuration, change Change) error {
 	appointee := c.FindMember(best.Process.Member)
 	appointee.State = StateActive
 	if change.Kind.IsOverride() {
-		c.ForcedTerm, c.Archive.StartOffset, c.Archive.Released = c.Term, min(c.Archive.StartOffset, best.End.Offset), nil
+		c.forceTerm()
+		c.Archive.StartOffset, c.Archive.Released = min(c.Archive.StartOffset, best.End.Offset), nil
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
 		c.truncateLosses(best.End)
 	}

@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"time"
+
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
@@ -43,4 +45,9 @@ func NewGenesis(cluster ids.ClusterID, members []Member, witnesses []Witness, po
 		return nil, Refuse("sync_standbys is %d, but only %d standbys are sync_eligible", policy.SyncStandbys, standbyCount)
 	}
 	return genesis, nil
+}
+
+// InitializeEpochSkips prepares c, a genesis that is created at now, for a first epoch above 1. That of a restored cluster can even exceed the clock.
+func (c *Configuration) InitializeEpochSkips(now time.Time) {
+	c.SkippedEpochCount, c.EpochClockOffset = c.Epoch-1, ids.Epoch(max(0, int64(c.Epoch)-now.UnixMilli()))
 }

@@ -1,11 +1,11 @@
 package topology
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 func applySkip(previous *Configuration, now time.Time) *Configuration {
@@ -24,12 +24,32 @@ func TestSkipByAClockThatIsBehindExceedsConsecutiveLostEpochs(t *testing.T) {
 	}
 }
 
-func TestSkipExceedsALostSkipByAClockThatWasAhead(t *testing.T) {
-	shared := newRunningConfiguration(t)
-	lost, actual := applySkip(shared, testTime.Add(time.Hour)), applySkip(shared, testTime.Add(time.Minute))
-	var err error
-	if actual.Epoch <= lost.Epoch {
-		err = fmt.Errorf("epoch %d does not exceed the lost epoch %d", actual.Epoch, lost.Epoch)
+func TestConfigurationIncludesOnlyTheForcedTermsOfItsPredecessors(t *testing.T) {
+	applyOverride := func(previous *Configuration, now time.Time) *Configuration {
+		next := previous.clone()
+		next.startTerm(next.CommitSet)
+		next.Epoch++
+		next.skipLostEpochs(previous, Change{Kind: KindAllowDataLoss, Time: now})
+		return next
 	}
-	knownbug.ExpectFailure(t, "Two overrides at separate sites are ordered by their clocks", "does not exceed", err)
+	shared := applyOverride(newRunningConfiguration(t), testTime)
+	lost, current := applyOverride(shared, testTime.Add(time.Hour)), applyOverride(shared, testTime.Add(time.Minute))
+	require.Equal(t, "whether the lost override includes the current one", lost.IncludesForcedTerm(current.ForcedTerm), false)
+	require.Equal(t, "whether the current override includes the lost one", current.IncludesForcedTerm(lost.ForcedTerm), false)
+	for range 2 * maxEarlierForcedTerms {
+		current = applyOverride(current, testTime)
+		require.Equal(t, "whether it includes the shared override", current.IncludesForcedTerm(shared.ForcedTerm), true)
+	}
+	require.Equal(t, "the number of earlier forced terms", len(current.EarlierForcedTerms), maxEarlierForcedTerms)
+}
+
+func TestClockOrdersTheSkipsOfAClusterWhoseFirstEpochExceedsIt(t *testing.T) {
+	shared := newRunningConfiguration(t)
+	shared.Epoch = ids.Epoch(testTime.Add(240 * time.Hour).UnixMilli())
+	shared.InitializeEpochSkips(testTime)
+	lost := applySkip(applySkip(shared, testTime.Add(time.Minute)), testTime.Add(2*time.Minute))
+	if actual := applySkip(shared, testTime.Add(3*time.Minute)); actual.Epoch <= lost.Epoch {
+		t.Errorf("epoch %d does not exceed the lost epoch %d", actual.Epoch, lost.Epoch)
+	}
+	require.Equal(t, "the number of used epochs", lost.Epoch-lost.SkippedEpochCount, 3)
 }

@@ -82,37 +82,37 @@ func readmitWitness(c *Configuration, change Change) error {
 // maxLostEpochCount exceeds the number of consecutive epochs that witnesses can plausibly have lost.
 const maxLostEpochCount = 10_000_000
 
-// countEpochsToSkip returns the distance from epoch to now in Unix milliseconds. The lost epochs may include skips, and only
+// countEpochsToSkip returns the distance from c.Epoch to now in Unix milliseconds. The lost epochs may include skips, and only
 // the clock orders this one after those. Ordinary changes do not catch up with it, since they take over a millisecond each.
-func countEpochsToSkip(epoch ids.Epoch, now time.Time) ids.Epoch {
-	timestamp := ids.Epoch(max(0, now.UnixMilli()))
-	if timestamp > max(epoch, maxLostEpochCount) {
-		return timestamp - epoch
+func (c *Configuration) countEpochsToSkip(now time.Time) ids.Epoch {
+	timestamp := ids.Epoch(max(0, now.UnixMilli())) + c.EpochClockOffset
+	if timestamp > max(c.Epoch, maxLostEpochCount) {
+		return timestamp - c.Epoch
 	}
 	return maxLostEpochCount + timestamp%maxLostEpochCount // This clock or an earlier one is wrong, but it still makes two skips differ.
 }
 
-// skipLostEpochs makes c, which follows previous, outrank every epoch that an unreported member may know. It does so only
-// with a new commit set, which can save records without that member. Until then its return should halt the witnesses.
+// skipLostEpochs makes c, which follows previous, outrank every epoch and term that an unreported member may know.
 // An override always skips: no survivor notices a rollback of the witnesses if all missed the same epochs.
 func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
-	if !change.Kind.IsOverride() && (len(change.Unreported) == 0 || change.Kind == KindAdopt || slices.Equal(c.CommitSet, previous.CommitSet)) {
+	if !change.Kind.IsOverride() && (len(change.Unreported) == 0 || change.Kind == KindAdopt) {
 		return
 	}
-	count := countEpochsToSkip(c.Epoch, change.Time)
+	count := c.countEpochsToSkip(change.Time)
 	for index := range c.Tombstones {
 		if c.Tombstones[index].Removed == c.Epoch {
 			c.Tombstones[index].Removed += count
 		}
 	}
 	c.SkipEpochs(count)
-	// If the primary still runs and its commit set has reported, no lost epoch has saved a record.
-	if c.Term == previous.Term && slices.ContainsFunc(change.Unreported, previous.IsInCommitSet) {
-		c.startTerm(c.CommitSet)
+	// Even the same primary needs a forced term: a lost override can have appointed any member.
+	if c.ForcedTerm == previous.ForcedTerm {
+		c.forceTerm()
 	}
-	if c.Term != previous.Term {
-		c.Term, c.ForcedTerm = ids.Term(c.Epoch), ids.Term(c.Epoch)
+	if c.Term == previous.Term {
+		c.ForcedEnd = ids.Point{}
 	}
+	c.Term, c.ForcedTerm = ids.Term(c.Epoch), ids.Term(c.Epoch)
 }
 
 // SkipEpochs advances c, a private copy, past count epochs and the one ID that each may have allocated.
@@ -143,6 +143,11 @@ func adoptConfiguration(c *Configuration, change Change) error {
 	adopted.PendingWitnesses = slices.DeleteFunc(slices.Concat(adopted.Witnesses, adopted.PendingWitnesses), c.hasWitnessEndpoint)
 	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
 	adopted.insertPendingWitnesses()
+	// Terms of the skipped epochs must not outrank this one. Without a running primary, the next appointment ensures that.
+	if report := change.Evidence.FindReport(adopted.Primary().Member); change.Evidence.SkipsEpochs && report != nil && report.Process == adopted.Primary() && report.CanLead() {
+		adopted.startTerm(adopted.CommitSet)
+		adopted.forceTerm()
+	}
 	*c = *adopted
 	return nil
 }

@@ -1,0 +1,31 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+)
+
+const maxEarlierForcedTerms = 64
+
+// forceTerm makes the term that has just started the ForcedTerm.
+func (c *Configuration) forceTerm() {
+	retained := c.EarlierForcedTerms[max(0, len(c.EarlierForcedTerms)+1-maxEarlierForcedTerms):]
+	c.EarlierForcedTerms, c.ForcedTerm = append(slices.Clip(retained), c.ForcedTerm), c.Term
+}
+
+// IncludesForcedTerm reports whether term is the ForcedTerm of c or of one of its predecessors. If neither of two configurations
+// includes the other's, only clocks have ordered their epochs. A term that predates EarlierForcedTerms counts as included.
+func (c *Configuration) IncludesForcedTerm(term ids.Term) bool {
+	return IncludesForcedTerm(c.ListForcedTerms(), term)
+}
+
+// ListForcedTerms returns the known ForcedTerm values of c and its predecessors, in ascending order.
+func (c *Configuration) ListForcedTerms() []ids.Term {
+	return append(slices.Clip(c.EarlierForcedTerms), c.ForcedTerm)
+}
+
+// IncludesForcedTerm is the method of that name for forcedTerms, a result of ListForcedTerms. It is false if that is empty.
+func IncludesForcedTerm(forcedTerms []ids.Term, term ids.Term) bool {
+	return len(forcedTerms) > 0 && (term < forcedTerms[0] || slices.Contains(forcedTerms, term))
+}
