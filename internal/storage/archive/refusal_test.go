@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -48,4 +50,31 @@ func TestThrottlingAndTheEndOfAnOutageAreNoDamage(t *testing.T) {
 		}
 		require.Equal(t, code+": whether the object is at fault", isUnreadable(readAll(t, f.getArchivedLog(), 0, 1)), false)
 	}
+}
+
+// hungObjectStore never answers a read of key.
+type hungObjectStore struct {
+	Store
+	key string
+}
+
+func (s hungObjectStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	if key == s.key {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}
+	defer noteProgress(ctx)
+	return s.Store.Read(ctx, key, offset, buffer)
+}
+
+func TestObjectWhoseReadsHangIsNamedAndStoredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, store, uploader := newArchivedFixture(t)
+		f.archive.store = hungObjectStore{store, f.listSegments()[3].Key}
+		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
+		require.NoError(t, err)
+		require.Equal(t, "problem count", len(check.Problems), 1)
+		f.audit(uploader)
+		require.NoError(t, readAll(t, f.getArchivedLog(), 0, 12))
+	})
 }

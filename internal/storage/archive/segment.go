@@ -156,14 +156,25 @@ func (x *segmentIndex) encode() []byte {
 	return envelope.Append(nil, FormatVersion, body)
 }
 
-// readObject is Store.Read, except that an object is damaged if the store twice refuses to read it and then serves the identity.
+// readObject is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
 // One such sequence could be the end of an outage.
 func (a *Archive) readObject(ctx context.Context, key string, offset int64, buffer []byte) (byteCount int, err error) {
+	store := a.store
+	if a.isOwn {
+		store = objectTimeoutStore{store}
+	}
+	var timeoutError error
 	for range 2 {
-		if byteCount, err = a.store.Read(ctx, key, offset, buffer); !isReadRefusal(err) {
+		switch byteCount, err = store.Read(ctx, key, offset, buffer); {
+		case errors.Is(err, silenceError(objectTimeout)) && a.isOwn:
+			// The abandoned call may still write to the caller's buffer, so the next one is only a probe.
+			timeoutError, buffer = err, make([]byte, len(buffer))
+		case err == nil && timeoutError != nil:
+			return 0, timeoutError
+		case !isReadRefusal(err):
 			return byteCount, err
 		}
-		if _, identityError := Open(ctx, a.store, a.Cluster); identityError != nil && !isUnreadable(identityError) {
+		if _, identityError := Open(ctx, store, a.Cluster); identityError != nil && !isUnreadable(identityError) {
 			return byteCount, err
 		}
 	}
