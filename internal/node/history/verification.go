@@ -134,7 +134,8 @@ func (p *Planner) findUnreplacedArchive(c *Cluster, epoch ids.Epoch) ids.RangeSe
 	var missing ids.RangeSet
 	archive := p.plan.Find(topology.ArchiveHolder)
 	for _, member := range c.Configuration.Members {
-		missing = missing.Union(archive.Has.Intersect(p.plan.Find(member.ID).Missing))
+		claimant := p.plan.Find(member.ID)
+		missing = missing.Union(archive.Has.Intersect(claimant.Missing)).Union(claimant.Windows.Select(archive.Has))
 	}
 	for _, holder := range p.listSuccessors(c, archive.Member) {
 		missing = missing.Subtract(holder.Has.Subtract(p.findUnverified(c, holder.Member, epoch)))

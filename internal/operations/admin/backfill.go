@@ -137,7 +137,7 @@ func (l *findingList) diagnoseLosses(status *Status) {
 	if status.primary != nil && len(status.primary.Primary.Lost) > 0 {
 		l.add(SeverityWarning, "history_lost", "", "no holder has %s, which a history window covers; %s", topology.FormatRanges(topology.ListOffsetRanges(status.primary.Primary.Lost)), advice)
 	}
-	if status.primary != nil && status.primary.Primary.HandoverBytes > 0 {
+	if status.primary != nil && status.primary.Primary.HandoverBytes > 0 && status.Configuration.Archive.RetiringEpoch == 0 {
 		l.add(SeverityOK, "history_verifying", "", "a member with a shortened window keeps %s of log until the others have verified their copies",
 			units.FormatBytes(status.primary.Primary.HandoverBytes))
 	}

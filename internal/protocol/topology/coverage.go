@@ -180,7 +180,8 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 		if !entry.IsSilent {
 			a.reachable = a.reachable.Union(entry.Ranges)
 		}
-		if entry.Member == subject || entry.Epoch != c.Epoch || entry.IsSilent || entry.Member != ArchiveHolder && (member == nil || member.Retiring) {
+		isStaying := member != nil && !member.Retiring || entry.Member == ArchiveHolder && c.Archive.RetiringEpoch == 0
+		if entry.Member == subject || entry.Epoch != c.Epoch || entry.IsSilent || !isStaying {
 			continue
 		}
 		a.holders, a.covered = append(a.holders, entry), a.covered.Union(entry.GetSavedRanges())

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -72,6 +73,20 @@ func TestRecoveryAppointsADamagedLogOnlyIfItCanBeRepaired(t *testing.T) {
 		evidence := &Evidence{Reports: []Report{makeReport(1, 100, 10, 20), makeReport(2, 100, 10, 20), makeReport(3, 100, 10, 20), test.source}}
 		if _, err := newRunningConfiguration(t).ChooseBestLog(KindRecover, evidence); (err == nil) != test.isAppointed {
 			t.Errorf("%s: the error is %v, expected an appointment: %t", name, err, test.isAppointed)
+		}
+	}
+}
+
+func TestRetiringArchiveDoesNotReplaceTheWindowOfAMember(t *testing.T) {
+	for _, change := range []Change{{Kind: KindRemoveStandby, Name: "east-1"}, {Kind: KindSetMember, Name: "east-1", Key: "history", Value: "default"}} {
+		for retiringEpoch, expected := range map[ids.Epoch]string{0: "", 1: "100 to "} {
+			current := newHistoryConfiguration(t)
+			current.FindMember(5).History = nil
+			current.Policy.Archive.URL, current.Archive = "s3://old", Archive{ID: "archive-1", RetiringEpoch: retiringEpoch}
+			change.Copies = []Copy{makeCopy(ArchiveHolder, 100, 950), makeCopy(1, 900, 1000), makeCopy(4, 100, 1000)}
+			if actual := formatLoss(current, change); !strings.HasPrefix(actual, expected) || expected == "" && actual != "" {
+				t.Errorf("with RetiringEpoch %d, %s loses %q, expected %q", retiringEpoch, change.Kind, actual, expected)
+			}
 		}
 	}
 }
