@@ -197,7 +197,11 @@ func writeArchiveCheck(output io.Writer, check *admin.ArchiveVerification) {
 		fmt.Fprintf(output, "The archive has a recorded gap between offsets %d and %d.\n", gap.First, gap.End)
 	}
 	for _, problem := range check.Problems {
-		fmt.Fprintf(output, "The archive is damaged between offsets %d and %d: %s\n", problem.First, problem.End, sanitizeText(problem.Reason))
+		state := "is damaged"
+		if problem.IsCold {
+			state = "was NOT CHECKED"
+		}
+		fmt.Fprintf(output, "The archive %s between offsets %d and %d: %s\n", state, problem.First, problem.End, sanitizeText(problem.Reason))
 	}
 	if check.Error != "" {
 		fmt.Fprintf(output, "The archive was NOT CHECKED: %s\n", sanitizeText(check.Error))

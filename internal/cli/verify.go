@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
 )
 
@@ -78,9 +80,9 @@ func checkVerifyReport(report *admin.VerifyReport, allowUnread bool) error {
 	switch {
 	case !report.Identical:
 		return errors.New("the replicas are not identical")
-	case report.Archive != nil && len(report.Archive.Problems) > 0:
+	case report.Archive != nil && slices.ContainsFunc(report.Archive.Problems, func(problem wire.ArchiveProblem) bool { return !problem.IsCold }):
 		return errors.New("the archive is damaged")
-	case report.Archive != nil && report.Archive.Error != "":
+	case report.Archive != nil && (report.Archive.Error != "" || len(report.Archive.Problems) > 0):
 		return withExitStatus(exitUnknown, errors.New("could not read the archive"))
 	case len(unread) > 0 && (!allowUnread || len(report.Replicas)-len(unread) < 2):
 		return withExitStatus(exitUnknown, fmt.Errorf("could not read %s", strings.Join(unread, ", ")))

@@ -3,6 +3,7 @@ package metrics
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -64,12 +65,14 @@ var primaryGauges = newGaugeGroup(nil, []gauge[*wire.PrimaryStatus]{
 })
 
 var lossGauges = newGaugeGroup(nil, []gauge[[]topology.Loss]{
-	{"history_loss_timestamp_seconds", "When the latest loss of history was recorded, or 0.",
+	{"history_loss_timestamp_seconds", "When the latest loss of history that still lasts was recorded, or 0.",
 		func(losses []topology.Loss) float64 {
-			if len(losses) == 0 {
-				return 0
+			for _, loss := range slices.Backward(losses) {
+				if len(loss.GetLostRanges().SelectRecords()) > 0 {
+					return float64(loss.Time.Unix())
+				}
 			}
-			return float64(losses[len(losses)-1].Time.Unix())
+			return 0
 		}},
 })
 

@@ -185,4 +185,6 @@ type ArchiveProblem struct {
 	First  ids.Offset `json:"first_offset"`
 	End    ids.Offset `json:"end_offset"`
 	Reason string     `json:"reason"`
+	// IsCold is true for an object in cold storage, which may well be intact.
+	IsCold bool `json:"cold,omitempty"`
 }

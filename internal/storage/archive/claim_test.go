@@ -89,3 +89,25 @@ func TestExpiredLogAfterTheObjectsOfAnAncestorIsAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first claimed offset and gaps", fmt.Sprint(first, check.Gaps), fmt.Sprint(16, []wire.ArchiveProblem{{First: 12, End: 16, Reason: "expired"}}))
 }
+
+func TestAdjacentGapsAreReportedAsOne(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	f.release(10)
+	for _, segment := range f.listSegments()[1:3] {
+		delete(store.objects, segment.Key)
+		f.task.Released = ids.RangeSet{segment.GetRange()}
+		f.audit(uploader)
+	}
+	gap := uploader.GetExtent().Gap
+	requireOffsets(t, "the gap", ids.RangeSet{{First: gap.First, End: gap.End}}, 2, 6)
+}
+
+func TestVerifyTellsAColdObjectFromADamagedOne(t *testing.T) {
+	for _, name := range []string{"cold", "damaged"} {
+		f, store, _ := newArchivedFixture(t)
+		objectFaults[name].apply(store, f.listSegments()[1].Key)
+		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
+		require.NoError(t, err)
+		require.Equal(t, "IsCold of a "+name+" object", check.Problems[0].IsCold, name == "cold")
+	}
+}

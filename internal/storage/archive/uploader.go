@@ -237,8 +237,17 @@ func (u *Uploader) publishExtent(source SegmentFinder, task *Task) {
 	if extent.Refused, extent.Checked = u.getRefused().Intersect(extent.Damaged), u.audit.checked; u.last != nil {
 		extent.First, extent.End, extent.EndTime = u.listed.GetFirst(), u.last.End, time.Unix(0, u.last.UnixNano).UTC()
 	}
+	var givenUp ids.RangeSet
+	for _, gap := range u.gaps {
+		if gap.From.Position > 0 { // The log before the archive's start was never claimed.
+			givenUp = givenUp.Union(gap.getRanges().Subtract(extent.Ranges))
+		}
+	}
 	for _, gap := range u.gaps {
 		if open := gap.getRanges().Subtract(extent.Ranges); len(open) > 0 && (extent.Gap == nil || !gap.RecordedAt.Before(extent.Gap.Time)) {
+			if joined, isFound := givenUp.Find(open.GetFirst().Position); isFound {
+				open = open.Union(ids.RangeSet{joined})
+			}
 			extent.Gap = &wire.ArchiveRange{First: open.GetFirst(), End: open.GetEnd(), Time: gap.RecordedAt}
 		}
 	}

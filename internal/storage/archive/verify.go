@@ -66,6 +66,7 @@ func (l *Log) verify(ctx context.Context, local Source, from ids.Offset, isLate 
 			check.Gaps = append(check.Gaps, wire.ArchiveProblem{First: segment.GetServedRange().First.Offset, End: segment.End.Offset, Reason: "given up, and unreadable"})
 		case err != nil:
 			addProblem(segment.GetServedRange().First.Offset, segment.End.Offset, l.handleReadFailure(ctx, &segment.Segment, err).Error())
+			check.Problems[len(check.Problems)-1].IsCold = errors.Is(err, ErrCold)
 		case previous != nil && previous.End == segment.Start && segment.previousChecksum != previous.Checksum:
 			addProblem(segment.Start.Offset, segment.End.Offset, fmt.Sprintf("%s does not continue %s", segment.Key, previous.Key))
 		case slices.Contains(suspects, segment.GetRange()):
