@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -107,10 +106,7 @@ func selectKeptLog(holder *retention.Assignment) ids.RangeSet {
 // selectHandedOverLog returns the log that subject has for a window which it has shortened, or ends by retiring.
 func selectHandedOverLog(c *Cluster, subject *retention.Assignment) (selected ids.RangeSet) {
 	member := c.Configuration.FindMember(subject.Member)
-	if member.ShortenedEpoch != 0 {
-		selected = subject.Has.Subtract(ids.NewSuffix(cmp.Or(member.ShortenedEnd, ids.UnboundedPoint)))
-	}
-	if member.Retiring {
+	if selected = member.SelectFormerWindow(subject.Has); member.Retiring {
 		selected = selected.Union(subject.Windows.Select(subject.Has))
 	}
 	return selected

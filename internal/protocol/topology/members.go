@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -14,6 +15,14 @@ func (m *Member) CanEnterCommitSet() bool {
 
 // MustLeaveCommitSet reports whether an operator has excluded the member from being the primary or a synchronous standby.
 func (m *Member) MustLeaveCommitSet() bool { return m.Retiring || !m.SyncEligible }
+
+// SelectFormerWindow returns the part of set that the member's window can have covered before it was shortened.
+func (m *Member) SelectFormerWindow(set ids.RangeSet) ids.RangeSet {
+	if m.ShortenedEpoch == 0 {
+		return nil
+	}
+	return set.Subtract(ids.NewSuffix(cmp.Or(m.ShortenedEnd, ids.UnboundedPoint)))
+}
 
 func addStandby(c *Configuration, change Change) error {
 	existing := c.FindMemberByName(change.Member.Name)
@@ -62,7 +71,9 @@ func removeStandby(c *Configuration, change Change) error {
 		return err
 	}
 	// A member stays until the primary has had the other copies verified. A silent one need not, unless it has log that the commit set lacks.
-	id, mayLeave := member.ID, c.assessCopies(member.ID, change.Copies).subject.IsSilent && (change.AllowHistoryLoss || c.keepsWindow(nil, member.History))
+	subject := c.assessCopies(member.ID, change.Copies).subject
+	hasOlderLog := !c.keepsWindow(nil, member.History) || len(member.SelectFormerWindow(subject.Ranges)) > 0
+	id, mayLeave := member.ID, subject.IsSilent && (change.AllowHistoryLoss || !hasOlderLog)
 	member.Retiring = true
 	c.completeRemovals(func(member Member) bool { return member.ID == id && mayLeave })
 	return nil

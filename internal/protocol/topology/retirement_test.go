@@ -90,3 +90,16 @@ func TestRetiringArchiveDoesNotReplaceTheWindowOfAMember(t *testing.T) {
 		}
 	}
 }
+
+func TestStoppedMemberRetiresOnlyWhileItHasTheLogOfAShortenedWindow(t *testing.T) {
+	for first, isRetiring := range map[ids.Offset]bool{100: true, 600: false} {
+		current := newRunningConfiguration(t)
+		member := current.FindMember(4)
+		member.ShortenedEpoch, member.ShortenedEnd = 1, makePoint(500)
+		copies := []Copy{makeCopy(1, 900, 1000), editCopy(makeCopy(4, first, 1000), func(c *Copy) { c.IsSilent = true })}
+		next, err := Apply(current, Change{Kind: KindRemoveStandby, Name: member.Name, Copies: copies})
+		if err != nil || (next.FindMember(4) != nil) != isRetiring {
+			t.Errorf("with log from offset %d, the removal ends with the error %v, expected that the member retires: %t", first, err, isRetiring)
+		}
+	}
+}
