@@ -32,6 +32,7 @@ var (
 
 // status holds the documented fields of `status --json` that the test reads.
 type status struct {
+	Epoch       int
 	Primary     string
 	Writable    bool
 	Reason      string
@@ -42,6 +43,7 @@ type status struct {
 		Voting bool
 	}
 	Archive *struct {
+		URL       string
 		EndOffset *int `json:"end_offset"`
 	}
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -243,9 +244,8 @@ func (c *cluster) setArchive(next *store, flag lossFlag) bool {
 	if !c.submitWithFlag(flag, "policy", "set", "archive_url", url) {
 		return false
 	}
-	// A fault may delay the verification without limit. The second command commits nothing unless the first is still pending.
-	if c.store != nil && flag == keepHistory && c.submitWithFlag(allowLoss, "policy", "set", "archive_url", url) {
-		flag = allowLoss
+	if c.store != nil && flag == keepHistory && c.cancelPendingArchiveChange() {
+		return false
 	}
 	if c.store, c.ledger.archive, c.ledger.orphans = next, nil, nil; flag == allowLoss {
 		c.ledger.excuse(unprotected, c.ledger.listPromises()...)
@@ -254,6 +254,22 @@ func (c *cluster) setArchive(next *store, flag lossFlag) bool {
 		c.ledger.archive = c.ledger.newPromise("the archive's window", c.archiveAge, c.ledger.trimOffset)
 	}
 	return true
+}
+
+// cancelPendingArchiveChange returns false if the change has taken effect. A fault may delay that without limit.
+func (c *cluster) cancelPendingArchiveChange() (isCanceled bool) {
+	c.t.Helper()
+	previousURL := "file://" + c.store.mountPoint
+	c.waitUntil(func(current *status) error {
+		if isCanceled = current.Archive != nil && current.Archive.URL == previousURL; !isCanceled {
+			return nil
+		}
+		if result := c.Run("", "policy", "set", "archive_url", previousURL, "--yes", "--if-epoch", strconv.Itoa(current.Epoch)); result.Status != 0 {
+			return fmt.Errorf("cancel the change of archive_url: %v", result)
+		}
+		return nil
+	})
+	return isCanceled
 }
 
 func (c *cluster) releaseArchive() bool {
