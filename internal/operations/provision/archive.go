@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
@@ -49,6 +50,8 @@ func InitFromArchive(ctx context.Context, description *config.Topology, director
 	return createCluster(&described, genesis, continuation.Batches, directory, rootsPEM)
 }
 
+const maxInheritedAge = 100 * 365 * 24 * time.Hour
+
 // inheritWindowStarts keeps the windows of genesis from covering log that the lost cluster had trimmed, or released by age.
 func inheritWindowStarts(ctx context.Context, genesis *topology.Configuration, snapshot *archive.Snapshot) error {
 	trimOffset, err := snapshot.ReadNodeTrimOffset(ctx)
@@ -56,15 +59,21 @@ func inheritWindowStarts(ctx context.Context, genesis *topology.Configuration, s
 		return err
 	}
 	genesis.TrimOffset = max(genesis.TrimOffset, min(trimOffset, snapshot.Last.End.Offset))
+	var ages []time.Duration
+	for age := time.Second; age < maxInheritedAge; age += age / 4 { // These serve the windows that are set later.
+		ages = append(ages, age)
+	}
 	for _, window := range genesis.Baseline.Windows {
-		if window.Age == 0 {
-			continue
-		}
-		end, err := snapshot.FindAgeLimit(ctx, window.Age)
-		if err != nil {
+		ages = append(ages, window.Age)
+	}
+	inherited, now := &genesis.Archive.InheritedAges, time.Now()
+	for _, age := range slices.Sorted(slices.Values(ages)) {
+		end, err := snapshot.FindAgeLimit(ctx, now, age)
+		if err != nil || end.Position == 0 {
 			return err
 		}
-		genesis.Archive.InheritedAges = append(genesis.Archive.InheritedAges, topology.InheritedAge{End: end, Age: window.Age})
+		*inherited = slices.DeleteFunc(*inherited, func(implied topology.InheritedAge) bool { return implied.End == end })
+		*inherited = append(*inherited, topology.InheritedAge{End: end, Age: age})
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package provision
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +59,11 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 
 	genesis := restored.Genesis
 	require.Equal(t, "TrimOffset and ForcedTrimOffset", []ids.Offset{genesis.TrimOffset, genesis.ForcedTrimOffset}, []ids.Offset{3, 0})
-	require.Equal(t, "end of the log that is older than the window", genesis.Archive.InheritedAges[0].End.Offset, 7)
+	for age, expected := range map[time.Duration]ids.Offset{150 * time.Minute: 7, 4 * time.Hour: 5} {
+		index := slices.IndexFunc(genesis.Archive.InheritedAges, func(inherited topology.InheritedAge) bool { return inherited.Age >= age })
+		require.Equal(t, fmt.Sprint("end of the log that is older than ", age), genesis.Archive.InheritedAges[index].End.Offset, expected)
+	}
+	limit, err := snapshot.FindAgeLimit(t.Context(), time.Unix(0, 0).Add(5*time.Hour), 150*time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, "that end if the last records are in the future", limit.Offset, 2)
 }

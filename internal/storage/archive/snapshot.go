@@ -127,9 +127,10 @@ func (s *Snapshot) ListRanges(ctx context.Context) (readable, cold ids.RangeSet,
 	return listed.getReadable().Intersect(visible), listed.getUnreadable(ErrCold).Intersect(visible), nil
 }
 
-// FindAgeLimit returns the end of the last segment that is older than the newest record by more than age, or the zero Point.
-func (s *Snapshot) FindAgeLimit(ctx context.Context, age time.Duration) (ids.Point, error) {
-	before, _, err := s.searchSegments(ctx, func(segment *Segment) bool { return segment.UnixNano >= s.Last.UnixNano-age.Nanoseconds() })
+// FindAgeLimit returns the end of the last segment that is older than both now and the newest record by more than age, or the zero Point.
+func (s *Snapshot) FindAgeLimit(ctx context.Context, now time.Time, age time.Duration) (ids.Point, error) {
+	cutoff := min(s.Last.UnixNano, now.UnixNano()) - age.Nanoseconds()
+	before, _, err := s.searchSegments(ctx, func(segment *Segment) bool { return segment.UnixNano >= cutoff })
 	if before == nil {
 		return ids.Point{}, err
 	}
