@@ -246,3 +246,29 @@ func TestUnverifiedArchiveDoesNotReplaceTheCopyOfASuccessor(t *testing.T) {
 		c.flipObjectBit(key)
 	})
 }
+
+func TestArchivedLogBeforeItsStartOffsetIsVerifiedToo(t *testing.T) {
+	for name, change := range map[string]topology.Change{
+		"removal":        {Kind: topology.KindRemoveStandby, Name: "n6"},
+		"shorter window": {Kind: topology.KindSetMember, Name: "n6", Key: "history", Value: "default"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.Archive.Interval = time.Second }, func(c *scenario) {
+				c.writeHistory(64 << 10)
+				c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 64<<10 })
+				c.setPolicy("archive_url", archiveURL)
+				c.waitFor("the old log is archived", func() bool {
+					status := c.getArchiveStatus()
+					return status != nil && status.Extent != nil && status.Extent.Ranges.GetFirst().Position == 0
+				})
+				c.runFor(2 * time.Second)
+				c.flipObjectBit(c.findObject(0).Key)
+				c.commitChange(c.attachCopies(change))
+				c.waitFor("n6 has given up its copy", func() bool { return c.findMember(c.n6) == nil || c.n6.getNode().first > 0 })
+				isReplacement := func(segment archive.Segment) bool { return segment.Start.Position == 0 && segment.CopyNumber > 0 }
+				c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+				c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+			})
+		})
+	}
+}

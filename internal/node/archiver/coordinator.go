@@ -298,7 +298,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 		return holder
 	}
 	holder.Has, holder.End, holder.Epoch, holder.Pending, holder.Contact = extent.Ranges, extent.End.Position, c.extentEpoch, extent.Cold.Union(extent.Unchecked).Union(extent.Refused), retention.Silent
-	if extent.IsPartial {
+	if holder.Unreadable = extent.Missing.Union(extent.Damaged); extent.IsPartial {
 		return holder
 	}
 	if holder.Holes = extent.Missing; c.failure.Fault == "" {

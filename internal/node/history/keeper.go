@@ -203,7 +203,7 @@ func (k *Keeper) DescribeCopy(r *Replica, primarySaved ids.Position, isStale boo
 	windows := retention.ListWindows(r.Configuration, r.Member, k.newLocator(r, r.Now, end))
 	described := topology.Copy{
 		Member: r.Member.ID, Epoch: r.getEpoch(), Ranges: k.ListStored(r, state.End), Saved: r.Saved,
-		PolicyStart: windows[0], OwnStart: windows[len(windows)-1],
+		PolicyStart: windows[0], OwnStart: windows[len(windows)-1], Damaged: k.DescribeHolding(r).Damaged,
 	}
 	if state.Durable.Position < r.Saved.Position { // An async standby knows log to be saved before it has flushed it.
 		described.Saved = state.Durable

@@ -116,7 +116,7 @@ func selectHandedOverLog(c *Cluster, subject *retention.Assignment) (selected id
 func (p *Planner) findUnverifiedHandover(c *Cluster, subject *retention.Assignment, epoch ids.Epoch) ids.RangeSet {
 	var archived ids.RangeSet
 	if archive := p.plan.Find(topology.ArchiveHolder); archive != nil {
-		archived = archive.Windows.Select(archive.Has)
+		archived = archive.Has.SelectFrom(ids.Point{Position: archive.KeepFrom})
 	}
 	unverified := selectHandedOverLog(c, subject).Intersect(p.findUnverifiedClaims(c, subject.Member, epoch, archived))
 	if !c.IsSavedKnown { // A window in bytes may start later than it seems to.
@@ -165,12 +165,14 @@ func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignmen
 	} else if minEpoch == 0 {
 		return subject.Has.Intersect(archive.Has), nil
 	}
-	archived = archive.Windows.Select(selectHandedOverLog(c, subject).Intersect(archive.Has).Subtract(ids.NewSuffix(p.verificationEnd)))
+	// Before Archive.StartOffset, no hold keeps the log of a bad object until it is stored again.
+	kept := archive.Has.Union(archive.Pending).Union(archive.Unreadable).SelectFrom(ids.Point{Position: archive.KeepFrom})
+	archived = selectHandedOverLog(c, subject).Intersect(kept).Subtract(ids.NewSuffix(p.verificationEnd))
 	if !member.Retiring && c.IsSavedKnown {
 		archived = archived.Subtract(subject.Windows.Select(archived))
 	}
 	archived = archived.Subtract(p.selectSuccessorsLog(c, subject.Member))
-	for _, part := range archived {
+	for _, part := range archived.Intersect(archive.Has) {
 		offsets = offsets.Union(newOffsetSet(part.First.Offset, part.End.Offset))
 	}
 	if p.keeper.verificationEpoch >= minEpoch {
@@ -181,7 +183,7 @@ func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignmen
 			offsets = offsets.Subtract(s.Holding.VerifiedArchive)
 		}
 	}
-	if len(offsets) == 0 {
+	if len(offsets) == 0 && len(archived.Subtract(archive.Has).SelectRecords()) == 0 {
 		return nil, nil
 	}
 	return archived, offsets

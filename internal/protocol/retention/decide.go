@@ -40,6 +40,8 @@ type Holder struct {
 	Unusable ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.
 	Holes ids.RangeSet
+	// Unreadable is the log whose objects the archive has found to be missing or damaged, and has not given up.
+	Unreadable ids.RangeSet
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
 	ExpiredInheritance ids.RangeSet
 	// Writers holds the members that can write to the archive, and Uploader the one that is elected, or 0.

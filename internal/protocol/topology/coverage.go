@@ -19,6 +19,8 @@ type Copy struct {
 	// Ranges is its intact log, of which it knows the part before Saved to be saved.
 	Ranges ids.RangeSet `json:"ranges,omitempty"`
 	Saved  ids.Point    `json:"saved,omitzero"`
+	// Damaged holds its segments with known damage. They replace no other copy, but may have the last of some records.
+	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	// IsCurrent is true for a process of the commit set, which has every later saved record too.
 	IsCurrent bool `json:"current,omitempty"`
 	// IsSilent is true if Ranges is only what the holder may have.
@@ -141,6 +143,7 @@ func (c *Configuration) assessCopies(subject ids.MemberID, copies []Copy) assess
 	a := assessment{subject: newUnknownCopy(subject), ownStart: ids.UnboundedPoint}
 	if own := findElement(copies, func(entry Copy) bool { return entry.Member == subject }); own != nil {
 		a.subject = *own
+		a.subject.Ranges = own.Ranges.Union(own.Damaged)
 	}
 	if a.subject.IsSilent && subject != ArchiveHolder { // It may have flushed more since its last report.
 		a.subject.Ranges = a.subject.Ranges.Union(ids.NewSuffix(a.subject.Saved))
