@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/readview"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -24,9 +25,10 @@ type publication struct {
 // publishedRole is immutable.
 type publishedRole struct {
 	location wire.Location
-	// termStartTime is when this process learned of the term of location.
-	termStartTime time.Time
-	configuration *topology.Configuration
+	// termStartTime is when this process learned of the term of location, and termStartOffset its saved offset then.
+	termStartOffset ids.Offset
+	termStartTime   time.Time
+	configuration   *topology.Configuration
 	// getAnnouncement encodes location once for all sessions, whose clients then parse it once too.
 	getAnnouncement func() wire.Message
 }
@@ -39,9 +41,9 @@ func (r *Replica) publish(now time.Time, hasLocationChange bool) {
 	r.sharedView.Store(nil)
 	r.viewMutex.Unlock()
 	if hasLocationChange {
-		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, configuration: r.core.GetConfiguration()}
+		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, termStartOffset: view.Saved.Offset, configuration: r.core.GetConfiguration()}
 		if previous := r.role.Load(); previous != nil && previous.location.Term == role.location.Term {
-			role.termStartTime = previous.termStartTime
+			role.termStartTime, role.termStartOffset = previous.termStartTime, previous.termStartOffset
 		}
 		role.getAnnouncement = sync.OnceValue(func() wire.Message { return encodedFrame(role.location.AppendFrame(nil)) })
 		r.role.Store(role)

@@ -70,7 +70,8 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverNodeQuery {
 		reply := &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
-		reply.TermStartTime = r.role.Load().termStartTime
+		role := r.role.Load()
+		reply.TermStartTime, reply.TermStartOffset = role.termStartTime, role.termStartOffset
 		for _, receiver := range r.receivers.listStatuses() {
 			reply.ListedHosts = append(reply.ListedHosts, receiver.ListedHosts...)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // A promoted server that had streamed beyond the log's end sends the rest of the
@@ -51,17 +52,20 @@ func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
 	if a.fence.time != 0 || a.fence.logTime == 0 || int64(a.fence.logTime) > primary.NodeTime.UnixMicro() {
 		t.Fatalf("the fence is %+v, expected only a time of the log before %s", a.fence, primary.NodeTime)
 	}
-	if actual, expected := a.fence.convertLogTime(time.Time{}, -time.Second), (fence{timeline: 1, time: a.fence.logTime - 1e6}); actual != expected {
+	if actual, expected := a.fence.convertLogTime(new(wire.ReceiverStatus), a.endOffset, -time.Second), (fence{timeline: 1, time: a.fence.logTime - 1e6}); actual != expected {
 		t.Errorf("for a server whose clock is 1 s behind, the fence is %+v, expected %+v", actual, expected)
 	}
 
 	cluster.MustRunWhenReachable("switchover", "--yes")
-	a.fence.logTime -= 3600e6 // The clock of the previous primary was an hour behind.
 	clustertest.WaitUntil(t, func() error {
 		successor, err := remoteLog{logClient}.describePrimary(t.Context())
 		cluster.Must(err)
-		if actual := a.fence.convertLogTime(successor.TermStartTime, 0); int64(actual.time) < primary.NodeTime.UnixMicro() {
-			return fmt.Errorf("after a switchover the fence is %+v, which admits a promotion before %s", actual, primary.NodeTime)
+		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+			skewed := fence{timeline: 1, logTime: unixMicroseconds(int64(a.fence.logTime) + skew.Microseconds())}
+			actual := time.UnixMicro(int64(skewed.convertLogTime(successor, a.endOffset, 0).time))
+			if actual.Before(primary.NodeTime) || actual.After(successor.NodeTime) && a.endOffset <= successor.TermStartOffset {
+				return fmt.Errorf("with a previous primary whose clock was off by %s, the fence's time is %s, expected %s to %s", skew, actual, primary.NodeTime, successor.NodeTime)
+			}
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -28,7 +29,7 @@ func (r *receiver) checkSuccession(ctx context.Context, a *archive, source *serv
 	}
 	var cause error
 	if isNewTimeline {
-		if isMeant, err := source.isMeantBy(ctx, r.log, &a.fence, a.last.Timeline); err != nil || isMeant {
+		if isMeant, err := source.isMeantBy(ctx, r.log, a); err != nil || isMeant {
 			return err
 		}
 		cause = r.checkOtherReceivers(ctx, source)
@@ -91,15 +92,15 @@ func checkOtherHosts(ctx context.Context, hosts []databaseHost) error {
 // isMeantBy reports whether a server on a new timeline is a standby that was promoted after the fence,
 // or without a fence, after its primary had shut down cleanly and had sent it that last checkpoint.
 // It converts the fence's logTime to the server's clock, so that a repetition of the fence admits the same servers.
-func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence, logTimeline Timeline) (bool, error) {
+func (s *server) isMeantBy(ctx context.Context, log receiverLog, a *archive) (bool, error) {
 	// Each timeline counts, or a copy would qualify by one more promotion.
 	for _, later := range s.history {
-		if later.timeline <= max(logTimeline, current.timeline) {
+		if later.timeline <= max(a.last.Timeline, a.fence.timeline) {
 			continue
 		} else if later.end <= later.begin {
 			return false, nil
 		}
-		if isMeant, err := s.isPromotionMeant(ctx, log, current, later.begin); !isMeant {
+		if isMeant, err := s.isPromotionMeant(ctx, log, a, later.begin); !isMeant {
 			return false, err
 		}
 	}
@@ -107,7 +108,8 @@ func (s *server) isMeantBy(ctx context.Context, log receiverLog, current *fence,
 }
 
 // isPromotionMeant is isMeantBy for the timeline that starts at begin.
-func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, current *fence, begin LSN) (bool, error) {
+func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, a *archive, begin LSN) (bool, error) {
+	current := &a.fence
 	// The timeline of a promoted standby starts with this record, whose data starts with the time.
 	first, data, err := s.readRecord(ctx, s.getNextRecordLSN(begin, 0), 8)
 	if err == nil && first.recordType == typeEndOfRecovery {
@@ -116,7 +118,7 @@ func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, current 
 			if err != nil {
 				return false, logError{err}
 			}
-			*current = current.convertLogTime(primary.TermStartTime, s.maxClockOffset-time.Until(cmp.Or(primary.NodeTime, time.Now())))
+			*current = current.convertLogTime(primary, a.endOffset, s.maxClockOffset-time.Until(cmp.Or(primary.NodeTime, time.Now())))
 		}
 		if current.timeline != 0 {
 			return unixMicroseconds(binary.NativeEndian.Uint64(data)+postgresEpochMicroseconds) >= current.time, nil
@@ -133,9 +135,12 @@ func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, current 
 }
 
 // convertLogTime returns the fence for a server whose clock is at most clockOffset ahead of the log's.
-// A fence of an earlier term has the timestamp of another clock, and is only known to precede termStartTime.
-func (f fence) convertLogTime(termStartTime time.Time, clockOffset time.Duration) fence {
-	logTime := max(int64(f.logTime), termStartTime.UnixMicro())
+// A fence of an earlier term has the timestamp of another clock, and is only known to precede the current term. It is before endOffset.
+func (f fence) convertLogTime(primary *wire.ReceiverStatus, endOffset client.Offset, clockOffset time.Duration) fence {
+	logTime := primary.TermStartTime.UnixMicro()
+	if endOffset > primary.TermStartOffset {
+		logTime = max(logTime, int64(f.logTime))
+	}
 	return fence{timeline: f.timeline, time: selectEarlier(f.time, unixMicroseconds(logTime+clockOffset.Microseconds()))}
 }
 

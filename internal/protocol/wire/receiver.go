@@ -102,6 +102,8 @@ type ReceiverStatus struct {
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
 	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
 	TermStartTime time.Time `json:"term_start_time,omitzero"`
+	// TermStartOffset is the saved offset that it knew then.
+	TermStartOffset ids.Offset `json:"term_start_offset,omitempty"`
 }
 
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.
