@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,9 +46,11 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	cluster := clustertest.Start(t, topology)
 	options, err := client.LoadOptions(cluster.GetContextPath())
 	cluster.Must(err)
+	const maxTimeoutCount = 12
+	var errorCount atomic.Int64
 	options.Hooks.OnConnectionError = func(node string, err error) {
-		// A node closes a connection at an invalid frame. A timeout shows only that the machine is busy.
-		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, os.ErrDeadlineExceeded) && !strings.HasPrefix(err.Error(), "no answer") {
+		// A node closes a connection at an invalid frame. A few timeouts show only that the machine is busy.
+		if errorCount.Add(1) > maxTimeoutCount || !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, os.ErrDeadlineExceeded) && !strings.HasPrefix(err.Error(), "no answer") {
 			t.Errorf("the connection to %s failed: %v", node, err)
 		}
 	}

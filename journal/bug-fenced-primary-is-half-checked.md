@@ -8,6 +8,6 @@
 
 **Fix.** A refusal with that SQLSTATE counts as a shutdown unless it is recognizably a start. The receiver and the fence run one complete check, and store its result in the log.
 
-**Cost.** A second connection in each attempt on a fenced primary. A default that is corrected under a fence stays an exception until the database has attached again.
+**Cost.** A second connection in each attempt on a fenced primary. A setting that is corrected under a fence stays an exception until the database has attached again.
 
 **Test.** `TestShutdownIsRecognizedInAnyLanguage`, `TestPostgresCheckOfAFencedPrimaryIsCompleteAndOutlastsIt`

@@ -52,7 +52,7 @@ func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourc
 	}
 	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
 	if err == nil {
-		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, options.ApplicationName)
+		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, cmp.Or(source.ApplicationName, options.ApplicationName))
 		_ = conn.Close(ctx)
 	} else if mayBePrimary(err) {
 		p.err = err
@@ -81,9 +81,9 @@ func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *ser
 }
 
 // storeResult updates state, which is that of a, and saves it if it has changed, so that the result outlasts the server.
-// A corrected default stays until a streaming receiver has seen its connections end.
+// It only adds exceptions. The log may lack the commits that one has let pass, until a receiver streams again.
 func (p *primaryProbe) storeResult(ctx context.Context, log receiverLog, a *archive, state *sourceState) error {
-	names := slices.DeleteFunc(slices.Clone(state.ExceptionNames), func(name string) bool { return p.err == nil && name != "" && !isDefaultName(name) })
+	names := slices.Clone(state.ExceptionNames)
 	for _, exception := range boundExceptions(slices.Clone(p.exceptions)) {
 		names = append(names, exception.Name)
 	}

@@ -279,6 +279,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 	}
 	lastHost := state.Host
 	state.Host, state.User, state.AcceptedNames = identifyHost(source.host), source.host.User, r.options.AcceptedNames
+	state.ApplicationName = r.options.ApplicationName
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	current, err := source.readSettings(setupCtx)
 	if err != nil {

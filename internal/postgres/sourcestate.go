@@ -25,6 +25,8 @@ type sourceState struct {
 	Host string `json:"host"`
 	// User is the receiver's role, with which a fence that has no DSN logs in.
 	User string `json:"user,omitempty"`
+	// ApplicationName is the receiver's name in synchronous_standby_names.
+	ApplicationName string `json:"application_name,omitempty"`
 	// StartedAt is when its postmaster started, which tells it from a copy at any address.
 	StartedAt string `json:"started_at,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/config"
@@ -33,10 +34,21 @@ func TestHealthListener(t *testing.T) {
 	awaitStatus("witness-3", "/metrics", http.StatusNotFound)
 	awaitStatus("east-1", "/standby?max_lag=2s", http.StatusOK)
 
-	clustertest.WaitUntil(t, func() error { return cluster.RemoveStandby(cluster.NewContext(), "east-1") }) // It is refused while a node is stalled.
+	removeStandby(t, cluster, "east-1")
 	awaitStatus("east-1", "/readyz", http.StatusServiceUnavailable)
 	awaitStatus("east-1", "/livez", http.StatusOK)
 	cluster.Must(cluster.Kill("witness-1", "witness-2"))
 	awaitStatus("witness-3", "/readyz", http.StatusServiceUnavailable)
 	awaitStatus("witness-3", "/livez", http.StatusOK)
+}
+
+// removeStandby repeats the removal while the guard refuses it because another node is stalled.
+func removeStandby(t *testing.T, cluster *clustertest.Cluster, name string) {
+	clustertest.WaitUntil(t, func() error {
+		err := cluster.RemoveStandby(cluster.NewContext(), name)
+		if err != nil && !strings.Contains(err.Error(), "reachable") {
+			t.Fatal(err)
+		}
+		return err
+	})
 }

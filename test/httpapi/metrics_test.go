@@ -74,7 +74,7 @@ func TestMetrics(t *testing.T) {
 			}
 			return nil
 		})
-		clustertest.WaitUntil(t, func() error { return cluster.RemoveStandby(cluster.NewContext(), "east-1") }) // It is refused while a node is stalled.
+		removeStandby(t, cluster, "east-1")
 		for _, name := range []string{"main-1", "main-2", "witness-1"} {
 			clustertest.WaitUntil(t, func() error {
 				if text := scrape(name); strings.Contains(text, "east-1") {

@@ -169,6 +169,7 @@ func TestPostgresFenceChecksAPrimaryThatNoReceiverReaches(t *testing.T) {
 		command.Env = append(os.Environ(), "PGCONNECT_TIMEOUT=60")
 		startProcess(t, command, syscall.SIGKILL).expectFailure(text)
 	}
+	expectRefusal("not in recovery", "--dsn", primary.dsn, "--application-name", "other")
 	primary.changeSetting("synchronous_commit", "local")
 	expectRefusal("--accept-async 'server'")
 	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
@@ -176,5 +177,5 @@ func TestPostgresFenceChecksAPrimaryThatNoReceiverReaches(t *testing.T) {
 	expectRefusal("--accept-async 'role:loader'", "--dsn", "postgres://postgres@/postgres?host="+t.TempDir())
 	expectRefusal("--accept-async 'unverified'", "--dsn", "user=absent host="+t.TempDir())
 	primary.stop(syscall.SIGQUIT)
-	expectRefusal("pass --accept-async 'role:loader'\n")
+	expectRefusal("pass --accept-async 'role:loader' --accept-async 'server'\n")
 }

@@ -18,16 +18,16 @@ func TestPostgresFenceSeesASettingThatNoCheckHasRead(t *testing.T) {
 	link := startProxy(t, primary.getAddress())
 	receiver := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
 	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
 	receiver.stop(syscall.SIGTERM)
 	link.setBlocked(true)
 	primary.changeSetting("synchronous_commit", "local")
 	var err error
-	if f.cluster.Run("", "postgres", "fence").Status == 0 {
+	if f.cluster.Run("", "postgres", "fence", "--accept-async", "unverified").Status == 0 {
 		primary.execute("INSERT INTO commits VALUES (1)")
 		err = errors.New("a COMMIT returned after the fence")
 	}
-	// The fence refuses if the receiver's only check has timed out.
-	knownbug.AllowFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
+	knownbug.ExpectFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
 }
 
 func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
