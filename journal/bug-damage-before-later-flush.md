@@ -8,6 +8,8 @@
 
 **Fix.** Each journal page and the doublewrite file now hold the end of the flush before them. Invalid bytes before such a mark are damage: the node keeps its length and the later batches, cannot lead without an override, and is repaired from its journal or a peer.
 
+**Failed attempt.** One checksum for the doublewrite file's mark and its patch. Small records share a block with the last flush, so damage to each copy of one destroyed the mark too.
+
 **Rejected.** A mark after the last batch of the segment, because a record could imitate it. Trusting an unchanged kernel boot ID to rule out a torn write, because a disk can lose power alone.
 
 **Still open.** The last flush has no later one, and neither has a flush all of whose successors are destroyed too.

@@ -31,7 +31,9 @@ const (
 	// maxPatchBytes is where writing the bytes twice costs more than a second sync.
 	maxPatchBytes = 512 << 10
 	// patchHeaderSize covers the envelope, the flush mark, the segment and the file offset.
-	patchHeaderSize = envelope.HeaderSize + flushMarkBytes + 5*8
+	patchHeaderSize = envelope.HeaderSize + sealedMarkBytes + 5*8
+	// The flush mark has an envelope of its own, so that it outlasts damage to the patch.
+	sealedMarkBytes = envelope.HeaderSize + flushMarkBytes
 )
 
 // patch is content for a range of a segment's file. The zero value is empty.
@@ -67,6 +69,9 @@ func readPatch(fileSystem vfs.FS, directory string) (stored patch, mark flushMar
 	if err == nil {
 		data, err = envelope.Parse(content, FormatVersion)
 	}
+	if body, markError := envelope.Parse(content[min(len(content), envelope.HeaderSize):], FormatVersion); markError == nil {
+		mark = readFlushMark(new(record.NewDecoder(body)))
+	}
 	switch {
 	case errors.Is(err, envelope.ErrCorrupt) && (hasNonZeroByte(content) || len(unreadableOffsets) > 0):
 		return patch{}, mark, content, nil
@@ -75,8 +80,10 @@ func readPatch(fileSystem vfs.FS, directory string) (stored patch, mark flushMar
 	case err != nil:
 		return patch{}, mark, nil, fmt.Errorf("read the doublewrite file: %w", err)
 	}
+	if envelope.GetVersion(content) >= firstFlushMarkVersion {
+		data = data[min(len(data), sealedMarkBytes):]
+	}
 	input := record.NewDecoder(data)
-	mark = readFlushMark(&input, content)
 	return patch{readSegmentFields(&input), int64(input.ReadUint64()), input.GetRemainder()}, mark, nil, nil
 }
 
@@ -182,10 +189,15 @@ func (l *Log) stagePatch(target segment, offset int64, byteCount int, fill func(
 	if err := fill(staged.data); err != nil {
 		return err
 	}
-	appendFields(appendSegment(appendFlushMark(encoded[:envelope.HeaderSize], l.storedMark), target), uint64(offset))
+	header := appendFlushMark(encoded[:2*envelope.HeaderSize], l.storedMark)
+	envelope.Seal(header[envelope.HeaderSize:], FormatVersion)
+	appendFields(appendSegment(header, target), uint64(offset))
 	envelope.Seal(encoded[:length], FormatVersion)
 	clear(encoded[length:])
 	d.fileBytes = max(d.fileBytes, int64(len(encoded)))
+	if l.storedMark.end.Position > d.mark.end.Position {
+		d.mark = l.storedMark // A write that fails may still store it.
+	}
 	if _, err := d.file.WriteAt(encoded, 0); err != nil {
 		return markNoSpace(err)
 	}

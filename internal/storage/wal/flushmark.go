@@ -5,7 +5,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
-	"github.com/epochlog/epochlog/internal/storage/envelope"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -39,11 +38,7 @@ func appendFlushMark(body []byte, mark flushMark) []byte {
 	return appendPoint(appendFields(body, uint64(mark.term.Term)), mark.term.Start)
 }
 
-// readFlushMark reads nothing if the envelope in encoded, whose body is input, predates flush marks.
-func readFlushMark(input *record.Decoder, encoded []byte) flushMark {
-	if envelope.GetVersion(encoded) < firstFlushMarkVersion {
-		return flushMark{}
-	}
+func readFlushMark(input *record.Decoder) flushMark {
 	return flushMark{
 		input.ReadPoint(), record.Checksum(input.ReadUint64()), readSegmentFields(input),
 		record.TermStart{Term: ids.Term(input.ReadUint64()), Start: input.ReadPoint()},

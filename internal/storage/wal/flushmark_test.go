@@ -119,3 +119,18 @@ func TestTruncationLowersTheFlushMark(t *testing.T) {
 		requireContent(t, log.Log, log.history)
 	}
 }
+
+func TestFlushMarkOutlastsDamageToItsPatch(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, 1, 100)
+	for range 3 {
+		appendAndFlush(t, log.Log, log.addRecords(100))
+	}
+	// The patch holds the last flush, and the rest of its block.
+	offset := int64(log.getPoint(2).Position) + 100
+	require.NoError(t, log.memory.FlipBit(log.writer.path, 8*offset))
+	require.NoError(t, log.memory.FlipBit(log.doublewrite.path, 8*(patchHeaderSize+offset)))
+	log.batches = log.batches[:4]
+	log.requireRecoveredDamage(t, 2, 3)
+	log.repairAll(t)
+}

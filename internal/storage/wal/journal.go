@@ -434,8 +434,8 @@ func readJournal(fileSystem vfs.FS, directory string) (journalImage, error) {
 		input, offset := record.NewDecoder(body), image.fileBytes
 		log, generation, position := ids.LogID(input.ReadUint64()), journalGeneration(input.ReadUint64()), ids.Position(input.ReadUint64())
 		var mark flushMark
-		if err == nil {
-			mark = readFlushMark(&input, page)
+		if err == nil && envelope.GetVersion(page) >= firstFlushMarkVersion {
+			mark = readFlushMark(&input)
 		}
 		if err == nil && !input.HasFailed() {
 			image.pages[log] = append(image.pages[log], journalPage{generation, position, mark, input.GetRemainder(), offset})
