@@ -71,7 +71,8 @@ func (p *primary) getStatus(now time.Time) *wire.PrimaryStatus {
 	for _, s := range p.standbys {
 		staleness := s.ack.Staleness
 		if staleness != wire.UnknownStaleness {
-			staleness += now.Sub(s.ackedAt)
+			// The acknowledgement may have been delayed, but cannot predate the stamp that it echoes.
+			staleness += max(now.Sub(s.ackedAt), now.Sub(p.node.getStampTime(s.ack.Echo))-s.ack.EchoDelay)
 		}
 		// An empty standby, or one not heard from in this term, lacks at most the retained log.
 		received := cmp.Or(s.ack.Received, p.node.log.GetState().First)
