@@ -83,6 +83,8 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	}
 	if end := n.follower.intactEnd; report.TailDamageEnd > 0 && end.Position > 0 && end.Position == n.findTailCut() {
 		report.IntactEnd, report.IntactTerm = end, state.Terms.FindTermBefore(end.Position)
+	} else if report.Damaged && report.TailDamageEnd > 0 && n.primary == nil {
+		report.IsIntactEndPending = n.findTailCut() > 0
 	}
 	if !n.predatesOverride() {
 		report.Saved = n.saved

@@ -7,7 +7,7 @@ import (
 )
 
 // A primary needs exact terms, and an intact last segment for its deduplication table. If no
-// other survivor can repair those, an override appoints the part of a log that has both.
+// other survivor can repair those, the witnesses may appoint the part of a log that has both.
 
 type tailCutState struct {
 	// intactEnd is the point at an earlier result of findTailCut. Only a read finds its offset.
@@ -60,6 +60,7 @@ func (f *follower) updateIntactEnd(now time.Time) {
 
 // mustCutTail reports whether this node was appointed without the damaged end of its log, and still has that.
 func (n *Node) mustCutTail() bool {
-	cut := n.GetConfiguration().ForcedEnd.Position
-	return cut > 0 && n.predatesOverride() && n.log.GetState().End.Position > cut
+	configuration, state := n.GetConfiguration(), n.log.GetState()
+	cut := configuration.ForcedEnd.Position
+	return cut > 0 && state.Terms.LastTerm() < configuration.Term && state.End.Position > cut
 }

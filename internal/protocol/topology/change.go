@@ -209,6 +209,8 @@ type Report struct {
 	// IntactEnd, if set, is where a cut would leave no such damage, and IntactTerm the last term before it.
 	IntactEnd  ids.Point `json:"intact_end,omitzero"`
 	IntactTerm ids.Term  `json:"intact_term,omitempty"`
+	// IsIntactEndPending is true until the node has read its log to find IntactEnd.
+	IsIntactEndPending bool `json:"intact_end_pending,omitempty"`
 	// HasReceiver is true while a client that declares LogKindPostgres is connected.
 	HasReceiver bool `json:"has_receiver,omitempty"`
 	// LastTerm, First and End describe its log.

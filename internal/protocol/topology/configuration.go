@@ -39,7 +39,7 @@ type Configuration struct {
 	// SwitchoverTarget is the member to which an operator asked the primary to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
-	// ForcedEnd, if set, is where an override's appointee cuts its damaged log before it starts this term.
+	// ForcedEnd, if set, is where the appointee cuts its damaged log before it starts this term.
 	ForcedEnd ids.Point `json:"forced_end,omitzero"`
 	// ForcedTerm is the last term that began by an operator's override. Log of
 	// earlier terms that diverges from it is quarantined, even if it was saved.

@@ -121,15 +121,16 @@ func appointBestLog(c *Configuration, change Change) error {
 // KindRecover, KindTrustDisks or KindAllowDataLoss appoints: the highest last
 // term and end position among undamaged or repairable logs, and the earliest of equals.
 // KindAllowDataLoss takes any other damaged log too, rather than give up its intact records.
-// If the last segment of that cannot be repaired, the result ends before the damage.
+// If the last segment of that cannot be repaired, the result ends before the damage. The other kinds
+// take such a part only if it is better than an undamaged log.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
+	var skipped []*Report
 	for _, member := range c.listAppointmentCandidates(kind) {
 		report := evidence.FindReport(member)
 		if report != nil && kind == KindAllowDataLoss && report.IntactEnd.Position > 0 && !evidence.canRepairTail(report) {
-			report = new(*report)
-			report.End, report.LastTerm, report.TailDamageEnd = report.IntactEnd, report.IntactTerm, 0
+			report = report.cutAtDamage()
 		}
 		switch {
 		case report == nil:
@@ -137,8 +138,19 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		case report.Process == c.Primary() && report.Healthy:
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
 		case report.Damaged && !evidence.canRepairLog(c, report) && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
+			skipped = append(skipped, report)
 		case best == nil || c.compareReports(report, best) > 0:
 			best = report
+		}
+	}
+	// The best of the others may be shorter because it has lost saved records.
+	for _, report := range skipped {
+		switch {
+		case best == nil || !report.Healthy || report.TailDamageEnd == 0:
+		case report.IntactEnd.Position > 0:
+			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, c.compareReports)
+		case report.IsIntactEndPending && c.compareReports(report, best) > 0 && kind == KindRecover:
+			return nil, Refuse("%s has the longest log, and is still finding where its damage starts", c.getMemberName(report.Process.Member))
 		}
 	}
 	switch saved := evidence.GetKnownSaved(c); {
@@ -159,6 +171,13 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
 	}
 	return best, nil
+}
+
+// cutAtDamage returns the report of the log up to IntactEnd.
+func (r *Report) cutAtDamage() *Report {
+	cut := *r
+	cut.End, cut.LastTerm, cut.TailDamageEnd = r.IntactEnd, r.IntactTerm, 0
+	return &cut
 }
 
 // canRepairLog reports whether another reporting node can supply all that damaged cannot read, once that is the primary.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -85,6 +86,8 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 	spans, hasGap := subtractRange(l.damage, Range{0, l.manifest.saved.Position}), journaled.hasGap(l.state, &l.manifest)
 	if hasGap {
 		spans, l.storedMark = append(spans, Range{l.state.End.Position, journaled.mark.end.Position}), journaled.mark
+	} else if replayed := journaled.computeReplayedState(l.state); l.isContinuedInSegment(replayed) {
+		spans = append(spans, Range{l.state.End.Position, replayed.End.Position})
 	}
 	if len(spans) == 0 {
 		return nil, nil
@@ -106,11 +109,23 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 		}
 	}
 	for _, target := range targets {
-		if err := l.copyFromJournal(journaled, target, spans); err != nil {
+		if err := l.copyFromJournal(journaled, target, spans); err != nil && (hasGap || !errors.Is(err, ErrNoSpace)) {
 			return nil, fmt.Errorf("copy the journal to the segment at position %d: %w", target.start.Position, err)
 		}
 	}
 	return unverified, l.recoverTail(journaled)
+}
+
+// isContinuedInSegment reports whether the last segment has a valid batch after the log that the journal adds to it.
+func (l *Log) isContinuedInSegment(replayed State) (isContinued bool) {
+	if replayed.End == l.state.End || replayed.End.Position >= l.writer.staleEnd || l.manifest.isTruncating {
+		return false
+	}
+	_ = l.scanSegment(l.writer.segment, func(s *scanner) { // keepTornTails reads the same bytes, and returns any error.
+		batch, isValid := s.readBatch(replayed.End.Position, noLimit)
+		isContinued = isValid && replayed.checkSuccessor(batch.Header) == nil
+	})
+	return isContinued
 }
 
 // copyFromJournal writes the bytes that the journal has of spans to target, and creates its file if that is missing.

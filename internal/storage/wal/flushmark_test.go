@@ -134,3 +134,12 @@ func TestFlushMarkOutlastsDamageToItsPatch(t *testing.T) {
 	log.requireRecoveredDamage(t, 2, 3)
 	log.repairAll(t)
 }
+
+func TestJournalRepairsDamageBeforeABulkFlush(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 3)
+	appendAndFlush(t, log.Log, log.addRecords(2*maxPatchBytes))
+	log.flipBit(t, 2, 100)
+	log.crashAndOpen(t)
+	requireContent(t, log.Log, log.history)
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+)
+
+// damageEachCopy flips a bit of data in every file of the log that has it.
+func (h *host) damageEachCopy(data []byte) {
+	directory := filepath.Join(dataDirectory, "log")
+	var names []string
+	h.disk.inspect(func() { names, _ = h.disk.memory.List(directory) })
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		var content []byte
+		h.disk.inspect(func() { content, _ = vfs.ReadFile(h.disk.memory, path) })
+		if index := bytes.Index(content, data); index >= 0 {
+			h.flipBit(path, 8*int64(index))
+		}
+	}
+}
+
+// The other members' logs could be shorter because they have lost saved records.
+func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		useSteadyLoad(p)
+		useLargeSegments(p)
+		p.policy.SyncTimeout, p.ineligibleCount = time.Minute, 3
+		p.writerCount = 5
+	}, func(c *scenario) {
+		members := []*host{c.n1, c.sync1, c.sync2}
+		applyToEach(members[1:], (*host).pauseProcess)
+		var flushed []*batch
+		for range 4 {
+			previous := c.n1.disk.durable
+			c.waitFor("n1 has flushed more log", func() bool { return c.n1.disk.durable != previous })
+			flushed = append(flushed, c.n1.disk.durable)
+		}
+		applyToEach(members, (*host).killProcess)
+		c.n1.damageEachCopy(flushed[2].Bytes[:16])
+		applyToEach(members, (*host).startProcess)
+		c.waitForNewTerm()
+		actual, expected := c.getNewest().ForcedEnd, flushed[1].End()
+		c.require(actual.Position >= expected.Position, "the appointed log is cut at %+v, expected at least %+v", actual, expected)
+		c.waitForWrites()
+	})
+}
