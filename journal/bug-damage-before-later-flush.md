@@ -8,12 +8,12 @@
 
 **Fix.** Each journal page and the doublewrite file now hold the end of the flush before them. Invalid bytes before such a mark are damage: the node keeps its length and the later batches, cannot lead without an override, and is repaired from its journal or a peer.
 
-**Failed attempt.** One checksum for the doublewrite file's mark and its patch. Small records share a block with the last flush, so damage to each copy of one destroyed the mark too.
+**Failed attempt.** One checksum for the doublewrite file's mark and its patch. Small records share a block with the last flush, so damage to each copy of one destroyed the mark too. A tester then showed that a restart voided the marks of the journal, so a start now stores its own, and that a gap kept a node on a full volume from starting, so log after it that does not fit now remains damage.
 
 **Rejected.** A mark after the last batch of the segment, because a record could imitate it. Trusting an unchanged kernel boot ID to rule out a torn write, because a disk can lose power alone.
 
 **Still open.** The last flush has no later one, and neither has a flush all of whose successors are destroyed too.
 
-**Cost.** Log directory version 5, which also covers the checkpoints' payload checksums and the entries of closed producers. A page holds 2% less log. A large flush that starts at a block boundary takes a second sync, as all other large ones did. Recovery of a journal with a gap needs free space.
+**Cost.** Log directory version 5, which also covers the checkpoints' payload checksums and the entries of closed producers. A page holds 2% less log. A large flush that starts at a block boundary takes a second sync, as all other large ones did. The log before a gap in the journal needs free space or the ballast.
 
 **Test.** `TestDamageBeforeLaterFlushesIsNoTornTail`, `TestZeroedEndOfASegmentIsDamageUpToTheLastFlush`, `TestGapInTheJournalIsDamage` and the others in `flushmark_test.go`. `TestFixturesOpen` and `TestKilledClusterOfEachReleaseOpensWhole` cover the migration.

@@ -30,22 +30,20 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 		useSteadyLoad(p)
 		useLargeSegments(p)
 		p.policy.SyncTimeout, p.ineligibleCount = time.Minute, 3
-		p.writerCount = 5
+		p.writerCount = 6
 	}, func(c *scenario) {
 		members := []*host{c.n1, c.sync1, c.sync2}
 		applyToEach(members[1:], (*host).pauseProcess)
 		var flushed []*batch
-		for range 4 {
-			previous := c.n1.disk.durable
-			c.waitFor("n1 has flushed more log", func() bool { return c.n1.disk.durable != previous })
+		for previous := c.n1.getNode().tip; len(flushed) < 4; previous = c.n1.disk.durable {
+			c.waitFor("n1 has flushed more log", func() bool { return c.n1.disk.durable.depth > previous.depth })
 			flushed = append(flushed, c.n1.disk.durable)
 		}
 		applyToEach(members, (*host).killProcess)
 		c.n1.damageEachCopy(flushed[2].Bytes[:16])
 		applyToEach(members, (*host).startProcess)
 		c.waitForNewTerm()
-		actual, expected := c.getNewest().ForcedEnd, flushed[1].End()
-		c.require(actual.Position >= expected.Position, "the appointed log is cut at %+v, expected at least %+v", actual, expected)
 		c.waitForWrites()
+		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(flushed[1]), "the new primary lacks the intact log before %+v", flushed[1].End())
 	})
 }

@@ -1,8 +1,8 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -13,6 +13,8 @@ const (
 	flushMarkBytes = 10 * 8
 	// firstFlushMarkVersion is the FormatVersion that added flush marks.
 	firstFlushMarkVersion = 5
+	// maxRestoredBytes bounds one write of copyFromJournal, and so the growth of the doublewrite file.
+	maxRestoredBytes = 128 << 10
 )
 
 // flushMark describes the end of a completed flush. Each journal page and each patch has the mark of the
@@ -84,9 +86,10 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 		return nil, nil
 	}
 	spans, hasGap := subtractRange(l.damage, Range{0, l.manifest.saved.Position}), journaled.hasGap(l.state, &l.manifest)
+	replayed := journaled.computeReplayedState(l.state)
 	if hasGap {
 		spans, l.storedMark = append(spans, Range{l.state.End.Position, journaled.mark.end.Position}), journaled.mark
-	} else if replayed := journaled.computeReplayedState(l.state); l.isContinuedInSegment(replayed) {
+	} else if l.isContinuedInSegment(replayed) {
 		spans = append(spans, Range{l.state.End.Position, replayed.End.Position})
 	}
 	if len(spans) == 0 {
@@ -109,11 +112,29 @@ func (l *Log) restoreFromJournal(journaled *journalContent) (unverified *extent,
 		}
 	}
 	for _, target := range targets {
-		if err := l.copyFromJournal(journaled, target, spans); err != nil && (hasGap || !errors.Is(err, ErrNoSpace)) {
+		copySpans := func(spans ...Range) error {
+			return l.store.runWithBallast(func() error { return l.copyFromJournal(journaled, target, spans) })
+		}
+		// What does not fit remains damage, except for the log before a gap, which an override would keep.
+		if hasGap {
+			err = copySpans(Range{l.state.End.Position, replayed.End.Position})
+		}
+		if err == nil {
+			err = ignoreError(copySpans(spans...), ErrNoSpace)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("copy the journal to the segment at position %d: %w", target.start.Position, err)
 		}
 	}
 	return unverified, l.recoverTail(journaled)
+}
+
+// storeRecoveredMark precedes the start's fence, which voids the journal's marks.
+func (l *Log) storeRecoveredMark() error {
+	if l.storedMark.end.Position <= max(l.doublewrite.mark.end.Position, l.manifest.saved.Position) {
+		return nil
+	}
+	return ignoreError(l.stageBytes(patch{}), ErrNoSpace)
 }
 
 // isContinuedInSegment reports whether the last segment has a valid batch after the log that the journal adds to it.
@@ -140,10 +161,12 @@ func (l *Log) copyFromJournal(journaled *journalContent, target extent, spans []
 				continue
 			}
 			data := journaled.readContiguous(from)
-			if err := l.overwriteSegment(target.segment, data[:min(len(data), int(to-from))], target.getFileOffset(from)); err != nil {
-				return err
+			for piece := range slices.Chunk(data[:min(len(data), int(to-from))], maxRestoredBytes) {
+				if err := l.overwriteSegment(target.segment, piece, target.getFileOffset(from)); err != nil {
+					return err
+				}
+				from += ids.Position(len(piece))
 			}
-			from += ids.Position(len(data))
 		}
 	}
 	return l.fs.SyncDirectory(l.directory)

@@ -143,3 +143,24 @@ func TestJournalRepairsDamageBeforeABulkFlush(t *testing.T) {
 	log.crashAndOpen(t)
 	requireContent(t, log.Log, log.history)
 }
+
+func TestRecoveredLogHasAFlushMark(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 3)
+	log.crashAndOpen(t)
+	log.flipBit(t, 4, 100)
+	log.requireRecoveredDamage(t, 4, 5)
+	log.repairAll(t)
+}
+
+func TestLogWithAGapInTheJournalOpensOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	log := newJournaledLog(t, 6)
+	require.NoError(t, log.memory.FlipBit(log.store.journal.path, 0))
+	log.memory.SetCapacity(log.memory.GetUsedBytes())
+	log.crashAndOpen(t)
+	require.Equal(t, "End", log.GetState().End, log.getEnd())
+	log.memory.SetCapacity(vfs.DefaultMemoryCapacity)
+	require.NoError(t, log.Flush())
+	log.repairAll(t)
+}

@@ -79,6 +79,9 @@ func (l *Log) recoverLog() (err error) {
 	if err := l.replayJournal(&journaled); err != nil {
 		return err
 	}
+	if err := l.storeRecoveredMark(); err != nil {
+		return err
+	}
 	l.journal.needsStartFence = l.store.journal.recovered.fileBytes > 0
 	_, err = l.storeStartFence(nil)
 	return ignoreError(err, ErrNoSpace)
