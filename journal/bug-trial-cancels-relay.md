@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTargetReturnsToItsRelayAfterATrial` and `TestUnsavedLogOfAWarmRelayIsNoLagOfItsTargets`.
+**Test.** `TestTargetReturnsToItsRelayAfterATrial` and `TestUnsavedLogOfAWarmRelayIsNoLagOfItsTargets`. The test on real processes has no such trial, because it needs all standbys of the site relayed at one moment.

@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,9 @@ func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []str
 	c.t.Helper()
 	c.awaitRecords(windowRecords)
 	// The lag itself has no bound, because the primary holds standbys back while its commits are delayed.
-	var requiredOffset uint64
+	// Only records that arrive between two statuses with the same relay count.
+	var previousRelay string
+	var previousOffset, relayedCount int64
 	c.AwaitStatus("one of "+strings.Join(names, ", ")+" feeds the others", func(status *admin.Status) bool {
 		isRelayed := slices.ContainsFunc(names, func(candidate string) bool {
 			relay, targets = candidate, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == candidate })
@@ -24,12 +25,23 @@ func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []str
 				return member.Relay != relay || member.LagRecords == nil
 			})
 		})
-		if !isRelayed || status.SavedOffset == nil {
+		if status.SavedOffset == nil {
+			return false // The primary has not answered yet.
+		}
+		if !isRelayed {
+			previousRelay = ""
 			return false
 		}
-		savedOffset := uint64(*status.SavedOffset)
-		requiredOffset = cmp.Or(requiredOffset, savedOffset+windowRecords/2)
-		return !slices.ContainsFunc(targets, func(name string) bool { return savedOffset < requiredOffset+*status.FindMember(name).LagRecords })
+		var lagRecords int64
+		for _, name := range targets {
+			lagRecords = max(lagRecords, int64(*status.FindMember(name).LagRecords))
+		}
+		receivedOffset := int64(*status.SavedOffset) - lagRecords
+		if relay == previousRelay {
+			relayedCount += receivedOffset - previousOffset
+		}
+		previousRelay, previousOffset = relay, receivedOffset
+		return relayedCount >= windowRecords/2
 	})
 	return relay, targets
 }

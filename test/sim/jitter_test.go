@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
 // requireFreshStandbys runs for duration, and fails if an asynchronous standby falls behind.
@@ -45,5 +48,24 @@ func TestShortageOfProcessorTimeHoldsNoStandbyBack(t *testing.T) {
 			}
 		}
 		c.requireFreshStandbys(5 * time.Second)
+	})
+}
+
+// The primary gets a core only for a moment at a time too.
+func TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack(t *testing.T) {
+	runScenario(t, configureDirectBulkLoad, func(c *scenario) {
+		const duration = 4 * time.Second
+		for _, h := range []*host{c.n1, c.sync1, c.sync2} {
+			for at := time.Duration(0); at < duration; at += c.drawDuration(time.Millisecond, 10*time.Millisecond) {
+				c.schedule(at, h.pauseProcess)
+				at += c.drawScale(5*time.Millisecond, 150*time.Millisecond)
+				c.schedule(at, h.resumeProcess)
+			}
+		}
+		c.runFor(duration)
+		if lag := c.n6.getNode().getStatus().Lag.Staleness; lag > maxLagWithSpareBandwidth {
+			knownbug.AllowFailure(t, "A primary that is short of processor time holds its standbys back", "trails by",
+				fmt.Errorf("n6 trails by %v, expected at most %v", lag, maxLagWithSpareBandwidth))
+		}
 	})
 }
