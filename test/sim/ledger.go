@@ -201,10 +201,10 @@ func (s *simulation) selectGone(set ids.RangeSet, configuration *topology.Config
 	return set
 }
 
-// selectUnknown returns the part of set that no holder has, other than a member that has yet to report it.
+// selectUnknown returns the part of set that no holder has, other than a member whose restart has found it again, and that has yet to report it.
 func (s *simulation) selectUnknown(set ids.RangeSet) ids.RangeSet {
 	for _, h := range s.listMemberHosts(s.getNewest()) {
-		set = set.Subtract(s.getCopy(h).Subtract(h.unreported))
+		set = set.Subtract(s.getCopy(h).Subtract(h.unreported.Subtract(h.admitted)))
 	}
 	return set.Subtract(s.getArchivedCopy(s.getNewest()))
 }
@@ -256,14 +256,9 @@ func (s *simulation) updateLedger(previous, next *topology.Configuration, change
 	})
 	l.recorded = l.recorded.Subtract(change.Restored).Union(next.GetLostRanges())
 	for _, member := range next.Members {
-		if h := s.hostsByAddress[member.Address]; previous.FindMember(member.ID) == nil {
-			unreported := s.getCopy(h)
-			if before := findMemberAt(previous, h); before != nil { // A resync changes nothing about what its windows were owed.
-				unreported = unreported.Subtract(s.selectCovered(unreported, listClaims(previous, before)...)).Union(h.unreported)
-			} else {
-				h.admitted, h.admittedIn = unreported, next.Epoch
-			}
-			h.unreported, h.admittedAt = unreported, s.now
+		if h := s.hostsByAddress[member.Address]; findMemberAt(previous, h) == nil {
+			h.admitted, h.admittedIn, h.admittedAt = s.getCopy(h), next.Epoch, s.now
+			h.unreported = h.admitted
 		}
 	}
 	isLimit := slices.Contains([]topology.Kind{topology.KindDropHold, topology.KindDropArchiveHold, topology.KindSkipArchive}, change.Kind)
