@@ -110,7 +110,8 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	}
 	c.Must(c.inject.RestoreAll())
 	c.AwaitHealthy()
-	c.awaitRecords(4 * recordRate)
+	time.Sleep(4 * time.Second) // An automatic move back would begin by then.
+	c.awaitRecords(recordRate / 3)
 	status := c.GetStatus()
 	expectEqual(t, "the primary's site", status.FindMember(status.Primary).Site, "east")
 	switchover := []string{"switchover", "--to", "main-1", "--yes", "--wait"}
