@@ -8,7 +8,9 @@
   - Halted witnesses refuse `--trust-disks`. `--allow-data-loss` keeps their own configuration, skips the other's epochs, and starts a forced term above them.
   - The restart rule follows the override on more disks, since the later one overwrote a majority.
   - A restore of empty witnesses needs `--allow-data-loss` if nodes of both answer.
-- **Rejected:** a forced term without a running primary. It would reset the known saved offset before an appointment could use it, so that appointment skips instead.
+- **Failed attempt:** forcing that term only if the primary reported. A tester then kept two writable primaries, or had the abandoned log appointed for its higher term.
+  The term is now always forced, and such a log ranks last (`witness.TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog`).
+- **Limit:** during the halt, `status` shows the configuration with the higher epoch, and names `--trust-disks`, whose refusal gives the right command.
 - **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches the witnesses.
 - **Test:** `fault.TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord`, `witness.TestReturningOverrideWithAHigherEpochDoesNotReplaceTheCurrentOne`,
   `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`.

@@ -54,8 +54,8 @@ func (c *Core) listUnreportedMembers() (unreported []ids.MemberID) {
 	return unreported
 }
 
-// canSkipEpochs reports whether a process would run the forced term that a skip starts. Without one, the
-// next appointment would lack the saved offset, and an unreported member's return should halt the witnesses instead.
+// canSkipEpochs reports whether a process would run the forced term that a skip starts.
+// Without one, an unreported member's return should halt the witnesses instead.
 func (c *Core) canSkipEpochs(kind topology.Kind) bool {
 	isAppointment := kind.IsOverride() || kind == topology.KindFailover || kind == topology.KindRecover
 	return isAppointment || kind.GetOrigin() == topology.OriginPrimary || c.detector.hasReplied && c.detector.getUnreachableReason() == ""

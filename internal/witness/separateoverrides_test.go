@@ -107,3 +107,32 @@ func TestSwapAfterARestoreOutranksALostOverrideOfAnAsyncStandby(t *testing.T) {
 	c.runFor(time.Second)
 	require.Equal(t, "the forced term", c.newest.ForcedTerm, ids.Term(c.newest.Epoch))
 }
+
+func TestForcedTermOfTheSamePrimaryKeepsTheSavedOffset(t *testing.T) {
+	for _, source := range []string{"main-1", "west-1"} {
+		c := restoreWithoutEast(t, 0)
+		c.hosts[source].node.setLog(c.newest.Term, 100, 100)
+		c.runFor(2 * time.Second)
+		previous := c.newest
+		forced := c.commitJSON("w1", `{"kind": "revoke", "revocation": {"name": "reports"}}`)
+		require.Equal(t, "whether the nodes must stop their reads", forced.AbandonsLogOf(previous), false)
+		applyToNames(mainNodes, c.killHost)
+		c.hosts["main-1"].node.setLog(0, 0, 0)
+		applyToNames(mainNodes, c.startHost)
+		c.runFor(3 * time.Second)
+		require.Equal(t, "the term after the commit set lost its disks", c.newest.Term, forced.Term)
+	}
+}
+
+func TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog(t *testing.T) {
+	c, lost, current := overrideAtBothSites(t)
+	c.hosts["main-2"].node.setLog(lost.Term, 1, 1)
+	c.hosts["west-1"].node.setLog(current.Term, 50, 50)
+	c.startHost("main-2")
+	c.waitUntil("the witnesses halt", 5*time.Second, func() bool { return c.hosts["w3"].core.GetStatus().Halted })
+	applyToNames([]string{"east-1", "west-1"}, c.killHost)
+	c.startHost("west-1")
+	require.Equal(t, "whether the forced term exceeds the lost terms", c.commitJSON("w3", `{"kind": "allow_data_loss"}`).ForcedTerm > lost.Term, true)
+	c.runFor(2 * time.Second)
+	require.Equal(t, "the primary", c.commitJSON("w3", `{"kind": "allow_data_loss"}`).ListCommitSetNames()[0], "west-1")
+}

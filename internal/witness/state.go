@@ -156,7 +156,7 @@ func (s *state) isHaltNeeded(cause halt) bool {
 }
 
 func (s *state) applyTransition(next *transition) {
-	if next.Configuration.ForcedTerm != s.Configuration.ForcedTerm {
+	if next.Configuration.AbandonsLogOf(s.Configuration) {
 		s.RecordedSaved = 0
 	}
 	if next.Entry.Change.Kind == topology.KindAdopt {

@@ -37,7 +37,7 @@ func (k *Keeper) UpdateCatalog(r *Replica, peers []Peer) {
 		return
 	}
 	c.member, c.trimOffset, c.peers = r.Member.ID, r.Configuration.GetTrimOffset(r.Member), peers
-	if k.directory == nil && state.Terms.LastTerm() < r.Configuration.ForcedTerm {
+	if k.directory == nil && !r.Configuration.KeepsSavedLogOf(state.Terms.LastTerm()) {
 		return // It would measure the windows from an end that an override may have given up.
 	}
 	ownWindows := k.listExpectedWindows(r)

@@ -86,7 +86,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	} else if report.Damaged && report.TailDamageEnd > 0 && n.primary == nil {
 		report.IsIntactEndPending = n.findTailCut() > 0
 	}
-	if !n.predatesOverride() {
+	if configuration := n.GetConfiguration(); configuration == nil || configuration.KeepsSavedLogOf(state.Terms.LastTerm()) {
 		report.Saved = n.saved
 	}
 	return report

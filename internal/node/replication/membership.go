@@ -36,8 +36,10 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 	n.location = wire.NewLocation(next)
 	n.archive = n.archive.Reconfigure(previous, next)
 	if previous == nil || previous.ForcedTerm != next.ForcedTerm {
-		n.requireCatchUp() // What this node knows as saved may have been given up.
 		n.keeper.DropPositions()
+	}
+	if previous == nil || next.AbandonsLogOf(previous) {
+		n.requireCatchUp()                                             // What this node knows as saved may have been given up.
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.assumeRole(now)

@@ -152,7 +152,7 @@ func (s *Status) addMember(member *topology.Member, replies replySet) {
 			entry.Detail = "not connected to the primary"
 		}
 		// What a node saved before a forced failover may have been discarded.
-		if process.Node.Report.LastTerm >= s.Configuration.ForcedTerm && s.SavedOffset == nil {
+		if s.Configuration.KeepsSavedLogOf(process.Node.Report.LastTerm) && s.SavedOffset == nil {
 			s.MinSavedOffset = max(s.MinSavedOffset, process.Node.Report.Saved.Offset)
 		}
 	}

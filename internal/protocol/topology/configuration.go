@@ -45,6 +45,8 @@ type Configuration struct {
 	// earlier terms that diverges from it is quarantined, even if it was saved.
 	ForcedTerm          ids.Term  `json:"forced_term,omitempty"`
 	FailoverPausedUntil time.Time `json:"failover_paused_until,omitzero"`
+	// ContinuedTerm, if set, is the term whose primary process went on to lead ForcedTerm, which so gave up only lost epochs.
+	ContinuedTerm ids.Term `json:"continued_term,omitempty"`
 	// EarlierForcedTerms holds the latest earlier values of ForcedTerm, in ascending order. It is never modified.
 	EarlierForcedTerms []ids.Term `json:"earlier_forced_terms,omitempty"`
 	// Revocations lists the certificates that every process refuses.

@@ -42,7 +42,7 @@ func (e *Evidence) FindReport(member ids.MemberID) *Report {
 func (e *Evidence) GetKnownSaved(c *Configuration) ids.Offset {
 	saved := e.RecordedSaved
 	for _, report := range e.Reports {
-		if report.LastTerm >= c.ForcedTerm {
+		if c.KeepsSavedLogOf(report.LastTerm) {
 			saved = max(saved, report.Saved.Offset)
 		}
 	}
@@ -109,7 +109,7 @@ func appointBestLog(c *Configuration, change Change) error {
 	appointee := c.FindMember(best.Process.Member)
 	appointee.State = StateActive
 	if change.Kind.IsOverride() {
-		c.forceTerm()
+		c.forceTerm(0)
 		c.Archive.StartOffset, c.Archive.Released = min(c.Archive.StartOffset, best.End.Offset), nil
 		c.TrimOffset, c.ForcedTrimOffset = min(c.TrimOffset, best.End.Offset), min(c.ForcedTrimOffset, best.End.Offset)
 		c.truncateLosses(best.End)
@@ -218,6 +218,7 @@ func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 func (c *Configuration) compareReports(left, right *Report) int {
 	return cmp.Or(
 		compareBools(slices.Contains(c.CommitSet, left.Process), slices.Contains(c.CommitSet, right.Process)),
+		compareBools(c.KeepsSavedLogOf(left.LastTerm), c.KeepsSavedLogOf(right.LastTerm)),
 		cmp.Compare(left.LastTerm, right.LastTerm),
 		cmp.Compare(left.End.Position, right.End.Position),
 		compareBools(left.Healthy, right.Healthy),

@@ -8,8 +8,9 @@ import (
 
 const maxEarlierForcedTerms = 64
 
-// forceTerm makes the term that has just started the ForcedTerm.
-func (c *Configuration) forceTerm() {
+// forceTerm makes the term that has just started the ForcedTerm. continued is 0 if it has a new primary.
+func (c *Configuration) forceTerm(continued ids.Term) {
+	c.ContinuedTerm = continued
 	retained := c.EarlierForcedTerms[max(0, len(c.EarlierForcedTerms)+1-maxEarlierForcedTerms):]
 	c.EarlierForcedTerms, c.ForcedTerm = append(slices.Clip(retained), c.ForcedTerm), c.Term
 }
@@ -28,4 +29,15 @@ func (c *Configuration) ListForcedTerms() []ids.Term {
 // IncludesForcedTerm is the method of that name for forcedTerms, a result of ListForcedTerms. It is false if that is empty.
 func IncludesForcedTerm(forcedTerms []ids.Term, term ids.Term) bool {
 	return len(forcedTerms) > 0 && (term < forcedTerms[0] || slices.Contains(forcedTerms, term))
+}
+
+// KeepsSavedLogOf reports whether no override can have given up a saved record of a log whose last term is lastTerm.
+func (c *Configuration) KeepsSavedLogOf(lastTerm ids.Term) bool {
+	isContinued := c.ContinuedTerm != 0 && len(c.EarlierForcedTerms) > 0 && slices.Max(c.EarlierForcedTerms) <= lastTerm && lastTerm <= c.ContinuedTerm
+	return isContinued || lastTerm >= c.ForcedTerm
+}
+
+// AbandonsLogOf reports whether c, which is later than previous, may have given up records that were saved in it.
+func (c *Configuration) AbandonsLogOf(previous *Configuration) bool {
+	return c.ForcedTerm != previous.ForcedTerm && (previous.Term > c.ContinuedTerm || !c.KeepsSavedLogOf(previous.Term))
 }

@@ -106,11 +106,11 @@ func (c *Configuration) skipLostEpochs(previous *Configuration, change Change) {
 	}
 	c.SkipEpochs(count)
 	// Even the same primary needs a forced term: a lost override can have appointed any member.
-	if c.ForcedTerm == previous.ForcedTerm {
-		c.forceTerm()
-	}
 	if c.Term == previous.Term {
+		c.forceTerm(previous.Term)
 		c.ForcedEnd = ids.Point{}
+	} else if c.ForcedTerm == previous.ForcedTerm {
+		c.forceTerm(0)
 	}
 	c.Term, c.ForcedTerm = ids.Term(c.Epoch), ids.Term(c.Epoch)
 }
@@ -143,10 +143,9 @@ func adoptConfiguration(c *Configuration, change Change) error {
 	adopted.PendingWitnesses = slices.DeleteFunc(slices.Concat(adopted.Witnesses, adopted.PendingWitnesses), c.hasWitnessEndpoint)
 	adopted.Witnesses, adopted.NextID = c.Witnesses, max(c.NextID, adopted.NextID)
 	adopted.insertPendingWitnesses()
-	// Terms of the skipped epochs must not outrank this one. Without a running primary, the next appointment ensures that.
-	if report := change.Evidence.FindReport(adopted.Primary().Member); change.Evidence.SkipsEpochs && report != nil && report.Process == adopted.Primary() && report.CanLead() {
+	if continued := adopted.Term; change.Evidence.SkipsEpochs && continued != 0 { // Terms of the skipped epochs must not outrank it.
 		adopted.startTerm(adopted.CommitSet)
-		adopted.forceTerm()
+		adopted.forceTerm(continued)
 	}
 	*c = *adopted
 	return nil
