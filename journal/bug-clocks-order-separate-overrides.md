@@ -10,7 +10,8 @@
   - A restore of empty witnesses needs `--allow-data-loss` if nodes of both answer.
 - **Failed attempt:** forcing that term only if the primary reported. A tester then kept two writable primaries, or had the abandoned log appointed for its higher term.
   The term is now always forced, and such a log ranks last (`witness.TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog`).
-- **Limit:** during the halt, `status` shows the configuration with the higher epoch, and names `--trust-disks`, whose refusal gives the right command.
-- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches the witnesses.
+- **Still open:** during the halt, `status` and clients that ask a returning node follow its higher epoch. They find no primary, or its primary if that still runs, whose appends `--allow-data-loss` then discards.
+  Halted witnesses could tell such a node to give up its role and location; that was not attempted. The fault test below allows this failure.
+- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches witnesses with a higher epoch.
 - **Test:** `fault.TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord`, `witness.TestReturningOverrideWithAHigherEpochDoesNotReplaceTheCurrentOne`,
   `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`.

@@ -8,6 +8,6 @@
 - **What remains:** the only witness that has applied that epoch loses its disk, and all others restart. They then halt, as before, and lose nothing.
   Their reports equal those of one Raft history in which an entry reached a majority uncommitted, and a later leader lacked it. There the higher term must win, since its entries may be
   committed with a disk that has since been rolled back. A time of the restore in its Raft term would separate the two cases. But two operators who restore at once would then
-  give the witnesses different logs, and the higher could replace a committed epoch.
+  give the witnesses different logs, and the higher could replace a committed epoch. It was not attempted, so this case is open.
   `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochThatOnlyALostLeaderApplied` is expected to fail.
 - **Test:** `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch`, `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochAfterAPowerCut`.

@@ -10,7 +10,7 @@
 - **What remains:** with three or more former voters, a second of which is down: if no node learned of the epoch either, nothing shows that it was committed, and the former voters still need their majority.
   The survivors then hold exactly what they would if the entry had never been committed, and the lost witness was one that the former voters cannot do without.
   To count the voters of an uncommitted entry, as the Raft thesis does, would end the wait. This library cannot undo that when a leader replaces the entry,
-  and a witness that kept the wrong voters could elect a second leader.
+  and a witness that kept the wrong voters could elect a second leader. That was not attempted, so this case is open.
   The simulator gives `--trust-disks` for this case only, and where a demotion leaves no intact majority. It also destroys disks during a pending removal now, up to a minority of the remaining voters.
   `witness.TestRemovalThatNoOtherProcessLearnedOfLeavesAMajority` is expected to fail.
 - **Test:** `witness.TestRemovalThatOnlyALostLeaderAppliedLeavesAMajority`, `witness.TestPromotionThatOnlyALostLeaderAppliedLeavesAMajority`,

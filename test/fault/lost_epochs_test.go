@@ -53,9 +53,7 @@ func TestSiteThatReturnsWithLostEpochsFollowsTheOverride(t *testing.T) {
 
 func TestRunningPrimaryStartsAForcedTermToReplaceAnUnreportedStandby(t *testing.T) {
 	t.Parallel()
-	description := stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 0), newSite("west", 0, 3)))
-	description.Policy.FailureTimeout = description.Policy.SyncTimeout // A stall of the machine must not move the primary.
-	c := clustertest.Start(t, description)
+	c := clustertest.Start(t, stabilizeCommitSet(newTopology(newSite("main", 3, 0), newSite("east", 1, 0), newSite("west", 0, 3))))
 	c.MustRun("before\n", "append")
 	c.Must(c.Kill("west"))
 	c.Must(c.Kill("main-3"))

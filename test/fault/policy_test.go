@@ -101,9 +101,7 @@ func TestPausedFailoverHappensWhenThePauseExpires(t *testing.T) {
 
 func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	t.Parallel()
-	description := newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("quorum", 0, 3))
-	description.Policy.FailureTimeout = time.Minute // A kill moves the primary, but a stall of the machine must not.
-	c := startLoadedCluster(t, description)
+	c := startLoadedCluster(t, newTopology(newSite("main", 3, 0), newSite("east", 3, 0), newSite("quorum", 0, 3)))
 	for _, name := range []string{"main-3", "main-2", "main-1"} {
 		c.Must(c.inject.Kill(name))
 		c.awaitReplacement(name)
@@ -118,6 +116,9 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	if result := c.Run("", switchover...); result.Status != 0 {
 		// On a machine that cannot carry the load, main-1 never catches up, and the primary rightly cancels.
 		expectEqual(t, "whether it was canceled: "+result.String(), strings.Contains(result.Stderr, "was canceled"), true)
+		later := c.GetStatus()
+		savedRate := (float64(later.MinSavedOffset) - float64(status.MinSavedOffset)) / later.Time.Sub(status.Time).Seconds()
+		expectEqual(t, "whether the cluster saved less than the offered rate", savedRate < 0.9*recordRate, true)
 		c.checkPromises()
 		c.MustRun("", switchover...)
 	}

@@ -1,10 +1,12 @@
 package fault
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -37,6 +39,11 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 
 	c.Must(c.Start("west"))
 	c.AwaitStatus("the witness halts", func(status *admin.Status) bool { return admin.NeedsOverride(status, topology.KindTrustDisks) })
+	var err error
+	if primary := c.GetStatus().Primary; primary != "east-1" {
+		err = fmt.Errorf("the status names %s as the primary", primary)
+	}
+	knownbug.AllowFailure(t, "A site that returns with its own override misleads clients until the next override", "names west-1", err)
 	expectEqual(t, "the exit status of --trust-disks", c.Run("", "failover", "--trust-disks", "--yes").Status, 3)
 	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
 	c.AwaitHealthy()

@@ -148,7 +148,8 @@ func (s *simulation) checkMembers(previous, next *topology.Configuration, change
 // could have known.
 func (s *simulation) checkAppointment(previous *epoch, next *topology.Configuration, change topology.Change) {
 	before := previous.configuration
-	if (next.Term == before.Term || len(change.Unreported) > 0) && next.Primary() == before.Primary() {
+	skipsLostEpochs := len(change.Unreported) > 0 && next.ForcedTerm == next.Term && next.Epoch > before.Epoch+1
+	if (next.Term == before.Term || skipsLostEpochs) && next.Primary() == before.Primary() {
 		return
 	}
 	if change.Kind == topology.KindSwitchover {
