@@ -108,7 +108,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Ambiguous HTTP appends were saved with other bytes](bug-ambiguous-http-append.md)
 - [A shorter `archive_age` needed no confirmation while no primary answered](bug-archive-age-without-confirmation.md)
 - [A change of `archive_url` gave up the archive's own window](bug-archive-change-drops-its-window.md)
+- [A change of `archive_url` trusted an unverified copy](bug-archive-change-unverified.md)
 - [One node's long window made the archive fill the other disks](bug-archive-followed-longest-window.md)
+- [The archive's lag fell without an upload](bug-archive-lag-restarts.md)
 - [The archive never caught up after an outage](bug-archive-never-caught-up.md)
 - [A bad object or an outage pinned log past every limit](bug-archive-pinned-uncharged-log.md)
 - [The archive stopped expiring](bug-archive-stopped-expiring.md)
@@ -120,66 +122,99 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`check` advised giving up a backlog](bug-backlog-reported-as-critical.md)
 - [A backup without its empty directories passed the trim, and did not restore](bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bug-baseline-hides-damage.md)
+- [A canceled append spread the refusal of an oversized one](bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bug-certificate-list-is-incomplete.md)
+- [A change after an override of the witnesses' disks reused a lost epoch](bug-change-reuses-a-lost-epoch.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bug-check-misses-a-hung-disk.md)
 - [One chunked upload took all memory for large bodies](bug-chunked-upload-takes-all-memory.md)
 - [A running reader stopped following the members](bug-client-loses-contact.md)
+- [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)
 - [Commits waited behind a frame of the lowest standby class](bug-commits-wait-behind-a-paced-frame.md)
 - [The committer could block in `statx`](bug-committer-calls-statx.md)
 - [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
 - [One partly cut witness blocked failover](bug-cut-leader-blocks-failover.md)
+- [Recovery cut off damaged log although a later flush proved it durable](bug-damage-before-later-flush.md)
 - [Damage found on a full volume was forgotten at a restart](bug-damage-forgotten-on-full-volume.md)
 - [Recovery cut off a damaged last record without a word](bug-damage-taken-for-torn-tail.md)
+- [A commit set whose disks all had damage needed an override](bug-damaged-commit-set.md)
+- [One flipped bit made a whole segment `released`](bug-damaged-last-copy-is-released.md)
+- [Damage to unsaved log disqualified the only log with every saved record](bug-damaged-log-is-skipped-whole.md)
+- [The primary understated a standby's lag by the delay of its acknowledgement](bug-delayed-ack-hides-lag.md)
+- [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
 - [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
+- [`verify` missed the hole after an ancestor's objects](bug-expiry-after-an-ancestor.md)
 - [Expired objects were taken for lost, and lost ones for expired](bug-expiry-and-loss-confused.md)
 - [`check` ignored the expiry of a certificate's issuers](bug-expiry-ignores-issuers.md)
+- [The fence's own check cleared exceptions, or stored a false one](bug-fence-clears-exceptions.md)
 - [A fence without `--dsn` compared its host's clock with the server's](bug-fence-compares-two-clocks.md)
 - [The fence forgot the last commit check with its receiver](bug-fence-forgets-commit-check.md)
+- [The fence trusted an old check of a primary that it could reach](bug-fence-ignores-reachable-primary.md)
+- [Settings of the fence's own connection changed its answer](bug-fence-inherits-session-settings.md)
 - [The fence kept a replica from catching up](bug-fence-starves-walreceiver.md)
+- [A fence's timestamp was read on the clock of a later primary](bug-fence-time-of-earlier-primary.md)
+- [The fence passed for an asynchronous primary that answered the receiver](bug-fenced-primary-is-half-checked.md)
 - [The first attach refused the server whose WAL it had stored](bug-first-attach-refuses-own-server.md)
 - [A following read by time returned earlier records](bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bug-follower-stays-on-deposed-primary.md)
 - [`check` was critical for a hold that was in the archive](bug-forecast-for-an-archived-hold.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bug-full-volume.md)
+- [Every new primary repeated a finished handover](bug-handover-repeats.md)
+- [Five ways to give up a copy before another was verified](bug-handover-skips-verification.md)
+- [`faults run` blamed a standby change for a wait that began before it](bug-harness-blames-change-for-earlier-wait.md)
 - [A standby skipped the log that was held for it](bug-held-log-is-skipped.md)
+- [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
 - [A hung archive mount used up the primary's connections](bug-hung-archive-mount-keeps-connections.md)
+- [An object whose reads hung was never stored again](bug-hung-object-taken-for-outage.md)
+- [A node on a full volume could not store an epoch, and nothing said so](bug-identity-on-full-volume.md)
 - [An ineligible primary stayed after `sync_standbys` became 0](bug-ineligible-primary-loses-its-successor.md)
 - [A node with `sync_eligible = false` was the primary](bug-ineligible-primary.md)
 - [`inspect` skipped detached log](bug-inspect-skips-detached-log.md)
 - [The journal's replay ended before an acknowledged record](bug-journal-generation-reused.md)
 - [The kvstore example changed invalid UTF-8](bug-kvstore-invalid-utf8.md)
+- [The copy of a large batch timed out although its source was sending](bug-large-batch-times-out.md)
 - [A node released the last copy after a read of its object had failed](bug-last-copy-released-after-failed-read.md)
+- [A late acknowledgement failed every test of a fast link](bug-late-acknowledgement-fails-link-test.md)
 - [Live producers left the deduplication window early](bug-live-producers-expire-early.md)
 - [A loss of history was not recorded](bug-loss-is-not-recorded.md)
 - [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bug-lost-metadata-files.md)
 - [Pending connections crashed a primary with a low file limit](bug-low-file-limit.md)
 - [A lowered record limit refused valid appends](bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
+- [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
 - [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)
+- [An override made lost objects pass for expired log](bug-override-forgets-archive-start.md)
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
+- [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
+- [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
 - [A read of one node failed if that node had been the primary](bug-pinned-read-needs-primary.md)
 - [A pipeline's callbacks came out of order](bug-pipeline-callbacks-out-of-order.md)
 - [A polling reader never left a frozen node](bug-polling-reader-stays-on-frozen-node.md)
+- [A primary that was short of processor time held its standbys back without limit](bug-processor-shortage-starves-standbys.md)
+- [A test restore displaced the database after one more promotion](bug-promoted-test-restore-attaches.md)
 - [A promotion without a fence missed commits of the log](bug-promotion-within-restored-file.md)
 - [Without witnesses, a past stall made writes depend on an async standby](bug-proposal-without-witnesses.md)
 - [The protocol changed without its version](bug-protocol-changed-without-its-version.md)
 - [A node whose `log/` was on another file system could not start after an override](bug-quarantine-across-file-systems.md)
+- [A quarantine on another file system filled it, and the node could not start](bug-quarantine-fills-volume.md)
 - [The scheduler took its own queue for jitter](bug-queue-taken-for-jitter.md)
+- [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
 - [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
+- [A read stayed on a node whose archive connection hung](bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bug-reattach-on-slow-link.md)
+- [The receiver never resumed over a slow, buffered link](bug-reattach-times-out-while-draining.md)
 - [The receiver needed the log's oldest record](bug-receiver-needs-oldest-record.md)
 - [The receiver's setup could fail forever](bug-receiver-setup-timeout.md)
 - [A `max_record_bytes` below 128 KiB stopped every COMMIT](bug-record-limit-stops-commits.md)
@@ -187,31 +222,37 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Covered log was called released while the node released it](bug-released-before-the-view.md)
 - [Log of a returning member was called released](bug-released-while-a-returning-member-has-it.md)
 - [A removal took the only intact copy](bug-removal-takes-the-only-intact-copy.md)
+- [Removing a reached target canceled the recovery](bug-removed-target-cancels-recovery.md)
 - [A certificate renewal reverted a node's S3 keys](bug-renewal-reverts-archive-keys.md)
 - [A repair stopped commits, or never began](bug-repair-blocks-commits.md)
 - [A repair flooded a slow link with duplicates](bug-repair-floods-slow-link.md)
 - [A repeated `standby add` ignored its settings](bug-repeated-addition-ignores-settings.md)
+- [Recovery erased an intact bulk flush after damage that the journal repaired](bug-replay-drops-bulk-flush.md)
 - [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
 - [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bug-restore-advice.md)
 - [Two servers shared a timeline, and a restore mixed their rows](bug-restore-crosses-seam.md)
+- [A restored cluster copied the whole archive to every node](bug-restore-fills-disks.md)
 - [A lagging site served no WAL, or a restore from it never ended](bug-restore-from-lagging-site.md)
 - [A restored cluster hid the intact start of a damaged object](bug-restore-hid-replaced-start.md)
 - [A restore wrote to directories that were in use](bug-restore-overwrites-tablespace.md)
 - [`postgres restore` misjudged whether a target precedes the backup](bug-restore-target-and-backup.md)
 - [A `restore-wal` that could not start ended the recovery](bug-restore-wal-cannot-start.md)
 - [`restore-wal --archive` ignored `--timeout`](bug-restore-wal-hung-store.md)
+- [A restored cluster misordered its skips, and could not restore its witnesses](bug-restored-cluster-miscounts-epochs.md)
 - [A cluster that was restored from the archive could start at offset 0](bug-restored-cluster-starts-empty.md)
 - [A resumed read failed as lagging, or hung](bug-resumed-read-is-lagging.md)
 - [A repeated restore deleted a running database](bug-resumed-restore-deletes-database.md)
 - [A returning site undid an override](bug-returning-site-undoes-override.md)
 - [A reused address stopped the discovery through witnesses](bug-reused-address.md)
 - [A reused sequence was acknowledged, and its records were dropped](bug-reused-sequence-is-saved.md)
+- [A reused sequence was saved for records that end with their CRC32C](bug-reused-sequence-with-equal-crc.md)
 - [One request ended a majority of the witnesses](bug-revocation-date-ends-witnesses.md)
 - [A revocation was reported done and had no effect](bug-revocation-without-effect.md)
 - [A revoked node kept its roles](bug-revoked-node-keeps-its-roles.md)
 - [`context refresh` and `cert renew` locked an application out of its files](bug-rewritten-file-loses-its-owner.md)
+- [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
 - [A second `archive release` on an idle log had no effect](bug-second-archive-release-ignored.md)
 - [A disk of an earlier restore replaced a committed epoch](bug-second-restore-reuses-raft-terms.md)
 - [A skip among the lost epochs defeated the next skip](bug-second-skip-reuses-term.md)
@@ -220,29 +261,40 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A silent member could be removed with log that it had just copied](bug-silent-member-leaves-with-unreported-log.md)
 - [Reads by time started too early on a former primary](bug-since-on-former-primary.md)
 - [A retirement never ended if the spare's flushes were slow](bug-slow-candidate-blocks-retirement.md)
+- [A cluster that was short of CPU never appointed a primary](bug-slow-cluster-appoints-no-primary.md)
 - [The test of slow links failed on a busy machine](bug-slow-link-test-leaves-its-link.md)
 - [A change of async standbys deposed a primary with a slow disk](bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bug-slow-read-is-taken-for-failure.md)
+- [One slow status reply refused a change](bug-slow-status-refuses-change.md)
 - [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
 - [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
+- [A spare's remembered alias admitted a disk snapshot](bug-spare-alias-admits-snapshot.md)
 - [An old `node.json` recorded a loss that did not happen](bug-stale-ages-record-a-loss.md)
 - [A failing commit check kept its last result](bug-stale-commit-check.md)
 - [Stale markers in the archive recorded a loss that did not happen](bug-stale-markers-record-a-loss.md)
 - [A stale node's answer ended a read](bug-stale-node-gives-final-answer.md)
 - [A client or process with stale files believes servers that are not members (partly open)](bug-stale-process-believes-non-members.md)
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
+- [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
+- [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
 - [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
+- [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
 - [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
 - [A read by time called existing log released](bug-time-called-released.md)
+- [Trials for the commit set made standbys flap between their relay and the primary](bug-trial-cancels-relay.md)
+- [One witness address failed every `Trim`](bug-trim-fails-on-one-rejecting-witness.md)
 - [A trim never passed a frozen witness](bug-trim-stays-on-frozen-witness.md)
 - [Regular trims blocked other changes](bug-trims-starve-other-changes.md)
 - [A node panicked when a truncation overtook the search for its intact end](bug-truncation-overtakes-intact-end.md)
+- [A failed rename stopped a node that discarded log](bug-truncation-rename-fails.md)
 - [One lost witness stopped an intact majority](bug-unapplied-voters-block-election.md)
 - [A removal or a trim exited with 0 before it was in effect](bug-unconfirmed-change-exits-with-zero.md)
 - [One file that could not be written or deleted stopped all deletion](bug-undeletable-file.md)
 - [Unflushed log counted as a copy](bug-unflushed-log-counts-as-a-copy.md)
+- [A server without any proof could continue the log](bug-unproven-server-attaches.md)
+- [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
 - [A zero-padded offset was read as octal](bug-zero-padded-offset.md)
