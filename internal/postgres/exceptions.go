@@ -85,7 +85,7 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 		}
 	}
 	if rows, err = s.queryRows(ctx, subscriptionsQuery); err != nil {
-		return nil, err
+		return exceptions, err
 	}
 	for _, row := range rows {
 		if name, err := "subscription:"+string(row[0]), checkCommitLevel(string(row[1])); err != nil {

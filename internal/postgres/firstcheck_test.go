@@ -5,26 +5,60 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
-// failFirstCheck returns an error if the failure of a session's first check replaces the stored result.
-func failFirstCheck(stored sourceState, current settings, cause error) error {
-	watcher := &settingsWatcher{
+// newResumedWatcher returns the watcher of a new session, for a server that the previous session has verified.
+func newResumedWatcher() *settingsWatcher {
+	return &settingsWatcher{
 		receiver: &receiver{options: ReceiveOptions{ApplicationName: "epochlog", Logger: slog.New(slog.DiscardHandler)}, reports: newReporter(nil)},
-		current:  current, state: stored,
+		current:  settings{standbyNames: "epochlog", synchronousCommit: "on"},
+		state:    sourceState{StartedAt: "1"},
 	}
-	if watcher.recordOutcome(cause) {
-		return errors.New("the failed check replaces the stored result")
-	}
-	return nil
 }
 
 func TestCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
-	for _, cause := range []error{io.ErrUnexpectedEOF, context.DeadlineExceeded} {
-		err := failFirstCheck(sourceState{StartedAt: "1"}, settings{standbyNames: "epochlog", synchronousCommit: "on"}, cause)
-		knownbug.ExpectFailure(t, "A crash during the receiver's first check makes the fence refuse", "replaces the stored result", err)
+	for _, cause := range []error{
+		io.ErrUnexpectedEOF, &net.OpError{Err: syscall.ECONNREFUSED}, &net.OpError{Err: syscall.ECONNRESET},
+		&pgconn.PgError{Code: stateCannotConnectNow, Message: "the database system is in recovery mode"},
+	} {
+		require.Equal(t, "isConclusive after "+cause.Error(), newResumedWatcher().recordOutcome(cause), false)
 	}
+}
+
+func TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult(t *testing.T) {
+	for name, editWatcher := range map[string]func(*settingsWatcher){
+		"no stored result":     func(w *settingsWatcher) { w.state.StartedAt = "" },
+		"an unverified result": func(w *settingsWatcher) { w.state.IsUnverified = true },
+		"a new exception":      func(w *settingsWatcher) { w.current.synchronousCommit = "local" },
+		"an old backend":       func(w *settingsWatcher) { w.exceptions = []wire.AsyncException{{Name: "role:loader"}} },
+		"a refused login":      func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: "28000"}) },
+		"a shutdown":           func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: stateCannotConnectNow}) },
+		"a later keepalive": func(w *settingsWatcher) {
+			w.recordOutcome(io.EOF)
+			w.reports.keepalive.Store(&keepaliveReceipt{receivedAt: w.failedAt.Add(time.Second)})
+		},
+	} {
+		watcher := newResumedWatcher()
+		editWatcher(watcher)
+		require.Equal(t, "isConclusive with "+name, watcher.recordOutcome(io.EOF), true)
+	}
+}
+
+// A host that crashes sends no reset.
+func TestHostCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
+	var err error
+	if newResumedWatcher().recordOutcome(context.DeadlineExceeded) {
+		err = errors.New("the timeout replaces the stored result")
+	}
+	knownbug.ExpectFailure(t, "A crash during the receiver's first check makes the fence refuse", "replaces the stored result", err)
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -147,6 +149,8 @@ type settingsWatcher struct {
 	exceptions []wire.AsyncException
 	// isVerified is false until a check has succeeded, and once the checks fail although the server still streams.
 	isVerified bool
+	// isStoredResultStale is true once this session has a reason to replace the result of the previous one.
+	isStoredResultStale bool
 	// lastError is the previous check's, which is not logged again. failedAt is the time of the first in a row.
 	lastError error
 	failedAt  time.Time
@@ -200,9 +204,28 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 	}
 	_, isAnswer := errors.AsType[*pgconn.PgError](err)
 	if keepalive := w.reports.keepalive.Load(); isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > keepaliveTransitTime) {
-		w.isVerified = false
+		w.isVerified, w.isStoredResultStale = false, true
 	}
-	return !w.isVerified
+	w.compareStoredResult(slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions))
+	if w.state.StartedAt == "" || w.state.IsUnverified || !mayBeCrash(err) {
+		w.isStoredResultStale = true
+	}
+	return !w.isVerified && w.isStoredResultStale
+}
+
+// compareStoredResult sets isStoredResultStale if that result lacks one of exceptions.
+func (w *settingsWatcher) compareStoredResult(exceptions []wire.AsyncException) {
+	for _, exception := range exceptions {
+		if !slices.Contains(w.state.ExceptionNames, exception.Name) {
+			w.isStoredResultStale = true
+		}
+	}
+}
+
+// mayBeCrash reports whether err is what a crash of the server causes. It excludes a timeout, after which the server may still commit.
+func mayBeCrash(err error) bool {
+	causes := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE}
+	return !mayBePrimary(err) && (hasSQLState(err, classShutdown) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }))
 }
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
@@ -262,7 +285,7 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	}
 	defer func() { _ = source.conn.Close(ctx) }()
 	exceptions, err := source.listExceptions(ctx, w.current, w.options.ApplicationName, w.walsenderPID)
-	if err != nil {
+	if w.compareStoredResult(exceptions); err != nil {
 		return err
 	}
 	unixSeconds, err := source.readUnixSeconds(ctx)
@@ -282,12 +305,15 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	}
 	w.exceptions = slices.Concat(exceptions, remaining)
 	if !w.isVerified { // Only a restart changes them.
-		if w.state.Targets, err = source.listTargets(ctx); err == nil {
-			w.state.StartedAt, err = source.readStartTime(ctx)
-		}
+		targets, err := source.listTargets(ctx)
 		if err != nil {
 			return err
 		}
+		startedAt, err := source.readStartTime(ctx)
+		if err != nil {
+			return err
+		}
+		w.state.Targets, w.state.StartedAt = targets, startedAt
 	}
 	isInvalidated, err := source.isSlotInvalidated(ctx, w.options.Slot)
 	if isInvalidated {
