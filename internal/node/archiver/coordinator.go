@@ -294,6 +294,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 	if !c.isExtentCurrent {
 		if last != nil && last.Archive == holder.Archive {
 			holder.Account, holder.Contact = *last, retention.Silent
+			holder.IsLastObjectUnread = cmp.Or(extent, new(wire.ArchiveExtent)).End.Position < last.End
 		}
 		return holder
 	}

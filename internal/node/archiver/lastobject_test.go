@@ -1,10 +1,8 @@
 package archiver
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/retention"
@@ -29,11 +27,7 @@ func TestLastArchivedSegmentIsKeptUntilTheUploaderHasReadIt(t *testing.T) {
 		return retention.Decide(&retention.Input{Configuration: configuration, Locate: locateStart, Holders: holders}).Find(1).KeepFrom
 	}
 	for name, extent := range map[string]*wire.ArchiveExtent{"no extent": nil, "an older extent": {End: newPoint(5)}} {
-		var err error
-		if keepFrom := findKeepFrom(&Coordinator{extent: extent}); keepFrom != end.Position-1 {
-			err = fmt.Errorf("with %s, KeepFrom is %d, expected %d", name, keepFrom, end.Position-1)
-		}
-		knownbug.ExpectFailure(t, "An archived object whose reads hang can lose its last copy", "KeepFrom is", err)
+		require.Equal(t, "KeepFrom with "+name, findKeepFrom(&Coordinator{extent: extent}), end.Position-1)
 	}
 	extent := &wire.ArchiveExtent{Ranges: account.Has, End: end}
 	require.Equal(t, "KeepFrom after the read", findKeepFrom(&Coordinator{extent: extent, isExtentCurrent: true}), end.Position)

@@ -42,6 +42,8 @@ type Holder struct {
 	Holes ids.RangeSet
 	// Unreadable is the log whose objects the archive has found to be missing or damaged, and has not given up.
 	Unreadable ids.RangeSet
+	// IsLastObjectUnread is true while the archive's uploader has yet to read the object that ends at End.
+	IsLastObjectUnread bool
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
 	ExpiredInheritance ids.RangeSet
 	// Writers holds the members that can write to the archive, and Uploader the one that is elected, or 0.
@@ -327,6 +329,9 @@ func (d *decision) findKept() {
 		a := &d.Assignments[index]
 		if a.holdFrom = ids.UnboundedPoint.Position; !a.HasNoHold {
 			a.holdFrom = a.Held.Subtract(unfetchable).SelectFrom(ids.Point{Position: a.End}).GetFirst().Position
+			if a.IsLastObjectUnread && a.holdFrom == a.End {
+				a.holdFrom-- // The nodes keep whole segments.
+			}
 			holdsFrom = min(holdsFrom, a.holdFrom)
 		}
 		if held = held.Union(a.Held); isAbandoned(d.Configuration.FindMember(a.Member)) {
