@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"testing"
-	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -25,15 +22,10 @@ func TestPendingChangeOfArchiveDoesNotFillADisk(t *testing.T) {
 		c.require(c.getNewest().Archive.RetiringEpoch != 0, "the change of archive_url does not wait for n6")
 		first, memory := c.n4.getNode().first, c.n4.disk.memory
 		memory.SetCapacity(memory.GetUsedBytes() + c.reserveBytes + 8<<10)
-		c.runFor(3 * time.Second)
-		var err error
-		if c.n4.getNode().first == first {
-			err = errors.New("n4 has released no log")
-		}
-		knownbug.ExpectFailure(t, "A change of archive_url can wait until the disks are full", "released no log", err)
+		c.waitFor("n4 has released log", func() bool { return c.n4.getNode().first > first })
+		c.require(c.getNewest().Archive.RetiringEpoch == 0, "n4 has released log while the change of archive_url is pending")
 		c.require(c.getNewest().Policy.Archive.URL == archiveURL, "the archive is given up before n6 has verified its copy")
 		c.require(c.findMember(c.n6).State == topology.StateActive, "n6 has lost its hold")
-		c.setPolicy("archive_url", archiveURL)
 		memory.SetCapacity(c.diskBytes)
 		c.n6.startProcess()
 	})

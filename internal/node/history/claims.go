@@ -25,6 +25,11 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 	if change, found := p.findArchiveGap(c); found {
 		return change, true
 	}
+	retiring, isRetiring := p.handovers[topology.ArchiveHolder]
+	isReplaceable := isRetiring && c.IsSavedKnown && len(p.findUnreplacedArchive(c, retiring.verificationEpoch)) == 0
+	if retiring.fillingMemberName != "" && !isReplaceable { // Unlike a dropped hold, this gives up no copy.
+		return topology.Change{Kind: topology.KindCancelArchiveChange, Reason: "the wait for the members to verify their copies would fill the disk of " + retiring.fillingMemberName}, true
+	}
 	if s, reason := p.findExcessiveHold(c); s != nil {
 		return topology.Change{Kind: topology.KindDropHold, Name: s.Name, Reason: reason}, true
 	}
@@ -33,7 +38,7 @@ func (p *Planner) FindChange(c *Cluster) (topology.Change, bool) {
 			return topology.Change{Kind: topology.KindFinishRemoval, Name: s.Name}, true
 		}
 	}
-	if retiring, found := p.handovers[topology.ArchiveHolder]; found && c.IsSavedKnown && len(p.findUnreplacedArchive(c, retiring.verificationEpoch)) == 0 {
+	if isReplaceable {
 		return topology.Change{Kind: topology.KindReplaceArchive, Reason: "the members have verified their copies of the archived log"}, true
 	}
 	// What a member with a window of its own loses keeps growing until it joins again.

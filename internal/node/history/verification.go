@@ -19,6 +19,8 @@ type handover struct {
 	verificationEpoch ids.Epoch
 	// keepFrom starts the log that the member keeps meanwhile.
 	keepFrom ids.Position
+	// fillingMemberName names a member whose disk fills with log that only the retiring archive pins, or is empty.
+	fillingMemberName string
 }
 
 // updateVerification requests a verification of the log that members are about to give up. That of a retiring member
@@ -70,7 +72,7 @@ func (p *Planner) updateVerification(c *Cluster) {
 		if current.shortenedEpoch != retiringEpoch {
 			current = handover{shortenedEpoch: retiringEpoch, verificationEpoch: startVerification()}
 		}
-		current.keepFrom = p.holdLogForNextArchive(c)
+		current.keepFrom, current.fillingMemberName = p.holdLogForNextArchive(c)
 		ranges, epoch = ranges.Union(p.findUnreplacedArchive(c, current.verificationEpoch)), max(epoch, current.verificationEpoch)
 		handovers[topology.ArchiveHolder] = current
 	}
@@ -141,19 +143,23 @@ func (p *Planner) findUnreplacedArchive(c *Cluster, epoch ids.Epoch) ids.RangeSe
 }
 
 // holdLogForNextArchive stops the release of log, which would leave it to the retiring archive alone. It returns
-// the oldest position that a reachable member has.
-func (p *Planner) holdLogForNextArchive(c *Cluster) ids.Position {
-	oldest := ids.UnboundedPoint.Position
+// the oldest position that a reachable member has, and handover.fillingMemberName.
+func (p *Planner) holdLogForNextArchive(c *Cluster) (oldest ids.Position, fillingMemberName string) {
+	oldest = ids.UnboundedPoint.Position
 	for _, member := range c.Configuration.Members {
 		node := p.plan.Find(member.ID)
-		if !c.Configuration.Policy.Archive.AllowsGap || !p.isFilling(c, member.ID) {
+		if isFilling := p.isFilling(c, member.ID); !c.Configuration.Policy.Archive.AllowsGap || !isFilling {
+			limit := min(node.KeepFrom, node.Windows.GetStart().Position)
+			if isFilling && node.Has.GetFirst().Position < min(limit, p.keeper.log.FindSegmentStart(limit).Position) {
+				fillingMemberName = member.Name
+			}
 			node.KeepFrom = 0
 		}
 		if node.Contact >= retention.Reachable {
 			oldest = min(oldest, node.Has.GetFirst().Position)
 		}
 	}
-	return oldest
+	return oldest, fillingMemberName
 }
 
 // findUnverifiedArchive returns the log that subject leaves to the archive alone, and its offsets

@@ -142,7 +142,7 @@ func assessProgress(status *Status, change topology.Change, committed *topology.
 		case current.Archive.RetiringEpoch == requested.RetiringEpoch:
 			return newPending("the members to verify their copies of the archived log")
 		case current.Policy.Archive.URL != requested.NextURL:
-			return newAbandoned("a later change of archive_url replaced this one; see 'epochlog history'")
+			return newAbandoned("the change of archive_url was canceled, or replaced by a later one; see 'epochlog history'")
 		default:
 			return assessAdoption(status, current.Archive.Generation)
 		}

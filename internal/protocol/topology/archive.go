@@ -175,7 +175,7 @@ func (c *Configuration) requestArchiveURL(change Change) error {
 	case requested == c.Policy.Archive && !isRetiring:
 		return ErrAlreadyDone
 	case requested == c.Policy.Archive:
-		c.Archive.RetiringEpoch, c.Archive.NextURL = 0, ""
+		return cancelArchiveChange(c, change)
 	case change.AllowHistoryLoss || !hasLog:
 		c.replaceArchive(requested.URL)
 	case isRetiring && requested.URL == c.Archive.NextURL:
@@ -198,6 +198,14 @@ func finishArchiveChange(c *Configuration, _ Change) error {
 		return Refuse("no change of archive_url is pending")
 	}
 	c.replaceArchive(c.Archive.NextURL)
+	return nil
+}
+
+func cancelArchiveChange(c *Configuration, _ Change) error {
+	if c.Archive.RetiringEpoch == 0 {
+		return Refuse("no change of archive_url is pending")
+	}
+	c.Archive.RetiringEpoch, c.Archive.NextURL = 0, ""
 	return nil
 }
 

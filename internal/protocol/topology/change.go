@@ -67,6 +67,8 @@ const (
 	KindDropArchiveHold Kind = "drop_archive_hold"
 	// KindReplaceArchive sets archive_url to Archive.NextURL.
 	KindReplaceArchive Kind = "replace_archive"
+	// KindCancelArchiveChange cancels a pending change of archive_url.
+	KindCancelArchiveChange Kind = "cancel_archive_change"
 	// KindFinishRemoval removes the retiring member Name, which is not in the commit set.
 	KindFinishRemoval Kind = "finish_removal"
 	// KindRecordLoss records that no holder has Lost.

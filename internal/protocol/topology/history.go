@@ -57,6 +57,8 @@ func summarizeChange(previous, current *Configuration, change Change) string {
 		return fmt.Sprintf("continued from epoch %d; the witnesses had lost everything after epoch %d", current.Epoch-1, previous.Epoch)
 	case KindReplaceArchive:
 		return "set archive_url to " + cmp.Or(current.Policy.Archive.URL, "none")
+	case KindCancelArchiveChange:
+		return "canceled the change of archive_url to " + cmp.Or(previous.Archive.NextURL, "none")
 	case KindSetPolicy:
 		if current.Archive.RetiringEpoch > previous.Epoch {
 			return "started to set archive_url to " + cmp.Or(current.Archive.NextURL, "none")
