@@ -318,8 +318,9 @@ func TestWindowOfADeadMemberIsUnavailableAndNotReleased(t *testing.T) {
 	c.expectCommitted(c.setMemberWindow("main-4", "1h", keepHistory))
 	c.checkRecovery()
 	c.stopProcesses(true, "main-4")
-	c.expectCommitted(!c.setArchive(nil, keepHistory) && c.setArchive(nil, allowLoss)) // The archive has the last reachable copy.
-	c.ledger.own["main-4"].bounds = newOffsetSet(0, unbounded)                         // It has copied those from the archive.
+	c.expectCommitted(!c.submit("policy", "set", "archive_url", "none")) // The archive has the last reachable copy.
+	c.expectCommitted(c.setArchive(nil, allowLoss))
+	c.ledger.own["main-4"].bounds = newOffsetSet(0, unbounded) // It has copied those from the archive.
 	c.appendSegments(1)
 	c.checkState()
 	for _, name := range mainNodes[1:] {
