@@ -6,12 +6,13 @@
 - **Fix:** a configuration lists its earlier forced terms, which shows that two are separate. Each choice by epoch checks that:
   - A node adopts a separate override only from a linearizable read, or from an endorsed witness if it knows no current one.
   - Halted witnesses refuse `--trust-disks`. `--allow-data-loss` keeps their own configuration, skips the other's epochs, and starts a forced term above them.
+  - They also tell each node with a higher epoch, after a linearizable read. If it lacks their override, it gives up its roles and gives clients no location.
   - The restart rule follows the override on more disks, since the later one overwrote a majority.
   - A restore of empty witnesses needs `--allow-data-loss` if nodes of both answer.
 - **Failed attempt:** forcing that term only if the primary reported. A tester then kept two writable primaries, or had the abandoned log appointed for its higher term.
   The term is now always forced, and such a log ranks last (`witness.TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog`).
-- **Still open:** during the halt, `status` and clients that ask a returning node follow its higher epoch. They find no primary, or its primary if that still runs, whose appends `--allow-data-loss` then discards.
-  Halted witnesses could tell such a node to give up its role and location; that was not attempted. The fault test below allows this failure.
-- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches witnesses with a higher epoch.
+- **Still open:** a client or a status collector that asked a returning node before it reached the witnesses keeps the higher epoch, and finds no primary until the override.
+  The fault test below allows that failure. A new client that asks such a node first waits there for 4 s, as at a node with an empty disk.
+- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches the witnesses.
 - **Test:** `fault.TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord`, `witness.TestReturningOverrideWithAHigherEpochDoesNotReplaceTheCurrentOne`,
   `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // maxPlausibleEpoch keeps a corrupt number from exhausting the epochs.
@@ -32,6 +33,15 @@ func (c *Core) proposeHalt(cause halt) {
 		c.logger.Error("halting configuration changes", "reason", c.describeHalt(cause))
 		c.leadership.haltInFlight = true
 	}
+}
+
+// announceHalt lets a node with a higher epoch find out whether that lacks the witnesses' override.
+func (c *Core) announceHalt(to wire.Endpoint) {
+	c.startRead(func(err error) {
+		if err == nil && c.replica.Halt != nil {
+			c.options.Send(to, &wire.Control{Announce: &wire.Announce{Configuration: c.getConfiguration(), IsHalted: true}})
+		}
+	})
 }
 
 func (c *Core) describeHalt(cause halt) string {

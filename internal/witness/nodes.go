@@ -33,6 +33,10 @@ func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 	if poll.Nonce == (wire.Nonce{}) || c.findLeader() == nil || c.isKnownNonMember() {
 		c.announceIfNewer(from, poll.Epoch)
 	}
+	if c.replica.Halt != nil && c.getConfiguration().ForcedTerm != 0 && poll.Epoch > c.getConfiguration().Epoch {
+		c.announceHalt(from)
+		return
+	}
 	if poll.Nonce == (wire.Nonce{}) {
 		return
 	}

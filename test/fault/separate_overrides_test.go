@@ -2,6 +2,7 @@ package fault
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,13 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 
 	c.Must(c.Start("west"))
 	c.AwaitStatus("the witness halts", func(status *admin.Status) bool { return admin.NeedsOverride(status, topology.KindTrustDisks) })
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "read", "--node", "west-1", "--timeout", "2s"); !strings.Contains(result.Stderr, "lacks the override") {
+			return fmt.Errorf("west-1 does not know that its epoch is abandoned: %v", result)
+		}
+		return nil
+	})
+	c.MustRun("halted\n", "append", "--timeout", "80s")
 	var err error
 	if primary := c.GetStatus().Primary; primary != "east-1" {
 		err = fmt.Errorf("the status names %s as the primary", primary)
@@ -47,7 +55,7 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 	expectEqual(t, "the exit status of --trust-disks", c.Run("", "failover", "--trust-disks", "--yes").Status, 3)
 	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
 	c.AwaitHealthy()
-	expectEqual(t, "the log", c.MustRun("", "read", "--node", "west-1", "--min-offset", "1", "--timeout", "80s"), "east\ncurrent\n")
+	expectEqual(t, "the log", c.MustRun("", "read", "--node", "west-1", "--min-offset", "2", "--timeout", "80s"), "east\ncurrent\nhalted\n")
 }
 
 func TestOverrideWaivesAWitnessThatStartsToWaitLater(t *testing.T) {

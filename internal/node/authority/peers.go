@@ -36,6 +36,8 @@ type Peers struct {
 	revokedEpoch ids.Epoch
 	// hasSeenOtherOverride is true from DetectOtherOverride until a linearizable read succeeds.
 	hasSeenOtherOverride bool
+	// haltedForcedTerm is the forced term of halted witnesses, or 0.
+	haltedForcedTerm ids.Term
 
 	polledAt  time.Time
 	pollCount int
@@ -66,6 +68,7 @@ func (p *Peers) IsConfirmed() bool { return p.isConfirmed }
 func (p *Peers) HandleAnswer(epoch ids.Epoch) (isFirst bool) {
 	isFirst = !p.isConfirmed && epoch >= p.startEpoch // A lower one comes from witnesses that lost their disks.
 	p.isolation, p.isConfirmed, p.hasSeenOtherOverride = 0, p.isConfirmed || isFirst, false
+	p.haltedForcedTerm = 0
 	return isFirst
 }
 
@@ -75,6 +78,20 @@ func (p *Peers) DetectOtherOverride(offered *topology.Configuration) bool {
 	isOther := offered != nil && p.configuration != nil && offered.Epoch > p.configuration.Epoch && !offered.IncludesForcedTerm(p.configuration.ForcedTerm)
 	p.hasSeenOtherOverride = p.hasSeenOtherOverride || isOther
 	return isOther
+}
+
+// RecordHalt takes the configuration of halted witnesses, which may be nil, and reports whether IsAbandoned became true.
+func (p *Peers) RecordHalt(halted *topology.Configuration) (isNew bool) {
+	wasAbandoned := p.IsAbandoned()
+	if halted != nil {
+		p.haltedForcedTerm = halted.ForcedTerm
+	}
+	return p.IsAbandoned() && !wasAbandoned
+}
+
+// IsAbandoned reports whether the witnesses follow an override that the node's configuration lacks.
+func (p *Peers) IsAbandoned() bool {
+	return p.haltedForcedTerm != 0 && p.configuration != nil && !p.configuration.IncludesForcedTerm(p.haltedForcedTerm)
 }
 
 // RecordRevocation takes a peer's refusal of this node's certificate in epoch, and reports whether IsRevoked became true.

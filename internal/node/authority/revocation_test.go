@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -55,4 +56,12 @@ func TestUnconfirmedNodeBacksOff(t *testing.T) {
 	if pollCount < 50 || pollCount > 60 {
 		t.Errorf("the node polled %d times in 20 s, expected 50 to 60", pollCount)
 	}
+}
+
+func TestOnlyAnOverrideThatTheNodeLacksAbandonsIt(t *testing.T) {
+	peers := NewPeers(nil, &topology.Configuration{Epoch: 90, ForcedTerm: 90, EarlierForcedTerms: []ids.Term{0, 20}})
+	require.Equal(t, "the effect of an earlier override", peers.RecordHalt(&topology.Configuration{ForcedTerm: 20}), false)
+	require.Equal(t, "the effect of a separate override", peers.RecordHalt(&topology.Configuration{ForcedTerm: 50}), true)
+	peers.SetConfiguration(&topology.Configuration{Epoch: 91, ForcedTerm: 91, EarlierForcedTerms: []ids.Term{0, 20, 50}})
+	require.Equal(t, "IsAbandoned after the adoption", peers.IsAbandoned(), false)
 }

@@ -75,7 +75,7 @@ func (a *clusterAPI) handleGetProcess(writer http.ResponseWriter, request *http.
 	}
 	a.describeSelf(request.Context(), status)
 	// Read last, so that it is no older than the epoch in the rest of the status.
-	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch {
+	if configuration := a.self.GetConfiguration(); configuration != nil && configuration.Epoch > knownEpoch && (status.Node == nil || !status.Node.IsAbandoned) {
 		status.Configuration = configuration
 	}
 	return writeJSON(writer, status)

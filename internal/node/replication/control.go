@@ -33,6 +33,9 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 }
 
 func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
+	if announce.IsHalted && n.peers.RecordHalt(announce.Configuration) {
+		n.assumeRole(now)
+	}
 	if announce.Nonce.Boot != n.boot {
 		n.learnConfiguration(now, announce.Configuration)
 		return
@@ -40,7 +43,7 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if !n.adoptConfiguration(now, announce.Configuration) {
 		return
 	}
-	if n.peers.HandleAnswer(announce.Configuration.Epoch) {
+	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(announce.Configuration.Epoch) || wasAbandoned {
 		n.assumeRole(now)
 		if pending := n.follower.pending; pending.link != nil {
 			n.follower.pending = pendingAttach{}

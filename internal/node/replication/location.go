@@ -4,6 +4,9 @@ import "github.com/epochlog/epochlog/internal/protocol/wire"
 
 // GetLocation tells a client where the primary is.
 func (n *Node) GetLocation() wire.Location {
+	if n.peers.IsAbandoned() { // Clients would follow its higher epoch.
+		return wire.Location{}
+	}
 	location := n.location
 	location.IsPrimary, location.SavedOffset = n.primary != nil, n.saved.Offset
 	return location

@@ -67,7 +67,7 @@ func (n *Node) assumeRole(now time.Time) {
 		n.primary.handleConfiguration(now)
 	case !leads || n.follower.isDiscarding:
 	case n.lastLedTerm == configuration.Term:
-		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked, and cannot resume it; restart the process", n.self.Name, configuration.Term))
+		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked or its epoch abandoned, and cannot resume it; restart the process", n.self.Name, configuration.Term))
 	case n.mustCutTail():
 		n.follower.discardLog(configuration.ForcedEnd, "damaged")
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
@@ -89,7 +89,7 @@ func (n *Node) adoptMembership() {
 		return
 	}
 	member := n.GetConfiguration().FindMemberByName(n.self.Name)
-	if member == nil || n.peers.IsRevoked() || (member.ID != n.identity.Member && member.Address != n.self.Address) {
+	if member == nil || n.peers.IsRevoked() || n.peers.IsAbandoned() || (member.ID != n.identity.Member && member.Address != n.self.Address) {
 		if wasMember {
 			n.logger.Warn("no longer a member", "reason", n.explainNonMembership())
 		}
@@ -127,11 +127,14 @@ func (n *Node) isRemoved() bool {
 	if n.peers.IsConfirmed() || configuration == nil {
 		return n.peers.IsConfirmed() && n.member == nil
 	}
-	return n.peers.IsRevoked() || configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
+	return n.peers.IsRevoked() || n.peers.IsAbandoned() || configuration.FindMember(n.identity.Member) == nil && n.identity.Member != 0
 }
 
 func (n *Node) explainNonMembership() string {
 	configuration := n.GetConfiguration()
+	if n.peers.IsAbandoned() {
+		return fmt.Sprintf("epoch %d on %s lacks the override that the witnesses follow; see `epochlog status`", configuration.Epoch, n.self.Name)
+	}
 	if n.peers.IsRevoked() {
 		return fmt.Sprintf("the certificate of %s is revoked, so it cannot learn the epochs after %d; unless it was removed, run `epochlog cert renew %[1]s` and install the bundle",
 			n.self.Name, configuration.Epoch)

@@ -16,6 +16,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		Name:        n.self.Name,
 		Report:      n.getReport(now),
 		Removed:     n.isRemoved(),
+		IsAbandoned: n.peers.IsAbandoned(),
 		Readable:    view.Refusal == nil,
 		FirstOffset: view.GetStoredFirst(),
 		Backfill:    n.getBackfillStatus(),

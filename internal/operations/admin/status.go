@@ -26,7 +26,7 @@ type ProcessStatus struct {
 	// MemoryBacked is true if the data directory is on a file system such as tmpfs.
 	MemoryBacked bool `json:"memory_backed,omitempty"`
 	// Configuration is the newest one that the process knows. It is omitted if
-	// there is none, or if the caller already knows its epoch.
+	// there is none, if it is abandoned, or if the caller already knows its epoch.
 	Configuration *topology.Configuration `json:"configuration,omitempty"`
 	Node          *wire.NodeStatus        `json:"node,omitempty"`
 	// Receivers lists the PostgreSQL receivers that report to a node, or run in it.

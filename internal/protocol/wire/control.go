@@ -74,6 +74,8 @@ type Announce struct {
 	Nonce         Nonce                   `json:"nonce,omitzero"`
 	// Endorsement is set by a witness; see topology.Configuration.AcceptsEndorsement.
 	Endorsement []byte `json:"endorsement,omitempty"`
+	// IsHalted is true if a linearizable read found the witnesses halted at Configuration.
+	IsHalted bool `json:"halted,omitempty"`
 }
 
 // AppendFrame implements Message, for use on a replication connection.

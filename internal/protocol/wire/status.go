@@ -17,6 +17,8 @@ type NodeStatus struct {
 	// the member: only Primary says whether this process leads.
 	Role    topology.Role `json:"role,omitempty"`
 	Removed bool          `json:"removed,omitempty"`
+	// IsAbandoned is true if the witnesses follow an override that its configuration lacks.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 	// Readable is true if the node serves reads. Otherwise Reason says why.
 	Readable    bool       `json:"readable"`
 	Reason      string     `json:"reason,omitempty"`
