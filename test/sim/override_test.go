@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/envelope"
 )
 
 // hideTermStart fails over, and restarts n4 with damage in every record of where the new term starts.
@@ -22,6 +23,7 @@ func (c *scenario) hideTermStart() {
 		return state.LastCheckpoint.Position > marker.Position && state.Durable.Offset > state.LastCheckpoint.Offset
 	})
 	c.dropRedundantCopies(c.n4)
+	c.n4.flipBit(dataDirectory+"/log/doublewrite", 8*envelope.HeaderSize) // Its flush mark has the start of the last term.
 	segments := log.ListSegments()
 	c.n4.killProcess()
 	for index, path := range slices.Backward(c.n4.disk.listSegmentFiles()) {
