@@ -108,6 +108,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Ambiguous HTTP appends were saved with other bytes](bug-ambiguous-http-append.md)
 - [A shorter `archive_age` needed no confirmation while no primary answered](bug-archive-age-without-confirmation.md)
 - [A change of `archive_url` gave up the archive's own window](bug-archive-change-drops-its-window.md)
+- [A pending change of `archive_url` filled the disks](bug-archive-change-fills-disks.md)
 - [A change of `archive_url` trusted an unverified copy](bug-archive-change-unverified.md)
 - [One node's long window made the archive fill the other disks](bug-archive-followed-longest-window.md)
 - [The archive's lag fell without an upload](bug-archive-lag-restarts.md)
@@ -134,6 +135,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The committer could block in `statx`](bug-committer-calls-statx.md)
 - [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
+- [A crash during a receiver's first check made the fence refuse](bug-crash-during-first-check.md)
 - [One partly cut witness blocked failover](bug-cut-leader-blocks-failover.md)
 - [Recovery cut off damaged log although a later flush proved it durable](bug-damage-before-later-flush.md)
 - [Damage found on a full volume was forgotten at a restart](bug-damage-forgotten-on-full-volume.md)
@@ -170,6 +172,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
 - [A hung archive mount used up the primary's connections](bug-hung-archive-mount-keeps-connections.md)
+- [The nodes released the last archived segment while its object hung](bug-hung-last-object-is-released.md)
 - [An object whose reads hung was never stored again](bug-hung-object-taken-for-outage.md)
 - [A node on a full volume could not store an epoch, and nothing said so](bug-identity-on-full-volume.md)
 - [An ineligible primary stayed after `sync_standbys` became 0](bug-ineligible-primary-loses-its-successor.md)
