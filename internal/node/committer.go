@@ -204,6 +204,9 @@ func (r *Replica) dispatch(now time.Time, ready *replication.Ready) {
 	if ready.HasPeerCommits {
 		h.bandwidth.Disk.ObservePeerCommit()
 	}
+	if ready.HasRaisedPriority {
+		h.bandwidth.Network.PromoteRequests()
+	}
 	for _, request := range ready.BandwidthRequests {
 		h.hub.RequestBandwidth(request)
 	}

@@ -62,7 +62,7 @@ func (n *nodeShell) sendCharged(output *socket, frame []byte, grantedBytes int, 
 			sendPiece(unsentBytes)
 			return
 		}
-		request := &traffic.Request{Class: class, ByteCount: unsentBytes}
+		request := &traffic.Request{Class: class, Priority: priority, ByteCount: unsentBytes}
 		request.OnGrant = func() { sendPiece(request.ByteCount) }
 		n.scheduler.Submit(n.readClock(), request)
 	}
@@ -95,8 +95,11 @@ func (n *nodeShell) scheduleBandwidth(ready *replication.Ready) {
 			n.scheduler.ObserveCommit(now, signal.Signal)
 		}
 	}
+	if ready.HasRaisedPriority {
+		n.scheduler.PromoteRequests(now)
+	}
 	for _, request := range ready.BandwidthRequests {
-		queued := &traffic.Request{Class: request.Class, ByteCount: request.ByteCount}
+		queued := &traffic.Request{Class: request.Class, Priority: request.Priority, ByteCount: request.ByteCount}
 		queued.OnGrant = func() {
 			request.ByteCount = queued.ByteCount
 			n.core.HandleGrant(n.readClock(), request)

@@ -114,10 +114,8 @@ func TestCommitsDoNotWaitForTheGrantsOfAStartedFrame(t *testing.T) {
 			candidate = c.listAsyncHosts()[max(index, 0)]
 			return index >= 0
 		})
-		pendingBytes := candidate.ungrantedBytes
-		c.waitFor("the pending grant is used", func() bool { return pendingBytes == 0 || candidate.ungrantedBytes != pendingBytes })
-		isAwaited := c.findStandbyStatus(candidate).InWaitSet // A candidate that stalls is dropped.
-		c.require(!isAwaited || candidate.ungrantedBytes == 0, "commits wait behind %d bytes that need further grants", candidate.ungrantedBytes)
+		c.runFor(time.Millisecond) // The sender has to wake.
+		c.require(candidate.ungrantedBytes == 0, "commits wait behind %d bytes that need further grants", candidate.ungrantedBytes)
 		c.n1.egress.bytesPerSecond = 0
 	})
 }

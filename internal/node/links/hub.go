@@ -142,7 +142,7 @@ func (h *Hub) ObserveDelay(sample replication.NetworkSignal) {
 // RequestBandwidth answers with HandleGrant, unless the link is closed first.
 func (h *Hub) RequestBandwidth(request *replication.BandwidthRequest) {
 	if ch := getChannel(request.Link); ch.lifetime.Err() == nil {
-		ch.request, ch.grant.Class, ch.grant.ByteCount = request, request.Class, request.ByteCount
+		ch.request, ch.grant.Class, ch.grant.Priority, ch.grant.ByteCount = request, request.Class, request.Priority, request.ByteCount
 		h.Bandwidth.Network.Submit(&ch.grant)
 	}
 }

@@ -14,6 +14,8 @@ import (
 type BandwidthRequest struct {
 	Link  *Link
 	Class traffic.Class
+	// Priority is nil, or can raise Class while the request is queued.
+	Priority *traffic.Priority
 	// Position is the start of the log, which needs the disk too unless it is cached.
 	Position ids.Position
 	// ByteCount is the log that is waiting. The host lowers it to what it grants.
@@ -32,13 +34,14 @@ type NetworkSignal struct {
 
 // takeGrant returns the bytes of log before limit that the next frame may carry. If that is
 // 0 for lack of a grant, it asks for one, which wakes the link.
-func (l *Link) takeGrant(now time.Time, limit ids.Position, class traffic.Class) int {
+func (l *Link) takeGrant(now time.Time, limit ids.Position, priority *traffic.Priority) int {
 	if l.cursor >= limit {
 		return 0
 	}
 	byteCount, mustRequest := l.grant.Take(now)
 	if mustRequest {
-		request := &BandwidthRequest{Link: l, Class: class, Position: l.cursor, ByteCount: int(min(limit-l.cursor, MaxShipBytes))}
+		class, _ := priority.Get()
+		request := &BandwidthRequest{Link: l, Class: class, Priority: priority, Position: l.cursor, ByteCount: int(min(limit-l.cursor, MaxShipBytes))}
 		l.node.ready.BandwidthRequests = append(l.node.ready.BandwidthRequests, request)
 	}
 	return byteCount

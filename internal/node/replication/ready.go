@@ -22,6 +22,8 @@ type Ready struct {
 	DiskRequests []*DiskRequest
 	// BandwidthRequests are reported by HandleGrant, unless their link is closed.
 	BandwidthRequests []*BandwidthRequest
+	// HasRaisedPriority is set if the host's network scheduler must promote its queued requests.
+	HasRaisedPriority bool
 	// NetworkSignals are the commit links' delays, for the host's network scheduler.
 	NetworkSignals []NetworkSignal
 	// HasPeerCommits is set if the commits of another member are using this host's disk.
@@ -86,6 +88,7 @@ func (r *Ready) add(other *Ready) {
 	r.Results = append(r.Results, other.Results...)
 	r.Bounds = append(r.Bounds, other.Bounds...)
 	r.HasLocationChange = r.HasLocationChange || other.HasLocationChange
+	r.HasRaisedPriority = r.HasRaisedPriority || other.HasRaisedPriority
 	r.HasPeerCommits = r.HasPeerCommits || other.HasPeerCommits
 	if r.Halt == nil {
 		r.Halt = other.Halt

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/node/traffic"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -84,7 +83,7 @@ func (t *relayTarget) handleMessage(message wire.Message) {
 func (t *relayTarget) fillShip(now time.Time, saved ids.Point) bool {
 	frame := &t.link.frame
 	if t.attached && t.link.Window.Allows(t.link.cursor) {
-		frame.GrantedBytes, frame.Ship.Saved, frame.Limit = t.link.takeGrant(now, saved.Position, traffic.ClassStandby), saved, saved.Position
+		frame.GrantedBytes, frame.Ship.Saved, frame.Limit = t.link.takeGrant(now, saved.Position, nil), saved, saved.Position
 	}
 	return frame.GrantedBytes > 0
 }

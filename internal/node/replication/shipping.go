@@ -28,8 +28,12 @@ type shippingState struct {
 	priority       traffic.Priority
 }
 
-// updatePriority also reaches the frame that the host is sending.
-func (s *standby) updatePriority() { s.priority.Set(s.route.GetClass(), s.isAwaited) }
+// updatePriority also reaches the frame that the host is sending, and the link's queued request.
+func (s *standby) updatePriority() {
+	if s.priority.Set(s.route.GetClass(), s.isAwaited) {
+		s.node.ready.HasRaisedPriority = true
+	}
+}
 
 // wakeWaitSet wakes the warm candidates too.
 func (p *primary) wakeWaitSet() {
@@ -117,7 +121,7 @@ func (p *primary) fillShip(now time.Time, s *standby) bool {
 	if !s.isAwaited {
 		s.updatePriority()
 		frame.Priority = &s.priority
-		if frame.GrantedBytes = link.takeGrant(now, frame.Limit, route.GetClass()); frame.GrantedBytes == 0 {
+		if frame.GrantedBytes = link.takeGrant(now, frame.Limit, frame.Priority); frame.GrantedBytes == 0 {
 			frame.Limit = 0
 		}
 	}

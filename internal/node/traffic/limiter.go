@@ -74,6 +74,9 @@ func (l *Limiter) Submit(request *Request) {
 // Cancel is Scheduler.Cancel. OnGrant may still run for a grant that preceded it.
 func (l *Limiter) Cancel(request *Request) { l.update(func(time.Time) { l.scheduler.Cancel(request) }) }
 
+// PromoteRequests is Scheduler.PromoteRequests.
+func (l *Limiter) PromoteRequests() { l.update(l.scheduler.PromoteRequests) }
+
 // AcquireUpTo blocks until class may use some of maxBytes, and returns how many. It fails
 // only if ctx ends.
 func (l *Limiter) AcquireUpTo(ctx context.Context, class Class, maxBytes int) (int, error) {
@@ -155,7 +158,10 @@ func (l *Limiter) NewPriorityWriter(ctx context.Context, priority *Priority, out
 			if class, isAwaited := priority.Get(); isAwaited {
 				l.Charge(byteCount)
 			} else {
-				byteCount, err = l.AcquireUpTo(ctx, class, byteCount)
+				request := &Request{Class: class, Priority: priority, ByteCount: byteCount}
+				if err = l.await(ctx, request); err == nil {
+					byteCount = request.ByteCount
+				}
 			}
 			if err == nil {
 				byteCount, err = output.Write(data[writtenBytes:][:byteCount])

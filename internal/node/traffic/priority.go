@@ -17,9 +17,22 @@ func NewPriority(class Class) *Priority {
 }
 
 // Set takes effect from the next piece. isAwaited is true if commits wait for the link, which then needs no grants.
-func (p *Priority) Set(class Class, isAwaited bool) {
-	p.class.Store(uint32(class))
-	p.isAwaited.Store(isAwaited)
+// If isRaised, the caller must call PromoteRequests for a request that is already queued.
+func (p *Priority) Set(class Class, isAwaited bool) (isRaised bool) {
+	previousClass, wasAwaited := Class(p.class.Swap(uint32(class))), p.isAwaited.Swap(isAwaited)
+	return class < previousClass || isAwaited && !wasAwaited
+}
+
+// raiseClass returns the higher of class and the link's own. p may be nil.
+func (p *Priority) raiseClass(class Class) (raised Class, isAwaited bool) {
+	switch {
+	case p == nil:
+		return class, false
+	case p.isAwaited.Load():
+		return ClassWarm, true
+	default:
+		return min(class, Class(p.class.Load())), false
+	}
 }
 
 // Get returns the arguments of Set. A nil Priority is that of ClassStandby.

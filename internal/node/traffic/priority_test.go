@@ -3,6 +3,7 @@ package traffic
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -23,4 +24,25 @@ func TestRestOfAFrameFollowsThePriorityOfItsLink(t *testing.T) {
 		require.Equal(t, "bytes granted to a standby", limiter.GetUsage(ClassStandby).GrantedBytes, pieceSizes[0])
 		require.Equal(t, "bytes granted to a candidate", limiter.GetUsage(ClassCandidate).GrantedBytes, pieceSizes[1])
 	})
+}
+
+func TestQueuedRequestFollowsThePriorityOfItsLink(t *testing.T) {
+	now, scheduler := time.Unix(1, 0), NewScheduler(Network)
+	scheduler.ObserveCommit(now, Signal{})
+	scheduler.Charge(now, 1<<20) // The predicted queue takes 70 ms.
+	var requests [3]*Request
+	for index := range requests {
+		requests[index] = &Request{Class: ClassStandby, Priority: NewPriority(ClassStandby), ByteCount: 1000}
+		scheduler.Submit(now, requests[index])
+	}
+	require.Equal(t, "the priority of the candidate is raised", requests[1].Priority.Set(ClassWarm, false), true)
+	require.Equal(t, "the priority of the awaited link is raised", requests[2].Priority.Set(ClassStandby, true), true)
+	scheduler.PromoteRequests(now)
+
+	granted, _ := scheduler.TakeGrant(now)
+	require.Equal(t, "the grant beside a queue", granted, requests[2])
+	granted, retryAt := scheduler.TakeGrant(now)
+	require.Equal(t, "the next grant beside a queue", granted, nil)
+	granted, _ = scheduler.TakeGrant(retryAt)
+	require.Equal(t, "the first grant after the queue", granted, requests[1])
 }

@@ -29,6 +29,9 @@ const (
 // Request asks for bandwidth.
 type Request struct {
 	Class Class
+	// Priority, if set, can raise Class while the request is queued. See PromoteRequests.
+	Priority  *Priority
+	isAwaited bool
 	// ByteCount is what the caller would use. The grant may lower it to the quantum.
 	ByteCount int
 	// IsExclusive is for one short operation, which is granted whole. No other grant follows until FinishOperation.
@@ -83,11 +86,29 @@ func NewScheduler(profile *Profile) *Scheduler {
 
 // Submit queues request until TakeGrant returns it.
 func (s *Scheduler) Submit(now time.Time, request *Request) {
+	request.Class, request.isAwaited = request.Priority.raiseClass(request.Class)
 	queue := &s.queues[request.Class]
 	if len(queue.requests) == 0 {
 		queue.startTag, queue.servedAt = max(queue.startTag, s.virtualTime), now
 	}
-	queue.requests = append(queue.requests, request)
+	if request.isAwaited {
+		queue.requests = slices.Insert(queue.requests, 0, request)
+	} else {
+		queue.requests = append(queue.requests, request)
+	}
+}
+
+// PromoteRequests moves each queued request to the class of its Priority, if that is higher now.
+// One that commits wait for is granted by the next TakeGrant.
+func (s *Scheduler) PromoteRequests(now time.Time) {
+	for index := range s.queues[:ClassStandby+1] {
+		for _, request := range slices.Clone(s.queues[index].requests) {
+			if class, isAwaited := request.Priority.raiseClass(request.Class); class < request.Class || isAwaited {
+				s.Cancel(request)
+				s.Submit(now, request)
+			}
+		}
+	}
 }
 
 // Cancel withdraws request if it is still queued.
@@ -121,6 +142,9 @@ func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Tim
 		}
 	}
 	if warm := &s.queues[ClassWarm]; len(warm.requests) > 0 {
+		if warm.requests[0].isAwaited {
+			return s.grantFirst(now, warm), time.Time{}
+		}
 		next, openAt = warm, findLatest(freeAt, s.pausedUntil)
 	}
 	switch starvedAt := starved.servedAt.Add(maxStarvation); {
