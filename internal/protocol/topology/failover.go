@@ -103,7 +103,7 @@ func appointBestLog(c *Configuration, change Change) error {
 		}
 	}
 	c.startTerm(commitSet)
-	if best.End == best.IntactEnd {
+	if best.isCut() {
 		c.ForcedEnd = best.End
 	}
 	appointee := c.FindMember(best.Process.Member)
@@ -122,7 +122,7 @@ func appointBestLog(c *Configuration, change Change) error {
 // term and end position among undamaged or repairable logs, and the earliest of equals.
 // KindAllowDataLoss takes any other damaged log too, rather than give up its intact records.
 // If the last segment of that cannot be repaired, the result ends before the damage. The other kinds
-// take such a part only if it is better than an undamaged log.
+// take such a part only if it is better than an undamaged log that could itself be appointed.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
@@ -143,17 +143,22 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			best = report
 		}
 	}
-	// The best of the others may be shorter because it has lost saved records.
+	// The best of the others may be shorter because it has lost saved records. If that is
+	// known, nothing shows that the log after a cut was unsaved.
+	saved := evidence.GetKnownSaved(c)
 	for _, report := range skipped {
 		switch {
-		case best == nil || !report.Healthy || report.TailDamageEnd == 0:
+		case best == nil || best.End.Offset < saved:
+		case best.End.Position == 0 && report.End.Position > 0 && kind != KindAllowDataLoss:
+			best = nil
+		case !report.Healthy || report.TailDamageEnd == 0:
 		case report.IntactEnd.Position > 0:
 			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, c.compareReports)
 		case report.IsIntactEndPending && c.compareReports(report, best) > 0 && kind == KindRecover:
 			return nil, Refuse("%s has the longest log, and is still finding where its damage starts", c.getMemberName(report.Process.Member))
 		}
 	}
-	switch saved := evidence.GetKnownSaved(c); {
+	switch {
 	case kind == KindRecover && len(missing) > 0:
 		return nil, Refuse("every commit set member must report its log; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
 	case best == nil && kind == KindAllowDataLoss:
@@ -179,6 +184,9 @@ func (r *Report) cutAtDamage() *Report {
 	cut.End, cut.LastTerm, cut.TailDamageEnd = r.IntactEnd, r.IntactTerm, 0
 	return &cut
 }
+
+// isCut reports whether r is a result of cutAtDamage.
+func (r *Report) isCut() bool { return r.IntactEnd.Position > 0 && r.End == r.IntactEnd }
 
 // canRepairLog reports whether another reporting node can supply all that damaged cannot read, once that is the primary.
 func (e *Evidence) canRepairLog(c *Configuration, damaged *Report) bool {
@@ -214,10 +222,11 @@ func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 }
 
 // compareReports ranks a process that the commit set names above any restarted
-// one: it holds every saved record, even those saved since it reported.
+// one: it holds every saved record, even those saved since it reported. A part of its log need not.
 func (c *Configuration) compareReports(left, right *Report) int {
+	hasSavedLog := func(report *Report) bool { return slices.Contains(c.CommitSet, report.Process) && !report.isCut() }
 	return cmp.Or(
-		compareBools(slices.Contains(c.CommitSet, left.Process), slices.Contains(c.CommitSet, right.Process)),
+		compareBools(hasSavedLog(left), hasSavedLog(right)),
 		compareBools(c.KeepsSavedLogOf(left.LastTerm), c.KeepsSavedLogOf(right.LastTerm)),
 		cmp.Compare(left.LastTerm, right.LastTerm),
 		cmp.Compare(left.End.Position, right.End.Position),
