@@ -48,7 +48,7 @@ type Identity struct {
 // Archive is one cluster's part of a store. It is safe for concurrent use.
 type Archive struct {
 	Identity
-	// Suspects, which may be nil, gets the range of each failed read unless it is full. Set it before the first read.
+	// Suspects, which may be nil, gets the range of each failed or stalled read unless it is full. Set it before the first read.
 	Suspects chan<- ids.Range
 	store    Store
 	// isOwn is true for the archive of the caller's cluster. No other is ever written to.

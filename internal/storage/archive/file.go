@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -215,7 +216,15 @@ func (s *fileStore) Read(ctx context.Context, key string, offset int64, buffer [
 		return 0, err
 	}
 	defer file.Close()
-	byteCount, err := file.ReadAt(buffer, offset)
+	byteCount := 0
+	for piece := range slices.Chunk(buffer, indexInterval) { // Each piece is progress, so a slow mount does not pass for a hung object.
+		var pieceBytes int
+		pieceBytes, err = file.ReadAt(piece, offset+int64(byteCount))
+		if byteCount += pieceBytes; err != nil {
+			break
+		}
+		noteProgress(ctx)
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

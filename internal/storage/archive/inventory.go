@@ -146,11 +146,15 @@ func (l *Log) markSuspect(ctx context.Context, suspect ids.Range) error {
 	if !l.archive.isOwn {
 		return nil
 	}
+	l.archive.reportSuspect(suspect)
+	return l.writeMarker(ctx, suspect)
+}
+
+func (a *Archive) reportSuspect(suspect ids.Range) {
 	select {
-	case l.archive.Suspects <- suspect:
+	case a.Suspects <- suspect:
 	default:
 	}
-	return l.writeMarker(ctx, suspect)
 }
 
 func (l *Log) writeMarker(ctx context.Context, suspect ids.Range) error {

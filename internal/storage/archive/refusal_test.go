@@ -2,16 +2,19 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
 func newResponseError(status int, code string) error {
@@ -76,5 +79,48 @@ func TestObjectWhoseReadsHangIsNamedAndStoredAgain(t *testing.T) {
 		require.Equal(t, "problem count", len(check.Problems), 1)
 		f.audit(uploader)
 		require.NoError(t, readAll(t, f.getArchivedLog(), 0, 12))
+	})
+}
+
+// slowStore delays every read by delay.
+type slowStore struct {
+	Store
+	delay time.Duration
+}
+
+func (s slowStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-time.After(s.delay):
+		return s.Store.Read(ctx, key, offset, buffer)
+	}
+}
+
+func TestObjectIsASuspectWhileItsReadHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, store, _ := newArchivedFixture(t)
+		segment, suspects := f.listSegments()[3], make(chan ids.Range, 8)
+		f.archive.store, f.archive.Suspects = hungObjectStore{store, segment.Key}, suspects
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		reader := f.getArchivedLog().NewReader(ctx, segment.Start.Offset, segment.End.Offset, nil)
+		defer reader.Close()
+		if _, err := reader.Next(); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("the read returned %v, expected %v", err, context.DeadlineExceeded)
+		}
+		require.Equal(t, "suspect count after 2 s", len(suspects), 1)
+		require.Equal(t, "suspect", <-suspects, segment.GetRange())
+	})
+}
+
+func TestSlowStoreMakesNoObjectASuspect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, store, _ := newArchivedFixture(t)
+		suspects := make(chan ids.Range, 8)
+		f.archive.store, f.archive.Suspects = slowStore{store, 5 * time.Second}, suspects
+		_, err := f.archive.verifySegment(t.Context(), &f.listSegments()[3])
+		require.NoError(t, err)
+		require.Equal(t, "suspect count", len(suspects), 0)
 	})
 }

@@ -158,10 +158,13 @@ func (x *segmentIndex) encode() []byte {
 
 // readObject is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
 // One such sequence could be the end of an outage.
-func (a *Archive) readObject(ctx context.Context, key string, offset int64, buffer []byte) (byteCount int, err error) {
-	store := a.store
+func (a *Archive) readObject(ctx context.Context, segment *Segment, offset int64, buffer []byte) (byteCount int, err error) {
+	store, key := a.store, segment.Key
 	if a.isOwn {
 		store = objectTimeoutStore{store}
+		var stop func()
+		ctx, stop = a.detectStalledRead(ctx, segment.GetRange())
+		defer stop()
 	}
 	var timeoutError error
 	for range 2 {
@@ -184,7 +187,7 @@ func (a *Archive) readObject(ctx context.Context, key string, offset int64, buff
 // readIndex reads the index of a segment from the store.
 func (a *Archive) readIndex(ctx context.Context, segment Segment) (*segmentIndex, error) {
 	buffer := make([]byte, segment.getMaxIndexBytes())
-	byteCount, err := a.readObject(ctx, segment.Key, segment.GetBytes(), buffer)
+	byteCount, err := a.readObject(ctx, &segment, segment.GetBytes(), buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -248,7 +251,7 @@ type chain struct {
 
 // readBatches fills buffer with the batches of segment that begin at start, and verifies them.
 func (a *Archive) readBatches(ctx context.Context, segment *Segment, start ids.Point, buffer []byte) (chain, error) {
-	byteCount, err := a.readObject(ctx, segment.Key, int64(start.Position-segment.Start.Position), buffer)
+	byteCount, err := a.readObject(ctx, segment, int64(start.Position-segment.Start.Position), buffer)
 	if err != nil {
 		return chain{}, err
 	}

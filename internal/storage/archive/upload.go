@@ -149,7 +149,7 @@ func (l *Log) describeSegment(ctx context.Context, source Source, bounds ids.Ran
 			return l.describeOpenSegment(source, bounds)
 		}
 		buffer = make([]byte, record.HeaderSize)
-		if _, err := l.archive.readObject(ctx, next.Key, 0, buffer); isUnreadable(err) {
+		if _, err := l.archive.readObject(ctx, next, 0, buffer); isUnreadable(err) {
 			return l.describeOpenSegment(source, bounds)
 		} else if err != nil {
 			return nil, err
