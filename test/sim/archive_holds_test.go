@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -188,5 +189,68 @@ func TestLogIsHeldUntilANewArchiveIsFirstReached(t *testing.T) {
 		c.waitFor("the held log is released", func() bool { return c.haveRunningNodesReleased(position) })
 		first := c.findObject(position).Start.Offset
 		c.require(c.getNewest().Archive.StartOffset <= first, "the archive starts at offset %d, expected at most %d", c.getNewest().Archive.StartOffset, first)
+	})
+}
+
+func TestSwitchoverLeavesNoHoldOfALateStandbyToTheArchive(t *testing.T) {
+	runScenario(t, useArchiveWithRoom, func(c *scenario) {
+		c.maxRecordBytes = 2000
+		c.saveBytes(64 << 10)
+		c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover})
+		c.waitForNewTerm()
+		c.pauseFor(c.n6, 2*time.Second)
+		c.runFor(2 * time.Second)
+		c.waitForCatchUp(c.n6)
+		c.requireCount("log was detached", 0)
+	})
+}
+
+// archiveOlderLog sets archive_url while only n6 has the oldest log, and returns an object before the archive's StartOffset.
+func (c *scenario) archiveOlderLog() archive.Segment {
+	c.writeHistory(64 << 10)
+	c.waitFor("n1 has released log", func() bool { return c.n1.getNode().first > 64<<10 })
+	c.setPolicy("archive_url", archiveURL)
+	c.waitFor("the archive claims the old log", func() bool {
+		status := c.getArchiveStatus()
+		return status != nil && status.Extent != nil && status.Extent.Ranges.GetFirst().Position == 0 && status.Extent.ReleasedOffset > 0
+	})
+	c.runFor(3 * time.Second)
+	segment := c.findObject(16 << 10)
+	c.require(segment.End.Offset < c.getNewest().Archive.StartOffset, "%s does not precede the archive's start", segment.Key)
+	return segment
+}
+
+func TestLossOfAnObjectBeforeTheStartOffsetIsRecorded(t *testing.T) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.Archive.Interval = time.Second }, func(c *scenario) {
+		segment := c.archiveOlderLog()
+		c.setOwnWindow(c.n6, "default")
+		c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
+		c.ledger.hasCauseOfLoss, c.store.destroyed = true, ids.RangeSet{segment.GetRange()}
+		c.flipObjectBit(segment.Key)
+		c.requireFailedRead(c.n1, segment)
+		c.ledger.gone = c.ledger.gone.Union(c.store.destroyed) // The ledger does not see a flipped bit in an object.
+		c.waitFor("the loss is recorded", func() bool { return len(c.getNewest().Losses) > 0 })
+		lost := c.getNewest().GetLostRanges()
+		c.require(slices.Equal(lost, ids.RangeSet{segment.GetRange()}), "%+v is recorded as lost, expected %+v", lost, segment.GetRange())
+		c.flipObjectBit(segment.Key)
+		c.waitFor("the restoration is recorded", func() bool { return len(c.getNewest().GetLostRanges()) == 0 })
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+	})
+}
+
+func TestLastCopyOfABadObjectBeforeTheStartOffsetIsHeld(t *testing.T) {
+	configure := func(p *parameters) {
+		p.ownWindows, p.policy.Archive.Interval = []topology.HistoryWindow{{Age: 12 * time.Second}}, time.Second
+	}
+	runScenario(t, configure, func(c *scenario) {
+		segment := c.archiveOlderLog()
+		c.require(c.n6.getNode().first <= segment.Start.Position, "n6 has released the segment before the fault")
+		c.flipObjectBit(segment.Key)
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, 16*time.Second // The window of n6 passes the segment before that.
+		c.requireFailedRead(c.sync1, segment)
+		c.waitFor("n6 has released the segment", func() bool { return c.n6.getNode().first >= segment.End.Position })
+		isReplacement := func(stored archive.Segment) bool { return stored.End == segment.End && stored.CopyNumber > 0 }
+		c.require(slices.ContainsFunc(slices.Collect(maps.Values(c.store.segments)), isReplacement), "the damaged object has not been replaced")
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 	})
 }

@@ -51,20 +51,12 @@ func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
 	runScenario(t, useArchive, func(c *scenario) {
 		c.maxRecordBytes = 2000
 		c.n6.cutPower()
-		var late []*host
 		for round := range 20 {
 			c.saveBytes(64 << 10)
 			if round == 10 {
-				c.requireCount("log was detached", 0)
 				c.switchOver()
-				// The hold of a standby that is not connected when writes resume is in the archive too.
-				late = selectElements(c.listHosts(kindNode), func(h *host) bool {
-					return h != c.n6 && h != c.getPrimaryHost() && !c.findStandbyStatus(h).Connected
-				})
 			}
 		}
-		detachCount := c.counts["log was detached"]
-		c.require(detachCount <= len(late), "%d logs were detached, and only %v reconnected late", detachCount, late)
 		c.require(c.findStandbyStatus(c.n6).HeldBytes == 0, "the primary holds log for n6")
 		refused := c.submitChange(c.waitForWitnessLeader(c.witnesses...), c.attachCopies(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none"}))
 		c.waitFor("the change of archive_url is refused", refused.isDenied)
@@ -72,7 +64,7 @@ func TestAbsentStandbyPinsNothingAndReturnsFromTheArchive(t *testing.T) {
 		c.waitForCatchUp(c.n6)
 		c.waitFor("expiry resumes", func() bool { return c.counts["archived segment expired"] > 100 })
 		c.requireCount("epoch: drop_hold", 0)
-		c.requireCount("log was detached", detachCount+1)
+		c.requireCount("log was detached", 1)
 	})
 }
 

@@ -273,11 +273,17 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
 	holder.Writers, holder.Uploader = c.writers, c.uploader
+	var suspected ids.RangeSet
 	for _, suspect := range c.suspects.GetList() {
 		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {
-			unchecked := holder.Has.Intersect(ids.NewRangeSet(suspect.Range))
-			holder.Has, holder.Pending = holder.Has.Subtract(unchecked), holder.Pending.Union(unchecked)
+			suspected = suspected.Union(holder.Has.Intersect(ids.NewRangeSet(suspect.Range)))
 		}
+	}
+	holder.Has, holder.Pending = holder.Has.Subtract(suspected), holder.Pending.Union(suspected)
+	// Until the gaps before StartOffset are recorded, a hole there may be log that was given up.
+	if extent, startOffset := c.extent, configuration.Archive.StartOffset; extent != nil && extent.ReleasedOffset >= startOffset {
+		unreadable := extent.Missing.Union(extent.Damaged).Union(extent.Cold).Union(extent.Unchecked).Union(suspected)
+		holder.EarlyUnreadable = slices.DeleteFunc(slices.Clone(unreadable), func(r ids.Range) bool { return r.First.Offset >= startOffset })
 	}
 	return holder
 }

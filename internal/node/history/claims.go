@@ -61,7 +61,11 @@ func (p *Planner) findRestoredLog(c *Cluster) (restored ids.RangeSet) {
 		if member := c.Configuration.FindMember(holder.Member); holder.Contact != retention.Confirmed || member != nil && member.Retiring {
 			continue
 		}
-		if stored := lost.Intersect(holder.Has).SelectRecords(); len(holder.Windows.Select(stored)) > 0 {
+		windows := holder.Windows
+		if holder.Member == topology.ArchiveHolder { // It also keeps the log before Archive.StartOffset.
+			windows = retention.Claim{{Position: holder.KeepFrom}}
+		}
+		if stored := lost.Intersect(holder.Has).SelectRecords(); len(windows.Select(stored)) > 0 {
 			restored = restored.Union(stored)
 		}
 	}
@@ -155,7 +159,8 @@ func (p *Planner) exceedsMaxHold(c *Cluster, member ids.MemberID, from ids.Posit
 // drops one, and a new primary first gives each member the time to report.
 func (p *Planner) findExcessiveHold(c *Cluster) (*Standby, string) {
 	isDroppable := func(s *Standby) bool {
-		return s != nil && s.State != topology.StateNeedsResync && !c.Configuration.IsInCommitSet(s.ID) && (s.Holding != nil || !c.Now.Before(p.reportDeadline))
+		return s != nil && s.State != topology.StateNeedsResync && !c.Configuration.IsInCommitSet(s.ID) &&
+			(s.Holding != nil || !c.Now.Before(p.reportDeadline)) && !p.plan.Find(s.ID).IsReconnecting
 	}
 	limit := c.Configuration.Policy.MaxHoldBytes
 	for index := range c.Standbys {

@@ -63,6 +63,8 @@ type Planner struct {
 	markerEnd      ids.Position
 	reportDeadline time.Time
 	plan           *retention.Plan
+	// FollowsSwitchover is true if the term began by a switchover. Set it before the first Update.
+	FollowsSwitchover bool
 	// configuration is that of plan, or nil.
 	configuration *topology.Configuration
 	// destroyed is that of wire.Ledger.
@@ -87,6 +89,8 @@ type memberState struct {
 	archiveID topology.ArchiveID
 	// isNew is true if it was added in this term, and has never been a member.
 	isNew bool
+	// isReconnecting is that of retention.Holder.
+	isReconnecting bool
 	// offers holds the log that it may have copied since its report, because it was told where that is.
 	offers []offer
 	// verificationEpoch is that of the first wire.Verification that counts for its departure, or 0.
@@ -234,6 +238,7 @@ func (p *Planner) updateMembers(c *Cluster) {
 			// The log that was saved between the ledger and this term does not count as missing.
 			state.missingFrom -= min(state.missingFrom, ids.Position(measureDistance(account.End, ledger.Saved)))
 			state.archiveID = account.Archive
+			state.isReconnecting = p.FollowsSwitchover && account.Archive != "" && account.End >= p.keeper.log.GetState().First.Position
 		} else if s.ArchiveHold != nil {
 			state.archiveID = c.Configuration.Archive.ID
 		}
@@ -307,7 +312,8 @@ func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Hold
 	for _, sent := range state.offers {
 		holder.Pending = holder.Pending.Union(sent.ranges)
 	}
-	holder.Member, holder.Name, holder.Archive = s.ID, s.Name, state.archiveID
+	state.isReconnecting = state.isReconnecting && c.Now.Before(p.reportDeadline) && (!s.IsAttached || !s.IsCaughtUp)
+	holder.Member, holder.Name, holder.Archive, holder.IsReconnecting = s.ID, s.Name, state.archiveID, state.isReconnecting
 	holder.HasNoHold = s.State == topology.StateJoining && !s.IsAttached && !s.IsFinishProposed
 	return holder
 }

@@ -171,7 +171,7 @@ func (p *Planner) findUnverifiedArchive(c *Cluster, subject *retention.Assignmen
 	} else if minEpoch == 0 {
 		return subject.Has.Intersect(archive.Has), nil
 	}
-	// Before Archive.StartOffset, no hold keeps the log of a bad object until it is stored again.
+	// In a gap of the archive, no hold keeps the log of a bad object until it is stored again.
 	kept := archive.Has.Union(archive.Pending).Union(archive.Unreadable).SelectFrom(ids.Point{Position: archive.KeepFrom})
 	archived = selectHandedOverLog(c, subject).Intersect(kept).Subtract(ids.NewSuffix(p.verificationEnd))
 	if !member.Retiring && c.IsSavedKnown {

@@ -42,6 +42,7 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 		n.requireCatchUp()                                             // What this node knows as saved may have been given up.
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
+	n.follower.wasSwitchoverTarget = previous != nil && n.member != nil && previous.SwitchoverTarget == n.member.ID
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.
 	n.reviewLinkedNeeds(now)

@@ -63,6 +63,7 @@ func (n *Node) startTerm(now time.Time, wasAwaited bool) {
 	p.copyStart = n.log.GetState().First
 	p.markerEnd, p.startOffset = sequencer.end.Position, sequencer.end.Offset
 	p.planner = history.NewPlanner(now, n.keeper, p.markerEnd, linkTimeout)
+	p.planner.FollowsSwitchover = n.follower.wasSwitchoverTarget
 	if p.isRestart = !wasAwaited; now.Sub(n.follower.echoedAt) > 2*heartbeatInterval {
 		p.silentMember = n.follower.primary
 	}

@@ -17,6 +17,8 @@ type successionState struct {
 	// nothing. They save its term the two round trips of TCP and TLS.
 	idleLinks     []*Link
 	idleLinkCheck timer
+	// wasSwitchoverTarget is true if the previous configuration named this member as the target of a switchover.
+	wasSwitchoverTarget bool
 }
 
 // prepareSuccession keeps the deduplication table and the idle links current on the successor.

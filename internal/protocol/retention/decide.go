@@ -34,6 +34,8 @@ type Holder struct {
 	// IsOverLimit is true for a reachable member whose hold costs the nodes too much. Any other
 	// is still being shipped its hold, so that is not left to the archive.
 	IsOverLimit bool
+	// IsReconnecting is true for a member that has yet to catch up after a switchover. Its hold is not left to the archive.
+	IsReconnecting bool
 	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
 	Damaged ids.RangeSet
 	// Unusable is the part of Damaged that it cannot repair, although a holder has it.
@@ -42,6 +44,8 @@ type Holder struct {
 	Holes ids.RangeSet
 	// Unreadable is the log whose objects the archive has found to be missing or damaged, and has not given up.
 	Unreadable ids.RangeSet
+	// EarlyUnreadable is the log before Archive.StartOffset that the archive had stored, cannot serve now, and has not given up.
+	EarlyUnreadable ids.RangeSet
 	// IsLastObjectUnread is true while the archive's uploader has yet to read the object that ends at End.
 	IsLastObjectUnread bool
 	// ExpiredInheritance is the expired log of the archive's ancestors. A live one applies its own windows, so that is no loss.
@@ -241,7 +245,7 @@ func (d *decision) findOwed() {
 	d.Plan.Observed = selectObserved(d.Available).Union(windows.Select(confirmed)).Union(selectObserved(lacked))
 	d.Owed = d.Plan.Observed.Union(selectInherited(d.Available)).Union(absent)
 	if isExhaustive {
-		d.Lost = windows.Select(absent.Subtract(silent)).SelectRecords()
+		d.Lost = windows.Select(absent.Subtract(silent)).Union(d.selectEarlyUnreadable(lacked.Subtract(silent))).SelectRecords()
 	}
 	possible := later.Subtract(recorded).Union(unknown).Union(silent)
 	for index := range d.Assignments {
@@ -257,6 +261,14 @@ func (d *decision) findOwed() {
 	if d.IsBaselineDue = !d.IsBaselineCurrent && len(windows.Select(d.Available.Subtract(d.Owed))) == 0; d.IsBaselineDue {
 		d.Absent = everything.Subtract(d.Owed).Subtract(confirmed)
 	}
+}
+
+// selectEarlyUnreadable returns the part of set that archive_age covers before the start of the archive's windows, and whose object is unreadable.
+func (d *decision) selectEarlyUnreadable(set ids.RangeSet) ids.RangeSet {
+	if d.archive == nil || len(d.archive.EarlyUnreadable) == 0 {
+		return nil
+	}
+	return set.Intersect(d.archive.EarlyUnreadable).SelectFrom(d.locate(d.Configuration.Policy.Archive.GetWindow(), d.Configuration.ForcedTrimOffset))
 }
 
 // mayHaveLog is false for an Unknown holder that is new, and so empty.
@@ -283,7 +295,7 @@ func (d *decision) findMissing() {
 		var holes ids.RangeSet
 		if a == d.archive {
 			start := d.locate(topology.HistoryWindow{UntilTrim: true}, d.Configuration.Archive.StartOffset)
-			hold, holes = hold.SelectFrom(start), lacked.Intersect(a.Holes).SelectFrom(start)
+			hold, holes = hold.SelectFrom(start), lacked.Intersect(a.Holes).SelectFrom(start).Union(d.selectEarlyUnreadable(lacked))
 		}
 		if member != nil && a.Epoch < member.WindowsEpoch {
 			lacked = d.existing // It may have released more since, by shorter windows.
@@ -300,7 +312,7 @@ func (d *decision) findMissing() {
 			if a.Contact >= Reachable && !a.IsOverLimit {
 				archived = archived.Subtract(hold)
 			}
-			if archive.Contact >= Reachable && archive.Epoch >= member.WindowsEpoch { // Otherwise it may be expiring that log.
+			if archive.Contact >= Reachable && archive.Epoch >= member.WindowsEpoch && !a.IsReconnecting { // Otherwise it may be expiring that log.
 				a.Held = a.Held.Subtract(archived)
 			}
 			// An outage of the archive stops the release of that hold, but makes no node copy it.
