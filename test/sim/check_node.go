@@ -136,7 +136,7 @@ func (n *nodeShell) observeConfiguration(isPrimary bool) {
 	if member := current.FindMemberByName(n.host.Name); member != nil && member.State == topology.StateJoining {
 		n.wasJoiningBeforeDiscard = true
 	}
-	if n.getStatus().Report.End == n.log.GetState().End {
+	if end := n.log.GetState().End; end.Position == 0 || n.getStatus().Report.End == end {
 		member := current.FindMemberByName(n.host.Name)
 		n.termBeforeDiscard, n.wasJoiningBeforeDiscard = current.Term, member != nil && member.State == topology.StateJoining
 	}

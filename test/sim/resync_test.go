@@ -55,3 +55,34 @@ func TestMemberThatNeverReportedKeepsItsLongerWindow(t *testing.T) {
 		c.require(isLost, "the guard lets n6 give up the last copy of offset 0")
 	})
 }
+
+func TestOverrideKeepsTheLogThatAStandbyHasJustDetached(t *testing.T) {
+	for name, prepare := range map[string]func(*scenario){
+		"running":   func(*scenario) {},
+		"restarted": func(c *scenario) { c.n6.cutPower(); c.n6.startProcess() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, giveLongWindow, func(c *scenario) {
+				c.writeHistory(64 << 10)
+				c.n6.killProcess()
+				c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+				c.writeHistory(64 << 10)
+				c.n6.startProcess()
+				log := c.n6.getNode().log
+				end := log.GetState().End
+				c.waitFor("n6 has detached its log", func() bool { return len(log.ListDetached()) > 0 })
+				others := c.listHosts(kindNode)[:5]
+				applyToEach(others, (*host).cutPower)
+				prepare(c)
+				c.runFor(5 * time.Second)
+				c.require(c.n6.getNode().log.GetState().End.Position == 0, "n6 has received new log")
+				c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+				c.waitFor("n6 leads", func() bool { return c.n6.getNode().isPrimary })
+				state := c.n6.getNode().log.GetState()
+				c.require(state.First.Position == 0 && state.End.Offset == end.Offset, "n6 leads with the log from %+v to %+v, expected 0 to %+v", state.First, state.End, end)
+				applyToEach(others, (*host).startProcess)
+				c.waitForWrites()
+			})
+		})
+	}
+}

@@ -103,6 +103,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 		node.logger.Info("detaching log that is too old to continue", "first_offset", state.First.Offset, "end_offset", state.End.Offset)
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return "", log.Detach() })
+		f.discardedFrom = state.End // An appointment would still get all of it.
 	}
 }
 
@@ -113,6 +114,15 @@ func (f *follower) reconcileDetached(terms record.TermHistory, start ids.Positio
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(terms, start) })
 	}
+}
+
+// reattachLog continues an empty log from its last detached range, which is what the node has reported to the witnesses.
+func (f *follower) reattachLog() {
+	last, _, _ := f.node.log.FindLastDetached()
+	f.node.logger.Info("reattaching the last detached range", "first_offset", last.First.Offset, "end_offset", last.End.Offset)
+	f.withdrawLog()
+	f.queueDiscard(ids.Point{}, (*wal.Log).Reattach)
+	f.discardedFrom = last.End
 }
 
 // discardLog removes log that may have been read. With a quarantineLabel it is

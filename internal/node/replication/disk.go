@@ -33,6 +33,7 @@ type Log interface {
 	AppendSplit(head, tail []byte) error
 	StartJournalWrite() *wal.JournalWrite
 	FindSegmentAfter(position ids.Position) (start ids.Point, isFound bool)
+	FindLastDetached() (last ids.Range, lastTerm ids.Term, isFound bool)
 	CheckDetached(terms record.TermHistory, limit ids.Position) (hasDiverged, exceedsLimit bool)
 }
 

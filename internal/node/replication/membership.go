@@ -72,8 +72,7 @@ func (n *Node) assumeRole(now time.Time) {
 	case n.mustCutTail():
 		n.follower.discardLog(configuration.ForcedEnd, "damaged")
 	case n.log.GetState().End.Position == 0 && len(n.log.ListDetached()) > 0:
-		// An empty log that leads starts at position 0, so its detached ranges have diverged.
-		n.follower.reconcileDetached(nil, 0)
+		n.follower.reattachLog()
 	default:
 		n.startTerm(now, wasAwaited)
 	}

@@ -1,0 +1,9 @@
+# An override discarded the log that a standby had just detached
+
+- **Found by:** a model tester of the core.
+- **Symptom:** the main site failed just after the only remote standby had begun to rejoin. `failover --allow-data-loss` took that standby for empty, quarantined all of its intact log, and started again at offset 0.
+- **Cause:** a rejoin detaches the log before any new batch arrives. The report to the witnesses described only the contiguous log, and an appointee with an empty one took its detached ranges for diverged.
+- **Fix:** a node with an empty log reports its last detached range, also while it detaches. If it is appointed, `wal.Log.Reattach` makes that range the log again, as a truncation that recovery completes.
+- **Failed attempts:** none. Detaching only once the new checkpoint has arrived would leave the same state after a crash before the first flush.
+- **Cost:** none in speed or format. If the last segment of that range turns out to be damaged, the log ends before the damage, and so before the offset in the plan. The rest is quarantined.
+- **Test:** `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.
