@@ -18,6 +18,8 @@ type backlog struct {
 	// confirmedEmptyAt is emptyAt for those bytes alone.
 	confirmedEmptyAt time.Time
 	unconfirmed      []charge
+	// mergeStartedAt is the time of the first charge that the last of unconfirmed includes.
+	mergeStartedAt time.Time
 }
 
 type charge struct {
@@ -26,10 +28,11 @@ type charge struct {
 }
 
 func (b *backlog) add(now time.Time, byteCount int, rate *capacity) {
-	if last := len(b.unconfirmed) - 1; last >= 0 && now.Sub(b.unconfirmed[last].at) < chargeResolution {
-		b.unconfirmed[last].byteCount += int64(byteCount)
+	if last := len(b.unconfirmed) - 1; last >= 0 && now.Sub(b.mergeStartedAt) < chargeResolution {
+		// With the earlier time, a commit would confirm its own bytes, and those after it.
+		b.unconfirmed[last] = charge{now, b.unconfirmed[last].byteCount + int64(byteCount)}
 	} else {
-		b.unconfirmed = append(b.unconfirmed, charge{now, int64(byteCount)})
+		b.unconfirmed, b.mergeStartedAt = append(b.unconfirmed, charge{now, int64(byteCount)}), now
 	}
 	b.emptyAt = rate.predictEnd(b.emptyAt, charge{now, int64(byteCount)})
 }
