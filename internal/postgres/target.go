@@ -150,8 +150,7 @@ func (c configuration) checkTargetFollowsBackup(ctx context.Context, directory s
 
 // parseTime is parseTargetTime in the zone of the parameter zoneName.
 func (c configuration) parseTime(text, zoneName string) (earliest, latest time.Time, err error) {
-	location, _ := time.LoadLocation(c.find(zoneName).value) // Without it, only a time with a zone is exact.
-	return parseTargetTime(text, location)
+	return parseTargetTime(text, loadZone(c.find(zoneName).value))
 }
 
 // isOlderThanBackup reports whether the file at path was last written before the backup with the given label began. tar keeps that time.

@@ -25,6 +25,10 @@ var (
 	targetTimePattern = regexp.MustCompile(`(?i)^(.*?)[ T]+(\d\d?:[\d:.]+)(?: *([AP]M)\b)?( +\d{4}\b)? *(.*)$`)
 	// shortOffsetPattern matches a numeric zone whose hours have one digit.
 	shortOffsetPattern = regexp.MustCompile(`^([+-])(\d(:\d\d)?)$`)
+	// trailingYearPattern matches a zone that precedes the year, as `date` prints it.
+	trailingYearPattern = regexp.MustCompile(`^(\S+)( \d{4})$`)
+	// posixZonePattern matches a zone such as UTC+3, whose offset counts westward.
+	posixZonePattern = regexp.MustCompile(`(?i)^[A-Z]{3,}([+-])(\d\d?)(?::(\d\d))?$`)
 )
 
 // normalizeTargetTime converts the formats that do not depend on DateStyle to ISO, and returns any other text unchanged.
@@ -33,10 +37,14 @@ func normalizeTargetTime(text string) string {
 	if match == nil {
 		return text
 	}
+	year, zone := match[4], match[5]
+	if reordered := trailingYearPattern.FindStringSubmatch(zone); reordered != nil && year == "" {
+		zone, year = reordered[1], reordered[2]
+	}
 	for _, dateLayout := range []string{"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2 January 2006", "2-Jan-2006", "Jan 2 2006", "January 2 2006", "Mon Jan 2 2006", "Mon 2 Jan 2006"} {
 		for _, clockLayout := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04PM"} {
-			if parsed, err := time.Parse(dateLayout+" "+clockLayout, match[1]+match[4]+" "+match[2]+strings.ToUpper(match[3])); err == nil {
-				return strings.TrimSpace(parsed.Format("2006-01-02 15:04:05.999999 ") + shortOffsetPattern.ReplaceAllString(match[5], "${1}0$2"))
+			if parsed, err := time.Parse(dateLayout+" "+clockLayout, match[1]+year+" "+match[2]+strings.ToUpper(match[3])); err == nil {
+				return strings.TrimSpace(parsed.Format("2006-01-02 15:04:05.999999 ") + shortOffsetPattern.ReplaceAllString(zone, "${1}0$2"))
 			}
 		}
 	}
@@ -70,7 +78,16 @@ func findZone(name string) *time.Location {
 	if hours, isAbbreviation := zoneHours[strings.ToUpper(name)]; isAbbreviation {
 		return time.FixedZone(name, hours*3600)
 	}
-	location, _ := time.LoadLocation(name)
+	return loadZone(name)
+}
+
+// loadZone is findZone for the parameter timezone, which takes no abbreviation.
+func loadZone(name string) *time.Location {
+	location, err := time.LoadLocation(name)
+	if match := posixZonePattern.FindStringSubmatch(name); err != nil && match != nil {
+		westwardSeconds := parseInteger(match[1]+match[2])*3600 + parseInteger(match[1]+match[3])*60
+		return time.FixedZone(name, -int(westwardSeconds))
+	}
 	return location
 }
 
@@ -88,19 +105,27 @@ func (a *archive) findLastCommitTime(ctx context.Context, start *recoveryStart) 
 	if line != nil {
 		format, err = a.readFormat(ctx, line, start.LSN)
 	}
-	// Each window includes the start of the next, where its last record may end.
-	var wal []byte
-	for to := start.LSN; line != nil && err == nil && latest.IsZero() && to > 0 && start.LSN-to < maxCommitSearchBytes; {
-		from, overlap := max(a.getSegmentStart(to-1), (to-1)&^(maxComparedBytes-1)), wal[:min(len(wal), minPageBytes)]
-		if wal, err = a.readWAL(ctx, line, from, to); err == nil {
-			wal, to = append(wal, overlap...), from
-			latest = format.findLatestCommit(from, wal)
-		}
+	if line != nil && err == nil {
+		latest, err = a.findTimeBefore(ctx, line, start.LSN, format.findLatestCommit)
 	}
 	if latest.IsZero() && (err == nil || errors.Is(err, errReleasedWAL) || errors.Is(err, errMissingWAL)) {
 		return start.checkpointTime.Add(time.Second), nil
 	}
 	return latest, err
+}
+
+// findTimeBefore passes windows of WAL to findTime, backward from end, and returns its first result that is not zero.
+func (a *archive) findTimeBefore(ctx context.Context, line history, end LSN, findTime func(begin LSN, wal []byte) time.Time) (found time.Time, err error) {
+	// Each window includes the start of the next, where its last record may end.
+	var wal []byte
+	for to := end; err == nil && found.IsZero() && to > 0 && end-to < maxCommitSearchBytes; {
+		from, overlap := max(a.getSegmentStart(to-1), (to-1)&^(maxComparedBytes-1)), wal[:min(len(wal), minPageBytes)]
+		if wal, err = a.readWAL(ctx, line, from, to); err == nil {
+			wal, to = append(wal, overlap...), from
+			found = findTime(from, wal)
+		}
+	}
+	return found, err
 }
 
 // findLatestCommit returns the latest time at which a transaction in wal, which starts at begin, was committed or prepared.
@@ -114,11 +139,29 @@ func (f walFormat) findLatestCommit(begin LSN, wal []byte) (latest time.Time) {
 		default:
 			continue
 		}
-		if data := f.parseMainData(begin, wal, record); len(data) >= timeIndex+8 {
-			if found := time.UnixMicro(int64(binary.NativeEndian.Uint64(data[timeIndex:])) + postgresEpochMicroseconds); found.After(latest) {
-				latest = found
-			}
+		if found := f.parseTime(begin, wal, record, timeIndex); found.After(latest) {
+			latest = found
 		}
 	}
 	return latest
+}
+
+// findLastTransactionEnd returns the time in the last record in wal, which starts at begin, that commits or aborts a transaction.
+func (f walFormat) findLastTransactionEnd(begin LSN, wal []byte) (last time.Time) {
+	for record := range f.listRecords(begin, wal) {
+		switch record.recordType {
+		case typeCommit, typeCommitWithInfo, typeCommitPrepared, typeAbort, typeAbortWithInfo, typeAbortPrepared:
+			last = f.parseTime(begin, wal, record, 0)
+		}
+	}
+	return last
+}
+
+// parseTime returns the time at timeIndex of a record's data, or zero if wal, which starts at begin, ends before it.
+func (f walFormat) parseTime(begin LSN, wal []byte, record recordHeader, timeIndex int) time.Time {
+	data := f.parseMainData(begin, wal, record)
+	if len(data) < timeIndex+8 {
+		return time.Time{}
+	}
+	return time.UnixMicro(int64(binary.NativeEndian.Uint64(data[timeIndex:])) + postgresEpochMicroseconds)
 }

@@ -42,8 +42,11 @@ const (
 	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.
 	typeCommitWithInfo recordType = 0x0180
 	typePrepare        recordType = 0x0110
-	// typeCommitPrepared always has XLOG_XACT_HAS_INFO set.
+	typeAbort          recordType = 0x0120
+	typeAbortWithInfo  recordType = 0x01A0
+	// typeCommitPrepared and typeAbortPrepared always have XLOG_XACT_HAS_INFO set.
 	typeCommitPrepared   recordType = 0x01B0
+	typeAbortPrepared    recordType = 0x01C0
 	typeCreateTablespace recordType = 0x0500
 )
 
