@@ -70,7 +70,7 @@ func (a *archive) checkContinuation(ctx context.Context, source *server, shared 
 	return nil
 }
 
-// checkIdentity fails unless found, the slot or the start time rules out a copy that wrote other records of equal lengths.
+// checkIdentity fails unless found, the slot, the start time or the last replayed transaction rules out a copy that wrote other records of equal lengths.
 // No WAL would show the seam between two such servers, so not even AllowFork overrides it.
 // journal/postgres-timelines.md explains what counts as proof.
 func (a *archive) checkIdentity(ctx context.Context, source *server, shared Position, found evidence, last sourceState) error {
@@ -89,9 +89,29 @@ func (a *archive) checkIdentity(ctx context.Context, source *server, shared Posi
 	if isSame, err := source.hasStartTime(ctx, last.StartedAt); isSame || err != nil && !isLoginRefused(err) {
 		return err
 	}
+	if isReplayed, err := a.hasReplayedLastTransaction(ctx, source, shared); isReplayed || err != nil && !isLoginRefused(err) {
+		return err
+	}
 	return fmt.Errorf("%w before %s: that came from %s, and this server has neither the slot nor a commit of it; %s, with wal_keep_size set; "+
 		"or to keep this server's data instead, start the log over with `epochlog trim`, and take a new base backup",
 		errUnproven, shared, cmp.Or(last.Host, "an unknown host"), adviceToRestore)
+}
+
+// hasReplayedLastTransaction reports whether the recovery that left the log's timeline has replayed the log's last commit or abort
+// before shared, and no later one. A server remembers that record's time in microseconds until it restarts, also once it has recycled the record.
+func (a *archive) hasReplayedLastTransaction(ctx context.Context, source *server, shared Position) (bool, error) {
+	if source.flushed.Timeline <= a.last.Timeline {
+		return false, nil
+	}
+	replayedAt, err := source.queryValue(ctx, "SELECT (extract(epoch FROM pg_catalog.pg_last_xact_replay_timestamp()) * 1000000)::bigint")
+	if replayedAt == "" {
+		return false, err
+	}
+	endedAt, err := a.findTimeBefore(ctx, source.history, shared.LSN, source.findLastTransactionEnd)
+	if err != nil && !errors.Is(err, errReleasedWAL) && !errors.Is(err, errMissingWAL) {
+		return false, logError{err}
+	}
+	return endedAt.UnixMicro() == parseInteger(replayedAt), nil
 }
 
 // hasConfirmed reports whether the slot shows that the server was accepted before, and retains all that it has not confirmed up to shared.

@@ -15,6 +15,8 @@ import (
 // sectionStateIndex is the index, within a section, of its kindSourceState.
 const sectionStateIndex = 2
 
+const startTimeQuery = "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())"
+
 // sourceState is what a receiver last knew of the server from which it streamed. The log stores it,
 // because the fence and the next receiver need it after the loss of both.
 //
@@ -107,7 +109,7 @@ func parseSourceState(encoded string) (state sourceState, err error) {
 
 // readStartTime returns the StartedAt of a server, on a connection of connectSQL.
 func (s *server) readStartTime(ctx context.Context) (string, error) {
-	row, err := s.queryRow(ctx, "SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time())", 1)
+	row, err := s.queryRow(ctx, startTimeQuery, 1)
 	if err != nil {
 		return "", err
 	}
@@ -119,15 +121,24 @@ func (s *server) hasStartTime(ctx context.Context, startedAt string) (bool, erro
 	if startedAt == "" {
 		return false, nil
 	}
+	actual, err := s.queryValue(ctx, startTimeQuery)
+	return actual == startedAt, err
+}
+
+// queryValue runs SQL on another connection to the server. The value is empty if it is null, or if that connection has reached another server.
+func (s *server) queryValue(ctx context.Context, statement string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
 	defer cancel()
 	queried, err := connectSQL(ctx, s.host)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	defer func() { _ = queried.conn.Close(ctx) }()
-	actual, err := queried.readStartTime(ctx)
-	return actual == startedAt && getAddress(queried.conn) == getAddress(s.conn), err
+	row, err := queried.queryRow(ctx, statement, 1)
+	if err != nil || getAddress(queried.conn) != getAddress(s.conn) {
+		return "", err
+	}
+	return string(row[0]), nil
 }
 
 // endsWithShutdown reports whether the log certainly ends with a shutdown checkpoint.

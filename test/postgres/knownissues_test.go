@@ -56,21 +56,12 @@ func TestPostgresRecoveryWithoutTheTrapAbortsIfTheShellCannotFork(t *testing.T) 
 	knownbug.AllowFailure(t, "A `restore_command` without the trap can end a recovery early", "for the end of the WAL", err)
 }
 
-// The checkpoint that ends the recovery removes the segment of the last commit.
-func TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize(t *testing.T) {
+func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary(quietSetting, "checkpoint_timeout=1d")
-	primary.takeBackup("restored")
-	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()")
-	primary.awaitSavedWAL()
-	primary.stop(syscall.SIGQUIT)
-	receiver.stop(syscall.SIGTERM)
-	f.writeFile("restored/recovery.signal", "")
-	restored := f.startServer("restored", synchronousSetting, "restore_command="+f.formatRestoreCommand("")).awaitWritable()
-	restored.expectRows("{1}")
+	f.recoverWithoutWALKeepSize().stop(syscall.SIGINT)
 	var err error
-	if receiver, cause := f.offerServer(restored); receiver == nil {
+	if receiver, cause := f.offerServer(f.startServer("restored", synchronousSetting).awaitWritable()); receiver == nil {
 		err = errors.New(cause)
 	}
 	knownbug.ExpectFailure(t, "A recovery without `wal_keep_size` can be refused", "cannot prove", err)

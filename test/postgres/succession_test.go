@@ -44,6 +44,14 @@ func TestPostgresDiskSnapshotDoesNotDisplaceTheDatabase(t *testing.T) {
 // startDivergedCopy returns a copy of the database, without the slot. Each has written a different
 // row of equal length. The log has the original's WAL, and the copy has recycled its row's.
 func (f *fixture) startDivergedCopy() (original, diverged *server) {
+	original, diverged, resumeCopy := f.writeDivergedRows()
+	diverged.execute("CHECKPOINT")
+	resumeCopy()
+	return original, diverged
+}
+
+// writeDivergedRows is startDivergedCopy before the copy's checkpoint. resumeCopy resumes its background writer.
+func (f *fixture) writeDivergedRows() (original, diverged *server, resumeCopy func()) {
 	primary, receiver := f.startPrimary(quietSetting)
 	primary.takeBackup("backup")
 	primary.stop(syscall.SIGINT)
@@ -60,9 +68,7 @@ func (f *fixture) startDivergedCopy() (original, diverged *server) {
 	receiver.stop(syscall.SIGTERM)
 	resumeOriginal()
 	original.stop(syscall.SIGQUIT)
-	diverged.execute("CHECKPOINT")
-	resumeCopy()
-	return original, diverged
+	return original, diverged, resumeCopy
 }
 
 func TestPostgresRefusesAnUnprovenServerAtAnotherAddress(t *testing.T) {
@@ -198,4 +204,43 @@ func TestPostgresSpareWithAnotherAddressTakesOver(t *testing.T) {
 	primary.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
 	f.startReceiver(primary)
 	primary.execute("INSERT INTO commits VALUES (1)")
+}
+
+// recoverWithoutWALKeepSize returns a server whose checkpoint at the end of its recovery has removed the segment of the last commit.
+func (f *fixture) recoverWithoutWALKeepSize() *server {
+	primary, receiver := f.startPrimary(quietSetting, "checkpoint_timeout=1d")
+	primary.takeBackup("restored")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()")
+	primary.awaitSavedWAL()
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.writeFile("restored/recovery.signal", "")
+	restored := f.startServer("restored", synchronousSetting, "restore_command="+f.formatRestoreCommand("")).awaitWritable()
+	restored.expectRows("{1}")
+	return restored
+}
+
+func TestPostgresAcceptsACompleteRecoveryWithoutWALKeepSize(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	restored := f.recoverWithoutWALKeepSize()
+	if receiver, cause := f.offerServer(restored); receiver == nil {
+		t.Fatalf("the log refused the recovered server: %s", cause)
+	}
+	restored.execute("INSERT INTO commits VALUES (2)")
+}
+
+// The copy's last commit has the position and the length of the log's, but another time.
+func TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	_, diverged, resumeCopy := f.writeDivergedRows()
+	resumeCopy()
+	diverged.stop(syscall.SIGQUIT)
+	f.writeFile("copy/recovery.signal", "")
+	recovered := f.startServer("copy", quietSetting, "restore_command=false").awaitWritable()
+	recovered.awaitCondition("pg_last_xact_replay_timestamp() IS NOT NULL")
+	if receiver, cause := f.offerServer(recovered, "--allow-fork"); receiver != nil || !strings.Contains(cause, "cannot prove") {
+		t.Fatalf("the log accepted the copy, or refused it with %q", cause)
+	}
 }
