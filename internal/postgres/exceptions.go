@@ -33,9 +33,9 @@ LEFT JOIN pg_catalog.pg_roles r ON r.oid = s.setrole LEFT JOIN pg_catalog.pg_dat
 WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') ORDER BY 1, 2`
 	// subscriptionsQuery lists the setting that each apply worker uses in place of the server's.
 	subscriptionsQuery = `SELECT subname, subsynccommit FROM pg_catalog.pg_subscription WHERE subenabled ORDER BY 1`
-	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state.
-	standbysQuery = `SELECT pid, r.application_name FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
-WHERE a.state IS DISTINCT FROM 'idle' AND pid NOT IN (pg_catalog.pg_backend_pid(), %d)`
+	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state and no command.
+	standbysQuery = `SELECT pid, r.application_name, r.usename, a.query FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
+WHERE a.state IS DISTINCT FROM 'idle' AND pid <> pg_catalog.pg_backend_pid()`
 	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege, without which the server's is returned.
 	backendsQuery = `SELECT pid, usename, datname, extract(epoch FROM coalesce(backend_start, pg_catalog.pg_postmaster_start_time()))::bigint FROM pg_catalog.pg_stat_activity
 WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication) ORDER BY 1`
@@ -70,9 +70,23 @@ func (s *server) queryRows(ctx context.Context, statement string) ([][][]byte, e
 	return results[0].Rows, nil
 }
 
+// standbyConnection is a row of standbysQuery.
+type standbyConnection struct{ processID, name, role, command string }
+
+// mayBeReceiver reports whether the connection can be that of a receiver with receiverName and receiverRole, which is empty if unknown.
+// Neither a walreceiver nor pg_receivewal sends the optional keyword PHYSICAL.
+func (c standbyConnection) mayBeReceiver(receiverName, receiverRole string) bool {
+	if !strings.EqualFold(c.name, receiverName) {
+		return false
+	} else if strings.HasPrefix(c.command, "START_REPLICATION ") {
+		return strings.Contains(c.command, " PHYSICAL ")
+	}
+	return c.role == receiverRole || receiverRole == ""
+}
+
 // listExceptions returns what lets a COMMIT return without the receiver although the server's own
-// settings require it. receiverPID is the receiver's walsender, or 0.
-func (s *server) listExceptions(ctx context.Context, current settings, receiverName string, receiverPID uint32) ([]wire.AsyncException, error) {
+// settings require it. isReceiver selects the receiver's own connections.
+func (s *server) listExceptions(ctx context.Context, current settings, receiverName string, isReceiver func(standbyConnection) bool) ([]wire.AsyncException, error) {
 	rows, err := s.queryRows(ctx, defaultsQuery)
 	if err != nil {
 		return nil, err
@@ -92,7 +106,7 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 			exceptions = append(exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %v", name, err)})
 		}
 	}
-	duplicates, err := s.listDuplicateStandbys(ctx, current.standbyNames, receiverName, receiverPID)
+	duplicates, err := s.listDuplicateStandbys(ctx, current.standbyNames, receiverName, isReceiver)
 	for _, name := range duplicates {
 		exceptions = append(exceptions, wire.AsyncException{Name: "standby:" + name,
 			Reason: fmt.Sprintf("several standbys have the application_name %s, so they can acknowledge a COMMIT without the receiver", name)})
@@ -155,17 +169,18 @@ func formatDefaultName(role, database string) string {
 }
 
 // listDuplicateStandbys counts only the connections that two queries both return.
-func (s *server) listDuplicateStandbys(ctx context.Context, standbyNames, receiverName string, receiverPID uint32) ([]string, error) {
+func (s *server) listDuplicateStandbys(ctx context.Context, standbyNames, receiverName string, isReceiver func(standbyConnection) bool) ([]string, error) {
 	var previous map[string]string
 	for {
-		rows, err := s.queryRows(ctx, fmt.Sprintf(standbysQuery, receiverPID))
+		rows, err := s.queryRows(ctx, standbysQuery)
 		if err != nil {
 			return nil, err
 		}
 		namesByPID := make(map[string]string)
 		for _, row := range rows {
-			if _, isKnown := previous[string(row[0])]; isKnown || previous == nil {
-				namesByPID[string(row[0])] = string(row[1])
+			connection := standbyConnection{processID: string(row[0]), name: string(row[1]), role: string(row[2]), command: string(row[3])}
+			if _, isKnown := previous[connection.processID]; (isKnown || previous == nil) && !isReceiver(connection) {
+				namesByPID[connection.processID] = connection.name
 			}
 		}
 		duplicates := findDuplicateStandbys(standbyNames, receiverName, slices.Collect(maps.Values(namesByPID)))

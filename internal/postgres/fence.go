@@ -291,7 +291,7 @@ func (r *replica) checkExceptions(ctx context.Context, a *archive, options Fence
 	if err := current.checkSynchronous(options.ApplicationName); err != nil {
 		return fmt.Errorf("after this replica's promotion, %w", err)
 	}
-	exceptions, err := r.listExceptions(ctx, current, options.ApplicationName, 0)
+	exceptions, err := r.listExceptions(ctx, current, options.ApplicationName, func(standbyConnection) bool { return false })
 	if err != nil {
 		return err
 	}

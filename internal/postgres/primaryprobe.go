@@ -52,7 +52,7 @@ func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourc
 	}
 	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
 	if err == nil {
-		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, cmp.Or(source.ApplicationName, options.ApplicationName))
+		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, cmp.Or(source.ApplicationName, options.ApplicationName), source.User)
 		_ = conn.Close(ctx)
 	} else if mayBePrimary(err) {
 		p.err = err
@@ -71,12 +71,12 @@ func mayBePrimary(err error) bool {
 }
 
 // checkServer finds nothing on a server of another database.
-func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *server, receiverName string) {
+func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *server, receiverName, receiverRole string) {
 	ctx, cancel := context.WithTimeout(ctx, max(settingsTimeout, checked.host.ConnectTimeout))
 	defer cancel()
 	if p.err = checked.describe(ctx); p.err == nil && checked.systemID == a.systemID {
 		p.isSource = checked.flushed.Timeline == a.last.Timeline
-		p.exceptions, p.err = checked.readAllExceptions(ctx, receiverName)
+		p.exceptions, p.err = checked.readAllExceptions(ctx, receiverName, receiverRole)
 	}
 }
 
@@ -98,7 +98,7 @@ func (p *primaryProbe) storeResult(ctx context.Context, log receiverLog, a *arch
 }
 
 // readAllExceptions returns the exceptions of the server's own settings too.
-func (s *server) readAllExceptions(ctx context.Context, receiverName string) ([]wire.AsyncException, error) {
+func (s *server) readAllExceptions(ctx context.Context, receiverName, receiverRole string) ([]wire.AsyncException, error) {
 	current, err := s.readSettings(ctx)
 	if err != nil {
 		return nil, err
@@ -109,10 +109,9 @@ func (s *server) readAllExceptions(ctx context.Context, receiverName string) ([]
 		return exceptions, err
 	}
 	defer func() { _ = queried.conn.Close(ctx) }()
-	others, err := queried.listExceptions(ctx, current, receiverName, 0)
-	// The walsender of a receiver that is cut off may remain, and cannot be told from a second standby of its name.
-	others = slices.DeleteFunc(others, func(exception wire.AsyncException) bool {
-		return exception.Name == "standby:"+strings.ToLower(receiverName)
+	// The walsender of a receiver that is cut off may remain.
+	others, err := queried.listExceptions(ctx, current, receiverName, func(connection standbyConnection) bool {
+		return connection.mayBeReceiver(receiverName, receiverRole)
 	})
 	return append(exceptions, others...), err
 }

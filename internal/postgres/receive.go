@@ -400,7 +400,7 @@ func (r *receiver) findStartIn(ctx context.Context, a *archive, err error, sourc
 // checkRefusedSource checks the settings of the server at the last source's address, and adds the result to refusal.
 func (r *receiver) checkRefusedSource(ctx context.Context, a *archive, source *server, state sourceState, refusal error) error {
 	var probe primaryProbe
-	probe.checkServer(ctx, a, source, r.options.ApplicationName)
+	probe.checkServer(ctx, a, source, r.options.ApplicationName, state.User)
 	if err := probe.storeResult(ctx, r.log, a, &state); err != nil {
 		return logError{err}
 	}

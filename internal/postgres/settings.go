@@ -284,7 +284,9 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 		return err
 	}
 	defer func() { _ = source.conn.Close(ctx) }()
-	exceptions, err := source.listExceptions(ctx, w.current, w.options.ApplicationName, w.walsenderPID)
+	exceptions, err := source.listExceptions(ctx, w.current, w.options.ApplicationName, func(connection standbyConnection) bool {
+		return parseInteger(connection.processID) == int64(w.walsenderPID)
+	})
 	if w.compareStoredResult(exceptions); err != nil {
 		return err
 	}

@@ -141,3 +141,31 @@ func TestPostgresSpareRefusesASnapshotAtItsAliasOfTheDatabase(t *testing.T) {
 	link.target.Store(new(snapshot.getAddress()))
 	spare.awaitOutput("another receiver still lists the database")
 }
+
+func TestPostgresFenceSeesAStandbyThatTakesTheReceiversName(t *testing.T) {
+	t.Parallel()
+	for name, standbyRole := range map[string]string{"the receiver's role": "epochlog", "another role": "postgres"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startServer("primary", synchronousSetting).awaitWritable()
+			primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE epochlog LOGIN REPLICATION; END$$")
+			receiver := f.startReceiver(&server{dsn: primary.dsn + " user=epochlog"})
+			primary.execute("CREATE TABLE commits (id bigint)")
+			primary.takeBackup("standby", "--wal-method=stream")
+			f.awaitStoredText(`"started_at"`)
+
+			// The walsender of a frozen receiver remains, and is no exception.
+			require.NoError(t, receiver.command.Process.Signal(syscall.SIGSTOP))
+			f.cluster.MustRun("", "postgres", "fence")
+			receiver.stop(syscall.SIGKILL)
+			primary.awaitSynchronousStandbys(0)
+
+			f.writeFile("standby/standby.signal", "")
+			f.startServer("standby", "primary_conninfo="+primary.dsn+" application_name=epochlog user="+standbyRole)
+			primary.execute("INSERT INTO commits VALUES (1)")
+			f.expectStatus(3, "--accept-async 'standby:epochlog'", "", "postgres", "fence")
+		})
+	}
+}

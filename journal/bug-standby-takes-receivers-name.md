@@ -1,0 +1,15 @@
+# The fence overlooked a standby with the receiver's name
+
+**Found by.** A model, from reading the code.
+
+**Symptom.** While no receiver streamed, a standby named `epochlog` acknowledged commits, and the fence exited with 0.
+
+**Cause.** The check of a detached primary ignored that name, since the walsender of a receiver that is cut off has it too.
+
+**Fix.** It ignores only a connection whose command has the keyword `PHYSICAL`, which neither a walreceiver nor `pg_receivewal` sends. If it cannot see a `START_REPLICATION`, it ignores only the last receiver's role.
+
+**Failed attempts.** None. A standby of the receiver's role is still overlooked by a fence that logs in as another role without `pg_read_all_stats`.
+
+**Cost.** A spare receiver with another role than the last one can be taken for such a standby while it checks a fenced server.
+
+**Test.** `TestPostgresFenceSeesAStandbyThatTakesTheReceiversName`
