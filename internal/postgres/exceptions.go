@@ -144,9 +144,13 @@ func (b asyncBackends) updateBackends(ctx context.Context, source *server, curre
 			continue
 		}
 		remaining = append(remaining, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %d connections may keep the earlier default of synchronous_commit until they reconnect (PID %s)",
-			name, len(processIDs), strings.Join(processIDs[:min(len(processIDs), maxListedPIDs)], ", "))})
+			name, len(processIDs), formatPIDs(processIDs))})
 	}
 	return remaining, nil
+}
+
+func formatPIDs(processIDs []string) string {
+	return strings.Join(processIDs[:min(len(processIDs), maxListedPIDs)], ", ")
 }
 
 // listDefaultNames names the defaults that apply to a backend.

@@ -23,6 +23,7 @@ func newResumedWatcher() *settingsWatcher {
 		receiver: &receiver{options: ReceiveOptions{ApplicationName: "epochlog", Logger: slog.New(slog.DiscardHandler)}, reports: newReporter(nil)},
 		current:  settings{standbyNames: "epochlog", synchronousCommit: "on"},
 		state:    sourceState{StartedAt: "1"},
+		unsaved:  make(unsavedCommits),
 	}
 }
 

@@ -144,6 +144,7 @@ type settingsWatcher struct {
 	address      string
 	walsenderPID uint32
 	timeline     Timeline
+	format       walFormat
 	// current and exceptions are the latest that could be read. exceptions excludes that of current.
 	current    settings
 	exceptions []wire.AsyncException
@@ -155,6 +156,11 @@ type settingsWatcher struct {
 	lastError error
 	failedAt  time.Time
 	backends  asyncBackends
+	// correction and unsaved keep a corrected exception for as long as it can lose a commit.
+	correction serverCorrection
+	unsaved    unsavedCommits
+	// serverEnd is the end of the server's WAL after the last check that succeeded.
+	serverEnd LSN
 	// state is the result in the form that the log stores, for which it is sent to states.
 	state  sourceState
 	states chan<- sourceState
@@ -213,8 +219,9 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 	return !w.isVerified && w.isStoredResultStale
 }
 
-// compareStoredResult sets isStoredResultStale if that result lacks one of exceptions.
+// compareStoredResult notes exceptions that a check has read, and sets isStoredResultStale if that result lacks one.
 func (w *settingsWatcher) compareStoredResult(exceptions []wire.AsyncException) {
+	w.unsaved.noteExceptions(exceptions)
 	for _, exception := range exceptions {
 		if !slices.Contains(w.state.ExceptionNames, exception.Name) {
 			w.isStoredResultStale = true
@@ -231,11 +238,18 @@ func mayBeCrash(err error) bool {
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
 func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
 	exceptions, unverifiedReason := slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions), ""
-	if exceptions = boundExceptions(exceptions); !w.isVerified {
-		unverifiedReason = describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; it needs a free walsender, and "+
-			"pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))
+	if !w.isVerified {
+		exceptions = append(exceptions, wire.AsyncException{Name: unverifiedException, Reason: describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
+			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))})
 	}
-	w.state.ExceptionNames, w.state.IsUnverified = nil, !w.isVerified
+	serverEnd := max(w.serverEnd, LSN(w.reports.serverLSN.Load()))
+	exceptions = append(exceptions, w.unsaved.listExceptions(ctx, exceptions, serverEnd, func() LSN { return LSN(w.reports.savedLSN.Load()) })...)
+	if index := slices.IndexFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == unverifiedException }); index >= 0 {
+		unverifiedReason = exceptions[index].Reason
+		exceptions = slices.Delete(exceptions, index, index+1)
+	}
+	exceptions = boundExceptions(exceptions)
+	w.state.ExceptionNames, w.state.IsUnverified = nil, unverifiedReason != ""
 	for _, exception := range exceptions {
 		w.state.ExceptionNames = append(w.state.ExceptionNames, exception.Name)
 	}
@@ -247,7 +261,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 		status.State, status.Problem, status.Server, status.Timeline = wire.ReceiverStreaming, "", w.address, uint32(w.timeline)
 		status.Exceptions, status.UnverifiedReason, status.CheckID = exceptions, unverifiedReason, checkID
 		status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, nil, nil
-		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil || isLoginRefused(w.lastError))
+		isSettled = len(status.ListUnaccepted()) == 0 && (w.lastError == nil && unverifiedReason == "" || isLoginRefused(w.lastError))
 	})
 	return isSettled
 }
@@ -279,6 +293,8 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 		}
 		w.current = current
 	}
+	isAsync := w.correction.noteSettings(w.current, w.options.ApplicationName)
+	config.OnNotice = w.correction.handleNotice
 	source, err := connectSQL(ctx, config)
 	if err != nil {
 		return err
@@ -305,7 +321,16 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	if err != nil {
 		return err
 	}
-	w.exceptions = slices.Concat(exceptions, remaining)
+	var unapplied []wire.AsyncException
+	if !isAsync {
+		if unapplied, err = w.correction.listExceptions(ctx, source); err != nil {
+			return err
+		}
+	}
+	if w.serverEnd, err = source.readInsertedEnd(ctx, w.format); err != nil {
+		return err
+	}
+	w.exceptions = slices.Concat(unapplied, exceptions, remaining)
 	if !w.isVerified { // Only a restart changes them.
 		targets, err := source.listTargets(ctx)
 		if err != nil {

@@ -27,7 +27,12 @@ func (s *server) expectRows(expected string) {
 
 // suspendBackgroundWriter keeps an idle server from logging the running transactions.
 func (s *server) suspendBackgroundWriter() (resume func()) {
-	processIDs, err := query[int32](s, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'")
+	return s.suspendProcess("backend_type = 'background writer'")
+}
+
+// suspendProcess stops the first process that meets a condition on pg_stat_activity.
+func (s *server) suspendProcess(condition string) (resume func()) {
+	processIDs, err := query[int32](s, "SELECT pid FROM pg_stat_activity WHERE "+condition)
 	require.NoError(s.t, err)
 	require.NoError(s.t, syscall.Kill(int(processIDs[0]), syscall.SIGSTOP))
 	resume = func() { _ = syscall.Kill(int(processIDs[0]), syscall.SIGCONT) }

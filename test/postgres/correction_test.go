@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+// startUnprivilegedReceiver is startPrimary with the role of the docs, which sees no state of other roles' backends.
+func (f *fixture) startUnprivilegedReceiver() *server {
+	f.initDatabase("primary", smallSegments)
+	f.writeFile("primary/postgresql.auto.conf", synchronousSetting+"\n")
+	primary := f.startServer("primary").awaitWritable()
+	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE epochlog LOGIN REPLICATION; END$$")
+	f.startReceiver(&server{dsn: primary.dsn + " user=epochlog"}, "--async-timeout", "1h")
+	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
+	return primary
+}
+
+func TestPostgresCorrectedExceptionLastsUntilTheLogHasItsCommits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, _ := f.startPrimary()
+	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = local")
+	f.expectStatus(3, "--accept-async 'role:loader'", "", "postgres", "fence")
+	resume := primary.suspendProcess("application_name = 'epochlog'")
+	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; INSERT INTO commits VALUES (1); ALTER ROLE loader RESET ALL; END$$")
+	f.awaitCheck(2, "the log still lacks")
+	f.expectStatus(3, "--accept-async 'role:loader'", "", "postgres", "fence")
+	resume()
+	f.awaitDatabase("synchronous", isSynchronous)
+	f.cluster.MustRun("", "postgres", "fence")
+}
+
+func TestPostgresRunningProcedureKeepsACorrectedSetting(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startUnprivilegedReceiver()
+	primary.changeSetting("synchronous_commit", "local")
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+	result := primary.startCommit("DO $$BEGIN WHILE NOT EXISTS (SELECT FROM commits) LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END$$")
+	primary.awaitCondition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	primary.changeSetting("synchronous_commit", "on")
+	f.awaitCheck(2, "until they end")
+	f.expectStatus(3, "until they end", "", "postgres", "fence")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	require.NoError(t, <-result)
+	f.awaitDatabase("synchronous", isSynchronous)
+	f.cluster.MustRun("", "postgres", "fence")
+}
+
+func TestPostgresCorrectedStandbyNamesCountOnceCommitsWait(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startUnprivilegedReceiver()
+	primary.changeSetting("synchronous_standby_names", "")
+	primary.execute("CHECKPOINT", "CHECKPOINT")
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+	resume := primary.suspendProcess("backend_type = 'checkpointer'")
+	primary.changeSetting("synchronous_standby_names", "epochlog")
+	f.awaitCheck(2, "checkpointer")
+	f.expectStatus(3, "checkpointer", "", "postgres", "fence")
+	resume()
+	f.awaitDatabase("synchronous", isSynchronous)
+	primary.awaitCondition("count(*) = 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	f.cluster.MustRun("", "postgres", "fence")
+}
