@@ -29,7 +29,9 @@ func newReadCommand() *cobra.Command {
 By default the output includes every record that was saved before the command
 began. With --node or --site it needs no primary, ends where that node's copy
 ends, and reports the node's lag. Exit status 3 means that the range is released,
-not yet saved, or not available within --max-lag or --min-offset.
+not yet saved, or not available within --max-lag or --min-offset; that the node is
+unavailable, as before it has confirmed its membership, or was removed; or that
+a certificate or its role is refused.
 
 To resume a consumer, read with --json, store the cursor of the last record that
 it applied, and pass that to --after. If "failover --allow-data-loss" has removed
