@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"container/list"
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -20,6 +22,7 @@ type cluster struct {
 	*session.Cluster
 	options     Options
 	dialer      *transport.Dialer
+	revocations *revocationLoader
 	readers     readerGroup
 	descriptors descriptorBudget
 	suspects    suspectTable
@@ -74,13 +77,23 @@ func newCluster(options Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials.SetRevocations(options.Revocations)
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
-	options.Nodes, options.Witnesses = slices.Clone(options.Nodes), slices.Clone(options.Witnesses)
+	options.Nodes, options.Witnesses, options.Revocations = slices.Clone(options.Nodes), slices.Clone(options.Witnesses), slices.Clone(options.Revocations)
 	return &cluster{
 		Cluster: session.NewCluster(options.Nodes, options.Witnesses), options: options, readers: readerGroup{busyPolls: options.BusyPoll},
-		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind},
+		dialer: &transport.Dialer{Credentials: credentials, Cluster: options.Cluster, LogKind: options.LogKind}, revocations: newRevocationLoader(&options, credentials),
 	}, nil
+}
+
+func (c *cluster) dialNode(ctx context.Context, endpoint Endpoint, service wire.Service) (*transport.Conn, error) {
+	c.revocations.loadIfDue()
+	return c.dialer.Dial(ctx, endpoint, service)
+}
+
+// newHTTPClient returns a client that accepts only server.
+func (c *cluster) newHTTPClient(server Endpoint) *http.Client {
+	c.revocations.loadIfDue()
+	return c.dialer.NewHTTPClientFor(server.Name)
 }
 
 // parseLocation decodes once the frame that a node sends to every clone at a

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/protocol/session"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -42,7 +43,7 @@ func (n *connection) run(ctx context.Context) {
 		return
 	}
 	releaseDescriptor := func() { c.cluster.descriptors.add(1) }
-	conn, err := c.cluster.dialer.Dial(ctx, n.link.Endpoint, wire.ServiceClient)
+	conn, err := c.cluster.dialNode(ctx, n.link.Endpoint, wire.ServiceClient)
 	if err != nil {
 		releaseDescriptor()
 		n.reportFailure(err)
@@ -51,7 +52,7 @@ func (n *connection) run(ctx context.Context) {
 	n.input = bufio.NewReaderSize(conn, replyBufferBytes)
 	n.frames = wire.NewReader(n.input)
 	startReading := c.cluster.readers.add(conn, releaseDescriptor, func() (isOpen bool) {
-		err := n.readFrames()
+		err := n.readFrames(conn)
 		if isOpen = errors.Is(err, transport.ErrWouldBlock); !isOpen {
 			n.reportFailure(err)
 		}
@@ -69,15 +70,20 @@ func (n *connection) reportFailure(err error) {
 	c := n.client
 	c.mutex.Lock()
 	defer c.unlock()
+	if _, isInvalid := errors.AsType[*pki.InvalidServerError](err); isInvalid {
+		err = session.NodeCertificateError{Cause: err}
+	}
 	c.session.HandleLinkError(n.link, describeEOF(err), isRejection(err))
 }
 
 // readFrames runs the callbacks of each result itself, which saves a thread wake-up.
-func (n *connection) readFrames() (err error) {
+func (n *connection) readFrames(conn *transport.Conn) (err error) {
 	for c := n.client; err == nil; {
 		frameType, body, readErr := n.frames.ReadFrame(maxReplyBytes)
 		if errors.Is(readErr, transport.ErrWouldBlock) {
 			return readErr
+		} else if err := c.cluster.revocations.checkConnection(conn); err != nil {
+			return err
 		}
 		c.mutex.Lock()
 		err = n.handleFrame(frameType, body, readErr)

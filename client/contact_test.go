@@ -44,10 +44,14 @@ func TestAnotherNodeAtAListedAddressIsNoRejection(t *testing.T) {
 }
 
 func (f *fakeCluster) startWitness(name string, handle http.HandlerFunc) Endpoint {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.t, err)
 	routes := http.NewServeMux()
 	routes.Handle("/v1/trim", handle)
+	return f.startWitnessWith(name, routes)
+}
+
+func (f *fakeCluster) startWitnessWith(name string, routes http.Handler) Endpoint {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
 	server := &transport.Server{Credentials: f.authority.IssueCredentials(pki.RoleWitness, name), Cluster: f.authority.Cluster, Logger: slog.New(slog.DiscardHandler), HTTP: routes}
 	served := make(chan error)
 	go func() { served <- server.Serve(f.t.Context(), listener) }()

@@ -16,7 +16,7 @@ const fetchTimeout = 10 * time.Second
 func (c *Client) fetchConfiguration(ctx context.Context, source Endpoint) bool {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	httpClient := c.cluster.dialer.NewHTTPClient()
+	httpClient := c.cluster.newHTTPClient(source)
 	defer httpClient.CloseIdleConnections()
 	var configuration topology.Configuration
 	status, err := exchangeJSON(ctx, httpClient, http.MethodGet, "https://"+source.Address+"/v1/configuration", nil, &configuration)

@@ -69,7 +69,11 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 
 // addNode starts a node that is not a member yet.
 func (f *fakeCluster) addNode(name string) *fakeNode {
-	t := f.t
+	return f.addNodeWith(f.authority.IssueCredentials(pki.RoleNode, name))
+}
+
+func (f *fakeCluster) addNodeWith(credentials *pki.Credentials) *fakeNode {
+	t, name := f.t, credentials.GetIdentity().Name
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +83,7 @@ func (f *fakeCluster) addNode(name string) *fakeNode {
 		appends: make(chan fakeAppend, 1024), reads: make(chan fakeRead, 16), releases: make(chan wire.CloseProducer, 1024),
 	}
 	server := &transport.Server{
-		Credentials: f.authority.IssueCredentials(pki.RoleNode, name), Cluster: f.authority.Cluster, Logger: slog.New(slog.DiscardHandler),
+		Credentials: credentials, Cluster: f.authority.Cluster, Logger: slog.New(slog.DiscardHandler),
 		Services: map[wire.Service]func(context.Context, *transport.Conn){wire.ServiceClient: node.serveClient, wire.ServiceRead: node.serveRead},
 	}
 	served := make(chan error)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"path/filepath"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
@@ -50,6 +51,9 @@ type Options struct {
 	// 0.1 ms for each append, and takes a core or two. It is off because an application needs its cores.
 	BusyPoll bool
 	Hooks    Hooks
+
+	// contextPath is the file of LoadOptions, or empty.
+	contextPath string
 }
 
 // Hooks observe a Client, for metrics and logs. Any of them may be nil. They
@@ -70,10 +74,15 @@ type Hooks struct {
 
 // LoadOptions reads a context file, as `epochlog cert issue` writes it. An
 // empty path means $EPOCHLOG_CONTEXT, or else .epochlog/context.toml.
+// A Client with these Options also applies the revocations that the file gains later.
 func LoadOptions(path string) (Options, error) {
-	loaded, err := config.LoadContext(config.FindContextPath(path))
+	path = config.FindContextPath(path)
+	loaded, err := config.LoadContext(path)
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
 	if err != nil {
 		return Options{}, err
 	}
-	return Options{Cluster: loaded.Cluster, TLS: loaded.TLS, Nodes: loaded.Nodes, Witnesses: loaded.Witnesses, Revocations: loaded.Revocations}, nil
+	return Options{Cluster: loaded.Cluster, TLS: loaded.TLS, Nodes: loaded.Nodes, Witnesses: loaded.Witnesses, Revocations: loaded.Revocations, contextPath: path}, nil
 }

@@ -260,7 +260,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 	}
 	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := r.client.cluster.dialer.Dial(dialCtx, endpoint, wire.ServiceRead)
+	conn, err := r.client.cluster.dialNode(dialCtx, endpoint, wire.ServiceRead)
 	if err != nil {
 		// A dial can notice the deadline before ctx does, and its error would replace the node's last answer.
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
@@ -268,7 +268,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 		}
 		return err
 	}
-	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn)
+	r.stream = newReadStream(r.client.lifetime, endpoint.Name, conn, r.client.cluster.revocations)
 	// The handshake shows that the node runs, so silence now is its wait for an offset.
 	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
 		r.stream.offsetWait = minOffsetWait

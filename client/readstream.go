@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ var errKeepalive = errors.New("the node is working on the next message")
 type readStream struct {
 	node         string
 	conn         *transport.Conn
+	revocations  *revocationLoader
 	frames       *wire.Reader
 	timeout      time.Duration
 	stopWatching func() bool
@@ -50,8 +52,8 @@ type contextWatch struct {
 	isReading atomic.Bool
 }
 
-func newReadStream(lifetime context.Context, node string, conn *transport.Conn) *readStream {
-	stream := &readStream{node: node, conn: conn, stopWatching: context.AfterFunc(lifetime, func() { conn.Close() })}
+func newReadStream(lifetime context.Context, node string, conn *transport.Conn, revocations *revocationLoader) *readStream {
+	stream := &readStream{node: node, conn: conn, revocations: revocations, stopWatching: context.AfterFunc(lifetime, func() { conn.Close() })}
 	stream.frames = wire.NewReader(stream)
 	return stream
 }
@@ -90,7 +92,8 @@ func (s *readStream) readFrame(ctx context.Context, timeout time.Duration) (wire
 		return 0, nil, err
 	}
 	s.timeout, s.isInFrame = timeout, false
-	return s.frames.ReadFrame(wire.MaxFrameBytes)
+	frameType, body, err := s.frames.ReadFrame(wire.MaxFrameBytes)
+	return frameType, body, cmp.Or(s.revocations.checkConnection(s.conn), err)
 }
 
 func (s *readStream) receive(ctx context.Context, timeout time.Duration) (wire.ReadData, error) {

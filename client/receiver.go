@@ -27,9 +27,9 @@ func (r *ReceiverReporter) ReportReceiver(ctx context.Context, status wire.Recei
 	if _, err := r.client.runQuery(ctx, session.QueryConnection); err != nil {
 		return nil, err
 	}
-	if primary := r.client.cluster.GetView().Candidates[0]; r.conn == nil || r.conn.Peer.Name != primary.Name {
+	if primary := r.client.cluster.GetView().Candidates[0]; r.conn == nil || r.conn.Peer.Name != primary.Name || r.client.cluster.revocations.checkConnection(r.conn) != nil {
 		r.disconnect()
-		if r.conn, err = r.client.cluster.dialer.Dial(ctx, primary, wire.ServiceReceiver); err != nil {
+		if r.conn, err = r.client.cluster.dialNode(ctx, primary, wire.ServiceReceiver); err != nil {
 			return nil, err
 		}
 	}

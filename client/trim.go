@@ -46,10 +46,9 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	call := &trimCall{
-		client: c, httpClient: c.cluster.dialer.NewHTTPClient(), body: body, results: make(chan trimResult),
+		client: c, body: body, results: make(chan trimResult),
 		witnesses: make(map[Endpoint]*trimWitness), outcome: ErrRefused, lastErr: errors.New("no witness is reachable"),
 	}
-	defer call.httpClient.CloseIdleConnections()
 	switch call.askWitnesses(ctx); {
 	case call.isCommitted:
 		return nil
@@ -62,11 +61,10 @@ func (c *Client) Trim(ctx context.Context, offset Offset) error {
 
 // trimCall is one call of Trim. Its requests have one ID, so they may overlap.
 type trimCall struct {
-	client     *Client
-	httpClient *http.Client
-	body       []byte
-	results    chan trimResult
-	witnesses  map[Endpoint]*trimWitness
+	client    *Client
+	body      []byte
+	results   chan trimResult
+	witnesses map[Endpoint]*trimWitness
 
 	pendingCount int
 	isCommitted  bool
@@ -78,6 +76,7 @@ type trimCall struct {
 
 // trimWitness has at most one request in flight.
 type trimWitness struct {
+	httpClient  *http.Client
 	timeout     time.Duration
 	isPending   bool
 	isConnected atomic.Bool
@@ -122,6 +121,9 @@ func (t *trimCall) askWitnesses(ctx context.Context) {
 		t.applyResult(<-t.results)
 	}
 	refreshing.Wait()
+	for _, witness := range t.witnesses {
+		witness.httpClient.CloseIdleConnections()
+	}
 }
 
 // checkRejections ends the call once most of the known witnesses have rejected it, and each process was asked for others.
@@ -147,7 +149,7 @@ func (t *trimCall) checkRejections(hasAskedAll bool) {
 func (t *trimCall) startRequest(ctx context.Context, endpoint Endpoint) bool {
 	witness := t.witnesses[endpoint]
 	if witness == nil {
-		witness = new(trimWitness)
+		witness = &trimWitness{httpClient: t.client.cluster.newHTTPClient(endpoint)}
 		t.witnesses[endpoint] = witness
 	} else if witness.isPending {
 		return false
@@ -158,7 +160,7 @@ func (t *trimCall) startRequest(ctx context.Context, endpoint Endpoint) bool {
 	go func() {
 		requestCtx, cancel := context.WithTimeout(ctx, witness.timeout)
 		defer cancel()
-		status, mayBeApplied, err := postTrim(requestCtx, t.httpClient, endpoint, t.body, &witness.isConnected)
+		status, mayBeApplied, err := postTrim(requestCtx, witness.httpClient, endpoint, t.body, &witness.isConnected)
 		t.results <- trimResult{witness, status, mayBeApplied, err, ctx.Err() != nil}
 	}()
 	return true

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -14,6 +15,13 @@ type WrongServerError struct{ cause error }
 func (e *WrongServerError) Error() string { return e.cause.Error() }
 
 func (e *WrongServerError) Unwrap() error { return e.cause }
+
+// InvalidServerError reports that a server's certificate has expired or has no trusted issuer. Other servers may have valid ones.
+type InvalidServerError struct{ cause error }
+
+func (e *InvalidServerError) Error() string { return e.cause.Error() }
+
+func (e *InvalidServerError) Unwrap() error { return e.cause }
 
 // NewServerTLS returns a configuration that requires a client certificate of this cluster.
 // It leaves revocation to TrackPeer, so that the client can be told the reason.
@@ -45,6 +53,8 @@ func (c *Credentials) NewClientTLS(serverName string) *tls.Config {
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		server, err := c.verifyPeer(&state, x509.ExtKeyUsageServerAuth)
 		switch {
+		case errors.Is(err, &wire.Error{Code: wire.CodeForbidden}):
+			return &InvalidServerError{err}
 		case err != nil:
 			return err
 		case !server.Role.IsServer():
@@ -52,12 +62,17 @@ func (c *Credentials) NewClientTLS(serverName string) *tls.Config {
 		case serverName != "" && server.Name != serverName:
 			return &WrongServerError{wire.NewError(wire.CodeForbidden, "the server is %s %s, expected %s", server.Role, server.Name, serverName)}
 		}
-		if err := c.revocations.checkIdentity(server); err != nil {
-			return &WrongServerError{err}
-		}
-		return nil
+		return c.CheckServer(server)
 	}
 	return config
+}
+
+// CheckServer returns a *WrongServerError if the server's certificate is revoked.
+func (c *Credentials) CheckServer(server Identity) error {
+	if err := c.revocations.checkIdentity(server); err != nil {
+		return &WrongServerError{err}
+	}
+	return nil
 }
 
 // newBaseConfig holds the settings of both sides; journal/tls.md has the measurements.

@@ -63,11 +63,14 @@ func (d *Dialer) openService(ctx context.Context, plain net.Conn, endpoint wire.
 
 // NewHTTPClient returns a client for "https://ADDRESS/..." that accepts any node or witness of
 // the cluster. It uses no proxy and follows no redirect.
-func (d *Dialer) NewHTTPClient() *http.Client {
+func (d *Dialer) NewHTTPClient() *http.Client { return d.NewHTTPClientFor("") }
+
+// NewHTTPClientFor is NewHTTPClient, but accepts only the server named serverName, unless that is empty.
+func (d *Dialer) NewHTTPClientFor(serverName string) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return d.dialTLS(ctx, wire.Endpoint{Address: address}, httpProtocol)
+				return d.dialTLS(ctx, wire.Endpoint{Name: serverName, Address: address}, httpProtocol)
 			},
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     httpIdleTimeout / 2, // The client closes first, so no request meets a closing connection.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -152,21 +153,36 @@ func (s *Session) extendSearch(now time.Time, view *View, watcherCount int, isSt
 	}
 }
 
+// NodeCertificateError is a rejection of one node's certificate, which says nothing about the nodes that are down.
+type NodeCertificateError struct{ Cause error }
+
+func (e NodeCertificateError) Error() string { return e.Cause.Error() }
+
+func (e NodeCertificateError) Unwrap() error { return e.Cause }
+
 // checkExhaustion turns to the witnesses if no node is left to ask. It fails all waiting calls if one
 // of the nodes then rejected the Session's certificate, cluster or protocol, or if most have and no other answers.
+// A NodeCertificateError counts only toward such a majority.
 func (s *Session) checkExhaustion(now time.Time) {
 	view, search := s.cluster.GetView(), &s.search
-	var rejection error
+	var rejection, certificateRejection error
 	var failedCount, rejectionCount int
 	for _, candidate := range view.Candidates {
 		failed, hasFailed := search.failures[candidate.Name]
 		if hasFailed {
 			failedCount++
 		}
-		if failed.isRejection {
-			rejection = failed.err
-			rejectionCount++
+		if !failed.isRejection {
+			continue
 		}
+		if rejectionCount++; errors.As(failed.err, new(NodeCertificateError)) {
+			certificateRejection = failed.err
+		} else {
+			rejection = failed.err
+		}
+	}
+	if rejection == nil && 2*rejectionCount > len(view.Candidates) {
+		rejection = certificateRejection
 	}
 	isExhausted := failedCount == len(view.Candidates)
 	if isExhausted {

@@ -3,6 +3,7 @@ package pkitest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -30,7 +31,12 @@ func NewAuthority(t testing.TB) *Authority {
 // IssueBundle returns a new key and certificate. A server's is valid for 127.0.0.1.
 func (a *Authority) IssueBundle(role pki.Role, name string) pki.Bundle {
 	a.t.Helper()
-	bundle, err := a.authority.Issue(pki.Request{Role: role, Name: name, Hosts: []string{"127.0.0.1"}})
+	return a.issueExpiringBundle(role, name, pki.DefaultValidity)
+}
+
+func (a *Authority) issueExpiringBundle(role pki.Role, name string, validity time.Duration) pki.Bundle {
+	a.t.Helper()
+	bundle, err := a.authority.Issue(pki.Request{Role: role, Name: name, Hosts: []string{"127.0.0.1"}, Validity: validity})
 	if err != nil {
 		a.t.Fatal(err)
 	}
@@ -40,7 +46,13 @@ func (a *Authority) IssueBundle(role pki.Role, name string) pki.Bundle {
 // IssueCredentials returns the credentials of a new bundle.
 func (a *Authority) IssueCredentials(role pki.Role, name string) *pki.Credentials {
 	a.t.Helper()
-	credentials, err := pki.NewCredentials(a.IssueBundle(role, name))
+	return a.IssueExpiringCredentials(role, name, pki.DefaultValidity)
+}
+
+// IssueExpiringCredentials is IssueCredentials for a certificate that expires after validity.
+func (a *Authority) IssueExpiringCredentials(role pki.Role, name string, validity time.Duration) *pki.Credentials {
+	a.t.Helper()
+	credentials, err := pki.NewCredentials(a.issueExpiringBundle(role, name, validity))
 	if err != nil {
 		a.t.Fatal(err)
 	}
