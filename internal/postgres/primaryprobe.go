@@ -80,15 +80,23 @@ func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *ser
 	}
 }
 
-// storeResult updates state, which is that of a, and saves it if it has changed, so that the result outlasts the server.
-// It only adds exceptions. The log may lack the commits that one has let pass, until a receiver streams again.
+// storeResult is storeExceptions for the result, so that it outlasts the server.
 func (p *primaryProbe) storeResult(ctx context.Context, log receiverLog, a *archive, state *sourceState) error {
-	names := slices.Clone(state.ExceptionNames)
+	if !p.isSource {
+		return nil
+	}
+	var names []string
 	for _, exception := range boundExceptions(slices.Clone(p.exceptions)) {
 		names = append(names, exception.Name)
 	}
+	return a.storeExceptions(ctx, log, state, names)
+}
+
+// storeExceptions adds names to state, which is that of a, and saves it if it has changed.
+// It removes none. The log may lack the commits that one has let pass, until a receiver streams again.
+func (a *archive) storeExceptions(ctx context.Context, log receiverLog, state *sourceState, names []string) error {
 	normalizeNames := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
-	if names = normalizeNames(names); !p.isSource || slices.Equal(names, normalizeNames(state.ExceptionNames)) {
+	if names = normalizeNames(slices.Concat(state.ExceptionNames, names)); slices.Equal(names, normalizeNames(state.ExceptionNames)) {
 		return nil
 	}
 	state.ExceptionNames = names

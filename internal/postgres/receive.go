@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -121,6 +122,7 @@ type receiver struct {
 	rivalStart Position
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
+	observed   observedExceptions
 	// serverTimeout is the time.Duration of the latest settings.
 	serverTimeout atomic.Int64
 }
@@ -160,9 +162,10 @@ func (r *receiver) run(ctx context.Context, dsns ...string) error {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop.
 		}
 		if isInvalid || isPermanent(err) {
-			return err
+			return errors.Join(err, r.storeObserved(ctx))
 		}
 		r.noteFailure(err, time.Since(retry.startedAt))
+		_ = r.storeObserved(ctx) // It is repeated after the next attempt, which may not reach a server.
 		// Asking the log, not the server, finds the slot free at once and fills no server log with errors.
 		for hasOtherReceiver := hasSQLState(err, stateObjectInUse); hasOtherReceiver; {
 			hasOtherReceiver = r.reports.sendReport(ctx)
@@ -258,7 +261,11 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) 
 // smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
 func (r *receiver) runSessions(ctx context.Context, source *server) error {
 	defer source.conn.Conn().Close()
+	var wasAccepted bool
 	for retry := (retryTimer{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
+		if wasAccepted = wasAccepted || source.isAccepted; wasAccepted {
+			r.awaitLog(ctx, source)
+		}
 		retry.startedAt = time.Now()
 		err := r.runSession(ctx, source)
 		if _, isOfLog := errors.AsType[logError](err); !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
@@ -270,6 +277,9 @@ func (r *receiver) runSessions(ctx context.Context, source *server) error {
 
 // runSession streams from the end of the log.
 func (r *receiver) runSession(ctx context.Context, source *server) error {
+	if err := r.storeObserved(ctx); err != nil {
+		return logError{err}
+	}
 	setupCtx, log, cancel := withProgressTimeout(ctx, r.log, setupTimeout)
 	defer cancel()
 	source.onProgress, source.isAccepted = log.onRecord, false
@@ -280,12 +290,17 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 	lastHost := state.Host
 	state.Host, state.User, state.AcceptedNames = identifyHost(source.host), source.host.User, r.options.AcceptedNames
 	state.ApplicationName = r.options.ApplicationName
-	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	current, err := source.readSettings(setupCtx)
 	if err != nil {
 		return err
 	}
 	source.isAccepted = true
+	correction := newServerCorrection(state)
+	if correction.noteSettings(current, r.options.ApplicationName) && !slices.Contains(state.ExceptionNames, serverException) {
+		state.ExceptionNames = append(state.ExceptionNames, serverException)
+		r.noteObserved(source.flushed.Timeline, serverException)
+	}
+	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	if err := r.applySettings(current); err != nil {
 		return err
 	}
@@ -301,7 +316,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.next.LSN))
-		err = r.streamWhileSynchronous(ctx, source, start, current, state)
+		err = r.streamWhileSynchronous(ctx, source, start, current, state, correction)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return newGapError(start.next, err)
@@ -310,7 +325,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState, correction serverCorrection) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -318,14 +333,17 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	watcher := &settingsWatcher{
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
-		format: source.walFormat, correction: newServerCorrection(state), unsaved: newUnsavedCommits(state),
+		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state),
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
 		defer cancel()
 		return r.streamWAL(ctx, source, start, states)
 	})
-	return group.Wait()
+	err := group.Wait()
+	r.observed = observedExceptions{} // The watcher knows which of them remain.
+	r.noteObserved(source.flushed.Timeline, slices.Sorted(maps.Keys(watcher.unsaved))...)
+	return err
 }
 
 // quoteSlot allows a name that starts with a digit or is a keyword.

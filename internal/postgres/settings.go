@@ -136,6 +136,13 @@ func (r *receiver) applySettings(current settings) error {
 	return nil
 }
 
+func (r *receiver) getCheckInterval() time.Duration {
+	if r.options.AsyncTimeout > 0 {
+		return min(maxSettingsInterval, r.options.AsyncTimeout)
+	}
+	return maxSettingsInterval
+}
+
 // settingsWatcher checks the server from which a session streams, on connections of its own,
 // since one that streams takes no commands.
 type settingsWatcher struct {
@@ -169,10 +176,7 @@ type settingsWatcher struct {
 // watchSettings checks the server periodically and at the log's request, until applySettings fails, the slot
 // is invalidated or ctx ends. It reports the session as streaming with the first result, so that `status` never lacks one.
 func (w *settingsWatcher) watchSettings(ctx context.Context) error {
-	interval := maxSettingsInterval
-	if w.options.AsyncTimeout > 0 {
-		interval = min(interval, w.options.AsyncTimeout)
-	}
+	interval := w.getCheckInterval()
 	for isFirst := true; ; isFirst = false {
 		checkID := w.reports.checkID.Load()
 		err := w.readServer(ctx, !isFirst)
@@ -294,6 +298,7 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 		w.current = current
 	}
 	isAsync := w.correction.noteSettings(w.current, w.options.ApplicationName)
+	w.unsaved.noteExceptions(w.current.listExceptions(w.options.ApplicationName))
 	config.OnNotice = w.correction.handleNotice
 	source, err := connectSQL(ctx, config)
 	if err != nil {

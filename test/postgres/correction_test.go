@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -65,4 +67,60 @@ func TestPostgresCorrectedStandbyNamesCountOnceCommitsWait(t *testing.T) {
 	f.awaitDatabase("synchronous", isSynchronous)
 	primary.awaitCondition("count(*) = 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 	f.cluster.MustRun("", "postgres", "fence")
+}
+
+// The stream ends before its first check, whose connection the proxy holds.
+func TestPostgresExceptionOutlastsACrashDuringTheFirstCheck(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	link := startProxy(t, primary.getAddress())
+	proxied := &server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable&connect_timeout=60"}
+	receiver := f.startReceiver(proxied)
+	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
+	receiver.stop(syscall.SIGTERM)
+	primary.changeSetting("synchronous_commit", "local")
+	link.connectDelay.Store(int64(2 * time.Second))
+	receiver = f.startReceiver(proxied)
+	receiver.awaitOutput("streaming WAL")
+	primary.stop(syscall.SIGQUIT)
+	f.awaitStoredText(`"exceptions":["server"]`)
+	receiver.stop(syscall.SIGKILL)
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+}
+
+// crashAsyncDatabaseInAnOutage makes the database asynchronous while the log is down, and stops it once the receiver has read that.
+// restartLog starts the log again.
+func (f *fixture) crashAsyncDatabaseInAnOutage() (receiver *process, restartLog func()) {
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	receiver = f.startReceiver(primary, "--async-timeout", "1s")
+	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
+	members := f.cluster.GetStatus().Members
+	for _, member := range members {
+		f.cluster.Must(f.cluster.Kill(member.Name))
+	}
+	primary.awaitSynchronousStandbys(0)
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	receiver.awaitOutput("commits are not protected while the log is unreachable")
+	primary.stop(syscall.SIGQUIT)
+	return receiver, func() {
+		for _, member := range members {
+			f.cluster.Must(f.cluster.Start(member.Name))
+		}
+	}
+}
+
+func TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	receiver, restartLog := f.crashAsyncDatabaseInAnOutage()
+	restartLog()
+	f.awaitStoredText(`"exceptions":["server"]`)
+	receiver.stop(syscall.SIGKILL)
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }

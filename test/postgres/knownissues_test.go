@@ -66,3 +66,17 @@ func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "A recovery without `wal_keep_size` can be refused", "cannot prove", err)
 }
+
+func TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	receiver, restartLog := f.crashAsyncDatabaseInAnOutage()
+	receiver.stop(syscall.SIGKILL)
+	restartLog()
+	_, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
+	f.cluster.Must(err)
+	if f.cluster.Run("", "postgres", "fence").Status == 0 {
+		err = errors.New("the fence passed although the log lacks a COMMIT that returned")
+	}
+	knownbug.AllowFailure(t, "The fence misses a setting that no check has seen", "the fence passed", err)
+}
