@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ const runbookRecordCount = 500
 // TestRunbooks runs docs/runbooks.md from top to bottom on one cluster.
 func TestRunbooks(t *testing.T) {
 	t.Parallel()
-	page, prelude := readFile(t, "../../docs/runbooks.md"), readFile(t, "testdata/runbook_prelude.sh")
+	page, prelude := loadRunbooks(t)
 	cluster := startCluster(t, devcluster.NewBirchmoorTopology())
 	provisionHost(cluster, "east-4", "east", false)
 	provisionHost(cluster, "witness-6", "west", true)
@@ -40,13 +41,11 @@ func TestRunbooks(t *testing.T) {
 	}
 	for _, section := range sections {
 		title, _, _ := strings.Cut(section, "\n")
-		var script, records strings.Builder
-		for _, match := range blockPattern.FindAllStringSubmatch(section, -1) {
-			script.WriteString(match[1] + match[2])
-		}
-		if script.Len() == 0 {
+		script := extractScript(section)
+		if script == "" {
 			t.Fatalf("runbook %q has no commands", title)
 		}
+		var records strings.Builder
 		for index := range runbookRecordCount {
 			fmt.Fprintf(&records, "%s %d\n", title, index)
 		}
@@ -54,7 +53,7 @@ func TestRunbooks(t *testing.T) {
 		awaitReplication(cluster)
 
 		started := time.Now()
-		runShellScript(t, cluster, prelude+script.String())
+		runShellScript(t, cluster, prelude+script)
 		t.Logf("%s: %s", title, time.Since(started).Round(time.Millisecond))
 
 		cluster.AwaitHealthy()
@@ -62,6 +61,44 @@ func TestRunbooks(t *testing.T) {
 			t.Fatalf("the records that were saved before runbook %q differ after it", title)
 		}
 	}
+}
+
+// TestSiteReturnsAfterAnOverrideForkedTheArchive runs that runbook while check warns of the fork, as it does for a day.
+func TestSiteReturnsAfterAnOverrideForkedTheArchive(t *testing.T) {
+	t.Parallel()
+	page, prelude := loadRunbooks(t)
+	_, section, _ := strings.Cut(page, "\n## Lose the main site, and return to it\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	topology := devcluster.NewTopology([]devcluster.Site{{Name: "main", NodeCount: 3, WitnessCount: 1}, {Name: "east", NodeCount: 3, WitnessCount: 1}, {Name: "west", WitnessCount: 1}})
+	topology.Policy.Archive.URL, topology.Policy.Archive.Interval = "file://"+t.TempDir(), 200*time.Millisecond
+	cluster := startCluster(t, topology)
+	cluster.MustRun("replicated\n", "append")
+	awaitReplication(cluster)
+	runShellScript(t, cluster, prelude+"for name in east-1 east-2 east-3; do epochlog dev kill $name; done")
+	cluster.MustRun("lost with the main site\n", "append")
+	cluster.AwaitStatus("both records are archived", func(status *admin.Status) bool {
+		return status.Archive != nil && status.Archive.EndOffset != nil && *status.Archive.EndOffset == 2
+	})
+	runShellScript(t, cluster, prelude+"epochlog dev kill main\nepochlog dev start east\n"+extractScript(section))
+	cluster.AwaitStatus("the fork is a finding", func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Findings, func(finding admin.Finding) bool { return finding.Code == "archive_fork" })
+	})
+}
+
+// loadRunbooks returns the page, and the shell functions that its runbooks call.
+func loadRunbooks(t *testing.T) (page, prelude string) {
+	t.Helper()
+	page = readFile(t, "../../docs/runbooks.md")
+	introduction, _, _ := strings.Cut(page, "\n## ")
+	return page, readFile(t, "testdata/runbook_prelude.sh") + extractScript(introduction)
+}
+
+func extractScript(section string) string {
+	var script strings.Builder
+	for _, match := range blockPattern.FindAllStringSubmatch(section, -1) {
+		script.WriteString(match[1] + match[2])
+	}
+	return script.String()
 }
 
 // awaitReplication waits until the loss of a site would lose nothing.
