@@ -104,6 +104,7 @@ func (c *Core) recordReported(reported *topology.Configuration) {
 
 func (c *Core) tickAuthority() {
 	if leader := c.findLeader(); leader != nil {
+		c.group.leaderSeenAt = c.now
 		if c.authority.leaderlessTicks = 0; c.getConfiguration().HasProcess(leader.endpoint.Name, true) {
 			c.authority.reported = nil // It may be of an epoch that an override gave up.
 		}

@@ -36,6 +36,8 @@ type group struct {
 	leader, term  uint64
 	election      electionTimer
 	snapshotIndex uint64
+	// leaderSeenAt is the last tick with a leader, or else when this witness joined.
+	leaderSeenAt time.Time
 }
 
 type peer struct {
@@ -78,7 +80,7 @@ func (c *Core) joinGroup(source *image) error {
 		return err
 	}
 	c.replica, c.restart = restored, nil
-	c.group = &group{node: node, id: self.ID, session: c.newNonce(), peers: map[ids.WitnessID]*peer{}, snapshotIndex: restored.index}
+	c.group = &group{node: node, id: self.ID, session: c.newNonce(), peers: map[ids.WitnessID]*peer{}, snapshotIndex: restored.index, leaderSeenAt: c.now}
 	c.group.addPeers(restored.Configuration)
 	c.retargetDetector()
 	c.resetElectionTimer(0)
@@ -101,6 +103,11 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 		c.logger.Warn("ignoring an invalid Raft message", "from", from.Name, "error", err)
 		return
 	}
+	if c.replica.divergesFrom(envelope.Applied) {
+		c.sendMessage(from, message{Diverged: &envelope.SenderSession})
+		c.handleDivergence(from)
+		return
+	}
 	senderID := ids.WitnessID(received.GetFrom())
 	if c.group.peers[senderID] == nil {
 		c.group.peers[senderID] = &peer{endpoint: from}
@@ -108,8 +115,8 @@ func (c *Core) handleRaftMessage(from wire.Endpoint, envelope *raftEnvelope) {
 	sender := c.group.peers[senderID]
 	switch {
 	case sender.endpoint.Name != from.Name || senderID == c.group.id || received.GetTo() < uint64(c.group.id):
-	case received.GetTo() > uint64(c.group.id) || c.isCommitBeyondLog(received):
-		// The group knows this witness under a newer ID, or with a longer log.
+	case received.GetTo() > uint64(c.group.id) || c.isCommitBeyondLog(received) || c.conflictsWithApplied(received):
+		// The group knows this witness under a newer ID, or with another log.
 		c.beginRestart()
 	case received.GetType() == raftpb.MsgVoteResp && envelope.Session != c.group.session:
 	default:
@@ -173,7 +180,10 @@ func (c *Core) sendRaftMessages(messages []*raftpb.Message, afterFlush bool) {
 		if recipient == nil || needsFlush != afterFlush {
 			continue
 		}
-		envelope := &raftEnvelope{Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm}
+		envelope := &raftEnvelope{
+			Message: encodeProto(outgoing), PrimaryRoundTrip: c.getPrimaryRoundTrip(), WaivedTerm: c.waivedTerm,
+			Applied: c.replica.summarizeApplied(), SenderSession: c.group.session,
+		}
 		switch kind {
 		case raftpb.MsgVote:
 			envelope.Session = c.group.session

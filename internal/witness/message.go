@@ -29,6 +29,8 @@ type message struct {
 	Halt    *halt            `json:"halt,omitempty"`
 	// DeferTrims asks the leader to commit no trim for this long, or until it has committed another change.
 	DeferTrims *time.Duration `json:"defer_trims_ns,omitempty"`
+	// Diverged is the session of a witness whose Raft message the sender dropped; see divergence.go.
+	Diverged *wire.Nonce `json:"diverged,omitempty"`
 }
 
 type raftEnvelope struct {
@@ -40,6 +42,9 @@ type raftEnvelope struct {
 	PrimaryRoundTrip time.Duration `json:"primary_round_trip_ns,omitempty"`
 	// WaivedTerm tells a leader, no later than with the sender's vote, of a waiver that it must record.
 	WaivedTerm uint64 `json:"waived_term,omitempty"`
+	// Applied and SenderSession are empty in an earlier release.
+	Applied       *appliedSummary `json:"applied,omitempty"`
+	SenderSession wire.Nonce      `json:"sender_session,omitzero"`
 }
 
 // restartQuery is sent to every witness by one that may not use its disk yet.
@@ -134,6 +139,8 @@ func (c *Core) dispatchMessage(from wire.Endpoint, content message) {
 	case c.restart != nil:
 	case content.Raft != nil:
 		c.handleRaftMessage(from, content.Raft)
+	case content.Diverged != nil && *content.Diverged == c.group.session:
+		c.handleDivergence(from)
 	case c.getConfiguration().FindWitnessByName(from.Name) == nil:
 	case content.Suspicion != nil:
 		c.handleSuspicion(*content.Suspicion)
