@@ -19,8 +19,8 @@ type epochSurvey struct {
 
 func (c *Core) advanceEpochSurvey() {
 	leading := c.leadership
-	if c.waivedTerm > c.replica.WaivedTerm {
-		c.proposeCommand(command{WaivedTerm: c.waivedTerm})
+	if term := c.getDueWaivedTerm(); term > c.replica.WaivedTerm {
+		c.proposeCommand(command{WaivedTerm: term})
 	}
 	if !c.replica.MayLackEpochs || c.replica.Halt != nil {
 		leading.epochSurvey = nil
@@ -36,6 +36,16 @@ func (c *Core) advanceEpochSurvey() {
 	for _, id := range unreported {
 		c.probeNodes([]string{c.getConfiguration().FindMember(id).Name})
 	}
+}
+
+// getDueWaivedTerm returns the WaivedTerm that the state must reach. It is at least 1, which causes one survey,
+// if the last override or restore may be that of a release which neither surveyed the members nor skipped epochs.
+func (c *Core) getDueWaivedTerm() uint64 {
+	current := c.getConfiguration()
+	if len(current.EarlierForcedTerms) == 0 && (current.ForcedTerm != 0 || c.replica.History[0].Change.Kind == topology.KindAdopt) {
+		return max(c.waivedTerm, 1)
+	}
+	return c.waivedTerm
 }
 
 func (c *Core) recordNodeEpoch(name string, report topology.Report) {
@@ -70,7 +80,7 @@ func (c *Core) mustAwaitPrimary(kind topology.Kind) bool {
 // isAwaitingEpochSurvey reports whether the reachable members have yet to report.
 func (c *Core) isAwaitingEpochSurvey() bool {
 	survey := c.leadership.epochSurvey
-	return c.waivedTerm > c.replica.WaivedTerm ||
+	return c.getDueWaivedTerm() > c.replica.WaivedTerm ||
 		c.replica.MayLackEpochs && c.replica.Halt == nil && (survey == nil || !c.hasElapsed(survey.since, roundTimeout))
 }
 

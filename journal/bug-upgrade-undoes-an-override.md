@@ -1,0 +1,9 @@
+# After the upgrade, a returning site undid an override of 12a52cf
+
+- **Found by:** a model tester of upgrades.
+- **Symptom:** a site was still away when the survivor, which had an override, was upgraded. On its return, the survivor adopted its higher epoch and lost every record since the override. With equal terms, the returning nodes exited.
+- **Cause:** that release skipped no epochs and listed no forced terms, and any term below the list counted as an ancestor.
+- **Fix:** witnesses whose last override or restore may be of that release survey the members once, as after a new one. The appointment after the upgrade then skips epochs if a member has not reported.
+  A node adopts a configuration without a linearizable read, and `--trust-disks` adopts one, only if it lists the current forced term.
+- **Cost:** one gap in the epochs, if a member is down at the upgrade of a cluster that had an override.
+- **Test:** `witness.TestFirstAppointmentAfterAnUpgradeOutranksWhatAnEarlierOverrideLost`, `witness.TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms`, `authority.TestOverridesWithoutAListOfForcedTermsAreAConflict`.
