@@ -11,8 +11,8 @@
   - A restore of empty witnesses needs `--allow-data-loss` if nodes of both answer.
 - **Failed attempt:** forcing that term only if the primary reported. A tester then kept two writable primaries, or had the abandoned log appointed for its higher term.
   The term is now always forced, and such a log ranks last (`witness.TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog`).
-- **Still open:** a client or a status collector that asked a returning node before it reached the witnesses keeps the higher epoch, and finds no primary until the override.
-  The fault test below allows that failure. A new client that asks such a node first waits there for 4 s, as at a node with an empty disk.
-- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs after an override of its own steps down only once it reaches the witnesses.
+- **Clients:** one that had asked a returning node kept its higher epoch, and found no primary. The node now names its term as abandoned, and a client
+  or a status collector that holds it accepts a lower epoch again. A client that reaches no node of that site any more keeps the epoch until the override.
+- **Cost:** changes and failover wait for the operator. A lost site's primary that still runs [stops saving](bug-abandoned-primary-keeps-saving.md) at the first contact.
 - **Test:** `fault.TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord`, `witness.TestReturningOverrideWithAHigherEpochDoesNotReplaceTheCurrentOne`,
-  `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`.
+  `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`, `session.TestSessionLeavesAnAbandonedTermForALowerOne`.

@@ -35,7 +35,7 @@ func (c *Core) proposeHalt(cause halt) {
 	}
 }
 
-// announceHalt lets a node with a higher epoch find out whether that lacks the witnesses' override.
+// announceHalt lets a node find out whether its configuration lacks the witnesses' override.
 func (c *Core) announceHalt(to wire.Endpoint) {
 	c.startRead(func(err error) {
 		if err == nil && c.replica.Halt != nil {
@@ -67,7 +67,7 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	}
 	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
 	hasHaltEpoch := newest.Epoch >= cause.Epoch
-	if !newest.IncludesForcedTerm(c.getConfiguration().ForcedTerm) { // To adopt it would undo that override.
+	if !newest.ProvesForcedTerm(c.getConfiguration().ForcedTerm) { // To adopt it could undo that override.
 		newest = *c.getConfiguration()
 	}
 	if term := findOtherOverride(&newest, change.Evidence); term != 0 && change.Kind != topology.KindAllowDataLoss {

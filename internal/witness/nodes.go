@@ -33,7 +33,8 @@ func (c *Core) handlePoll(from wire.Endpoint, poll wire.Poll) {
 	if poll.Nonce == (wire.Nonce{}) || c.findLeader() == nil || c.isKnownNonMember() {
 		c.announceIfNewer(from, poll.Epoch)
 	}
-	if c.replica.Halt != nil && c.getConfiguration().ForcedTerm != 0 && poll.Epoch > c.getConfiguration().Epoch {
+	c.announceOverride(from, poll.Epoch)
+	if c.replica.Halt != nil && c.getConfiguration().ForcedTerm != 0 && (poll.Epoch > c.getConfiguration().Epoch || poll.Nonce != (wire.Nonce{})) {
 		c.announceHalt(from)
 		return
 	}
@@ -67,6 +68,9 @@ func (c *Core) handleProposal(from wire.Peer, change topology.Change) {
 func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 	c.checkNodeEpoch(from.Name, reply.Report.Epoch)
 	c.announceIfNewer(from, reply.Report.Epoch)
+	if reply.Report.ForcedTerm != c.getConfiguration().ForcedTerm {
+		c.announceOverride(from, reply.Report.Epoch)
+	}
 	c.storedEpochs[c.getConfiguration().FindMemberByName(from.Name).ID] = reply.StoredEpoch
 	c.recordNodeEpoch(from.Name, reply.Report)
 	if from.Name == c.getPrimaryMember().Name {
@@ -82,6 +86,13 @@ func (c *Core) handleProbeReply(from wire.Endpoint, reply *wire.ProbeReply) {
 func (c *Core) announceIfNewer(to wire.Endpoint, knownEpoch ids.Epoch) {
 	if c.getConfiguration().Epoch > knownEpoch {
 		c.sendAnnounce(to, c.getConfiguration(), wire.Nonce{})
+	}
+}
+
+// announceOverride lets a node with a higher epoch stop its writes, if that lacks this witness's override.
+func (c *Core) announceOverride(to wire.Endpoint, knownEpoch ids.Epoch) {
+	if current := c.getConfiguration(); current.ForcedTerm != 0 && current.Epoch < knownEpoch {
+		c.sendAnnounce(to, current, wire.Nonce{})
 	}
 }
 

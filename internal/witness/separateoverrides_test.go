@@ -136,3 +136,14 @@ func TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.Equal(t, "the primary", c.commitJSON("w3", `{"kind": "allow_data_loss"}`).ListCommitSetNames()[0], "west-1")
 }
+
+func TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms(t *testing.T) {
+	c, lost, _ := overrideAtBothSites(t)
+	unlisted := *lost
+	unlisted.EarlierForcedTerms = nil
+	c.hosts["main-2"].node.configuration = &unlisted
+	c.startHost("main-2")
+	c.waitUntil("the witnesses halt", 5*time.Second, func() bool { return c.hosts["w3"].core.GetStatus().Halted })
+	_, err := c.submitJSON("w3", `{"kind": "trust_disks"}`)
+	require.ErrorContains(t, err, "separate overrides")
+}

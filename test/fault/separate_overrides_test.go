@@ -1,34 +1,84 @@
 package fault
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-// Images make the override with the lower epoch the current one, as a clock that is behind would.
-func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
-	t.Parallel()
+// startStoppedSites returns three sites with one node each, and one witness, all stopped.
+func startStoppedSites(t *testing.T) *clustertest.Cluster {
 	description := newTopology(newSite("main", 1, 0), newSite("east", 1, 0), newSite("west", 1, 0), newSite("quorum", 0, 1))
 	description.Policy.SyncStandbys, description.Policy.FailureTimeout = 0, time.Minute
 	c := clustertest.Start(t, description)
 	c.Must(c.Terminate("quorum"))
 	c.Must(c.Terminate("main", "east", "west"))
+	return c
+}
+
+// overrideAtSite appoints the node of site with an empty witness, appends the site's name, and stops the witness.
+func overrideAtSite(c *clustertest.Cluster, site string) {
+	c.Must(c.Wipe("quorum"))
+	c.Must(c.Start(site, "quorum"))
+	c.AwaitFullStatus("the witness asks for an override", func(status *admin.Status) bool {
+		return status.FindMember(site+"-1").Reachable && status.Witnesses[0].NeedsTrustDisks
+	})
+	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
+	c.MustRun(site+"\n", "append", "--timeout", "80s")
+	c.Must(c.Terminate("quorum"))
+}
+
+func TestPrimaryOfAnAbandonedOverrideSavesNothingOnceANodeHasReachedIt(t *testing.T) {
+	t.Parallel()
+	c := startStoppedSites(t)
+	overrideAtSite(c, "west")
+	writer := c.NewClient()
+	_, err := writer.Append(c.NewContext(), []byte("before"))
+	c.Must(err)
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"west"}, To: []string{"east", "quorum"}}))
+	c.Must(c.Pause("west")) // The commands must not learn its epoch.
+	overrideAtSite(c, "east")
+	c.Must(c.Resume("west"))
+	c.Heal()
+
+	clustertest.WaitUntil(t, func() error {
+		log, err := os.ReadFile(c.GetLogPath("west-1"))
+		if err == nil && !strings.Contains(string(log), "separate override") {
+			err = errors.New("west-1 has not logged the separate override")
+		}
+		return err
+	})
+	ctx, cancel := context.WithTimeout(c.NewContext(), 500*time.Millisecond)
+	defer cancel()
+	if offset, err := writer.Append(ctx, []byte("after")); err == nil {
+		t.Fatalf("an append was acknowledged at offset %d before the witness confirmed either override", offset)
+	}
+	writer.Close()
+	c.Must(c.Start("main", "quorum"))
+	c.MustRun("resumed\n", "append", "--timeout", "80s")
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "check"); !strings.Contains(result.Stdout, "west-1 had records that an override gave up") {
+			return fmt.Errorf("check does not report the lost records: %v", result)
+		}
+		return nil
+	})
+}
+
+// Images make the override with the lower epoch the current one, as a clock that is behind would.
+func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
+	t.Parallel()
+	c := startStoppedSites(t)
 	overrideAt := func(site string) {
-		c.Must(c.Wipe("quorum"))
-		c.Must(c.Start(site, "quorum"))
-		c.AwaitFullStatus("the witness asks for an override", func(status *admin.Status) bool {
-			return status.FindMember(site+"-1").Reachable && status.Witnesses[0].NeedsTrustDisks
-		})
-		c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
-		c.MustRun(site+"\n", "append", "--timeout", "80s")
-		c.Must(c.Terminate("quorum"))
+		overrideAtSite(c, site)
 		c.Must(c.Terminate(site))
 	}
 	overrideAt("east")
@@ -47,11 +97,7 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 		return nil
 	})
 	c.MustRun("halted\n", "append", "--timeout", "80s")
-	var err error
-	if primary := c.GetStatus().Primary; primary != "east-1" {
-		err = fmt.Errorf("the status names %s as the primary", primary)
-	}
-	knownbug.AllowFailure(t, "A site that returns with its own override misleads clients until the next override", "names west-1", err)
+	expectEqual(t, "the primary in the status", c.GetStatus().Primary, "east-1")
 	expectEqual(t, "the exit status of --trust-disks", c.Run("", "failover", "--trust-disks", "--yes").Status, 3)
 	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
 	c.AwaitHealthy()

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/storage/envelope"
@@ -66,4 +68,42 @@ func TestNodeIgnoresAConfigurationThatAnOverrideAbandoned(t *testing.T) {
 		primary.core.HandleControl(primary.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: &wire.Announce{Configuration: &abandoned}})
 		c.require(primary.core.GetConfiguration().Epoch < abandoned.Epoch, "the primary adopted the abandoned epoch %d", abandoned.Epoch)
 	})
+}
+
+func TestPrimarySavesNothingUntilTheWitnessesRejectASeparateOverride(t *testing.T) {
+	t.Parallel()
+	for name, reachesPrimary := range map[string]bool{"standby": false, "primary": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *scenario) {
+				c.waitForWrites()
+				separate := *c.getNewest()
+				separate.ForcedTerm, separate.EarlierForcedTerms = 1000, []ids.Term{0}
+				primary, recipient := c.n1.getNode(), c.sync1.getNode()
+				if reachesPrimary {
+					recipient = primary
+				}
+				announce := func() {
+					recipient.runStep(func() {
+						recipient.core.HandleControl(recipient.readClock(), c.witnesses[0].getPeer(), &wire.Control{Announce: &wire.Announce{Configuration: &separate}})
+					})
+				}
+				applyToEach(c.witnesses, (*host).killProcess)
+				announce()
+				if !reachesPrimary {
+					c.waitFor("the primary refuses writes", func() bool { return strings.Contains(primary.getStatus().Primary.Reason, "separate override") })
+				}
+				expected := primary.getStatus().Report.Saved
+				c.runFor(time.Second)
+				c.require(primary.getStatus().Report.Saved == expected, "the primary saved up to %v, expected %v", primary.getStatus().Report.Saved, expected)
+
+				applyToEach(c.witnesses, (*host).startProcess)
+				c.waitForWrites()
+				c.runFor(time.Second)
+				applyToEach(c.witnesses, (*host).killProcess)
+				announce()
+				c.runFor(time.Second)
+				c.waitForWrites()
+			})
+		})
+	}
 }

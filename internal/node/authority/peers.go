@@ -34,10 +34,7 @@ type Peers struct {
 	isConfirmed   bool
 	// revokedEpoch is the highest epoch in which a member said that this node's certificate is revoked.
 	revokedEpoch ids.Epoch
-	// hasSeenOtherOverride is true from DetectOtherOverride until a linearizable read succeeds.
-	hasSeenOtherOverride bool
-	// haltedForcedTerm is the forced term of halted witnesses, or 0.
-	haltedForcedTerm ids.Term
+	overrideState
 
 	polledAt  time.Time
 	pollCount int
@@ -58,7 +55,12 @@ func NewPeers(seeds []wire.Endpoint, stored *topology.Configuration) *Peers {
 
 // SetConfiguration takes each newer epoch.
 func (p *Peers) SetConfiguration(configuration *topology.Configuration) {
-	p.configuration = configuration
+	if p.configuration != nil && p.configuration.ForcedTerm != configuration.ForcedTerm {
+		p.rejectedTerms = nil
+	}
+	if p.configuration = configuration; p.conflict != nil && configuration.ProvesForcedTerm(p.conflict.ForcedTerm) {
+		p.conflict = nil
+	}
 }
 
 // IsConfirmed reports whether a linearizable read from the witnesses has succeeded.
@@ -70,28 +72,6 @@ func (p *Peers) HandleAnswer(epoch ids.Epoch) (isFirst bool) {
 	p.isolation, p.isConfirmed, p.hasSeenOtherOverride = 0, p.isConfirmed || isFirst, false
 	p.haltedForcedTerm = 0
 	return isFirst
-}
-
-// DetectOtherOverride reports whether offered, which may be nil, has a higher epoch but lacks this node's
-// forced term. The next polls are then linearizable reads.
-func (p *Peers) DetectOtherOverride(offered *topology.Configuration) bool {
-	isOther := offered != nil && p.configuration != nil && offered.Epoch > p.configuration.Epoch && !offered.IncludesForcedTerm(p.configuration.ForcedTerm)
-	p.hasSeenOtherOverride = p.hasSeenOtherOverride || isOther
-	return isOther
-}
-
-// RecordHalt takes the configuration of halted witnesses, which may be nil, and reports whether IsAbandoned became true.
-func (p *Peers) RecordHalt(halted *topology.Configuration) (isNew bool) {
-	wasAbandoned := p.IsAbandoned()
-	if halted != nil {
-		p.haltedForcedTerm = halted.ForcedTerm
-	}
-	return p.IsAbandoned() && !wasAbandoned
-}
-
-// IsAbandoned reports whether the witnesses follow an override that the node's configuration lacks.
-func (p *Peers) IsAbandoned() bool {
-	return p.haltedForcedTerm != 0 && p.configuration != nil && !p.configuration.IncludesForcedTerm(p.haltedForcedTerm)
 }
 
 // RecordRevocation takes a peer's refusal of this node's certificate in epoch, and reports whether IsRevoked became true.
@@ -140,6 +120,7 @@ func (p *Peers) IsIsolated() bool { return p.isolation >= topology.IsolationTime
 // PlanPoll returns the witnesses to poll now, if any, and whether that must be a linearizable read.
 func (p *Peers) PlanPoll(now time.Time, needsConfirmation, isFollowing, hasAttachedLink bool) (targets []wire.Endpoint, needsNonce bool) {
 	interval := pollInterval
+	needsConfirmation = needsConfirmation || p.conflict != nil
 	if needsNonce = needsConfirmation || !p.isConfirmed; needsConfirmation {
 		interval = confirmInterval
 	} else if needsNonce { // After a power cut every node asks, and must not keep slow witnesses overloaded.

@@ -31,13 +31,14 @@ func (f *follower) deferAttach(link *Link, attach *wire.Attach) {
 
 func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) {
 	node := f.node
-	if !node.learnConfiguration(now, attach.Configuration) {
+	isAccepted := node.learnConfiguration(now, attach.Configuration)
+	configuration := node.GetConfiguration()
+	if !isAccepted && (configuration == nil || attach.Configuration == nil || attach.Configuration.Cluster != configuration.Cluster) {
 		link.close()
 		return
 	}
-	configuration := node.GetConfiguration()
-	if configuration.Term != attach.Configuration.Term {
-		link.send(&wire.Announce{Configuration: configuration}) // The sender steps down on it.
+	if !isAccepted || configuration.Term != attach.Configuration.Term {
+		link.send(&wire.Announce{Configuration: configuration}) // The sender steps down on it, or asks the witnesses.
 		return
 	}
 	if !node.peers.IsConfirmed() && !node.halted { // A redial would take three round trips and a backoff.
@@ -67,6 +68,7 @@ func (f *follower) handleAttach(now time.Time, link *Link, attach *wire.Attach) 
 	node.archive.Follow(attach.Terms)
 	f.primary, f.echoedAt = primary.ID, now
 	node.keeper.SetPrimaryAges(now, attach.Ages)
+	f.forwardConflict(link)
 	link.send(&wire.Attached{Process: node.getProcess(), Ack: f.makeAck(now), Holding: *f.sentHolding, Ages: node.keeper.EncodeAges(now), LastChecksum: node.log.GetState().LastChecksum, DiskID: node.diskID})
 	node.logger.Info("following the primary", "primary", primary.Name, "term", f.term,
 		"end_offset", node.log.GetState().End.Offset)
@@ -89,7 +91,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	case common != state.End && hasUncertainTerms && common.Position >= exactEnd.Position && !node.isInCommitSet():
 		f.discardLog(exactEnd, "damaged") // What seems to diverge may be saved log.
 	case common != state.End && node.predatesOverride():
-		f.discardLog(common, "diverged")
+		f.discardLog(common, wal.LabelDiverged)
 	case common.Position < node.saved.Position:
 		node.halt(now, fmt.Errorf("the primary of term %d shares this log only up to offset %d, but offsets before %d are saved; "+
 			"halting rather than truncating them; %s", attach.Configuration.Term, common.Offset, node.saved.Offset, foreignLogHint))

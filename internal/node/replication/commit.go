@@ -54,6 +54,9 @@ func (p *primary) advanceSaved(now time.Time) {
 	node := p.node
 	durable, echo := node.log.GetState().Durable, node.getStamp(now)
 	p.selector.RecordOwnFlush(now, durable.Position)
+	if node.peers.GetConflict() != nil {
+		return
+	}
 	for _, entry := range p.waitSet {
 		if entry.standby.process != entry.process {
 			return
@@ -85,7 +88,7 @@ func (p *primary) awaitSaved(request *Request, offset ids.Offset) {
 }
 
 func (p *primary) resolveWaiters() {
-	if !p.isSavedKnown() {
+	if !p.isSavedKnown() || p.node.peers.GetConflict() != nil {
 		return
 	}
 	count := 0

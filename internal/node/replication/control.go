@@ -36,13 +36,19 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if announce.IsHalted && n.peers.RecordHalt(announce.Configuration) {
 		n.assumeRole(now)
 	}
+	if announce.IsHalted {
+		n.resolveConflict(now, now, announce.Configuration)
+	}
 	if announce.Nonce.Boot != n.boot {
 		n.learnConfiguration(now, announce.Configuration)
 		return
 	}
-	if !n.adoptConfiguration(now, announce.Configuration) {
+	// The read decides between overrides. If its result is not adopted, that may still be a conflict.
+	if n.adoptConfiguration(now, announce.Configuration); !n.learnConfiguration(now, announce.Configuration) {
 		return
 	}
+	readTime := n.getStampTime(wire.Stamp(announce.Nonce.Count))
+	n.resolveConflict(now, readTime, announce.Configuration)
 	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(announce.Configuration.Epoch) || wasAbandoned {
 		n.assumeRole(now)
 		if pending := n.follower.pending; pending.link != nil {
@@ -51,7 +57,7 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 		}
 	}
 	if n.primary != nil && announce.Configuration.Term == n.primary.term {
-		n.primary.confirmTerm(n.getStampTime(wire.Stamp(announce.Nonce.Count)))
+		n.primary.confirmTerm(readTime)
 	}
 }
 

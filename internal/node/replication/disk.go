@@ -25,6 +25,7 @@ type Log interface {
 	FindUncertainTerms() (exactEnd ids.Point, isUncertain bool)
 	ListTornTails() []wal.TornTail
 	DismissTornTails()
+	ListDivergedQuarantines() []string
 	GetDiskProgress() uint64
 	GetMaintenanceError() error
 	IsCached(position ids.Position) bool

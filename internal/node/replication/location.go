@@ -5,7 +5,7 @@ import "github.com/epochlog/epochlog/internal/protocol/wire"
 // GetLocation tells a client where the primary is.
 func (n *Node) GetLocation() wire.Location {
 	if n.peers.IsAbandoned() { // Clients would follow its higher epoch.
-		return wire.Location{}
+		return wire.Location{Term: n.location.Term, IsAbandoned: true}
 	}
 	location := n.location
 	location.IsPrimary, location.SavedOffset = n.primary != nil, n.saved.Offset

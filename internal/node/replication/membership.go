@@ -13,7 +13,33 @@ import (
 // learnConfiguration is adoptConfiguration, but also returns false for a configuration that follows
 // another override than this node's. Only the current witnesses can say which of the two was abandoned.
 func (n *Node) learnConfiguration(now time.Time, next *topology.Configuration) bool {
-	return !n.peers.DetectOtherOverride(next) && n.adoptConfiguration(now, next)
+	hadConflict := n.peers.GetConflict() != nil
+	if !n.peers.DetectOtherOverride(now, next) {
+		return n.adoptConfiguration(now, next)
+	}
+	if !hadConflict && n.peers.GetConflict() != nil {
+		n.logger.Warn("a peer follows a separate override; saving nothing until the witnesses confirm this node's",
+			"forced_term", n.GetConfiguration().ForcedTerm, "other_forced_term", next.ForcedTerm)
+		if n.follower.forwardConflict(n.follower.link); n.primary != nil {
+			n.primary.updateRefusal(now)
+		}
+		n.pollWitnesses(now)
+	}
+	return false
+}
+
+// forwardConflict stops the primary at the other end of link, which may be nil, before the next acknowledgement reaches it.
+func (f *follower) forwardConflict(link *Link) {
+	if conflict := f.node.peers.GetConflict(); conflict != nil && link != nil {
+		link.send(&wire.Announce{Configuration: conflict})
+	}
+}
+
+// resolveConflict resumes writes if current, the result of a linearizable read from readTime, has this node's override.
+func (n *Node) resolveConflict(now, readTime time.Time, current *topology.Configuration) {
+	if n.peers.ResolveConflict(readTime, current) && n.primary != nil {
+		n.primary.reviewCommitSet(now)
+	}
 }
 
 // adoptConfiguration adopts a committed configuration if it is newer than the

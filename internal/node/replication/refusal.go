@@ -89,6 +89,9 @@ func (p *primary) findRefusal(now time.Time) *wire.Error {
 
 // checkReplication returns why appends could not be saved even with free space, or nil.
 func (p *primary) checkReplication(now time.Time) *wire.Error {
+	if conflict := p.node.peers.GetConflict(); conflict != nil {
+		return wire.NewError(wire.CodeUnavailable, "a separate override began term %d, and a majority of the witnesses has not confirmed term %d since", conflict.ForcedTerm, p.term)
+	}
 	if refusal := p.checkWaitSet(now); refusal != nil {
 		return refusal
 	}

@@ -34,6 +34,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 	for _, tail := range n.log.ListTornTails() {
 		status.TornTails = append(status.TornTails, wire.TornTail{Offset: tail.End.Offset, Path: tail.Path})
 	}
+	status.DivergedQuarantines = n.log.ListDivergedQuarantines()
 	if view.Refusal != nil {
 		status.Reason = view.Refusal.Message
 	}

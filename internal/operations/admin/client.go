@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -58,6 +59,8 @@ type Client struct {
 	mutex sync.Mutex
 	// configuration is the newest one seen. Its addresses replace the seeds.
 	configuration *topology.Configuration
+	// abandonedTerms holds, by name, the forced term of each node that reports its configuration as abandoned.
+	abandonedTerms map[string]ids.Term
 }
 
 // OpenClient is NewClient for the context file at contextPath.
@@ -98,10 +101,39 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) LearnConfiguration(offered *topology.Configuration) *topology.Configuration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if offered != nil && offered.Cluster == c.cluster && (c.configuration == nil || offered.Epoch > c.configuration.Epoch) {
+	if offered == nil || offered.Cluster != c.cluster {
+		return c.configuration
+	}
+	isAbandoned, wasAbandoned := c.isAbandonedLocked(offered), c.isAbandonedLocked(c.configuration)
+	if c.configuration == nil || wasAbandoned && !isAbandoned || wasAbandoned == isAbandoned && offered.Epoch > c.configuration.Epoch {
 		c.configuration = offered
 	}
 	return c.configuration
+}
+
+// recordAbandonment notes whether the witnesses have told node that they follow another override.
+func (c *Client) recordAbandonment(node *wire.NodeStatus) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.abandonedTerms == nil {
+		c.abandonedTerms = map[string]ids.Term{}
+	}
+	if node.IsAbandoned {
+		c.abandonedTerms[node.Name] = node.Report.ForcedTerm
+	} else if node.Report.Confirmed {
+		delete(c.abandonedTerms, node.Name)
+	}
+}
+
+// isAbandoned reports whether configuration, which may be nil, has the forced term of an abandoned node.
+func (c *Client) isAbandoned(configuration *topology.Configuration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isAbandonedLocked(configuration)
+}
+
+func (c *Client) isAbandonedLocked(configuration *topology.Configuration) bool {
+	return configuration != nil && slices.Contains(slices.Collect(maps.Values(c.abandonedTerms)), configuration.ForcedTerm)
 }
 
 // ResponseError is an error response of the HTTP API.

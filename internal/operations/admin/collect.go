@@ -27,6 +27,14 @@ func (c *Client) collectStatus(ctx context.Context, isSufficient func(*Status) b
 }
 
 func (c *Client) collectStatusWithin(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
+	status, err := c.runStatusRound(ctx, replyTimeout, isSufficient)
+	if err == nil && c.isAbandoned(status.Configuration) { // The replies omitted the current configuration, whose epoch is lower.
+		return c.runStatusRound(ctx, replyTimeout, isSufficient)
+	}
+	return status, err
+}
+
+func (c *Client) runStatusRound(ctx context.Context, replyTimeout time.Duration, isSufficient func(*Status) bool) (*Status, error) {
 	round := &statusRound{
 		client: c, timeout: replyTimeout, replies: replySet{}, requested: map[wire.Endpoint]bool{},
 		arrivals: make(chan arrival), done: make(chan struct{}),
@@ -120,12 +128,15 @@ func (r *statusRound) finish(configuration *topology.Configuration) (*Status, er
 
 func (c *Client) fetchProcessStatus(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint) (*ProcessStatus, error) {
 	path := PathProcess
-	if known := c.LearnConfiguration(nil); known != nil {
+	if known := c.LearnConfiguration(nil); known != nil && !c.isAbandoned(known) {
 		path = fmt.Sprintf("%s?known_epoch=%d", path, known.Epoch)
 	}
 	process := &ProcessStatus{}
 	if err := c.callEndpoint(ctx, timeout, endpoint.Address, path, nil, process); err != nil {
 		return nil, err
+	}
+	if process.Node != nil {
+		c.recordAbandonment(process.Node)
 	}
 	c.LearnConfiguration(process.Configuration)
 	if process.Name != endpoint.Name {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -65,6 +66,9 @@ func (c *Cluster) recordProgress(now time.Time) {
 
 // learnLocation adopts location if it is from a newer epoch.
 func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
+	if location.IsAbandoned {
+		c.forgetTerm(location.Term)
+	}
 	if location.Epoch <= c.view.Load().Epoch || len(location.Members) == 0 {
 		return
 	}
@@ -99,6 +103,16 @@ func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 		add(seed)
 	}
 	c.view.Store(next)
+}
+
+// forgetTerm lets any location replace the view, if that is of term. The current epoch is lower than an abandoned one.
+func (c *Cluster) forgetTerm(term ids.Term) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if next := *c.view.Load(); next.Term == term {
+		next.Epoch, next.Term = 0, 0
+		c.view.Store(&next)
+	}
 }
 
 // FindEndpoint returns the candidate with that name.

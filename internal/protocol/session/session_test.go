@@ -148,3 +148,15 @@ func TestOnlyTheTargetOfASwitchoverIsWatched(t *testing.T) {
 		require.Equal(t, "watched nodes", f.watched, []string{target})
 	}
 }
+
+func TestSessionLeavesAnAbandonedTermForALowerOne(t *testing.T) {
+	f, current := newFixture(t), wire.Endpoint{Name: "current"}
+	f.HandleConnected(f.opened[0])
+	f.HandleLocation(f.opened[0], &wire.Location{Epoch: 90, Term: 90, Members: []wire.MemberLocation{{Endpoint: testEndpoint}, {Endpoint: current}}})
+	f.HandleLocation(f.opened[0], &wire.Location{Term: 90, IsAbandoned: true})
+	f.advanceClock(time.Second)
+	link := f.findLink(current.Name)
+	f.HandleConnected(link)
+	f.HandleLocation(link, &wire.Location{Epoch: 50, Term: 50, IsPrimary: true, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: current}}})
+	require.Equal(t, "whether appends go to the primary of term 50", f.active == link, true)
+}

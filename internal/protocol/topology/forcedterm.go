@@ -21,6 +21,12 @@ func (c *Configuration) IncludesForcedTerm(term ids.Term) bool {
 	return IncludesForcedTerm(c.ListForcedTerms(), term)
 }
 
+// ProvesForcedTerm is IncludesForcedTerm, except that it is false for a term that predates EarlierForcedTerms,
+// which may be that of a separate override by a release without that list.
+func (c *Configuration) ProvesForcedTerm(term ids.Term) bool {
+	return term == 0 || term == c.ForcedTerm || slices.Contains(c.EarlierForcedTerms, term)
+}
+
 // ListForcedTerms returns the known ForcedTerm values of c and its predecessors, in ascending order.
 func (c *Configuration) ListForcedTerms() []ids.Term {
 	return append(slices.Clip(c.EarlierForcedTerms), c.ForcedTerm)

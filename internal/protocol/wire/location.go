@@ -33,6 +33,8 @@ type Location struct {
 	Term  ids.Term  `json:"term"`
 	// IsPrimary is true if the answering process leads Term.
 	IsPrimary bool `json:"is_primary,omitempty"`
+	// IsAbandoned is true if the witnesses follow an override that Term lacks. Only Term is set then.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 	// Members starts with the commit set: the primary, then its successors in
 	// order. It is empty if the node knows no configuration.
 	Members   []MemberLocation `json:"members"`

@@ -34,6 +34,8 @@ type NodeStatus struct {
 	MaintenanceError string `json:"maintenance_error,omitempty"`
 	// TornTails lists what recoveries have cut off a log that no peer's log then continued.
 	TornTails []TornTail `json:"torn_tails,omitempty"`
+	// DivergedQuarantines lists the directories with log that an override gave up.
+	DivergedQuarantines []string `json:"diverged_quarantines,omitempty"`
 	// Copy is the log that the node has. It is zero
 	// unless the node is a confirmed member.
 	Copy     topology.Copy  `json:"copy,omitzero"`

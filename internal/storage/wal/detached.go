@@ -202,7 +202,7 @@ func (l *Log) CutDetached(terms record.TermHistory, limit ids.Position) (quarant
 	}
 	removal := truncation{first: view.detached[0].segments[0].start.Position}
 	if hasDiverged, _ := l.CheckDetached(terms, limit); hasDiverged {
-		if removal.quarantineName, err = l.createQuarantine("diverged"); err != nil {
+		if removal.quarantineName, err = l.createQuarantine(LabelDiverged); err != nil {
 			return "", fmt.Errorf("quarantine a detached range: %w", err)
 		}
 	}

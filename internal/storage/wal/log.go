@@ -156,6 +156,9 @@ type Log struct {
 	space      space
 	tornTails  []TornTail
 	failure    error
+	// diverged holds the paths of ListDivergedQuarantines. If hasNoDiverged is true, maintenance need not look for any.
+	diverged      []string
+	hasNoDiverged bool
 }
 
 // GetID returns the log's ID in its store.

@@ -30,7 +30,7 @@ func (s *Store) Maintain() (more bool, err error) {
 	run(s.logs, func(l *Log, _ *snapshot) (bool, error) { return false, l.checkDirectory() }, (*Log).reclaimFiles, (*Log).shrinkSegment)
 	// The journal is in the directory of the first log.
 	run(s.logs[:1], func(*Log, *snapshot) (bool, error) { return false, s.refreshSpace() }, (*Log).prepareJournal, (*Log).resizeBallast)
-	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails)
+	run(s.logs, (*Log).storeStartFence, (*Log).prepareSpare, (*Log).shrinkDoublewrite, (*Log).pruneTornTails, (*Log).refreshDiverged)
 	s.divideCache()
 	lastError := err
 	s.maintenanceError.Store(&lastError)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,6 +17,9 @@ import (
 )
 
 const maxLabelBytes = 100
+
+// LabelDiverged is the label of a quarantine whose log an override gave up.
+const LabelDiverged = "diverged"
 
 var unsafeLabelCharacters = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
 
@@ -137,9 +141,37 @@ func (l *Log) syncQuarantine(name string) error {
 
 // finishQuarantine returns the directory that has received the files.
 func (l *Log) finishQuarantine(name string) string {
+	l.mutex.Lock()
+	l.hasNoDiverged = false
+	l.mutex.Unlock()
 	if _, err := l.fs.List(l.getInnerQuarantinePath(name)); err != nil {
 		return l.getQuarantinePath(name)
 	}
 	_ = l.fs.Remove(l.getQuarantinePath(name)) // An empty directory does no harm.
 	return l.getInnerQuarantinePath(name)
+}
+
+// ListDivergedQuarantines returns, without I/O, the directories with LabelDiverged as of the last Maintain.
+func (l *Log) ListDivergedQuarantines() []string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.diverged
+}
+
+func (l *Log) refreshDiverged(*snapshot) (bool, error) {
+	l.mutex.Lock()
+	isDue := !l.hasNoDiverged
+	l.mutex.Unlock()
+	if !isDue {
+		return false, nil
+	}
+	paths, err := listQuarantines(l.fs, l.getQuarantinePath(""), l.getInnerQuarantinePath(""))
+	if err != nil {
+		return false, fmt.Errorf("list the quarantines: %w", err)
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, "-"+LabelDiverged) })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.diverged, l.hasNoDiverged = paths, len(paths) == 0
+	return false, nil
 }
