@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -110,52 +108,10 @@ func (c *Core) tickAuthority() {
 		}
 		return
 	}
-	c.adoptCommittedVoters(c.authority.reported)
+	c.countPendingVoters()
 	if c.authority.leaderlessTicks++; c.authority.leaderlessTicks%membershipPollTicks == 1 {
 		for _, endpoint := range c.listKnownWitnesses() {
 			c.pollMembership(endpoint)
-		}
-		if c.findUnappliedVoters() != nil {
-			for _, member := range c.getConfiguration().ListMembersInOrder() {
-				c.options.Send(getMemberEndpoint(member), &wire.Control{Poll: &wire.Poll{Epoch: c.getConfiguration().Epoch, Nonce: c.newNonce()}})
-			}
-		}
-	}
-}
-
-// findUnappliedVoters returns the next epoch in this witness's log, if it has no leader and that epoch changes the witnesses, or nil.
-func (c *Core) findUnappliedVoters() *topology.Configuration {
-	if c.group == nil || c.findLeader() != nil {
-		return nil
-	}
-	for _, entry := range c.replica.listUnappliedEntries() {
-		if entry.GetType() != raftpb.EntryConfChangeV2 {
-			continue
-		}
-		if decoded, err := decodeCommand(entry); err == nil && decoded.Transition != nil && decoded.Transition.Entry.Change.IfEpoch == c.getConfiguration().Epoch {
-			return decoded.Transition.Configuration
-		}
-	}
-	return nil
-}
-
-// adoptCommittedVoters lets Raft count the voters of the next epoch in the log, if committed, which may be nil, is that epoch.
-// Otherwise the loss of the only witness that has applied it could leave a majority of them without a leader for ever.
-// The entry stays unapplied: it may be a copy from an earlier Raft term, which the elected leader replaces.
-func (c *Core) adoptCommittedVoters(committed *topology.Configuration) {
-	next := c.findUnappliedVoters()
-	if next == nil || next.FindWitness(c.group.id) == nil {
-		return
-	}
-	applied := c.getConfiguration()
-	// If every majority includes this witness, every later leader has the entry, so no proof is needed.
-	wasNeeded := applied.GetMajority() == applied.CountVoters() && !applied.FindWitness(c.group.id).Learner
-	if !wasNeeded && (committed == nil || committed.Cluster != c.options.Cluster || committed.Epoch != next.Epoch || !slices.Equal(committed.Witnesses, next.Witnesses)) {
-		return
-	}
-	for _, change := range diffWitnesses(applied, next) {
-		if change.GetType() != raftpb.ConfChangeAddLearnerNode { // The others have no effect when they are applied again.
-			c.group.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
 		}
 	}
 }

@@ -37,7 +37,8 @@ type group struct {
 	election      electionTimer
 	snapshotIndex uint64
 	// leaderSeenAt is the last tick with a leader, or else when this witness joined.
-	leaderSeenAt time.Time
+	leaderSeenAt  time.Time
+	pendingVoters *pendingVoters
 }
 
 type peer struct {
@@ -147,6 +148,7 @@ func (c *Core) handleReady() error {
 		return fmt.Errorf("store Raft state: %w", err)
 	}
 	c.sendRaftMessages(ready.Messages, true)
+	c.reviewPendingVoters(!raft.IsEmptySnap(ready.Snapshot))
 	for _, entry := range ready.CommittedEntries {
 		if err := c.applyEntry(entry); err != nil {
 			return err
@@ -239,10 +241,8 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 		return err
 	}
 	if current := c.getConfiguration(); current != previous {
-		// One at a time: Raft would take several at once as a joint consensus.
-		for _, change := range diffWitnesses(previous, current) {
-			c.group.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
-		}
+		c.applyRaftChanges(diffWitnesses(previous, current)...) // Those of pendingVoters have no second effect.
+		c.group.pendingVoters = nil
 		c.group.addPeers(current)
 		c.logger.Info("committed a configuration", "epoch", current.Epoch, "term", current.Term, "change", applied.Transition.Entry.Summary)
 		c.markSubmissionsCommitted(previous, applied.Transition.Entry)
@@ -253,12 +253,23 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
+// applyRaftChanges applies one at a time: Raft would take several at once as a joint consensus.
+func (c *Core) applyRaftChanges(changes ...*raftpb.ConfChangeSingle) {
+	for _, change := range changes {
+		c.group.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+	}
+}
+
+func newRaftChange(kind raftpb.ConfChangeType, id ids.WitnessID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))}
+}
+
 // diffWitnesses returns the Raft membership changes between two configurations.
 // topology.Apply changes at most one voter.
 func diffWitnesses(previous, current *topology.Configuration) []*raftpb.ConfChangeSingle {
 	var changes []*raftpb.ConfChangeSingle
 	add := func(kind raftpb.ConfChangeType, id ids.WitnessID) {
-		changes = append(changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+		changes = append(changes, newRaftChange(kind, id))
 	}
 	for _, witness := range current.Witnesses {
 		if old := previous.FindWitness(witness.ID); old == nil {

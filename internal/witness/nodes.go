@@ -22,7 +22,6 @@ func (c *Core) handleNodeMessage(from wire.Peer, control *wire.Control) {
 		c.relayReport(from.Name, control.ProbeReply)
 	case control.Announce != nil && control.Announce.Configuration != nil:
 		c.recordNodeConfiguration(control.Announce.Configuration)
-		c.adoptCommittedVoters(control.Announce.Configuration)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // loseLeaderAfterPromotion makes w3 the third voter, and empties the disk of w1, the only witness that has applied that.
@@ -52,16 +53,29 @@ func TestPromotionThatNoOtherProcessLearnedOfLeavesAMajority(t *testing.T) {
 }
 
 func TestRemovalThatNoOtherProcessLearnedOfLeavesAMajority(t *testing.T) {
-	c := loseLeaderAfterRemoval(t, 1, false)
-	var err error
-	if c.runFor(10 * time.Second); c.findLeader() == "" {
-		err = errors.New("the witnesses have no leader")
+	for seed := range uint64(20) {
+		c := loseLeaderAfterRemoval(t, seed, false)
+		c.waitUntil("w2 or w3 leads", 5*time.Second, func() bool { return c.findLeader() != "" })
+		c.restartWithEmptyDisk("w1")
+		c.waitUntil("every witness votes", 10*time.Second, c.isHealthy)
 	}
-	c.restartWithEmptyDisk("w1")
+}
+
+func TestWitnessStopsCountingTheVotersOfAReplacedEntry(t *testing.T) {
+	c := newCluster(t, 1, "main", "east", "east", "west")
+	c.waitUntil("w1 leads", 20*time.Second, func() bool { return c.isHealthy() && c.findLeader() == "w1" })
+	c.runFor(time.Second)
+	isolated := c.hosts["w1"].core
+	countRaftVoters := func() int { return len(isolated.group.node.Status().Config.Voters.IDs()) }
+	c.blockLinks([]string{"w1"}, c.witnesses)
+	forward := &topology.Change{Kind: topology.KindRemoveWitness, Name: "w4", IfEpoch: c.newest.Epoch}
+	c.deliverControl(c.hosts["w2"], c.hosts["w1"], encodeJSON(&wire.Control{Witness: encodeJSON(message{Forward: forward})}))
+	c.runFor(4 * time.Second)
+	require.Equal(t, "the voters that w1 counts without a leader", countRaftVoters(), 3)
+	clear(c.blocked)
 	c.runFor(2 * time.Second)
-	c.waiveRestartRule("w1")
-	c.waitUntil("every witness votes", 10*time.Second, c.isHealthy)
-	knownbug.ExpectFailure(t, "A witness lost during a change of the voters can stop the others", "no leader", err)
+	require.Equal(t, "the committed voters", c.newest.CountVoters(), 4)
+	require.Equal(t, "the voters that w1 counts after its entry was replaced", countRaftVoters(), 4)
 }
 
 // restartAfterSecondRestore commits an epoch, and restarts every witness at once. It reports whether they then halt.

@@ -23,15 +23,6 @@ func (s *simulation) recordDataLoss(faultTarget *host) {
 	faultTarget.disk.hasRegressed, faultTarget.lostDataIn = true, s.getNewest().Epoch
 	if faultTarget.kind == kindNode {
 		s.hasLostDisk = true
-		return
-	}
-	newest := s.getNewest()
-	for _, witness := range newest.Witnesses {
-		applied := s.getConfiguration(max(1, s.hostsByAddress[witness.Address].appliedEpoch))
-		if applied.CountVoters()-applied.GetMajority() < newest.CountVoters()-newest.GetMajority() ||
-			applied.HasProcess(faultTarget.Name, true) && !newest.HasProcess(faultTarget.Name, true) {
-			s.hasLostVoterInTransition = true
-		}
 	}
 }
 

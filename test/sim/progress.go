@@ -108,19 +108,11 @@ func (s *simulation) superviseCluster() {
 		}
 		// It names the nodes to start. A power cut may have made it forget that one was removed.
 		applyToEach(s.listMemberHosts(s.getConfiguration(max(1, w.core.GetStatus().Epoch))), (*host).startProcess)
-		if s.hasLostVoterMajority || s.hasLostVoterInTransition && !s.isNewestEpochOnAnyNode() {
+		if s.hasLostVoterMajority {
 			s.count("witness needed trust_disks")
 			w.runStep(w.trustDisks)
 		}
 	}
-}
-
-// isNewestEpochOnAnyNode reports whether a running member can tell the witnesses that the newest epoch is committed.
-func (s *simulation) isNewestEpochOnAnyNode() bool {
-	return slices.ContainsFunc(s.listMemberHosts(s.getNewest()), func(h *host) bool {
-		n := h.getNode()
-		return n != nil && n.configuration != nil && n.configuration.Epoch == s.getNewest().Epoch
-	})
 }
 
 // repeatOverride is for an appointee that died before it had flushed its log.

@@ -59,9 +59,6 @@ type simulation struct {
 	hasLostDisk         bool
 	hasSmallDisk        bool
 	mayHaveSingleCopy   bool
-	// hasLostVoterInTransition is set when a witness loses data while others
-	// still count the voters of an earlier epoch.
-	hasLostVoterInTransition bool
 	// hasLostVoterMajority is set when a demotion leaves no majority of the voters with intact disks.
 	hasLostVoterMajority bool
 }
