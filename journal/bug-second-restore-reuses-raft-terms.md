@@ -5,9 +5,9 @@
 - **Cause:** a restore derives its Raft term from the epoch, so the earlier restore's log had the higher term.
 - **Fix:** the restart rule passes over a log that lacks an epoch which another has applied. Within one Raft history that is never the newest log.
   A witness flushes the commit index of the first epoch after a restore before it applies that, so a power cut does not hide it.
-- **What remains:** the only witness that has applied that epoch loses its disk, and all others restart. They then halt, as before, and lose nothing.
-  Their reports equal those of one Raft history in which an entry reached a majority uncommitted, and a later leader lacked it. There the higher term must win, since its entries may be
-  committed with a disk that has since been rolled back. A time of the restore in its Raft term would separate the two cases. But two operators who restore at once would then
-  give the witnesses different logs, and the higher could replace a committed epoch. It was not attempted, so this case is open.
-  `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochThatOnlyALostLeaderApplied` is expected to fail.
-- **Test:** `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch`, `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochAfterAPowerCut`.
+- **Second fix:** that missed an epoch which only a lost leader had applied. So the first leader after a restore commits an ID, and proposes no change before it is applied.
+  Every disk that holds a change then has that ID. Among disks at one epoch, the restart rule follows the ID that more of them have, since the later restore emptied a majority.
+- **Rejected:** an ID or a time from the operator's command. Two operators who restore at once would give one Raft history two of them, and a clock can be set back.
+- **Cost:** version 5 of the witness file, which an earlier release refuses. A restore by an earlier release has no ID, and only the first rule applies to it.
+- **Test:** `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceACommittedEpoch`, `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochAfterAPowerCut`,
+  `witness.TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochThatOnlyALostLeaderApplied`.

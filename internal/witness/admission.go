@@ -39,6 +39,7 @@ func (c *Core) describeDisk() *diskReport {
 	report.LastTerm, report.LastIndex = c.replica.getLastEntryID()
 	report.Epoch, report.Witnesses = c.getConfiguration().Epoch, slices.Clone(c.getConfiguration().Witnesses)
 	report.LastEpoch, report.ForcedTerms = report.Epoch, c.getConfiguration().ListForcedTerms()
+	report.RestoreID = c.replica.RestoreID
 	for _, entry := range c.replica.listUnappliedEntries() {
 		if pending, err := decodeCommand(entry); err == nil && pending.Transition != nil {
 			report.Witnesses = mergeWitnesses(report.Witnesses, pending.Transition.Configuration.Witnesses)

@@ -26,16 +26,20 @@ type appliedSummary struct {
 	WaivedTerm  uint64     `json:"waived_term,omitempty"`
 	Epoch       ids.Epoch  `json:"epoch"`
 	ForcedTerms []ids.Term `json:"forced_terms"`
+	RestoreID   ids.BootID `json:"restore_id,omitempty"`
 }
 
 func (s *state) summarizeApplied() *appliedSummary {
-	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.Configuration.Epoch, s.Configuration.ListForcedTerms()}
+	return &appliedSummary{s.index, s.term, s.WaivedTerm, s.Configuration.Epoch, s.Configuration.ListForcedTerms(), s.RestoreID}
 }
 
 // divergesFrom reports whether neither of s and other can be a prefix of the other. It is false if other is nil.
 func (s *state) divergesFrom(other *appliedSummary) bool {
 	if other == nil || len(other.ForcedTerms) == 0 {
 		return false
+	}
+	if s.RestoreID != "" && other.RestoreID != "" && s.RestoreID != other.RestoreID {
+		return true
 	}
 	own, order := s.Configuration, cmp.Compare(s.index, other.Index)
 	for _, fieldOrder := range []int{cmp.Compare(s.term, other.Term), cmp.Compare(s.WaivedTerm, other.WaivedTerm), cmp.Compare(own.Epoch, other.Epoch)} {

@@ -52,7 +52,8 @@ func (l *leadership) beginEpoch() {
 
 // canProposeChange reports whether the applied configuration is the last one in the log.
 func (c *Core) canProposeChange() bool {
-	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch && !c.isAwaitingEpochSurvey()
+	return c.isLeader() && c.replica.term == c.group.term && !c.leadership.changeInFlight && !c.checkingEpoch &&
+		!c.isAwaitingEpochSurvey() && !c.replica.NeedsRestoreID
 }
 
 // proposeChange proposes a change if that is possible now. Every caller tries
@@ -117,6 +118,7 @@ func (c *Core) tickLeadership() {
 	}
 	c.expireSnapshots()
 	c.recordSavedOffset()
+	c.proposeRestoreID()
 	c.advanceEpochSurvey()
 	c.promoteLearner()
 	c.repeatLostRemoval()

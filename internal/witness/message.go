@@ -69,6 +69,8 @@ type diskReport struct {
 	LastEpoch ids.Epoch `json:"last_epoch,omitempty"`
 	// ForcedTerms is Configuration.ListForcedTerms of the applied configuration. An earlier release leaves it empty.
 	ForcedTerms []ids.Term `json:"forced_terms,omitempty"`
+	// RestoreID is that of the applied state.
+	RestoreID ids.BootID `json:"restore_id,omitempty"`
 	// Witnesses marks as a voter every witness that is one in the applied
 	// configuration, or in any later one in the log.
 	Witnesses []topology.Witness `json:"witnesses,omitempty"`

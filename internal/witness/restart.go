@@ -116,7 +116,7 @@ func (c *Core) findNewestReport() string {
 	})
 }
 
-// lacksCommittedEpoch reports whether another log has applied an epoch that this one lacks. Its Raft term can be
+// lacksCommittedEpoch reports whether another log has, or may have, a committed epoch that this one lacks. Its Raft term can be
 // the higher one even so, if it is from an earlier restore of the same epoch.
 func (c *Core) lacksCommittedEpoch(report *diskReport) bool {
 	for _, other := range c.restart.reports {
@@ -124,7 +124,7 @@ func (c *Core) lacksCommittedEpoch(report *diskReport) bool {
 			return true
 		}
 	}
-	return c.followsAbandonedOverride(report)
+	return c.followsAbandonedOverride(report) || c.followsEarlierRestore(report)
 }
 
 // followsAbandonedOverride reports whether more disks follow a separate override than that of report.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -38,7 +39,7 @@ func (c *Core) RestoreConfiguration(now time.Time, restored *topology.Configurat
 		return false, err
 	}
 	position := uint64(restored.Epoch-restored.SkippedEpochCount) << restoredEpochShift
-	first := &state{Configuration: restored, MayLackEpochs: true, index: position, term: position}
+	first := &state{Configuration: restored, MayLackEpochs: true, NeedsRestoreID: true, index: position, term: position}
 	first.appendHistory(topology.HistoryEntry{
 		Epoch: restored.Epoch, Term: restored.Term, Change: topology.Change{Kind: topology.KindAdopt, Actor: actor},
 		Summary: fmt.Sprintf("restored epoch %d from a data node; the witnesses had lost their disks and the earlier history", restored.Epoch),
@@ -64,4 +65,28 @@ func (c *Core) checkRestored(restored *topology.Configuration) error {
 		return topology.Refuse("epoch %d is invalid: %v", restored.Epoch, err)
 	}
 	return nil
+}
+
+// proposeRestoreID separates this Raft history from that of an earlier restore of the same epoch, whose terms can be higher.
+// Raft chooses the ID, so concurrent restores get the same one. No change is proposed before it is applied.
+func (c *Core) proposeRestoreID() {
+	if c.replica.NeedsRestoreID {
+		c.proposeCommand(command{RestoreID: c.options.Boot})
+	}
+}
+
+// followsEarlierRestore reports whether more disks with the epoch of report have another RestoreID. The later restore emptied a majority.
+func (c *Core) followsEarlierRestore(report *diskReport) bool {
+	diskCounts := map[ids.BootID]int{}
+	for _, other := range c.restart.reports {
+		if other.RestoreID != "" && other.Epoch == report.Epoch && !c.followsAbandonedOverride(other) {
+			diskCounts[other.RestoreID]++
+		}
+	}
+	for _, count := range diskCounts {
+		if report.RestoreID != "" && count > diskCounts[report.RestoreID] {
+			return true
+		}
+	}
+	return false
 }

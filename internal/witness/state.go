@@ -30,6 +30,8 @@ type command struct {
 	WaivedTerm uint64 `json:"waived_term,omitempty"`
 	// HasAllEpochs says that every member has reported, and none knows a later epoch.
 	HasAllEpochs bool `json:"has_all_epochs,omitempty"`
+	// RestoreID names the Raft history that a restore began, unless an earlier entry has.
+	RestoreID ids.BootID `json:"restore_id,omitempty"`
 }
 
 // transition carries the result of topology.Apply and not only its input, so
@@ -63,6 +65,9 @@ type state struct {
 	// MayLackEpochs is true from an override of the witnesses' disks; see lostepochs.go. WaivedTerm is the latest command's.
 	MayLackEpochs bool   `json:"may_lack_epochs,omitempty"`
 	WaivedTerm    uint64 `json:"waived_term,omitempty"`
+	// NeedsRestoreID is true from a restore until RestoreID is set; see restore.go.
+	NeedsRestoreID bool       `json:"needs_restore_id,omitempty"`
+	RestoreID      ids.BootID `json:"restore_id,omitempty"`
 	// GroupKey is the private key of Configuration.WitnessKey. It never leaves the witnesses.
 	GroupKey ed25519.PrivateKey `json:"group_key,omitempty"`
 
@@ -147,6 +152,8 @@ func (s *state) applyEntry(entry *raftpb.Entry) (command, error) {
 		s.WaivedTerm, s.MayLackEpochs = decoded.WaivedTerm, true
 	case decoded.HasAllEpochs:
 		s.MayLackEpochs = false
+	case decoded.RestoreID != "" && s.NeedsRestoreID:
+		s.RestoreID, s.NeedsRestoreID = decoded.RestoreID, false
 	}
 	return decoded, nil
 }

@@ -26,8 +26,8 @@ import (
 // older disk, which the restart rule already assumes that every disk may be.
 const (
 	// FormatVersion is the version of the witness's file. Later ones have the framing of
-	// version 2, and each has fields in the configuration that an earlier reader would drop.
-	FormatVersion = 4
+	// version 2, and each has fields that an earlier reader would drop.
+	FormatVersion = 5
 
 	fileMagic    = "epochlog witness"
 	logFileName  = "raft.log"

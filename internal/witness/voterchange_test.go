@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -99,11 +97,9 @@ func TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochAfterAPowerCut(t *testing.T)
 }
 
 func TestDiskOfAnEarlierRestoreDoesNotReplaceAnEpochThatOnlyALostLeaderApplied(t *testing.T) {
-	var err error
-	if restartAfterSecondRestore(t, 1, true) {
-		err = errors.New("the witnesses halted")
+	for seed := range uint64(8) {
+		require.Equal(t, "whether the witnesses halted", restartAfterSecondRestore(t, seed, true), false)
 	}
-	knownbug.ExpectFailure(t, "A witness disk from an earlier restore can halt the witnesses", "halted", err)
 }
 
 func TestAdoptionDefersAWitnessThatConflictsWithARemovedOne(t *testing.T) {
