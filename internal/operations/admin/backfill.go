@@ -78,7 +78,7 @@ func (l *findingList) diagnoseHistory(status *Status) {
 	}
 	var scarce []string
 	requiredCount := status.Configuration.Policy.SyncStandbys + 1
-	for _, part := range status.listCoverage(status.findPolicyFirst(), status.MinSavedOffset) {
+	for _, part := range status.listCoverage(status.findPolicyFirst(), status.MinSavedOffset, topology.ArchiveHolder) {
 		if len(part.holders) > 0 && len(part.holders) < requiredCount && part.End < status.MinSavedOffset { // The commit set has the end.
 			scarce = append(scarce, part.String())
 		}
@@ -169,15 +169,15 @@ func (r coveredRange) String() string {
 	return fmt.Sprintf("%s (%s)", topology.FormatRanges([]topology.OffsetRange{r.OffsetRange}), formatNames(r.holders))
 }
 
-// listCoverage cuts the offsets from first to end wherever their holders change.
-func (s *Status) listCoverage(first, end ids.Offset) (parts []coveredRange) {
+// listCoverage cuts the offsets from first to end wherever their holders change. subject is that of listCopies.
+func (s *Status) listCoverage(first, end ids.Offset, subject ids.MemberID) (parts []coveredRange) {
 	var held []coveredRange
 	bounds := []ids.Offset{first, end}
 	addHolder := func(name string, stored topology.OffsetRange) {
 		held = append(held, coveredRange{stored, []string{name}})
 		bounds = append(bounds, min(max(stored.First, first), end), min(max(stored.End, first), end))
 	}
-	for _, entry := range s.listCopies(topology.ArchiveHolder) {
+	for _, entry := range s.listCopies(subject) {
 		name := "the archive"
 		if member := s.Configuration.FindMember(entry.Member); member != nil {
 			name = member.Name
@@ -213,17 +213,27 @@ func (p planner) describeSurvivingHistory(end ids.Offset) {
 	if archivedEnd := archived.GetEnd().Offset; archivedEnd > end {
 		p.addRisk("the archive has the log up to offset %d, which this gives up from offset %d on; 'epochlog init --from-archive' keeps it", archivedEnd, end)
 	}
-	for index, part := range p.status.listCoverage(0, end) {
+	appointee := p.next.Primary().Member // Its log becomes the saved one, whatever its last term.
+	for index, part := range p.status.listCoverage(0, end, appointee) {
 		switch run, isArchived := archived.FindOffset(part.First); {
 		case len(part.holders) > 0:
 			p.addNote("kept: %s", part)
 		case isArchived && part.End <= run.End.Offset:
 			p.addNote("kept: %s", coveredRange{part.OffsetRange, []string{"the archive"}})
+		case p.isInDamagedSegments(appointee, part.OffsetRange):
+			p.addRisk("only the damaged segments of the new primary have %s; their intact records are kept", topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
 		case index > 0 || part.End > policyFirst:
 			p.addRisk("no reachable node has %s; they are read and copied again only if a node that has them returns",
 				topology.FormatRanges([]topology.OffsetRange{part.OffsetRange}))
 		}
 	}
+}
+
+func (p planner) isInDamagedSegments(member ids.MemberID, offsets topology.OffsetRange) bool {
+	return slices.ContainsFunc(p.status.listCopies(member), func(entry topology.Copy) bool {
+		run, isFound := entry.Damaged.FindOffset(offsets.First)
+		return entry.Member == member && isFound && offsets.End <= run.End.Offset
+	})
 }
 
 // estimateCopyBytes returns the log that a member with window copies, at most.

@@ -27,6 +27,7 @@ func newCoverageStatus() *Status {
 
 func TestOverrideShowsRangesAndGaps(t *testing.T) {
 	plan := planner{Outcome: &Outcome{}, status: newCoverageStatus()}
+	plan.next = plan.status.Configuration
 	plan.status.primary = &wire.NodeStatus{Primary: &wire.PrimaryStatus{ArchiveCopy: &topology.Copy{Ranges: ids.RangeSet{newRange(100, 400)}}}}
 	plan.describeSurvivingHistory(1000)
 	expectEqual(t, "notes", "kept: offsets 100 to 299 (east-2, the archive); kept: offsets 300 to 399 (the archive); "+
@@ -34,6 +35,28 @@ func TestOverrideShowsRangesAndGaps(t *testing.T) {
 	if len(plan.Risks) != 1 || !strings.HasPrefix(plan.Risks[0], "no reachable node has offsets 400 to 599;") {
 		t.Errorf("the risks are %q, expected the gap", plan.Risks)
 	}
+}
+
+func TestOverrideCountsTheIntactSegmentsOfItsAppointee(t *testing.T) {
+	for name, alterStatus := range map[string]func(*Status){
+		"damaged":                    func(status *Status) { status.Members[0].node.Report.Damaged = true },
+		"before an earlier override": func(status *Status) { status.Configuration.ForcedTerm = 9 },
+	} {
+		status := newCoverageStatus()
+		status.Members = status.Members[:1]
+		alterStatus(status)
+		plan := planner{Outcome: &Outcome{}, status: status, next: status.Configuration}
+		plan.describeSurvivingHistory(1000)
+		expectEqual(t, "notes for a log that is "+name, "kept: offsets 900 to 999 (east-1)", strings.Join(plan.Notes, "; "))
+	}
+}
+
+func TestOverrideCallsNoDamagedSegmentMissing(t *testing.T) {
+	status := newCoverageStatus()
+	status.Members[0].node.Copy.Damaged = ids.RangeSet{newRange(300, 900)}
+	plan := planner{Outcome: &Outcome{}, status: status, next: status.Configuration}
+	plan.describeSurvivingHistory(1000)
+	expectEqual(t, "risks", "only the damaged segments of the new primary have offsets 300 to 599; their intact records are kept", strings.Join(plan.Risks, "; "))
 }
 
 func TestStatusNamesTheRangesWithTooFewCopies(t *testing.T) {

@@ -313,7 +313,7 @@ func (p planner) describeOverride() {
 		p.addRisk("%s", warning)
 	}
 	if appointee := p.status.FindMember(evidence.Appointee); appointee != nil && appointee.node != nil && appointee.node.Report.Damaged {
-		p.addRisk("the log of %s is damaged, and counts as no copy below; only its damaged batches, which 'epochlog verify' lists, need another node", evidence.Appointee)
+		p.addRisk("the log of %s is damaged; only its damaged batches, which 'epochlog verify' lists, need another node", evidence.Appointee)
 	}
 	p.describeSurvivingHistory(evidence.EndOffset)
 	p.addNote("a node that returns quarantines the log that diverges from the new term")
