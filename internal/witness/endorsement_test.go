@@ -38,3 +38,13 @@ func TestGroupKeySurvivesARestartAndIsReplacedAfterARestore(t *testing.T) {
 	c.restoreWitnessesFrom("main-1", c.witnesses)
 	commitAndVerify("2s", true)
 }
+
+func TestEmptyWitnessIgnoresAWitnessThatWasNeverAdded(t *testing.T) {
+	c := newHealthyCluster(t, 1)
+	c.blockLinks([]string{"w5"}, c.names)
+	c.restartWithEmptyDisk("w5")
+	c.runFor(2 * topology.IsolationTimeout)
+	empty, sender := c.hosts["w5"].core, wire.Peer{Endpoint: wire.Endpoint{Name: "spare"}, IsWitness: true}
+	require.NoError(t, empty.Step(c.now, sender, &wire.Control{Announce: &wire.Announce{Configuration: c.newest}}))
+	require.Equal(t, "the newest epoch that w5 knows", empty.getNewestKnownEpoch(), 0)
+}

@@ -120,7 +120,7 @@ func (c *Core) describeRestart() blocker {
 		return found
 	}
 	if c.needsConfiguration() {
-		return blocker{name + " has an empty disk, and reaches no witness that has a configuration", commandTrustDisks}
+		return blocker{name + " has an empty disk, and reaches no witness in its configuration file that has a configuration", commandTrustDisks}
 	}
 	if c.replica == nil {
 		found.description = name + " has an empty disk, and waits for a majority of the other witnesses to elect a leader"

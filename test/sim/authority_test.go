@@ -44,7 +44,13 @@ func TestNodeRejoinsAfterItsKnownPeersWereReplaced(t *testing.T) {
 				c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
 				c.waitFor("n7 is the primary", func() bool { return c.getPrimaryHost() == added })
 				c.runFor(2 * time.Second)
-				c.n6.startProcess()
+				if c.n6.startProcess(); isWiped { // It cannot tell the successors from witnesses that were never added.
+					c.runFor(3 * topology.IsolationTimeout)
+					c.require(c.n6.getNode().core.GetConfiguration() == nil, "n6 believed a witness that its file does not list")
+					c.n6.killProcess()
+					c.n6.seeds = c.listSeeds()
+					c.n6.startProcess()
+				}
 				c.waitForCatchUp(c.n6)
 			})
 		})

@@ -24,20 +24,17 @@ func TestOnlyAMemberWithALaterEpochRevokesTheNode(t *testing.T) {
 }
 
 func TestStaleNodeBelievesOnlyCurrentWitnesses(t *testing.T) {
-	isolated := NewPeers([]wire.Endpoint{{Name: "removed"}}, nil)
-	for now := time.Unix(1e9, 0); !isolated.IsIsolated(); now = now.Add(time.Second) {
-		isolated.PlanPoll(now, false, false, false)
+	var err error
+	if NewPeers([]wire.Endpoint{{Name: "removed"}}, nil).IsMember("removed", true) {
+		err = errors.New("an empty node believes a removed witness in its file")
 	}
-	for description, isBelieved := range map[string]bool{
-		"an empty, isolated node believes a witness that was never added": isolated.MayIntroduceMembers(wire.Peer{Endpoint: wire.Endpoint{Name: "unknown"}, IsWitness: true}),
-		"an empty node believes a removed witness in its file":            isolated.IsMember("removed", true),
-	} {
-		var err error
-		if isBelieved {
-			err = errors.New(description)
-		}
-		knownbug.ExpectFailure(t, "A client or process with stale files believes servers that are not members", "believes", err)
-	}
+	knownbug.ExpectFailure(t, "A client or process with stale files believes servers that are not members", "believes", err)
+}
+
+func TestEmptyNodeAcceptsOnlyItsSeeds(t *testing.T) {
+	peers := NewPeers([]wire.Endpoint{{Name: "seed"}}, nil)
+	require.Equal(t, "IsEndorsed for an unknown witness", peers.IsEndorsed("unknown", &wire.Announce{}), false)
+	require.Equal(t, "IsEndorsed for a seed", peers.IsEndorsed("seed", &wire.Announce{}), true)
 }
 
 func TestNodeWithoutTheWitnessKeyAcceptsOnlyItsSeeds(t *testing.T) {

@@ -29,6 +29,9 @@ func (n *Node) HandleControl(now time.Time, from wire.Peer, message *wire.Contro
 		n.handleAnnounce(now, message.Announce)
 	case message.Announce != nil && n.peers.MayIntroduceMembers(from) && n.peers.IsEndorsed(from.Name, message.Announce):
 		n.adoptConfiguration(now, message.Announce.Configuration) // The node knows no witness that could confirm it.
+	case message.Announce != nil && n.GetConfiguration() == nil && n.peers.IsIsolated() && !n.hasWarnedOfSeeds:
+		n.hasWarnedOfSeeds = true
+		n.logger.Warn("the disk is empty, and no witness of the configuration file answers; if they were replaced, list the current ones under [[witnesses]] and restart", "unlisted_witness", from.Name)
 	}
 }
 

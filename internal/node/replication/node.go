@@ -51,11 +51,13 @@ type Options struct {
 
 // Node is one process of a data node. It is not safe for concurrent use.
 type Node struct {
-	self   wire.Endpoint
-	boot   ids.BootID
-	peers  *authority.Peers
-	log    Log
-	logger *slog.Logger
+	self  wire.Endpoint
+	boot  ids.BootID
+	peers *authority.Peers
+	// hasWarnedOfSeeds is true once the node has logged that its file may list no current witness.
+	hasWarnedOfSeeds bool
+	log              Log
+	logger           *slog.Logger
 
 	identity Identity
 	halted   bool

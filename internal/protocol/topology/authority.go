@@ -30,10 +30,10 @@ func (c *Configuration) MayBeLaterWitness(name string, issuedAt time.Time) bool 
 	return issuedAt.After(c.WitnessRemovedAt)
 }
 
-// AcceptsEndorsement reports whether signature proves that the witness name was added. It is also true if c is nil,
-// since a process with an empty disk has nothing to lose, and could otherwise not rejoin.
+// AcceptsEndorsement reports whether signature proves that the witness name was added. It is false if c is nil:
+// a process with an empty disk is a member, so the others would accept from it what an unknown witness had announced.
 func (c *Configuration) AcceptsEndorsement(name string, signature []byte) bool {
-	return c == nil || len(c.WitnessKey) == ed25519.PublicKeySize && ed25519.Verify(c.WitnessKey, []byte(name), signature)
+	return c != nil && len(c.WitnessKey) == ed25519.PublicKeySize && ed25519.Verify(c.WitnessKey, []byte(name), signature)
 }
 
 // WasRemoved reports whether name is that of a remembered removed node or witness.
