@@ -11,6 +11,7 @@
   No rule can do better: a certificate that was issued before the revocation by a clock 30 minutes ahead has the same fields as one that a correct clock issues after it, and the second must work.
   A margin would refuse the renewal that follows a leaked key. A renewal stamped after the margin would escape the next revocation from another host, even with correct clocks.
   A certificate could name the revocation that it follows, but neither an external authority nor a copy that cannot reach the cluster knows of it.
+  Such a margin would also refuse for ever a renewal on a host that does not know of the revocation. The plan states the time up to which the revocation applies.
   `authority.TestRevocationByNameCoversACertificateThatIsNotListed` is expected to fail.
 - **Test:** `witness.TestRevokedSerialIsNormalizedOrRefused`, `pki.TestSerialThatAnEarlierReleaseStoredAsTypedIsRevoked`,
   `authority.TestWitnessRefusesToRevokeACertificateInUse`, `authority.TestRevocationByNameCoversACertificateFromAClockThatWasAhead`.

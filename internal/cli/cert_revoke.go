@@ -16,7 +16,8 @@ func newCertRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NAME | --serial SERIAL",
 		Short: "Refuse a certificate everywhere, and close its connections",
-		Long: `Revoke every certificate issued to NAME so far, or the one with a serial number.
+		Long: `Revoke the certificates of NAME that 'cert list' shows and any other whose time of
+issue has passed, or the one with a serial number.
 Each node and witness closes the certificate's connections as it learns of the
 new epoch. A revocation cannot be undone; 'cert renew' issues a new certificate.
 

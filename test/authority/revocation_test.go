@@ -74,7 +74,9 @@ func TestRevocationByNameCoversACertificateThatIsNotListed(t *testing.T) {
 	c := clustertest.Start(t, nil)
 	path := issueWithClockAhead(t, c, "reports", t.TempDir())
 	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDirectory(), "authority", "external")))
-	c.MustRun("", "cert", "revoke", "reports", "--yes")
+	if result := c.Run("", "cert", "revoke", "reports", "--yes"); result.Status != 0 || !strings.Contains(result.Stderr, "whose time of issue is before") {
+		t.Fatalf("the revocation got %v, expected success and the time up to which it applies", result)
+	}
 	awaitEpoch(t, c)
 	var err error
 	if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {

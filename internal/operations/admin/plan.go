@@ -97,6 +97,8 @@ func buildOutcome(status *Status, change topology.Change, result witness.Result)
 		plan.describeSwitchover()
 	case topology.KindSetDatabase:
 		plan.describeDatabaseChange()
+	case topology.KindRevoke:
+		plan.describeRevocation()
 	case topology.KindPauseFailover:
 		if !change.Until.IsZero() {
 			plan.addNote("if the primary fails before then, writes stop until 'epochlog failover resume'")

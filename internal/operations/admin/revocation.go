@@ -101,3 +101,13 @@ func identifyServer(ctx context.Context, client *http.Client, address string) (p
 	defer response.Body.Close()
 	return pki.IdentifyPeer(response.TLS)
 }
+
+// describeRevocation states what a revocation by name covers: nothing records every certificate of a name.
+func (p planner) describeRevocation() {
+	for _, revocation := range p.next.Revocations {
+		if name := revocation.Name; name != "" && name == p.change.Revocation.Name {
+			p.addNote("this covers the certificates of %s whose time of issue is before %s; revoke any other, as from a clock that was ahead, by its serial number",
+				name, revocation.IssuedBefore.Format(time.RFC3339))
+		}
+	}
+}
