@@ -19,3 +19,17 @@ func TestLeaderThatReachesNoStandbyStillAppointsOne(t *testing.T) {
 		require.Equal(t, "whether the appointee was in the commit set", before.IsInCommitSet(c.newest.Primary().Member), true)
 	}
 }
+
+func TestLaggingMinorityDelaysNoChange(t *testing.T) {
+	for seed := range uint64(4) {
+		c := newHealthyCluster(t, seed)
+		c.hosts["w4"].inboundDelay, c.hosts["w5"].inboundDelay = 3*time.Second, 8*time.Second
+		for index := range 100 {
+			start := c.now
+			_, err := c.submitRequest(c.findLeader(), newPolicyRequest(index+1))
+			require.NoError(t, err)
+			require.Equal(t, "whether the change took under 200 ms", c.now.Sub(start) < 200*time.Millisecond, true)
+			c.runFor(200 * time.Millisecond)
+		}
+	}
+}

@@ -143,3 +143,28 @@ func TestServersCommitAndRestart(t *testing.T) {
 		t.Errorf("unexpected history %+v", history)
 	}
 }
+
+// A process exits with status 0 if Serve returns nil.
+func TestRemovedWitnessServesUntilItsContextEnds(t *testing.T) {
+	paths := provisionWitnesses(t)
+	servers, stop := startServers(t, paths)
+	defer stop()
+	_, err := servers[0].Submit(t.Context(), witness.Request{Change: topology.Change{Kind: topology.KindRemoveWitness, Name: "process-3", Actor: "admin"}})
+	require.NoError(t, err)
+	for servers[2].GetStatus().State != witness.StateNotMember {
+		time.Sleep(witness.TickInterval)
+	}
+	_, err = servers[2].TrustDisks()
+	require.NoError(t, err) // It fails once Serve has returned.
+}
+
+func TestServeReportsAnAddressInUse(t *testing.T) {
+	process, err := config.LoadProcess(provisionWitnesses(t)[0])
+	require.NoError(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", process.Address)
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	server, err := witness.New(process, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.ErrorContains(t, server.Serve(t.Context(), nil), "address already in use")
+}
