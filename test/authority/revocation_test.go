@@ -74,7 +74,7 @@ func TestRevocationByNameCoversACertificateThatIsNotListed(t *testing.T) {
 	c := clustertest.Start(t, nil)
 	path := issueWithClockAhead(t, c, "reports", t.TempDir())
 	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDirectory(), "authority", "external")))
-	if result := c.Run("", "cert", "revoke", "reports", "--yes"); result.Status != 0 || !strings.Contains(result.Stderr, "whose time of issue is before") {
+	if result := c.Run("", "cert", "revoke", "reports", "--yes"); result.Status != 0 || !strings.Contains(result.Stdout, "whose time of issue is before") {
 		t.Fatalf("the revocation got %v, expected success and the time up to which it applies", result)
 	}
 	awaitEpoch(t, c)
