@@ -8,6 +8,6 @@
 
 **Fix.** The configuration keeps them as `former_ancestors`, which only the check of cursors reads.
 
-**Cost.** A cluster that changed its URL under an earlier release has lost the list. A later restore from the new URL inherits only this cluster's cursors.
+**Cost.** A cluster that changed its URL under an earlier release has lost the list. The [archive stores it too](bug-restore-drops-former-ancestors.md).
 
 **Test.** `topology.TestInheritedCursorsOutliveChangesOfTheArchive`

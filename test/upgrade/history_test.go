@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 )
 
 func TestArchiveHoldAndDetachedRangeOfEachReleaseOpenWhole(t *testing.T) {
-	for _, release := range []string{"9caaa5da337e", "12a52cf4b6b3"} {
+	for _, release := range []string{"9caaa5da337e", "12a52cf4b6b3", "fe98d9d5de45"} {
 		t.Run(release, func(t *testing.T) { expectHistoryOpensWhole(t, "testdata/"+release+"-history.tar.gz") })
 	}
 }
@@ -71,4 +72,5 @@ func expectHistoryOpensWhole(t *testing.T, fixturePath string) {
 	c.MustRun(formatRecords(savedEnd, 7500), "append")
 	c.Must(errors.Join(c.Kill("main", "east", "west"), c.Start("main", "east", "west")))
 	expectEverything(7500)
+	c.MustRun("", "archive", "show", "file://"+filepath.Join(directory, "archive")) // It now has documents of two versions.
 }

@@ -39,9 +39,11 @@ func openHourlyLog(t *testing.T, segmentCount int) *wal.Log {
 	return log
 }
 
-func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
-	store, log := new(archive.MemoryStore), openHourlyLog(t, 10)
-	created, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost"})
+// archiveHourlyLog uploads ten segments, with a trim at offset 3, to the archive of configuration.
+func archiveHourlyLog(t *testing.T, store archive.Store, configuration *topology.Configuration) *archive.Snapshot {
+	log := openHourlyLog(t, 10)
+	access := archive.Access{Lifetime: t.Context(), OpenStore: func(string) (archive.Store, error) { return store, nil }, GenerateID: func() string { return "id" }}
+	created, err := access.Open(configuration, "", true)
 	require.NoError(t, err)
 	task := &archive.Task{
 		Branch: archive.Branch{Terms: log.GetState().Terms, Kind: topology.LogKindRecords}, Saved: log.GetState().End.Position,
@@ -52,6 +54,26 @@ func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
 	}
 	snapshot, err := archive.ReadSnapshot(t.Context(), store, "")
 	require.NoError(t, err)
+	return snapshot
+}
+
+func TestRestoredClusterInheritsTheCursorsFromBeforeAChangeOfArchive(t *testing.T) {
+	store := new(archive.MemoryStore)
+	_, err := archive.Create(t.Context(), store, archive.Identity{ID: "id", Cluster: "lost"}) // An identity of version 1 has no former ancestors.
+	require.NoError(t, err)
+	lost := &topology.Configuration{Cluster: "lost", Archive: topology.Archive{
+		ID: "id", FormerAncestors: []topology.Ancestor{{Cluster: "first", End: ids.Point{Position: 500, Offset: 4}}, {Cluster: "second", End: ids.Point{Position: 1 << 20, Offset: 20}}},
+	}}
+	restored, err := InitFromArchive(t.Context(), loadSample(t), filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", archiveHourlyLog(t, store, lost))
+	require.NoError(t, err)
+	for cluster, end := range map[ids.ClusterID]ids.Offset{"first": 4, "second": 10} {
+		require.Equal(t, fmt.Sprintf("whether offsets %d and %d end log of %s", end, end+1, cluster),
+			[]bool{restored.Genesis.SharesLog(cluster, end), restored.Genesis.SharesLog(cluster, end+1)}, []bool{true, false})
+	}
+}
+
+func TestRestoredClusterInheritsTheTrimAndTheAgeOfItsLog(t *testing.T) {
+	snapshot := archiveHourlyLog(t, new(archive.MemoryStore), &topology.Configuration{Cluster: "lost"})
 	description := loadSample(t)
 	description.Policy.History = topology.HistoryWindow{Age: 150 * time.Minute}
 	restored, err := InitFromArchive(t.Context(), description, filepath.Join(t.TempDir(), "cluster"), nil, "s3://bucket", snapshot)

@@ -33,8 +33,9 @@ func (a *Access) Open(configuration *topology.Configuration, fingerprint string,
 		return nil, err
 	}
 	agreed := &configuration.Archive
+	identity := Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors, FormerAncestors: agreed.FormerAncestors}
 	if agreed.ID != "" {
-		return Reopen(a.Lifetime, store, Identity{ID: agreed.ID, Cluster: configuration.Cluster, Ancestors: agreed.Ancestors}, fingerprint)
+		return Reopen(a.Lifetime, store, identity, fingerprint)
 	}
 	if count := len(agreed.Ancestors); count > 0 {
 		parent := agreed.Ancestors[count-1].Cluster
@@ -49,5 +50,6 @@ func (a *Access) Open(configuration *topology.Configuration, fingerprint string,
 			return nil, err
 		}
 	}
-	return Create(a.Lifetime, store, Identity{ID: topology.ArchiveID(a.GenerateID()), Cluster: configuration.Cluster, Ancestors: agreed.Ancestors})
+	identity.ID = topology.ArchiveID(a.GenerateID())
+	return Create(a.Lifetime, store, identity)
 }

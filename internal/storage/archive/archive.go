@@ -28,8 +28,10 @@ import (
 )
 
 const (
-	// FormatVersion covers the keys, the documents, the segments and the settings file.
-	FormatVersion = 1
+	// FormatVersion covers the keys and the documents. Every term stores a document, so a build that would miss a kind of key refuses the archive.
+	FormatVersion = 2
+	// segmentFormatVersion covers the object of a segment, and settingsFormatVersion the settings file.
+	segmentFormatVersion, settingsFormatVersion = 1, 1
 
 	identityDirectory = "clusters"
 	// maxDocumentBytes holds the history of 200,000 terms.
@@ -43,6 +45,8 @@ type Identity struct {
 	Cluster ids.ClusterID      `json:"cluster"`
 	// Ancestors holds the clusters whose log this one continues, oldest first.
 	Ancestors []topology.Ancestor `json:"ancestors,omitempty"`
+	// FormerAncestors is that of topology.Archive. Their objects are in another store.
+	FormerAncestors []topology.Ancestor `json:"former_ancestors,omitempty"`
 }
 
 // Archive is one cluster's part of a store. It is safe for concurrent use.

@@ -85,7 +85,7 @@ func (u *Uploader) storeBranch(ctx context.Context, l *Log, _ Source, task *Task
 	branch := task.Branch
 	newest, err := l.findNewestBranch(ctx)
 	if err == nil && newest != branch.getName() {
-		branch.Ancestors = l.archive.Ancestors
+		branch.Ancestors, branch.FormerAncestors = l.archive.Ancestors, l.archive.FormerAncestors
 		err = ignoreExisting(writeDocument(ctx, l.archive.store, branch.getName().getKey(l), branch))
 	}
 	if err == nil {

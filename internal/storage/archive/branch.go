@@ -25,8 +25,9 @@ type Branch struct {
 	Kind  topology.LogKind   `json:"kind"`
 	// TrimOffset hides the records before it.
 	TrimOffset ids.Offset `json:"trim_offset,omitempty"`
-	// Ancestors repeats that of the Identity, which may be lost.
-	Ancestors []topology.Ancestor `json:"ancestors,omitempty"`
+	// Ancestors and FormerAncestors repeat those of the Identity, which may be lost, or be of version 1 and lack the latter.
+	Ancestors       []topology.Ancestor `json:"ancestors,omitempty"`
+	FormerAncestors []topology.Ancestor `json:"former_ancestors,omitempty"`
 }
 
 // branchName is what the key of a Branch says.

@@ -96,7 +96,7 @@ func ParseSegment(logDirectory string, entry Entry) (Segment, error) {
 	if match == nil {
 		return Segment{}, fmt.Errorf("%s is %w", entry.Key, errForeignKey)
 	} else if match[3] != "1" {
-		return Segment{}, fmt.Errorf("%s has archive format version %s, and this build reads version %d", entry.Key, match[3], FormatVersion)
+		return Segment{}, fmt.Errorf("%s has segment format version %s, and this build reads version %d", entry.Key, match[3], segmentFormatVersion)
 	}
 	s := Segment{Key: entry.Key, StoredAt: entry.StoredAt, IsCold: entry.IsCold, IsOpen: match[2] != ""}
 	if complement, err := strconv.ParseUint(match[1], 16, 8); err == nil {
@@ -153,7 +153,7 @@ func (x *segmentIndex) encode() []byte {
 			body = binary.LittleEndian.AppendUint64(body, field)
 		}
 	}
-	return envelope.Append(nil, FormatVersion, body)
+	return envelope.Append(nil, segmentFormatVersion, body)
 }
 
 // readObject is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
@@ -191,7 +191,7 @@ func (a *Archive) readIndex(ctx context.Context, segment Segment) (*segmentIndex
 	if err != nil {
 		return nil, err
 	}
-	body, err := envelope.Parse(buffer[:byteCount], FormatVersion)
+	body, err := envelope.Parse(buffer[:byteCount], segmentFormatVersion)
 	if err != nil {
 		return nil, describeEnvelopeError(segment.Key, err)
 	}

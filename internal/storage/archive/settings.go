@@ -39,7 +39,7 @@ func loadSettings(path string) (Settings, error) {
 	default:
 		if err := settings.parse(content); err != nil {
 			return Settings{}, fmt.Errorf("%s is invalid: %w; expected version = %d, and the strings endpoint, region, access_key_id, secret_access_key and session_token",
-				path, err, FormatVersion)
+				path, err, settingsFormatVersion)
 		}
 	}
 	if settings.Endpoint == "" || settings.AccessKeyID == "" || settings.SecretAccessKey == "" {
@@ -69,7 +69,7 @@ func (s *Settings) parse(content []byte) error {
 		return fmt.Errorf("line %d has a syntax error or a value of the wrong type, at column %d", line, column)
 	case err != nil:
 		return errors.New("a key is repeated, or its value has the wrong type")
-	case s.Version != FormatVersion:
+	case s.Version != settingsFormatVersion:
 		return fmt.Errorf("version is %d", s.Version)
 	}
 	return nil

@@ -152,8 +152,8 @@ type Continuation struct {
 	// Batches holds the last segment, and a checkpoint of Term that ends it.
 	Batches []byte
 	// Term is above every term of the lost cluster, archived or not.
-	Term      ids.Term
-	Ancestors []topology.Ancestor
+	Term                       ids.Term
+	Ancestors, FormerAncestors []topology.Ancestor
 }
 
 // Continue reads the last segment. The checkpoint after it has no producers, so a retry of an
@@ -162,6 +162,14 @@ func (s *Snapshot) Continue(ctx context.Context, now time.Time) (*Continuation, 
 	c := &Continuation{
 		Term:      (s.Branch.Terms.LastTerm()/termStride + 2 + rand.N[ids.Term](termStrideCount)) * termStride, //nolint:gosec // It needs no secrecy.
 		Ancestors: append(slices.Clip(s.archive.Ancestors), topology.Ancestor{Cluster: s.archive.Cluster, End: s.Last.End}),
+	}
+	for _, former := range slices.Concat(s.Branch.FormerAncestors, s.archive.FormerAncestors) {
+		if former.End.Position > s.Last.End.Position {
+			former.End = s.Last.End
+		}
+		if !slices.Contains(c.FormerAncestors, former) {
+			c.FormerAncestors = append(c.FormerAncestors, former)
+		}
 	}
 	if _, err := s.archive.visitBatches(ctx, &s.Last, func(batches []byte) error {
 		c.Batches = append(c.Batches, batches...)
