@@ -261,8 +261,8 @@ func mayHaveBeenRemoved(configuration *topology.Configuration, name string) bool
 // end, up to which the primary knows it to be saved, may precede tail.
 func describeReport(holding *wire.Holding, tail, end ids.Point) retention.Holder {
 	holder := retention.Holder{
-		Account: wire.Account{Epoch: holding.Epoch, EmptyEpoch: holding.EmptyEpoch, Has: holding.Ranges, Pending: holding.Pending, End: max(end.Position, tail.Position)},
-		Contact: retention.Silent, Damaged: holding.Damaged, Unusable: holding.Unusable,
+		Account: wire.Account{Epoch: holding.Epoch, EmptyEpoch: holding.EmptyEpoch, Has: holding.Ranges, Pending: holding.Pending, Damaged: holding.Damaged, End: max(end.Position, tail.Position)},
+		Contact: retention.Silent, Unusable: holding.Unusable,
 	}
 	if !holding.IsTailDamaged {
 		holder.Has = holder.Has.Union(ids.NewRangeSet(ids.Range{First: tail, End: end}))
@@ -345,7 +345,7 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		s, shown := &c.Standbys[index], &status.Standbys[index]
 		assignment := p.plan.Find(s.ID)
 		shown.Copy, shown.IsHeldInArchive = p.plan.DescribeCopy(assignment, c.getEpoch()), assignment.IsInArchive && assignment.End < assignment.Windows[0].Position
-		shown.AwaitedHolders = p.listAwaitedHolders(s)
+		shown.Copy.Damaged, shown.AwaitedHolders = assignment.Damaged, p.listAwaitedHolders(s)
 		pinnedBytes := p.measurePinnedBytes(s.ID)
 		if ledger := p.keeper.ledger; pinnedBytes > 0 && ledger != nil { // The windows have moved since the plan.
 			pinnedBytes += measureDistance(ledger.Saved, c.Saved.Position)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, and version 2 no baseline.
-	IdentityFormatVersion = 3
+	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline, and version 3 no damage in the ledger.
+	IdentityFormatVersion = 4
 
 	identityFileName = "node.json"
 )

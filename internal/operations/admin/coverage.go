@@ -45,13 +45,13 @@ func findHistoryLoss(status *Status, configuration *topology.Configuration, chan
 }
 
 // hasFullEvidence reports whether no further answer could alter what change does to history. The
-// subject of a removal may still answer for as long as the primary is connected to it.
+// subject of a removal or a shorter window may still answer for as long as the primary is connected to it.
 func hasFullEvidence(status *Status, configuration *topology.Configuration, change topology.Change) bool {
 	if len(findHistoryLoss(status, configuration, change)) > 0 {
 		return false
 	}
 	member := configuration.FindMemberByName(change.Name)
-	if member == nil || change.Kind != topology.KindRemoveStandby {
+	if _, isSubject := configuration.FindHistorySubject(change); member == nil || !isSubject {
 		return true
 	}
 	view := status.findStandbyView(member.ID)

@@ -36,8 +36,6 @@ type Holder struct {
 	IsOverLimit bool
 	// IsReconnecting is true for a member that has yet to catch up after a switchover. Its hold is not left to the archive.
 	IsReconnecting bool
-	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
-	Damaged ids.RangeSet
 	// Unusable is the part of Damaged that it cannot repair, although a holder has it.
 	Unusable ids.RangeSet
 	// Holes is the log before End that the archive has neither stored nor expired. It is held like later log.

@@ -15,6 +15,8 @@ type Account struct {
 	Has    ids.RangeSet `json:"has,omitempty"`
 	// Pending is log that it may have: in cold storage, on its way, or not verified. That counts as no copy, but is not lost.
 	Pending ids.RangeSet `json:"pending,omitempty"`
+	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
+	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
 	Epoch      ids.Epoch `json:"epoch,omitempty"`
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
@@ -72,7 +74,7 @@ func (l *Ledger) IsCloseTo(later *Ledger, maxBytes int64) bool {
 	}
 	isClose := func(from, to ids.Position) bool { return from <= to && int64(to-from) < maxBytes }
 	return l.Epoch == later.Epoch && isClose(l.Saved, later.Saved) && slices.Equal(l.Destroyed, later.Destroyed) && slices.EqualFunc(l.Accounts, later.Accounts, func(left, right Account) bool {
-		return left.Member == right.Member && left.Epoch == right.Epoch && left.Archive == right.Archive && isClose(left.End, right.End) &&
+		return left.Member == right.Member && left.Epoch == right.Epoch && left.Archive == right.Archive && isClose(left.End, right.End) && slices.Equal(left.Damaged, right.Damaged) &&
 			slices.EqualFunc(left.Has, right.Has, func(left, right ids.Range) bool {
 				return left.First == right.First && isClose(left.End.Position, right.End.Position)
 			})
