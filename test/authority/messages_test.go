@@ -135,6 +135,7 @@ func (f *forger) listWitnessMessages() map[string][]object {
 		"Forward":      {{"forward": topology.Change{Kind: topology.KindTrim, Offset: 1, IfEpoch: f.current.Epoch}}},
 		"Halt":         {{"halt": object{"node": asyncName, "epoch": forgedNumber}}},
 		"DeferTrims":   {{"defer_trims_ns": forgedNumber}},
+		"Diverged":     {{"diverged": wire.Nonce{Boot: "forged", Count: 2}}},
 	}
 }
 
