@@ -12,7 +12,7 @@ const maxUnchargedSamples = 25
 
 type chargeObservation struct {
 	chargeTickCount, unchargedSampleCount int
-	keptBytes                             int64
+	keptBytes, chargedBytes               int64
 }
 
 // checkChargedLog requires that the primary's status charges a standby or the archive with
@@ -24,6 +24,8 @@ func (n *nodeShell) checkChargedLog() {
 	keptBytes, chargedBytes := n.measureChargedLog()
 	// The status is from a plan that may be almost as old as the previous sample.
 	keptBytes, n.keptBytes = min(keptBytes, n.keptBytes), keptBytes
+	// So may the node's limits be, while the status follows the acknowledgements of a standby that catches up.
+	chargedBytes, n.chargedBytes = max(chargedBytes, n.chargedBytes), chargedBytes
 	if n.unchargedSampleCount++; keptBytes <= chargedBytes {
 		n.unchargedSampleCount = 0
 	} else if n.unchargedSampleCount > maxUnchargedSamples {
