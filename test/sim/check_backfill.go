@@ -51,7 +51,7 @@ func (n *nodeShell) checkBackfilled(expected *batch) {
 	var actual []byte
 	var err error
 	n.host.disk.inspect(func() { actual, err = n.log.Read(nil, expected.Start.Position, expected.End().Position, 0) })
-	if !bytes.Equal(actual, expected.Bytes) && (!errors.Is(err, wal.ErrDamaged) || !n.sim.hasLostDisk) {
+	if !bytes.Equal(actual, expected.Bytes) && (!errors.Is(err, wal.ErrDamaged) || !n.host.hasFlippedBit()) {
 		n.sim.fail(checkSavedLog, "%s backfilled other bytes than the saved batch at %+v: %v", n.boot, expected.Start, err)
 	}
 }
@@ -60,7 +60,7 @@ func (n *nodeShell) checkBackfilled(expected *batch) {
 func (n *nodeShell) checkRecoveredHistory() {
 	for _, expected := range n.host.disk.detached {
 		isKept := slices.ContainsFunc(n.stored, func(stored ids.Range) bool { return stored.Contains(expected.End.Position - 1) })
-		if !isKept && !n.sim.hasLostDisk && n.tip != nil {
+		if !isKept && !n.host.hasUnrepairedFault() && len(n.sim.timelines) == 1 && n.tip != nil {
 			n.sim.fail(checkRecovery, "%s lost the detached range %+v in a restart", n.boot, expected)
 		}
 	}

@@ -58,8 +58,10 @@ func (n *nodeShell) observeCopy(mayBeDamage bool) {
 	if d.stored = n.stored; d.durable != nil {
 		d.lastDurable = d.durable
 	}
-	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.host.lastStored...)); mayBeDamage {
-		n.host.unreported = n.host.unreported.Union(revived)
+	if revived := ids.NewRangeSet(d.stored...).Subtract(ids.NewRangeSet(n.host.lastStored...)); mayBeDamage && n.host.isImageUnread {
+		n.host.unreported, n.host.isImageUnread = n.host.unreported.Union(revived), false
+	} else if mayBeDamage { // The node has reported a release that was not durable as pending.
+		s.ledger.gone = s.ledger.gone.Subtract(revived.Intersect(s.getCopy(n.host)).Subtract(n.host.unreported))
 	}
 	if n.host.lastStored = d.stored; len(before) == 0 {
 		return

@@ -158,14 +158,14 @@ func (t *timeline) findSegmentEnd(b *batch) *batch {
 // be detached: no rejoin and no resync discards saved log.
 func (n *nodeShell) checkDiscard(previous *batch) {
 	s, kept := n.sim, storedLog(n.log.ListDetached())
-	if saved := s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term); !s.hasLostDisk && saved != nil && n.stored.contains(saved) && !kept.contains(saved) {
+	if saved := s.getNewestTimeline().findSavedPrefix(previous, n.configuration.Term); !n.host.hasUnrepairedFault() && len(s.timelines) == 1 && saved != nil && n.stored.contains(saved) && !kept.contains(saved) {
 		s.fail(checkHistory, "%s discarded its saved log up to %+v", n.boot, saved.End())
 	}
 	if len(kept) > 0 {
 		s.count("log was detached")
 		n.checkSkippedLog(previous)
 	}
-	if !s.hasLostDisk && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
+	if !n.host.hasUnrepairedFault() && len(s.timelines) == 1 && n.configuration.ForcedTerm == 0 && n.countQuarantines() > n.quarantineCount {
 		s.fail(checkHistory, "%s quarantined log that has not diverged", n.boot)
 	}
 }

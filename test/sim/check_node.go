@@ -216,7 +216,7 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
 		_, isCutAtDamage := n.host.destroyed.Find(n.tip.End().Position)
-		isDamaged := s.hasLostDisk && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
+		isDamaged := n.host.hasUnrepairedFault() && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())
 		}

@@ -87,6 +87,7 @@ func (h *host) restoreImage(index int) {
 	image := h.images[index]
 	h.images = slices.Delete(h.images, index, index+1)
 	h.replaceDisk(image)
+	h.isImageUnread = true
 	h.sim.trace(h, "disk is rolled back to image %d", index)
 }
 

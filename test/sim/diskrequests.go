@@ -22,6 +22,8 @@ type flusher struct {
 	isRecordingSaved bool
 	// requestDelays holds, by kind, how much later a scenario lets a request reach the disk.
 	requestDelays map[replication.DiskRequestKind]time.Duration
+	// isMaintenanceSuspended lets a scenario end the maintenance of the log for the rest of the process.
+	isMaintenanceSuspended bool
 
 	resumeCoroutine func() (struct{}, bool)
 	stopCoroutine   func()

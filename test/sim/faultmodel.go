@@ -26,6 +26,11 @@ func (s *simulation) recordDataLoss(faultTarget *host) {
 	}
 }
 
+// hasUnrepairedFault reports whether a fault has destroyed data on the disk of h, and its process has not caught up since.
+func (h *host) hasUnrepairedFault() bool {
+	return h.lostDataIn > 0 && h.disk.hasRegressed || h.hasFlippedBit()
+}
+
 // recordDemotion runs when a witness that lost its disk becomes a learner. It may have returned with
 // an old disk since that was proposed, and so have counted as intact when another lost its disk.
 func (s *simulation) recordDemotion(next *topology.Configuration) {

@@ -64,9 +64,10 @@ type host struct {
 	// destroyed is the saved log that faults have taken from its disks.
 	destroyed ids.RangeSet
 	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or
-	// found it again at a start, on an old image or after a release that was not durable. lastStored is what it had before.
-	unreported ids.RangeSet
-	lastStored storedLog
+	// found it again on an old image. lastStored is what it had before, and isImageUnread is true until it has started on that image.
+	unreported    ids.RangeSet
+	lastStored    storedLog
+	isImageUnread bool
 	// admitted is the part of unreported that it brought along in epoch admittedIn.
 	admitted   ids.RangeSet
 	admittedIn ids.Epoch

@@ -157,6 +157,9 @@ func (n *nodeShell) handleReady() {
 func (n *nodeShell) getStatus() wire.NodeStatus { return n.core.GetStatus(n.readClock()) }
 
 func (n *nodeShell) maintainLog() {
+	if n.isMaintenanceSuspended {
+		return
+	}
 	more, err := n.log.Maintain()
 	pause := 100 * time.Millisecond
 	if more {

@@ -117,7 +117,7 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 	s.count("read refused: " + refusal.Code.String())
 	switch code := refusal.Code; {
 	case n.hasEnded || n.hasSeenIOError:
-	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !s.hasLostDisk, code == wire.CodeInternal:
+	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !n.host.hasUnrepairedFault(), code == wire.CodeInternal:
 		s.fail(checkReads, "%s refused a read without cause: %v", n.boot, refusal)
 	}
 	if refusal.Code == wire.CodeReleased {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/record"
 )
 
@@ -62,5 +64,27 @@ func TestDelayedDuplicateOfAClosedProducerIsNotStored(t *testing.T) {
 		c.runFor(4 * time.Second)
 		c.require(c.counts["retry was deduplicated"] > 0, "no duplicate has arrived")
 		c.isLoadEnabled = true
+	})
+}
+
+func TestLogThatARestartBringsBackIsNotReleased(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		n := c.n6.getNode()
+		n.isMaintenanceSuspended, n.requestDelays = true, map[replication.DiskRequestKind]time.Duration{replication.DiskRecordSaved: time.Hour}
+		c.runFor(time.Second)
+		offset := n.log.GetState().End.Offset
+		c.writeHistory(64 << 10)
+		c.waitFor("every node has released the record", func() bool {
+			return !slices.ContainsFunc(c.listHosts(kindNode), func(h *host) bool { return h.getNode().log.GetState().First.Offset <= offset })
+		})
+		c.runFor(time.Second)
+		c.n6.killProcess()
+		c.setPolicy("history_until_trim", "true")
+		c.runFor(2 * time.Second)
+		view := c.n4.getNode().core.GetReadView(c.n4.getNode().readClock())
+		c.require(!view.IsReleased(offset), "n4 calls offset %d released, which the disk of n6 has", offset)
+		c.n6.startProcess()
+		c.require(c.n6.getNode().log.GetState().First.Offset <= offset, "the restart has not brought offset %d back", offset)
+		c.waitFor("n4 has copied the record", func() bool { return c.n4.getNode().log.GetState().First.Offset <= offset })
 	})
 }

@@ -22,6 +22,7 @@ type Log interface {
 	FindAgeLimit(cutoff time.Time) ids.Position
 	ListDetached() []ids.Range
 	ListSuspected() []ids.Range
+	ListUnstoredReleases() ids.RangeSet
 	ListIntactRanges(limit ids.Position) []ids.Range
 	Release(before ids.Position)
 }
@@ -164,7 +165,7 @@ func (k *Keeper) DescribeHolding(r *Replica) *wire.Holding {
 	limit := min(r.Saved.Position, state.Stored.Position)
 	holding := &wire.Holding{
 		Epoch: r.getEpoch(), EmptyEpoch: k.updateEmptyEpoch(r), Unusable: k.unusable, Tail: k.log.FindSegmentStart(limit),
-		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...),
+		Ranges: ids.NewRangeSet(k.log.ListIntactRanges(limit)...), Pending: ids.NewRangeSet(k.log.ListSuspected()...).Union(k.log.ListUnstoredReleases()),
 		VerificationEpoch: k.verificationEpoch, Unverified: k.unverified, VerifiedArchive: k.verifiedArchive, Released: k.released,
 	}
 	finished := append(slices.Clip(detached), ids.Range{First: state.First, End: holding.Tail})

@@ -40,6 +40,8 @@ func (l *fakeLog) GetFreeBytes() int64        { return 1 << 40 }
 func (l *fakeLog) ListDetached() []ids.Range  { return nil }
 func (l *fakeLog) ListSuspected() []ids.Range { return nil }
 
+func (l *fakeLog) ListUnstoredReleases() ids.RangeSet { return nil }
+
 func (l *fakeLog) GetDamageAfter(position ids.Position) (from, to ids.Position, found bool) {
 	later := l.damaged.SelectFrom(ids.Point{Position: position})
 	return later.GetFirst().Position, later.GetEnd().Position, len(later) > 0

@@ -279,3 +279,15 @@ func TestManifestGrowsWhereverItCrashesOrTheVolumeFills(t *testing.T) {
 		}
 	}
 }
+
+func TestReleaseIsListedUntilTheManifestHasIt(t *testing.T) {
+	t.Parallel()
+	log := newLogWithGap(t)
+	appendAndFlush(t, log.Log, log.addSegments(1, 1, 1500))
+	maintainUntilIdle(t, log.Log)
+	log.Release(noLimit)
+	expected := ids.NewRangeSet(ids.Range{End: log.getPoint(6)}, ids.Range{First: log.getPoint(20), End: log.getPoint(24)})
+	require.Equal(t, "unstored releases", log.ListUnstoredReleases(), expected)
+	maintainUntilIdle(t, log.Log)
+	require.Equal(t, "count of unstored releases after Maintain", len(log.ListUnstoredReleases()), 0)
+}

@@ -131,6 +131,8 @@ type Log struct {
 	segments []segment
 	// detached holds the ranges before First, in order, and is never modified in place.
 	detached []segmentRun
+	// unstoredRelease is the released log that the manifest still retains.
+	unstoredRelease ids.RangeSet
 	// isFirstPinned suspends Release while segments are detached or adopted.
 	isFirstPinned bool
 	// indexes belong to the last segments, whose files have no index yet.

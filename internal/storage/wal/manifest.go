@@ -234,8 +234,20 @@ func (l *Log) storeManifest(next manifest) error {
 	l.manifest = next
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.saved = next.saved
+	l.saved, l.unstoredRelease = next.saved, l.unstoredRelease.Intersect(ids.NewSuffix(ids.Point{Position: next.getRetainedStart()}))
 	return nil
+}
+
+// getRetainedStart returns the position before which a recovery finds no log.
+func (m *manifest) getRetainedStart() ids.Position {
+	switch {
+	case len(m.detached) > 0:
+		return m.detached[0].first
+	case m.hasFirst:
+		return m.first.start.Position
+	default:
+		return noLimit
+	}
 }
 
 // describeFirst records the first segment, once its file exists, and with it the detached ranges.

@@ -16,13 +16,31 @@ func (l *Log) Release(before ids.Position) {
 	if l.state.Stored == l.state.First || l.isFirstPinned {
 		return
 	}
-	l.releaseDetached(before)
+	detached := l.detached
+	if l.releaseDetached(before); len(detached) > 0 && before > detached[0].segments[0].start.Position {
+		l.unstoredRelease = l.unstoredRelease.Union(listRunRanges(detached).Subtract(listRunRanges(l.detached)))
+	}
 	if count := countSegmentsBefore(l.segments, min(before, l.state.Stored.Position-1)+1) - 1; count > 0 {
+		l.unstoredRelease = l.unstoredRelease.Union(ids.NewRangeSet(ids.Range{First: l.state.First, End: l.segments[count].start}))
 		l.releaseSegments(count, true)
 		l.state.First = l.segments[0].start
 		l.cache.dropBefore(l.state.First.Position)
 		l.forgetDamage(Range{0, l.state.First.Position})
 	}
+}
+
+func listRunRanges(runs []segmentRun) (ranges ids.RangeSet) {
+	for _, run := range runs {
+		ranges = ranges.Union(ids.NewRangeSet(run.getRange()))
+	}
+	return ranges
+}
+
+// ListUnstoredReleases returns, without I/O, the released log that a restart would bring back.
+func (l *Log) ListUnstoredReleases() ids.RangeSet {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.unstoredRelease
 }
 
 // releaseSegments queues the first count segments for Maintain.
