@@ -169,6 +169,9 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)
 		}
+		if change.Kind == topology.KindAllowDataLoss && outcome.Evidence == nil {
+			change, outcome = preferTrustDisks(ctx, client, change, outcome)
+		}
 		if len(outcome.HistoryLoss) > 0 && !change.AllowHistoryLoss {
 			return nil, false, withExitStatus(exitRefused, topology.RefuseHistoryLoss(change.Name, outcome.HistoryLoss))
 		}
@@ -180,8 +183,11 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 			}
 		}
 		if change.Kind.IsOverride() {
-			// The operator confirmed the evidence of this epoch.
+			// The operator confirmed this evidence, and reports change without a new epoch.
 			change.IfEpoch, isShown = outcome.PreviousEpoch, false
+			if evidence := outcome.Evidence; evidence != nil {
+				change.Name, change.Offset = evidence.Appointee, evidence.EndOffset
+			}
 			if f.ifEpoch == 0 {
 				submit = client.SubmitAcrossTrims
 			}
@@ -189,6 +195,17 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	}
 	outcome, err = submit(ctx, change)
 	return outcome, isShown, classifyChangeError(err)
+}
+
+// preferTrustDisks returns the weaker override and its plan, if that ends the witnesses' halt too.
+// It is refused if the node with the lost epochs falls silent, whereas change would then give them up.
+func preferTrustDisks(ctx context.Context, client *admin.Client, change topology.Change, plan *admin.Outcome) (topology.Change, *admin.Outcome) {
+	weaker := change
+	weaker.Kind = topology.KindTrustDisks
+	if weakerPlan, err := client.PlanChange(ctx, weaker); err == nil && weakerPlan.Evidence == nil {
+		return weaker, weakerPlan
+	}
+	return change, plan
 }
 
 // confirmPlan never reads a script's stdin, which may stay open or hold its data.

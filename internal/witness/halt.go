@@ -65,6 +65,9 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	if !change.Kind.IsOverride() {
 		return topology.Refuse("%s; run `%s` to continue from the newest configuration on a data node", c.describeHalt(cause), commandTrustDisks)
 	}
+	if change.Name != "" {
+		return topology.Refuse("%s, so an override now appoints nobody; repeat the command", c.describeHalt(cause))
+	}
 	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
 	hasHaltEpoch := newest.Epoch >= cause.Epoch
 	if !newest.ProvesForcedTerm(c.getConfiguration().ForcedTerm) { // To adopt it could undo that override.

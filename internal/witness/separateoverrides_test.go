@@ -147,3 +147,11 @@ func TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms(t *testing.T) {
 	_, err := c.submitJSON("w3", `{"kind": "trust_disks"}`)
 	require.ErrorContains(t, err, "separate overrides")
 }
+
+func TestConfirmedAppointmentDoesNotBecomeAnAdoption(t *testing.T) {
+	c, _, _ := overrideAtBothSites(t)
+	applyToNames(mainNodes, c.startHost)
+	c.waitUntil("the witnesses halt", 5*time.Second, func() bool { return c.hosts["w3"].core.GetStatus().Halted })
+	_, err := c.submitJSON("w3", `{"kind": "allow_data_loss", "name": "west-1"}`)
+	require.ErrorContains(t, err, "appoints nobody")
+}

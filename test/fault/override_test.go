@@ -1,9 +1,11 @@
 package fault
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -103,4 +105,37 @@ func TestOverrideKeepsTheIntactRecordsOfADamagedLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
+	t.Parallel()
+	layout := stabilizeCommitSet(newTopology(newSite("main", 1, 0), newSite("east", 1, 0), newSite("west", 1, 1)))
+	layout.Policy.SyncStandbys = 0
+	c := clustertest.Start(t, layout)
+	c.Must(c.AddPartition(linkemulator.Partition{From: []string{"west-1"}, To: []string{"main", "east"}}))
+	c.MustRun("saved\n", "append")
+	awaitSavedOffset(c, "east-1", 1)
+	c.Must(c.Kill("main"))
+	clustertest.WaitUntil(t, func() error {
+		master, terminal := clustertest.OpenTerminal(t)
+		command := clustertest.NewCommand(c.NewContext(), t, "--context", c.GetContextPath(), "failover", "--allow-data-loss")
+		command.Stdin = terminal
+		stderr, err := command.StderrPipe()
+		c.Must(errors.Join(err, command.Start()))
+		output := bufio.NewReader(stderr)
+		plan, _ := output.ReadString(']') // The end of the prompt.
+		if !strings.Contains(plan, "appointment of east-1") { // A report was late.
+			_, _ = fmt.Fprintln(master, "n")
+			return fmt.Errorf("the plan is %q: %w", plan, command.Wait())
+		}
+		c.Must(c.Kill("east"))
+		_, err = fmt.Fprintln(master, "y")
+		c.Must(err)
+		answer, _ := io.ReadAll(output)
+		if err := command.Wait(); command.ProcessState.ExitCode() != 3 {
+			t.Fatalf("the override ended with %v, expected a refusal: %s", err, answer)
+		}
+		return nil
+	})
+	expectEqual(t, "the number of overrides", countChanges(c, topology.KindAllowDataLoss), 0)
 }

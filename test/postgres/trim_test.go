@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -32,16 +30,8 @@ func (f *fixture) expectTrimRefusal(backup, expectedText string) {
 
 // trimAtTerminal runs a trim whose stdin is a pseudoterminal, and returns its output.
 func (f *fixture) trimAtTerminal(backup, answer string) (string, error) {
-	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
-	require.NoError(f.t, err)
-	defer master.Close()
-	require.NoError(f.t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
-	index, err := unix.IoctlGetUint32(int(master.Fd()), unix.TIOCGPTN)
-	require.NoError(f.t, err)
-	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", index), os.O_RDWR|unix.O_NOCTTY, 0)
-	require.NoError(f.t, err)
-	defer terminal.Close()
-	_, err = fmt.Fprintln(master, answer)
+	master, terminal := clustertest.OpenTerminal(f.t)
+	_, err := fmt.Fprintln(master, answer)
 	require.NoError(f.t, err)
 	command := clustertest.NewCommand(f.cluster.NewContext(), f.t, "--context", f.cluster.GetContextPath(), "postgres", "trim", f.getPath(backup))
 	command.Stdin = terminal

@@ -137,6 +137,7 @@ type Change struct {
 	// ByWriter is set, likewise, if the certificate's role is below admin.
 	ByWriter bool `json:"by_writer,omitempty"`
 
+	// Name and Offset, in an override, are the appointee and the end of its log that the operator confirmed, if any.
 	Name       string         `json:"name,omitempty"`
 	Member     Member         `json:"member,omitzero"`
 	Witness    Witness        `json:"witness,omitzero"`

@@ -96,6 +96,10 @@ func appointBestLog(c *Configuration, change Change) error {
 	if err != nil {
 		return err
 	}
+	if name := c.getMemberName(best.Process.Member); change.Name != "" && (name != change.Name || best.End.Offset < change.Offset) {
+		return Refuse("the confirmed plan appoints %.80s with a log that ends at offset %d, but the best log that reports now is on %s and ends at offset %d; repeat the command",
+			change.Name, change.Offset, name, best.End.Offset)
+	}
 	commitSet := []Process{best.Process}
 	for _, process := range slices.Concat(c.CommitSet[1:], c.CommitSet[:1]) {
 		if process.Member != best.Process.Member && len(commitSet) < len(c.CommitSet) {

@@ -1,0 +1,9 @@
+# An override committed another appointment than the confirmed one
+
+- **Found by:** a model tester of the core.
+- **Symptom:** the plan appointed a node with 1,000 records. It froze for 3 s while the operator answered, and the command appointed one with 100 without asking again.
+- **Cause:** the confirmation was bound to the epoch alone, but the witnesses collect the reports again for the commit.
+- **Fix:** the request names the confirmed appointee and the end of its log. The witnesses wait 3.5 s for that report, and otherwise refuse. They also refuse if they have halted meanwhile.
+  A confirmed adoption that needs no skip is sent as `--trust-disks`, which cannot give up the epochs of a node that falls silent.
+- **Limit:** `--yes` confirms in advance whatever the reports then show, as the runbook says. An earlier `--dry-run` does not bind it.
+- **Test:** `fault.TestOverrideCommitsOnlyTheConfirmedAppointment`, `witness.TestConfirmedAppointmentDoesNotBecomeAnAdoption`.
