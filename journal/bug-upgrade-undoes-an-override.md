@@ -2,8 +2,9 @@
 
 - **Found by:** a model tester of upgrades.
 - **Symptom:** a site was still away when the survivor, which had an override, was upgraded. On its return, the survivor adopted its higher epoch and lost every record since the override. With equal terms, the returning nodes exited.
+  A model tester of the archive found that a restore took the abandoned branch, whose terms were higher.
 - **Cause:** that release skipped no epochs and listed no forced terms, and any term below the list counted as an ancestor.
-- **Fix:** witnesses whose last override or restore may be of that release survey the members once, as after a new one. The appointment after the upgrade then skips epochs if a member has not reported.
+- **Fix:** witnesses whose last override or restore may be of that release survey the members once, as after a new one. The appointment after the upgrade then skips epochs if a member has not reported, or if there is an archive.
   A node adopts a configuration without a linearizable read, and `--trust-disks` adopts one, only if it lists the current forced term.
-- **Cost:** one gap in the epochs, if a member is down at the upgrade of a cluster that had an override.
+- **Cost:** one gap in the epochs at the upgrade of such a cluster.
 - **Test:** `witness.TestFirstAppointmentAfterAnUpgradeOutranksWhatAnEarlierOverrideLost`, `witness.TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms`, `authority.TestOverridesWithoutAListOfForcedTermsAreAConflict`.

@@ -34,18 +34,24 @@ func (c *Core) advanceEpochSurvey() {
 		c.proposeCommand(command{HasAllEpochs: true})
 	}
 	for _, id := range unreported {
-		c.probeNodes([]string{c.getConfiguration().FindMember(id).Name})
+		if id != topology.ArchiveHolder {
+			c.probeNodes([]string{c.getConfiguration().FindMember(id).Name})
+		}
 	}
 }
 
-// getDueWaivedTerm returns the WaivedTerm that the state must reach. It is at least 1, which causes one survey,
-// if the last override or restore may be that of a release which neither surveyed the members nor skipped epochs.
+// getDueWaivedTerm returns the WaivedTerm that the state must reach. A legacy override needs one survey.
 func (c *Core) getDueWaivedTerm() uint64 {
-	current := c.getConfiguration()
-	if len(current.EarlierForcedTerms) == 0 && (current.ForcedTerm != 0 || c.replica.History[0].Change.Kind == topology.KindAdopt) {
+	if c.replica.hasLegacyOverride() {
 		return max(c.waivedTerm, 1)
 	}
 	return c.waivedTerm
+}
+
+// hasLegacyOverride reports whether the last override or restore may be that of a release which neither surveyed the members nor skipped epochs.
+func (s *state) hasLegacyOverride() bool {
+	isLegacyRestore := s.History[0].Change.Kind == topology.KindAdopt && s.RestoreID == "" && !s.NeedsRestoreID
+	return len(s.Configuration.EarlierForcedTerms) == 0 && (s.Configuration.ForcedTerm != 0 || isLegacyRestore)
 }
 
 func (c *Core) recordNodeEpoch(name string, report topology.Report) {
@@ -56,10 +62,17 @@ func (c *Core) recordNodeEpoch(name string, report topology.Report) {
 
 // listUnreportedMembers returns nil unless a survey is running.
 func (c *Core) listUnreportedMembers() (unreported []ids.MemberID) {
+	survey := c.leadership.epochSurvey
+	if survey == nil || !c.replica.MayLackEpochs {
+		return nil
+	}
 	for _, member := range c.getConfiguration().Members {
-		if survey := c.leadership.epochSurvey; survey != nil && c.replica.MayLackEpochs && !survey.reported[member.Name] {
+		if !survey.reported[member.Name] {
 			unreported = append(unreported, member.ID)
 		}
+	}
+	if c.replica.hasLegacyOverride() && c.getConfiguration().Policy.Archive.URL != "" { // It may hold lost terms, which a restore would prefer.
+		unreported = append(unreported, topology.ArchiveHolder)
 	}
 	return unreported
 }

@@ -200,17 +200,19 @@ func TestOverrideAfterAnUnnoticedRollbackUsesNoTermAgain(t *testing.T) {
 }
 
 func TestFirstAppointmentAfterAnUpgradeOutranksWhatAnEarlierOverrideLost(t *testing.T) {
-	c := newHealthyCluster(t, 1)
-	c.expectsLostEpochs = true
-	applyToNames(c.witnesses, func(name string) {
-		core := c.hosts[name].core
-		overridden := *core.getConfiguration() // As 12a52cf left it: no epoch is skipped, and no forced term listed.
-		overridden.ForcedTerm = overridden.Term
-		core.replica.Configuration = &overridden
-		require.NoError(t, core.storage.replaceImage(core.replica.exportImage()))
-	})
-	applyToNames(c.names, c.killHost)
-	applyToNames(slices.Concat(c.witnesses, mainNodes), c.startHost)
-	c.runFor(5 * time.Second)
-	require.Equal(t, "whether the forced term exceeds every lost term", c.newest.ForcedTerm > 10_000_000, true)
+	for holder, archiveURL := range map[string]string{"a stopped member": "", "the archive": "file:///archive"} {
+		c := newHealthyCluster(t, 1)
+		c.expectsLostEpochs = true
+		applyToNames(c.witnesses, func(name string) {
+			core := c.hosts[name].core
+			overridden := *core.getConfiguration() // As 12a52cf left it: no epoch is skipped, and no forced term listed.
+			overridden.ForcedTerm, overridden.Policy.Archive.URL = overridden.Term, archiveURL
+			core.replica.Configuration = &overridden
+			require.NoError(t, core.storage.replaceImage(core.replica.exportImage()))
+		})
+		applyToNames(c.names, c.killHost)
+		applyToNames(slices.DeleteFunc(slices.Clone(c.names), func(name string) bool { return name == "west-1" && archiveURL == "" }), c.startHost)
+		c.runFor(5 * time.Second)
+		require.Equal(t, "whether the forced term exceeds the lost terms of "+holder, c.newest.ForcedTerm > 10_000_000, true)
+	}
 }

@@ -108,6 +108,7 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	}
 	c.Must(c.inject.RestoreAll())
 	c.AwaitHealthy()
+	earlier := c.GetStatus()
 	time.Sleep(4 * time.Second) // An automatic move back would begin by then.
 	c.awaitRecords(recordRate / 3)
 	status := c.GetStatus()
@@ -116,9 +117,8 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	if result := c.Run("", switchover...); result.Status != 0 {
 		// On a machine that cannot carry the load, main-1 never catches up, and the primary rightly cancels.
 		expectEqual(t, "whether it was canceled: "+result.String(), strings.Contains(result.Stderr, "was canceled"), true)
-		later := c.GetStatus()
-		savedRate := (float64(later.MinSavedOffset) - float64(status.MinSavedOffset)) / later.Time.Sub(status.Time).Seconds()
-		expectEqual(t, "whether the cluster saved less than the offered rate", savedRate < 0.9*recordRate, true)
+		savedRate := (float64(status.MinSavedOffset) - float64(earlier.MinSavedOffset)) / status.Time.Sub(earlier.Time).Seconds()
+		expectEqual(t, "whether the cluster saved less than the offered rate before the switchover", savedRate < 0.9*recordRate, true)
 		c.checkPromises()
 		c.MustRun("", switchover...)
 	}
