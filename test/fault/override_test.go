@@ -123,7 +123,7 @@ func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 		stderr, err := command.StderrPipe()
 		c.Must(errors.Join(err, command.Start()))
 		output := bufio.NewReader(stderr)
-		plan, _ := output.ReadString(']') // The end of the prompt.
+		plan, _ := output.ReadString(']')                     // The end of the prompt.
 		if !strings.Contains(plan, "appointment of east-1") { // A report was late.
 			_, _ = fmt.Fprintln(master, "n")
 			return fmt.Errorf("the plan is %q: %w", plan, command.Wait())
