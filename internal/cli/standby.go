@@ -82,7 +82,8 @@ would remain for the synchronous set, if the node has the last reachable copy of
 records that a window or a hold covers, or if no other holder has a window as long as
 its own; --dry-run shows those records. A running node is retiring, and stays, until
 the policy's window has sync_standbys + 1 other copies, which their nodes have read
-from disk to find any damage. A stopped one goes at once.
+from disk to find any damage. A stopped one goes at once, unless its own window is
+longer: then it waits for such copies too, without --allow-history-loss.
 
 The command returns once the removal is committed and the primary has dropped the
 node's hold. Without --wait it gives that 15 seconds: it then says what is pending,

@@ -26,7 +26,7 @@ A log of PostgreSQL's WAL can only be trimmed whole, to start over, while no
 receiver is connected. Otherwise use "epochlog postgres trim".
 
 It needs the admin role or, if the policy is history_until_trim, the writer role.
-It asks for confirmation only at a terminal.`,
+It asks for confirmation only at a terminal, but --allow-history-loss needs --yes in a script.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return defineHistoryChange(command, func(arguments []string) (topology.Change, error) {
