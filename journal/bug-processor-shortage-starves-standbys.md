@@ -6,6 +6,17 @@
 
 **Cause.** Such a primary sends in bursts, but the scheduler allowed only 0.5 ms of queue and grants of 16 KiB. It then took the rate that it had permitted for the capacity, which fell to its minimum. Each jump of the baseline paused it again.
 
-**Failed attempt.** Jitter beyond 20 ms was allowed as queue, enlarged the grants, and excused as large a rise of the baseline. On a starved machine the lag fell from over 1,000 records to about 50. But `TestFullInterfaceHoldsStandbysBackUntilARelayTakesOver` then failed, with no standby held back, probably because the allowed queue counted as jitter itself. Delayed commits are worse, so it was undone. A fix needs evidence of the shortage that a queue cannot imitate, such as the lateness of the primary's own timers.
+**Fix.** The scheduler detects its own suspensions by the lateness of its timer, which no queue can imitate. That time is taken out of a commit's unexplained delay, and neither lowers the capacity nor sets a ceiling.
+While suspensions recur, the capacity is also measured from each burst that a commit confirms, and after each one the lower classes may queue for as long as it lasted, up to 20 ms.
 
-**Test.** `TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack` is marked as a known issue.
+**Failed attempts.** In the simulator, the hosts run for a tenth of the time, in pauses of 5 to 150 ms.
+
+- Allowing all jitter beyond 20 ms as queue. On a full interface no standby was then held back, probably because that queue counted as jitter itself.
+- Measuring bursts without the allowance. With the whole commit set starved, the lag still grew to 7 s.
+- Everything but the rule that keeps the capacity. One false cut at the onset cost up to 3.2 s.
+
+**Cost.** A timer every 5 ms while a request waits. On a starved primary whose interface is also full, the lower classes add about 20 ms to the queue, as before. If the interface falls to a third of the demand
+during the shortage, they add up to 340 ms for about a second, against 280 ms before; with the whole commit set starved, 280 against 180 ms (4 seeds each).
+
+**Test.** `TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack`: the longest lag is 0.4 s instead of a growing 4 to 5 s, and with the whole commit set starved at most 1.7 s in 200 seeds.
+`TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface` guards the commits.

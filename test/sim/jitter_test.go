@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
 // requireFreshStandbys runs for duration, and fails if an asynchronous standby falls behind.
@@ -51,21 +48,37 @@ func TestShortageOfProcessorTimeHoldsNoStandbyBack(t *testing.T) {
 	})
 }
 
-// The primary gets a core only for a moment at a time too.
+// starveHosts gives each of hosts a core for about a tenth of duration.
+func (c *scenario) starveHosts(duration time.Duration, hosts ...*host) {
+	for _, h := range hosts {
+		for at := time.Duration(0); at < duration; at += c.drawDuration(time.Millisecond, 10*time.Millisecond) {
+			c.schedule(at, h.pauseProcess)
+			at += c.drawScale(5*time.Millisecond, 150*time.Millisecond)
+			c.schedule(at, h.resumeProcess)
+		}
+	}
+}
+
 func TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack(t *testing.T) {
+	for name, hostCount := range map[string]int{"the primary": 1, "the whole commit set": 3} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, configureDirectBulkLoad, func(c *scenario) {
+				c.starveHosts(4*time.Second, []*host{c.n1, c.sync1, c.sync2}[:hostCount]...)
+				c.requireFreshStandbys(4 * time.Second)
+			})
+		})
+	}
+}
+
+// The primary cannot run for as long as the limit either.
+func TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface(t *testing.T) {
+	const maxAddedDelay = 150 * time.Millisecond
 	runScenario(t, configureDirectBulkLoad, func(c *scenario) {
-		const duration = 4 * time.Second
-		for _, h := range []*host{c.n1, c.sync1, c.sync2} {
-			for at := time.Duration(0); at < duration; at += c.drawDuration(time.Millisecond, 10*time.Millisecond) {
-				c.schedule(at, h.pauseProcess)
-				at += c.drawScale(5*time.Millisecond, 150*time.Millisecond)
-				c.schedule(at, h.resumeProcess)
-			}
-		}
-		c.runFor(duration)
-		if lag := c.n6.getNode().getStatus().Lag.Staleness; lag > maxLagWithSpareBandwidth {
-			knownbug.AllowFailure(t, "A primary that is short of processor time holds its standbys back", "trails by",
-				fmt.Errorf("n6 trails by %v, expected at most %v", lag, maxLagWithSpareBandwidth))
-		}
+		c.limitInterface(2.5)
+		c.runFor(300 * time.Millisecond)
+		c.starveHosts(3*time.Second, c.n1)
+		added := c.measureInterface(c.n1, 3*time.Second).addedDelay
+		c.require(added <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", added, maxAddedDelay)
+		c.n1.egress.bytesPerSecond = 0
 	})
 }

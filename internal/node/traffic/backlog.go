@@ -66,3 +66,16 @@ func (b *backlog) predict(rate *capacity) {
 		b.emptyAt = rate.predictEnd(b.emptyAt, next)
 	}
 }
+
+// measureBurstRate returns the highest rate that a commit from startedAt until endedAt proves. It precedes confirm.
+func (b *backlog) measureBurstRate(startedAt, endedAt time.Time) (bytesPerSecond float64) {
+	var byteCount int64
+	for _, earlier := range slices.Backward(b.unconfirmed) {
+		if startedAt.Sub(earlier.at) >= chargeResolution {
+			byteCount += earlier.byteCount
+			// The bound limits the error from grants that have not been sent yet.
+			bytesPerSecond = max(bytesPerSecond, float64(byteCount)/max(endedAt.Sub(earlier.at), minInterval/2).Seconds())
+		}
+	}
+	return bytesPerSecond
+}

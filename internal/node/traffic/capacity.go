@@ -60,6 +60,11 @@ func (c *capacity) predictEnd(emptyAt time.Time, next charge) time.Time {
 	return findLatest(emptyAt, next.at).Add(time.Duration(seconds * float64(time.Second)))
 }
 
+// observeRate takes a rate at which the device has passed bytes on.
+func (c *capacity) observeRate(bytesPerSecond float64) {
+	c.rates[0], c.recentRate = max(c.rates[0], bytesPerSecond), max(c.recentRate, bytesPerSecond)
+}
+
 func (c *capacity) observe(latest delivery, jitter time.Duration) {
 	if latest.isLate {
 		c.lateAt, c.lateDelay = latest.enteredAt, max(c.lateDelay, latest.passedAt.Sub(latest.enteredAt))
@@ -80,8 +85,7 @@ func (c *capacity) observe(latest delivery, jitter time.Duration) {
 			elapsed = latest.measureTimeSince(start)
 		}
 		if start.totalBytes > 0 && latest.enteredAt.Sub(start.enteredAt) >= interval {
-			rate := float64(latest.totalBytes-start.totalBytes) / elapsed.Seconds()
-			c.rates[0], c.recentRate = max(c.rates[0], rate), max(c.recentRate, rate)
+			c.observeRate(float64(latest.totalBytes-start.totalBytes) / elapsed.Seconds())
 		}
 	}
 	c.bytesPerSecond = min(max(slices.Max(c.rates[:]), minBytesPerSecond), max(maxGrowth*c.recentRate, initialBytesPerSecond))

@@ -9,6 +9,7 @@
 //   - It grants while the predicted queue is short. A commit that passes sooner shortens it.
 //   - A delay that the prediction does not explain pauses the lower classes. If it then shrinks
 //     it was their queue, and the capacity falls. Otherwise it is jitter, and is tolerated.
+//   - A timer that is late shows that the process itself did not run. That time is no delay of the device.
 //   - A device on which most commits queue is full, and is then used a little below its rate.
 //
 // Scheduler and Baseline are deterministic state machines, which the simulator runs.

@@ -43,6 +43,8 @@ func TestQueuedRequestFollowsThePriorityOfItsLink(t *testing.T) {
 	require.Equal(t, "the grant beside a queue", granted, requests[2])
 	granted, retryAt := scheduler.TakeGrant(now)
 	require.Equal(t, "the next grant beside a queue", granted, nil)
-	granted, _ = scheduler.TakeGrant(retryAt)
+	for granted == nil {
+		granted, retryAt = scheduler.TakeGrant(retryAt)
+	}
 	require.Equal(t, "the first grant after the queue", granted, requests[1])
 }

@@ -54,6 +54,7 @@ type Scheduler struct {
 	backlog                                 backlog
 	headroom                                headroom
 	jitterMeter                             jitterMeter
+	shortage                                processorShortage
 	// pausedUntil is set by an unexplained delay, and drainedUntil by a rise of a baseline.
 	pausedUntil, drainedUntil time.Time
 	// busyUntil is in the future during an exclusive operation, and restUntil during the rest after it.
@@ -104,7 +105,7 @@ func (s *Scheduler) PromoteRequests(now time.Time) {
 	for index := range s.queues[:ClassStandby+1] {
 		for _, request := range slices.Clone(s.queues[index].requests) {
 			if class, isAwaited := request.Priority.raiseClass(request.Class); class < request.Class || isAwaited {
-				s.Cancel(request)
+				s.removeRequest(request)
 				s.Submit(now, request)
 			}
 		}
@@ -113,6 +114,11 @@ func (s *Scheduler) PromoteRequests(now time.Time) {
 
 // Cancel withdraws request if it is still queued.
 func (s *Scheduler) Cancel(request *Request) {
+	s.removeRequest(request)
+	s.shortage.dueAt = time.Time{} // The timer may have been for it.
+}
+
+func (s *Scheduler) removeRequest(request *Request) {
 	queue := &s.queues[request.Class]
 	queue.requests = slices.DeleteFunc(queue.requests, func(queued *Request) bool { return queued == request })
 }
@@ -120,6 +126,16 @@ func (s *Scheduler) Cancel(request *Request) {
 // TakeGrant returns the next request that may proceed. If there is none, retryAt is when to
 // call again, or zero if no request waits. Any other method may bring that time forward.
 func (s *Scheduler) TakeGrant(now time.Time) (granted *Request, retryAt time.Time) {
+	s.shortage.observeRunning(now)
+	granted, retryAt = s.selectGrant(now)
+	if s.hasCommits(now) {
+		return granted, s.shortage.startTimer(now, retryAt)
+	}
+	s.shortage = processorShortage{}
+	return granted, retryAt
+}
+
+func (s *Scheduler) selectGrant(now time.Time) (granted *Request, retryAt time.Time) {
 	var next, starved *classQueue
 	for index := range s.queues {
 		if queue := &s.queues[index]; len(queue.requests) > 0 {
@@ -173,7 +189,7 @@ func (s *Scheduler) getFreeTime(now time.Time) time.Time {
 	if now.Sub(s.capacity.lateAt) < linkWindow && s.jitterMeter.jitter < minInterval { // The device was full a moment ago.
 		allowance /= 2
 	}
-	return findLatest(s.headroom.getFreeTime(now), freeAt.Add(-allowance))
+	return findLatest(s.headroom.getFreeTime(now), freeAt.Add(-max(allowance, s.shortage.getAllowance(now))))
 }
 
 func (s *Scheduler) grantFirst(now time.Time, queue *classQueue) *Request {
@@ -250,13 +266,21 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	if !startedAt.After(s.backlog.confirmed.at) {
 		return
 	}
+	if s.shortage.observeRunning(now); s.shortage.isActive(now) {
+		// The process sends in bursts, so its mean rate is far below the capacity.
+		s.capacity.observeRate(s.backlog.measureBurstRate(startedAt, now))
+	}
 	unexplained := s.backlog.confirm(startedAt, signal.QueueDelay, max(0, s.jitterMeter.jitter-minInterval), &s.capacity)
+	unexplained = max(0, unexplained-s.shortage.measureSuspendedTime(startedAt))
 	// A queue that ends with this sample counts as jitter if it has recurred, but must first lower the capacity.
 	earlierJitter := s.jitterMeter.jitter
 	isLate := s.jitterMeter.observe(now, startedAt, unexplained) && now.Sub(s.grantedAt) < CommitTimeout
 	latest := delivery{startedAt, startedAt.Add(signal.QueueDelay), s.backlog.confirmed.byteCount, isLate}
+	if s.shortage.measureSuspendedTime(s.capacity.onTime.enteredAt) > s.capacity.lateDelay/2 {
+		earlierJitter = max(earlierJitter, minInterval) // The device may have been idle meanwhile, so its rate is no capacity.
+	}
 	s.capacity.observe(latest, earlierJitter)
-	s.headroom.observe(now, latest, s.waitTime, s.jitterMeter.jitter)
+	s.headroom.observe(now, latest, s.waitTime, max(s.jitterMeter.jitter, s.shortage.measureSuspendedTime(now.Add(-jitterTimeout))))
 	s.backlog.predict(&s.capacity)
 	if s.pausedUntil = now; isLate {
 		s.pausedUntil = getPauseEnd(now, s.capacity.lateDelay)
