@@ -10,9 +10,10 @@
 **Cause.** A running process of the commit set ranked first because it has every saved record, which is not true of a part of its log. And a cut is safe only because an undamaged log
 that is no longer has every saved record, but it was also made beside a log that was known to lack some.
 
-**Fix.** A cut log competes only by its term and end. It does not compete, except in `--allow-data-loss`, if the best undamaged log ends before the known saved offset. An empty log is not appointed beside a damaged one either.
+**Fix.** A cut log competes only by its term and end. It does not compete, except in `--allow-data-loss`, if the best undamaged log ends before the known saved offset.
 
-**Failed attempts.** None.
+**Failed attempts.** Refusing every empty log beside a damaged one, also while no offset is known to be saved. The first primary can restart before its first flush,
+with an intact and empty disk, and 2 of about 2,000 simulator seeds then waited for an override.
 
 **Cost.** If no disk of the commit set is intact, the cluster waits for a node that can repair the damage, or for the override, even where the cut would have lost nothing.
 

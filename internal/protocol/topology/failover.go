@@ -152,10 +152,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	saved := evidence.GetKnownSaved(c)
 	for _, report := range skipped {
 		switch {
-		case best == nil || best.End.Offset < saved:
-		case best.End.Position == 0 && report.End.Position > 0 && kind != KindAllowDataLoss:
-			best = nil
-		case !report.Healthy || report.TailDamageEnd == 0:
+		case best == nil || best.End.Offset < saved || !report.Healthy || report.TailDamageEnd == 0:
 		case report.IntactEnd.Position > 0:
 			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, c.compareReports)
 		case report.IsIntactEndPending && c.compareReports(report, best) > 0 && kind == KindRecover:

@@ -72,9 +72,6 @@ func TestRecoveryAppointsTheBestLog(t *testing.T) {
 			})
 		})
 		isExpected := index >= 0 && commitSet[index].End.Offset >= saved && commitSet[0].Confirmed && commitSet[1].Confirmed && commitSet[2].Confirmed
-		if isExpected && commitSet[index].End.Position == 0 { // An empty log does not replace a damaged one.
-			isExpected = !slices.ContainsFunc(commitSet, func(other Report) bool { return other.Damaged && other.End.Position > 0 })
-		}
 
 		next, err := Apply(current, completeChange(current, Change{Kind: KindRecover, Evidence: evidence}))
 		if (err == nil) != isExpected {

@@ -21,7 +21,7 @@ func TestLogIsCutAtItsDamageOnlyIfThatLosesNoSavedRecord(t *testing.T) {
 		"only the others reach the saved offset":     {true, 100, 90, 1, 1},
 		"the others have lost saved records":         {false, 30, 40, refused, 2},
 		"the others are empty":                       {false, 0, 40, refused, 2},
-		"the others are empty, and no offset is set": {false, 0, 0, refused, 2},
+		"the others are empty, and nothing is saved": {false, 0, 0, 2, 2},
 	} {
 		configuration := newRunningConfiguration(t)
 		damaged := makeReport(2, 120, 60, 110)
