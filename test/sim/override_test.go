@@ -107,3 +107,22 @@ func TestPrimarySavesNothingUntilTheWitnessesRejectASeparateOverride(t *testing.
 		})
 	}
 }
+
+func TestStandbyWithoutItsHoldServesItsLogAfterAnOverrideThatKeepsIt(t *testing.T) {
+	runScenario(t, func(p *parameters) { p.policy.MaxHoldBytes = 16 << 10 }, func(c *scenario) {
+		needsResync := func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync }
+		c.n6.pauseProcess()
+		c.waitFor("n6 has lost its hold", needsResync)
+		applyToEach([]*host{c.n1, c.sync1, c.sync2}, (*host).killProcess)
+		c.n1.startProcess()
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindTrustDisks})
+		c.waitForWrites()
+		c.n6.bytesPerSecond = 4 << 10 // It cannot rejoin over that link.
+		c.n6.resumeProcess()
+		c.waitFor("n6 follows the new term", func() bool { return c.findStandbyStatus(c.n6).Connected })
+		c.waitFor("n6 serves reads", func() bool { return c.n6.getNode().isReadable })
+		c.require(needsResync(), "n6 served reads only after it had rejoined")
+		c.n6.bytesPerSecond = 0
+	})
+}

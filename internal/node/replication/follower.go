@@ -51,7 +51,7 @@ type follower struct {
 	primaryFirst ids.Position
 	// primarySaved is the saved point that a primary last reported.
 	primarySaved ids.Point
-	// catchUpTarget is the first saved position heard since reads were stopped.
+	// catchUpTarget is the first saved position heard since reads were stopped, unless requireVerifiedPrefix set it.
 	catchUpTarget ids.Position
 	freshness     readview.Freshness
 	keepalive     timer

@@ -65,7 +65,7 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 		n.keeper.DropPositions()
 	}
 	if previous == nil || next.AbandonsLogOf(previous) {
-		n.requireCatchUp()                                             // What this node knows as saved may have been given up.
+		n.requireVerifiedPrefix()                                      // What this node knows as saved may have been given up.
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.follower.wasSwitchoverTarget = previous != nil && n.member != nil && previous.SwitchoverTarget == n.member.ID
@@ -138,6 +138,16 @@ func (n *Node) requireCatchUp() {
 	n.caughtUp = false
 	n.stopBackfill()
 	n.follower.catchUpTarget = 0
+}
+
+// requireVerifiedPrefix stops reads until a primary has accepted the log and knows its own saved position.
+// A node that was serving need not make up its lag, unless that primary has it discard log.
+func (n *Node) requireVerifiedPrefix() {
+	target := n.follower.catchUpTarget
+	wasServing := n.caughtUp || target > 0 && n.saved.Position >= target
+	if n.requireCatchUp(); wasServing {
+		n.follower.catchUpTarget = n.saved.Position
+	}
 }
 
 // predatesOverride reports whether an operator forced a new term after this
