@@ -120,19 +120,23 @@ func (p *Planner) HandleAttached(r *Replica, s *Standby, ages []wire.LogAge) {
 		p.keeper.ages.insert(sample) // Its log is a prefix of the primary's.
 	}
 	if account := p.keeper.ledger.FindAccount(s.Name); account != nil {
-		p.destroyed = p.destroyed.Union(findDestroyedLog(account, s))
+		p.destroyed = p.destroyed.Union(findDestroyedLog(account, s, p.keeper.log.GetState().First))
 	}
 	if p.members[s.ID].missingFrom = 0; s.State == topology.StateJoining || s.Ack.Received.Position == 0 {
 		p.members[s.ID].missingFrom = r.Saved.Position // It is not at fault for what it lacks at first.
 	}
 }
 
-// findDestroyedLog returns what s had by its earlier account, and neither has nor can have released.
-func findDestroyedLog(earlier *wire.Account, s *Standby) ids.RangeSet {
+// findDestroyedLog returns what s had by its earlier account, and neither has nor can have released. primaryFirst starts the primary's log.
+func findDestroyedLog(earlier *wire.Account, s *Standby, primaryFirst ids.Point) ids.RangeSet {
 	holding := s.Holding
 	lacked := earlier.Has.Subtract(describeReport(holding, s.GetTail(), s.Ack.Received).Has)
 	if isEmpty := holding.First == 0 && len(holding.Ranges) == 0 && s.Ack.Received.Position == 0; !isEmpty && earlier.EmptyEpoch == holding.EmptyEpoch {
 		return lacked.Intersect(ids.NewSuffix(ids.Point{Position: holding.First})) // Log is released from the start only.
+	}
+	// The account may be old. While s had a hold on the nodes, they released only log that it had flushed.
+	if end := earlier.Has.GetEnd(); end.Position == earlier.End && earlier.Member == s.ID && s.State == topology.StateActive && earlier.Archive == "" {
+		lacked = lacked.Union(ids.NewRangeSet(ids.Range{First: end, End: primaryFirst}))
 	}
 	return lacked
 }

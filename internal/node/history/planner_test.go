@@ -77,8 +77,8 @@ func TestReturningHolderHasLostOnlyWhatItCannotHaveReleased(t *testing.T) {
 		"release before the window":  {fakeLog{first: 300, end: 400}, 1, nil},
 		"old image":                  {fakeLog{first: 200, end: 300}, 1, makeRanges(300, 400)},
 		"damaged first segment":      {fakeLog{first: 200, end: 400, damaged: makeRanges(200, 300)}, 1, makeRanges(200, 300)},
-		"empty disk":                 {fakeLog{}, 5, makeRanges(200, 400)},
-		"empty disk that has joined": {fakeLog{first: 1000, end: 1050}, 4, makeRanges(200, 400)},
+		"empty disk":                 {fakeLog{}, 5, makeRanges(200, 700)}, // The primary has released up to 700, so n3 had that.
+		"empty disk that has joined": {fakeLog{first: 1000, end: 1050}, 4, makeRanges(200, 700)},
 	} {
 		term := startTerm(lengthenWindow)
 		if term.attach(1, &test.log, test.emptyEpoch); !slices.Equal(term.plan.Lost, test.lost) {
