@@ -143,3 +143,18 @@ func TestStaleAgesRecordNoLoss(t *testing.T) {
 		c.requireCount("epoch: record_loss", 0)
 	})
 }
+
+func TestRemovalOfAStoppedSoleHolderRecordsItsLoss(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(128 << 10)
+		c.n6.killProcess()
+		c.runFor(4 * time.Second)
+		gone := c.getCopy(c.n6)
+		c.commitChange(c.attachCopies(topology.Change{Kind: topology.KindRemoveStandby, Name: c.n6.Name, AllowHistoryLoss: true}))
+		c.waitForRemoval(c.n6)
+		gone = c.selectGone(gone, c.getNewest())
+		c.require(c.findRecords(gone) != nil, "n6 had no last copy")
+		unrecorded := gone.Subtract(c.getNewest().GetLostRanges())
+		c.require(c.findRecords(unrecorded) == nil, "%+v has lost its last copy, and no loss is recorded", unrecorded)
+	})
+}

@@ -245,9 +245,11 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 	if !isFound {
 		return nil
 	}
-	findLoss := func(copies []Copy) ids.RangeSet {
+	// The loss of a silent subject has no end, so only the reports of the others say what to record.
+	findLoss := func(copies []Copy) []ids.RangeSet {
 		change.Copies = copies
-		return c.FindHistoryLoss(change)
+		lost := c.FindHistoryLoss(change)
+		return []ids.RangeSet{lost, c.selectRecordedLoss(lost, change, false), c.selectRecordedLoss(lost, change, true)}
 	}
 	if !slices.ContainsFunc(copies, func(entry Copy) bool { return entry.Member == subject }) {
 		copies = append(slices.Clip(copies), newUnknownCopy(subject))
@@ -256,7 +258,7 @@ func (c *Configuration) SelectEvidence(change Change, copies []Copy) []Copy {
 	expectedLoss := findLoss(evidence)
 	for index, entry := range slices.Backward(copies) {
 		shorter := slices.Delete(slices.Clone(evidence), index, index+1)
-		if entry.Member != subject && slices.Equal(findLoss(shorter), expectedLoss) {
+		if entry.Member != subject && slices.EqualFunc(findLoss(shorter), expectedLoss, slices.Equal) {
 			evidence = shorter
 		}
 	}

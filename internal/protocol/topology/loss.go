@@ -111,17 +111,24 @@ func (c *Configuration) guardHistory(next *Configuration, change Change) error {
 	if len(lost) == 0 || len(change.Copies) == 0 {
 		return nil
 	}
+	subject, _ := c.FindHistorySubject(change)
+	if lost = c.selectRecordedLoss(lost, change, next.FindMember(subject) != nil); len(lost) > 0 {
+		next.addLoss(lost, change, "an operator allowed it: "+summarizeChange(c, next, change))
+	}
+	return nil
+}
+
+// selectRecordedLoss returns the part of lost, the result of FindHistoryLoss, that is recorded if change is allowed.
+// isMemberNext is true if the subject is still a member in the next epoch.
+func (c *Configuration) selectRecordedLoss(lost ids.RangeSet, change Change, isMemberNext bool) ids.RangeSet {
 	// What a reachable member has of the policy's window is still copied, before it leaves or while it stays.
 	subject, _ := c.FindHistorySubject(change)
-	if a := c.assessCopies(subject, change.Copies); next.FindMember(subject) != nil && !a.subject.IsSilent {
+	if a := c.assessCopies(subject, change.Copies); isMemberNext && !a.subject.IsSilent {
 		lost = lost.Intersect(a.findWindowLoss()).Subtract(ids.NewSuffix(a.policyStart))
 	} else {
 		lost = lost.Subtract(a.covered.SelectFrom(a.policyStart))
 	}
-	if lost = slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint }); len(lost) > 0 {
-		next.addLoss(lost, change, "an operator allowed it: "+summarizeChange(c, next, change))
-	}
-	return nil
+	return slices.DeleteFunc(lost.SelectRecords(), func(r ids.Range) bool { return r.End == ids.UnboundedPoint })
 }
 
 // RefuseHistoryLoss returns the refusal of a change that may remove the last copy of lost
