@@ -115,9 +115,11 @@ func (r *reader) handleRefusal(refusal *wire.Error) {
 	s, n := r.sim, r.node
 	r.cursor = nil
 	s.count("read refused: " + refusal.Code.String())
+	_, _, isRepairDue := n.log.GetDamage() // A write may have overwritten the flipped bit since the node found it.
+	mayBeDamaged := n.host.hasUnrepairedFault() || n.host.lostDataIn > 0 && isRepairDue
 	switch code := refusal.Code; {
 	case n.hasEnded || n.hasSeenIOError:
-	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !n.host.hasUnrepairedFault(), code == wire.CodeInternal:
+	case code == wire.CodeDiverged && len(s.timelines) == 1, code == wire.CodeDamaged && !mayBeDamaged, code == wire.CodeInternal:
 		s.fail(checkReads, "%s refused a read without cause: %v", n.boot, refusal)
 	}
 	if refusal.Code == wire.CodeReleased {
