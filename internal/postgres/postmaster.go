@@ -20,6 +20,8 @@ const (
 	progressInterval = 5 * time.Second
 	// maxProblemLines is how many of the server's last complaints an error quotes.
 	maxProblemLines = 6
+	// endCheckName is a parameter that only restore-wal reads, from the server's command line. PostgreSQL accepts any name with a dot.
+	endCheckName = "epochlog.checks_recovery_end"
 )
 
 var (
@@ -84,7 +86,7 @@ func (p *postmaster) listSettings() []string {
 		// A copy must not run the original's jobs and subscriptions, or write to its archive.
 		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0", "archive_command=", "archive_library=", "archive_cleanup_command=", "recovery_end_command=",
 		"logging_collector=off", "log_destination=stderr", "log_line_prefix=", "log_min_messages=warning", "log_error_verbosity=default", "lc_messages=C", "timezone=UTC",
-		"recovery_target_action=promote", "recovery_target_inclusive=on", targetTimelineName + "=latest",
+		"recovery_target_action=promote", "recovery_target_inclusive=on", targetTimelineName + "=latest", endCheckName + "=on",
 	}
 	if readDirectoryConfiguration(p.dataDirectory).find("archive_mode").value == "always" {
 		settings = append(settings, "archive_mode=on") // Otherwise pg_wal would keep every restored segment.

@@ -79,19 +79,19 @@ func writeServerFile(directory, name string, value any) error {
 }
 
 // recordRequiredEnd stores the log's end at the start of a recovery that is to replay all of it. `postgres restore`,
-// which names its timeline on the command line, checks the end itself.
+// which sets endCheckName, checks the end itself.
 func recordRequiredEnd(directory string, openArchive func() (*archive, error)) error {
 	if !isArchiveRecovery(directory) || readServerFile(directory, requiredEndName, new(Position)) {
 		return nil
 	}
 	settings, err := readServerConfiguration(directory)
 	target := settings.findTarget()
-	if timeline := settings.find(targetTimelineName); target.name == "" && (timeline.value != "latest" || timeline.path == "") {
+	if timeline := settings.find(targetTimelineName); target.name == "" && timeline.value != "latest" {
 		target = timeline
 	}
 	if target.path != "" {
 		return writeServerFile(directory, requiredEndName, Position{}) // The server keeps its target if the file loses it.
-	} else if err != nil || target.name != "" {
+	} else if err != nil || target.name != "" || settings.find(endCheckName).value != "" {
 		return nil //nolint:nilerr // The settings that cannot be read may have a target.
 	}
 	a, err := openArchive()

@@ -168,6 +168,8 @@ func TestPostgresRecoveryWithoutTheTrapDoesNotEndAtOneFailedStart(t *testing.T) 
 	primary.execute("INSERT INTO commits VALUES (1)")
 	f.writeFile("restored/recovery.signal", "")
 	command := strings.TrimPrefix(f.formatRestoreCommand(""), bridge.RestoreCommandPrefix)
-	f.startServer("restored", "restore_command=case %f in *.history) "+command+";; *) exit 2;; esac").expectFailure("but the log reaches")
+	failingSetting := "restore_command=case %f in *.history) " + command + ";; *) exit 2;; esac"
+	f.startServer("restored", failingSetting).expectFailure("but the log reaches")
+	f.startServer("restored", failingSetting, "recovery_target_timeline=latest").expectFailure("but the log reaches")
 	f.startServer("restored", "restore_command="+command).awaitWritable().expectOnlyCommits("1")
 }
