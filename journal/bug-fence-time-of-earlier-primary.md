@@ -8,6 +8,6 @@
 
 **Fix.** The primary reports when its term began. No fence counts as earlier, and one that it had saved by then counts as of that time.
 
-**Cost.** A standby that is promoted after such a fence, but has not attached when the log fails over, has to be named with `postgres attach`.
+**Cost.** A standby that was promoted between such a fence and a failover of the log was refused, until [another fix](bug-failover-voids-fence.md).
 
 **Test.** `TestFenceWithoutAReplicaStoresNoClockOfItsHost`

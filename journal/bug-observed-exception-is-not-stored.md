@@ -1,4 +1,4 @@
-# An exception that the receiver had read was not stored (partly open)
+# An exception that the receiver had read was not stored
 
 **Found by.** A model tester of the clients and connectors.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The server's own exception is in the state that accompanies the first WAL. Whatever a session has read is reported when it ends, and appended after each attempt until the log has it. The receiver goes on checking its server while the log is unreachable.
 
-**Not fixed.** A receiver that ends before the log accepts writes again takes the exception with it.
+A receiver that ends before the log accepts writes again takes the exception with it. So the fence [trusts a stored check only if the log has kept running](bug-fence-trusts-check-across-a-gap.md). These were rejected:
 
 | Option | Verdict |
 |---|---|
@@ -18,4 +18,4 @@
 
 **Cost.** One more read of the log's end after a stream that had an exception.
 
-**Test.** `TestPostgresExceptionOutlastsACrashDuringTheFirstCheck`, `TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt`, and the marked `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`
+**Test.** `TestPostgresExceptionOutlastsACrashDuringTheFirstCheck`, `TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt`, `TestPostgresRefusedSnapshotStoresNoException`, `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`

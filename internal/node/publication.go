@@ -20,6 +20,14 @@ type publication struct {
 	// sharedView is an immutable copy of view, or nil.
 	sharedView atomic.Pointer[readview.View]
 	role       atomic.Pointer[publishedRole]
+	// logEnd belongs to the committer.
+	logEnd observedEnd
+}
+
+// observedEnd is an end of the node's log, and when it was first published.
+type observedEnd struct {
+	offset ids.Offset
+	time   time.Time
 }
 
 // publishedRole is immutable.
@@ -28,7 +36,9 @@ type publishedRole struct {
 	// termStartTime is when this process learned of the term of location, and termStartOffset its saved offset then.
 	termStartOffset ids.Offset
 	termStartTime   time.Time
-	configuration   *topology.Configuration
+	// inheritedEnd is the log's end at termStartTime, or zero if the log has been truncated since.
+	inheritedEnd  observedEnd
+	configuration *topology.Configuration
 	// getAnnouncement encodes location once for all sessions, whose clients then parse it once too.
 	getAnnouncement func() wire.Message
 }
@@ -40,10 +50,16 @@ func (r *Replica) publish(now time.Time, hasLocationChange bool) {
 	r.view = view
 	r.sharedView.Store(nil)
 	r.viewMutex.Unlock()
-	if hasLocationChange {
+	if end := r.disk.Log.GetState().End.Offset; end != r.logEnd.offset {
+		r.logEnd = observedEnd{end, now}
+	}
+	previous := r.role.Load()
+	if isTruncated := previous != nil && r.logEnd.offset < previous.inheritedEnd.offset; hasLocationChange || isTruncated {
 		role := &publishedRole{location: r.core.GetLocation(), termStartTime: now, termStartOffset: view.Saved.Offset, configuration: r.core.GetConfiguration()}
-		if previous := r.role.Load(); previous != nil && previous.location.Term == role.location.Term {
-			role.termStartTime, role.termStartOffset = previous.termStartTime, previous.termStartOffset
+		if previous == nil || previous.location.Term != role.location.Term {
+			role.inheritedEnd = r.logEnd
+		} else if role.termStartTime, role.termStartOffset = previous.termStartTime, previous.termStartOffset; !isTruncated {
+			role.inheritedEnd = previous.inheritedEnd
 		}
 		role.getAnnouncement = sync.OnceValue(func() wire.Message { return encodedFrame(role.location.AppendFrame(nil)) })
 		r.role.Store(role)

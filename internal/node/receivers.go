@@ -34,6 +34,8 @@ type receiverRegistry struct {
 	changed wait.Broadcast
 	// checkID is that of the latest wire.ReceiverQuery.
 	checkID atomic.Uint64
+	// hasSeenStream is true once any report has been wire.ReceiverStreaming.
+	hasSeenStream atomic.Bool
 }
 
 // receiverReport has no conn if the receiver is in this process.
@@ -70,8 +72,12 @@ func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
 func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverNodeQuery {
 		reply := &wire.ReceiverStatus{NodeTime: time.Now(), FirstStoredOffset: r.GetReadView().GetStoredFirst(), MaxRecordBytes: r.GetLocation().MaxRecordBytes}
+		if !r.receivers.hasSeenStream.Load() {
+			reply.UnattachedStartTime = r.host.startedAt
+		}
 		role := r.role.Load()
 		reply.TermStartTime, reply.TermStartOffset = role.termStartTime, role.termStartOffset
+		reply.InheritedEndTime, reply.InheritedEndOffset = role.inheritedEnd.time, role.inheritedEnd.offset
 		for _, receiver := range r.receivers.listStatuses() {
 			reply.ListedHosts = append(reply.ListedHosts, receiver.ListedHosts...)
 		}
@@ -85,7 +91,9 @@ func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Con
 	if status.State == wire.ReceiverQuery {
 		return g.answerQuery(ctx, status.CheckID)
 	}
-	g.setStatus(conn, status)
+	if g.setStatus(conn, status); status.State == wire.ReceiverStreaming {
+		g.hasSeenStream.Store(true)
+	}
 	ctx, cancel := context.WithTimeout(ctx, wire.ReceiverReportInterval)
 	defer cancel()
 	for status.State == wire.ReceiverSpare {
@@ -115,6 +123,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 				if len(merged.Exceptions) == 0 {
 					merged.Exceptions = status.Exceptions
 				}
+				merged.ListedHosts = append(merged.ListedHosts, status.ListedHosts...)
 				merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
 				merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
 				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)

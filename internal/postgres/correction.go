@@ -155,20 +155,29 @@ func (u unsavedCommits) listExceptions(ctx context.Context, current []wire.Async
 	defer cancel()
 	u.noteExceptions(current)
 	for _, name := range slices.Sorted(maps.Keys(u)) {
-		if slices.ContainsFunc(current, func(exception wire.AsyncException) bool { return exception.Name == name }) {
+		if hasException(current, name) {
 			continue
 		} else if u[name] == 0 {
-			for u[name] = serverEnd; getSavedLSN() < serverEnd && ctx.Err() == nil; {
-				wait.Sleep(ctx, savedWALPollInterval)
-			}
+			u[name] = serverEnd
+			awaitSavedLSN(ctx, serverEnd, getSavedLSN)
 		}
-		if getSavedLSN() >= u[name] {
+		switch {
+		case getSavedLSN() >= u[name]:
 			delete(u, name)
-		} else {
+		case name == unverifiedException:
+			remaining = append(remaining, wire.AsyncException{Name: name, Reason: describeUncheckedWAL(u[name])})
+		default:
 			remaining = append(remaining, wire.AsyncException{Name: name, Reason: fmt.Sprintf("the exception %q has ended, but the log still lacks WAL before %s, which may hold its commits", name, u[name])})
 		}
 	}
 	return remaining
+}
+
+// awaitSavedLSN returns once the log has saved end, or after savedWALTimeout.
+func awaitSavedLSN(ctx context.Context, end LSN, getSavedLSN func() LSN) {
+	for deadline := time.Now().Add(savedWALTimeout); getSavedLSN() < end && ctx.Err() == nil && time.Now().Before(deadline); {
+		wait.Sleep(ctx, savedWALPollInterval)
+	}
 }
 
 // readInsertedEnd returns the end of the last WAL record, which an asynchronous COMMIT need not have flushed.

@@ -19,6 +19,8 @@ const (
 	serverException = "server"
 	// unverifiedException names the settings of a server that could not be checked.
 	unverifiedException = "unverified"
+	// standbyExceptionPrefix precedes an application_name that several standbys have.
+	standbyExceptionPrefix = "standby:"
 	// replicationDatabase stands for a physical replication connection in a password file.
 	replicationDatabase = "replication"
 	// maxListedPIDs bounds the backends that the reason of an exception names.
@@ -108,7 +110,7 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 	}
 	duplicates, err := s.listDuplicateStandbys(ctx, current.standbyNames, receiverName, isReceiver)
 	for _, name := range duplicates {
-		exceptions = append(exceptions, wire.AsyncException{Name: "standby:" + name,
+		exceptions = append(exceptions, wire.AsyncException{Name: standbyExceptionPrefix + name,
 			Reason: fmt.Sprintf("several standbys have the application_name %s, so they can acknowledge a COMMIT without the receiver", name)})
 	}
 	return exceptions, err
@@ -216,9 +218,17 @@ func findDuplicateStandbys(standbyNames, receiverName string, connectedNames []s
 	return duplicates
 }
 
+func hasException(exceptions []wire.AsyncException, name string) bool {
+	return slices.ContainsFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == name })
+}
+
+func isStandbyException(exception wire.AsyncException) bool {
+	return strings.HasPrefix(exception.Name, standbyExceptionPrefix)
+}
+
 // addException does nothing if report has an exception of that name.
 func addException(report *wire.ReceiverStatus, added wire.AsyncException) {
-	if !slices.ContainsFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == added.Name }) {
+	if !hasException(report.Exceptions, added.Name) {
 		report.Exceptions = append(report.Exceptions, added)
 	}
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,8 +141,13 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		if err != nil {
 			return nil, err
 		}
+		queriedAt := time.Now()
+		primary, err := remoteLog{logClient}.describePrimary(ctx)
+		if err != nil {
+			return nil, err
+		}
 		isShutDown := a.endsWithShutdown(ctx)
-		probe.checkSource(ctx, a, stored, *options)
+		probe.checkSource(ctx, a, stored, *options, a.getLocalLastTime(primary, queriedAt))
 		if err := probe.storeResult(ctx, remoteLog{logClient}, a, &stored); errors.Is(err, client.ErrConflict) {
 			report.State = wire.ReceiverQuery
 			continue
@@ -150,13 +156,20 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		}
 		stored.mergeInto(report, isShutDown)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
+		// Without that answer, a shutdown or a node that has run since the last WAL, nothing shows that the log could store each result.
+		if stored.Host != "" && !isShutDown && !probe.hasAnswer && !slices.Contains(report.CheckedHosts, stored.Host) && primary.UnattachedStartTime.After(a.lastTime) {
+			report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL, "+
+				"and %s does not answer, so its settings may have changed during an outage of the log", stored.Host))
+		}
 		if (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
 			wait.Sleep(ctx, replayPollInterval)
 		}
 	}
 	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
-	if report.UnverifiedReason != "" {
+	if index := slices.IndexFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == unverifiedException }); index >= 0 {
+		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, report.Exceptions[index].Reason)
+	} else if report.UnverifiedReason != "" {
 		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: unverifiedException, Reason: report.UnverifiedReason})
 	}
 	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)

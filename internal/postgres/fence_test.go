@@ -43,6 +43,7 @@ func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
 	cluster := clustertest.Start(t, nil)
 	logClient := cluster.NewClient()
 	writeWAL(cluster, logClient, &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: 1 << 20}}, make([]byte, 1000))
+	requestedAt := time.Now()
 	_, err := Fence(t.Context(), logClient, FenceOptions{})
 	cluster.Must(err)
 	a, err := openArchive(t.Context(), logClient, Source{})
@@ -63,8 +64,8 @@ func TestFenceWithoutAReplicaStoresNoClockOfItsHost(t *testing.T) {
 		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
 			skewed := fence{timeline: 1, logTime: unixMicroseconds(int64(a.fence.logTime) + skew.Microseconds())}
 			actual := time.UnixMicro(int64(skewed.convertLogTime(successor, a.endOffset, 0).time))
-			if actual.Before(primary.NodeTime) || actual.After(successor.NodeTime) && a.endOffset <= successor.TermStartOffset {
-				return fmt.Errorf("with a previous primary whose clock was off by %s, the fence's time is %s, expected %s to %s", skew, actual, primary.NodeTime, successor.NodeTime)
+			if actual.Before(requestedAt) || actual.After(successor.NodeTime) && a.endOffset <= successor.TermStartOffset {
+				return fmt.Errorf("with a previous primary whose clock was off by %s, the fence's time is %s, expected %s to %s", skew, actual, requestedAt, successor.NodeTime)
 			}
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -26,10 +27,13 @@ type primaryProbe struct {
 	err error
 	// isSource is true if the server is on the log's timeline.
 	isSource bool
+	// hasAnswer is true if the server has accepted the login, as a primary or as a standby.
+	hasAnswer bool
 }
 
 // checkSource replaces the result. It does not repeat a refused login, since each fills the server's log.
-func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourceState, options FenceOptions) {
+// lastWALTime is the result of getLocalLastTime.
+func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourceState, options FenceOptions, lastWALTime time.Time) {
 	if isLoginRefused(p.err) {
 		return
 	}
@@ -51,8 +55,11 @@ func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourc
 		return
 	}
 	conn, err := pgconn.ConnectConfig(ctx, hosts[0].Config)
-	if err == nil {
-		p.checkServer(ctx, a, &server{conn: conn, host: hosts[0]}, cmp.Or(source.ApplicationName, options.ApplicationName), source.User)
+	if p.hasAnswer = err == nil || errors.Is(err, errStandbyServer); err == nil {
+		checked := &server{conn: conn, host: hosts[0]}
+		if p.checkServer(ctx, a, checked, cmp.Or(source.ApplicationName, options.ApplicationName), source.User); p.err == nil && p.isSource {
+			p.checkReload(ctx, a, checked, source, lastWALTime)
+		}
 		_ = conn.Close(ctx)
 	} else if mayBePrimary(err) {
 		p.err = err
@@ -77,6 +84,17 @@ func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *ser
 	if p.err = checked.describe(ctx); p.err == nil && checked.systemID == a.systemID {
 		p.isSource = checked.flushed.Timeline == a.last.Timeline
 		p.exceptions, p.err = checked.readAllExceptions(ctx, receiverName, receiverRole)
+	}
+}
+
+// checkReload adds an exception if the server's present settings say nothing about WAL that the log lacks. serverException covers that WAL too.
+func (p *primaryProbe) checkReload(ctx context.Context, a *archive, checked *server, stored sourceState, lastWALTime time.Time) {
+	if checked.flushed.LSN <= a.last.getEnd().LSN || hasException(p.exceptions, serverException) || slices.Contains(stored.ExceptionNames, serverException) {
+		return
+	}
+	age, err := checked.queryValue(ctx, "SELECT "+reloadAgeExpression)
+	if p.err = err; err == nil && parseReloadTime(age).After(lastWALTime) {
+		p.exceptions = append(p.exceptions, wire.AsyncException{Name: unverifiedException, Reason: describeUncheckedWAL(checked.flushed.LSN)})
 	}
 }
 

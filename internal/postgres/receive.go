@@ -298,7 +298,9 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 	correction := newServerCorrection(state)
 	if correction.noteSettings(current, r.options.ApplicationName) && !slices.Contains(state.ExceptionNames, serverException) {
 		state.ExceptionNames = append(state.ExceptionNames, serverException)
-		r.noteObserved(source.flushed.Timeline, serverException)
+		if !source.hasMovedFrom(lastHost) { // Any other server may yet be refused as a copy.
+			r.noteObserved(source.flushed.Timeline, serverException)
+		}
 	}
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	if err := r.applySettings(current); err != nil {
@@ -333,7 +335,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	watcher := &settingsWatcher{
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
-		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state),
+		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), checkedAt: start.lastWALTime,
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
@@ -352,6 +354,7 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 // findStart reads the log's end before the server's, which is then never
 // behind it merely because another receiver has appended. It also returns the log's state of the server's timeline.
 func (r *receiver) findStart(ctx context.Context, log receiverLog, source *server) (cursor, sourceState, error) {
+	queriedAt := time.Now()
 	bounds, primary, err := describeLog(ctx, log)
 	if err != nil {
 		return cursor{}, sourceState{}, logError{err}
@@ -362,6 +365,9 @@ func (r *receiver) findStart(ctx context.Context, log receiverLog, source *serve
 	if errors.Is(err, errUnproven) && a.isSuffix {
 		a, err = openArchiveOf(ctx, log, Source{})
 		start, state, err = r.findStartIn(ctx, a, err, source)
+	}
+	if err == nil {
+		start.lastWALTime = a.getLocalLastTime(primary, queriedAt)
 	}
 	if limit := LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
 		if start.pageBytes, start.maxWALBytes = source.pageBytes, limit-headerBytes; limit < headerBytes+source.pageBytes {

@@ -43,6 +43,8 @@ type keepaliveReceipt struct {
 	checkID    uint64
 }
 
+func (r *reporter) getSavedLSN() LSN { return LSN(r.savedLSN.Load()) }
+
 // recordKeepalive does not block.
 func (r *reporter) recordKeepalive() {
 	receipt := &keepaliveReceipt{time.Now(), r.checkID.Load()}

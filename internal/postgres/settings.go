@@ -168,6 +168,8 @@ type settingsWatcher struct {
 	unsaved    unsavedCommits
 	// serverEnd is the end of the server's WAL after the last check that succeeded.
 	serverEnd LSN
+	// checkedAt is the time of the last checkReload, or before the first that of the log's last WAL.
+	checkedAt time.Time
 	// state is the result in the form that the log stores, for which it is sent to states.
 	state  sourceState
 	states chan<- sourceState
@@ -247,7 +249,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))})
 	}
 	serverEnd := max(w.serverEnd, LSN(w.reports.serverLSN.Load()))
-	exceptions = append(exceptions, w.unsaved.listExceptions(ctx, exceptions, serverEnd, func() LSN { return LSN(w.reports.savedLSN.Load()) })...)
+	exceptions = append(exceptions, w.unsaved.listExceptions(ctx, exceptions, serverEnd, w.reports.getSavedLSN)...)
 	if index := slices.IndexFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == unverifiedException }); index >= 0 {
 		unverifiedReason = exceptions[index].Reason
 		exceptions = slices.Delete(exceptions, index, index+1)
@@ -326,8 +328,11 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	if err != nil {
 		return err
 	}
+	if err := w.checkReload(ctx, source, isAsync); err != nil {
+		return err
+	}
 	var unapplied []wire.AsyncException
-	if !isAsync {
+	if !isAsync && !slices.ContainsFunc(exceptions, isStandbyException) { // Such standbys would acknowledge the test COMMIT.
 		if unapplied, err = w.correction.listExceptions(ctx, source); err != nil {
 			return err
 		}

@@ -50,9 +50,15 @@ func (s sourceState) encodeJSON() string {
 // shutdown, which refuses every check but leaves no commit unsaved.
 func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 	for _, name := range s.ExceptionNames {
-		addException(report, wire.AsyncException{Name: name, Reason: fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)})
+		reason := fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)
+		if name == unverifiedException {
+			reason = s.Host + " was reloaded or restarted while no receiver streamed, and the log lacks WAL whose commits may not have waited"
+		}
+		addException(report, wire.AsyncException{Name: name, Reason: reason})
 	}
-	report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
+	if len(report.ListedHosts) == 0 { // The list of a running receiver is newer.
+		report.AcceptedNames = append(report.AcceptedNames, s.AcceptedNames...)
+	}
 	if isShutDown {
 		report.UnverifiedReason = ""
 	}

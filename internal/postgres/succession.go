@@ -135,10 +135,12 @@ func (s *server) isPromotionMeant(ctx context.Context, log receiverLog, a *archi
 }
 
 // convertLogTime returns the fence for a server whose clock is at most clockOffset ahead of the log's.
-// A fence of an earlier term has the timestamp of another clock, and is only known to precede the current term. It is before endOffset.
+// A fence of an earlier term has the timestamp of another clock, and counts from when the primary had received it, or else from the current term. It is before endOffset.
 func (f fence) convertLogTime(primary *wire.ReceiverStatus, endOffset client.Offset, clockOffset time.Duration) fence {
 	logTime := primary.TermStartTime.UnixMicro()
-	if endOffset > primary.TermStartOffset {
+	if endOffset <= primary.InheritedEndOffset {
+		logTime = primary.InheritedEndTime.UnixMicro()
+	} else if endOffset > primary.TermStartOffset {
 		logTime = max(logTime, int64(f.logTime))
 	}
 	return fence{timeline: f.timeline, time: selectEarlier(f.time, unixMicroseconds(logTime+clockOffset.Microseconds()))}

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestFenceWithoutAReplicaAdmitsAPromotionBeforeTheNextTerm(t *testing.T) {
-	cluster := clustertest.Start(t, nil)
+	cluster := clustertest.Start(t, clustertest.NewStableTopology())
 	logClient := cluster.NewClient()
 	writeWAL(cluster, logClient, &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: 1 << 20}}, make([]byte, 1000))
 	_, err := Fence(t.Context(), logClient, FenceOptions{})
@@ -31,7 +30,6 @@ func TestFenceWithoutAReplicaAdmitsAPromotionBeforeTheNextTerm(t *testing.T) {
 		return err
 	})
 	if fencedAt := time.UnixMicro(int64(a.fence.convertLogTime(successor, a.endOffset, 0).time)); fencedAt.After(promotedAt) {
-		err = fmt.Errorf("the fence's time is %s after the promotion, expected before it", fencedAt.Sub(promotedAt))
+		t.Errorf("the fence's time is %s after the promotion, expected before it", fencedAt.Sub(promotedAt))
 	}
-	knownbug.ExpectFailure(t, "A failover of the log can void a fence without `--dsn`", "after the promotion", err)
 }

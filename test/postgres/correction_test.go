@@ -124,3 +124,14 @@ func TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt(t *testing.T) {
 	receiver.stop(syscall.SIGKILL)
 	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }
+
+func TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	receiver, restartLog := f.crashAsyncDatabaseInAnOutage()
+	receiver.stop(syscall.SIGKILL)
+	restartLog()
+	_, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
+	f.cluster.Must(err)
+	f.expectStatus(3, "--accept-async", "", "postgres", "fence")
+}

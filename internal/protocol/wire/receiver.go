@@ -65,7 +65,7 @@ type ReceiverStatus struct {
 	State      ReceiverState `json:"state,omitempty"`
 	// Problem says why the receiver is not streaming, or why the login failed.
 	Problem string `json:"problem,omitempty"`
-	// ListedHosts holds the addresses that the receiver tries, and in the reply to a ReceiverNodeQuery those of all receivers.
+	// ListedHosts holds the addresses that the receiver tries, and in the reply to a query those of all receivers.
 	ListedHosts []string `json:"listed_hosts,omitempty"`
 	// Database holds the settings with which an embedded receiver runs, which may be those of an earlier epoch.
 	Database *topology.Database `json:"database,omitempty"`
@@ -100,10 +100,15 @@ type ReceiverStatus struct {
 	NodeTime          time.Time  `json:"node_time,omitzero"`
 	FirstStoredOffset ids.Offset `json:"first_stored_offset,omitempty"`
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
+	// UnattachedStartTime is when the node started, unless a receiver has reported a stream to it since.
+	UnattachedStartTime time.Time `json:"unattached_start_time,omitzero"`
 	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
 	TermStartTime time.Time `json:"term_start_time,omitzero"`
 	// TermStartOffset is the saved offset that it knew then.
 	TermStartOffset ids.Offset `json:"term_start_offset,omitempty"`
+	// InheritedEndOffset is where its log ended then, and InheritedEndTime when it had received that much.
+	InheritedEndOffset ids.Offset `json:"inherited_end_offset,omitempty"`
+	InheritedEndTime   time.Time  `json:"inherited_end_time,omitzero"`
 }
 
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.

@@ -1,0 +1,21 @@
+# The fence trusted a check across a time in which nothing was checked (partly open)
+
+**Found by.** A model tester of the clients and connectors, and a model from reading the code.
+
+**Symptom.** The log refused writes, an operator cleared `synchronous_standby_names`, and the database crashed with the log's primary. The fence exited with 0, and 100 returned commits were lost.
+It also passed if a setting was changed and corrected between two checks, while the log lacked the commits in between.
+
+**Cause.** The absence of a stored exception counted as evidence that every commit had waited.
+
+**Fix.** A check needs evidence that it covers the WAL that the log lacks. Otherwise the server is `unverified`.
+
+- A server that answers must not have been reloaded or restarted since the previous check, or since the log's last WAL if there was none. `pg_conf_load_time()` shows that without a privilege. Otherwise the log must first save the WAL that the server has flushed.
+- For a server that does not answer, the log's primary must have been running at the log's last WAL, or have had a streaming receiver since its start. After the loss of a host or a site, the node that takes over was running.
+
+**Not fixed.** A server that is made asynchronous after its last check, and is then lost or cut off, leaves the log with the same records and processes as one that just crashed. Refusing both would block every failover.
+That includes an outage of the log that loses the receiver, but does not restart the next primary. A default of a role that is set and reset between two checks needs no reload, and leaves no trace.
+
+**Cost.** If the log's nodes restart and the database's host stays down, the failover needs `--accept-async unverified`. So does the loss of a host if the database has written no WAL since the log's next primary was restarted.
+An old primary that answers as a standby passes, so Patroni recovers from a loss of power by itself. The first rule compares durations on two clocks, and the second the clocks of two nodes.
+
+**Test.** `TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning`, `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`, `TestPostgresUnseenReloadCountsUntilTheLogHasTheEarlierWAL`, and the marked `TestPostgresFenceSeesASettingThatNoCheckHasRead`

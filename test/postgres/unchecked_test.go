@@ -1,0 +1,103 @@
+package postgres
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
+)
+
+// startCheckedPrimary returns once the log has stored a check.
+func (f *fixture) startCheckedPrimary(startReceiving func(*server)) *server {
+	f.initDatabase("primary", smallSegments)
+	primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
+	startReceiving(primary)
+	primary.execute("CREATE TABLE commits (id bigint)")
+	f.awaitStoredText(`"started_at"`)
+	return primary
+}
+
+func TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	primary := f.startCheckedPrimary(func(primary *server) { f.attachUnprivileged(primary) })
+	// The host of both primaries is lost.
+	primary.stop(syscall.SIGQUIT)
+	lostName := f.cluster.GetStatus().Primary
+	require.NoError(t, f.cluster.Kill(lostName))
+	f.cluster.AwaitStatus("another primary", func(status *admin.Status) bool { return status.Writable && status.Primary != lostName })
+	f.cluster.MustRun("", "postgres", "fence")
+
+	names := []string{"main-1", "main-2", "main-3", "east-1"}
+	require.NoError(t, f.cluster.Start(lostName))
+	require.NoError(t, f.cluster.Kill(names...))
+	require.NoError(t, f.cluster.Start(names...))
+	f.cluster.AwaitHealthy()
+	f.expectStatus(3, "during an outage of the log", "", "postgres", "fence")
+	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+
+	// After a loss of power, Patroni starts the old primary as a standby.
+	f.writeFile("primary/standby.signal", "")
+	restarted := f.startServer("primary", fmt.Sprint("port=", primary.getPort()))
+	restarted.dsn = primary.dsn
+	restarted.awaitCondition("pg_is_in_recovery()")
+	f.cluster.MustRun("", "postgres", "fence")
+}
+
+func TestPostgresUnseenReloadCountsUntilTheLogHasTheEarlierWAL(t *testing.T) {
+	t.Parallel()
+	for _, checker := range []string{"fence", "receiver"} {
+		t.Run(checker, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			var receiver *process
+			primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+			resume := func() { f.startReceiver(primary) }
+			if checker == "fence" {
+				receiver.stop(syscall.SIGTERM)
+			} else {
+				resume = primary.suspendProcess("application_name = 'epochlog'")
+			}
+			primary.changeSetting("synchronous_commit", "local")
+			primary.execute("INSERT INTO commits VALUES (1)")
+			primary.changeSetting("synchronous_commit", "on")
+			f.expectStatus(3, "--accept-async", "", "postgres", "fence")
+			resume()
+			f.awaitDatabase("synchronous", isSynchronous)
+			f.cluster.MustRun("", "postgres", "fence")
+		})
+	}
+}
+
+func TestPostgresFenceRefusesAnExceptionWhoseAcceptanceWasWithdrawn(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary()
+	receiver.stop(syscall.SIGTERM)
+	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE loader; ALTER ROLE loader SET synchronous_commit = off; END$$")
+	receiver = f.startReceiver(primary, "--accept-async", "role:loader")
+	f.awaitStoredText(`"exceptions":["role:loader"],"accepted":["role:loader"]`)
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.awaitCheck(2, "no receiver is running")
+	f.cluster.MustRun("", "postgres", "fence")
+	f.startReceiver(primary)
+	f.awaitCheck(2, "connection refused")
+	f.expectStatus(3, "--accept-async 'role:loader'", "", "postgres", "fence")
+}
+
+func TestPostgresRefusedSnapshotStoresNoException(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	primary.stop(syscall.SIGINT)
+	receiver.awaitOutput("connection refused")
+	f.copyDirectory("primary", "snapshot")
+	spare := f.startReceiver(f.startServer("snapshot", quietSetting).awaitWritable())
+	spare.awaitOutput("another receiver still lists the database")
+	f.cluster.MustRun("", "postgres", "fence")
+}
