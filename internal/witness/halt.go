@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -70,7 +71,7 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	}
 	newest := *cmp.Or(change.Evidence.Configuration, c.getConfiguration())
 	hasHaltEpoch := newest.Epoch >= cause.Epoch
-	if !newest.ProvesForcedTerm(c.getConfiguration().ForcedTerm) { // To adopt it could undo that override.
+	if mayUndoOverride(c.getConfiguration(), &newest, change.Evidence) {
 		newest = *c.getConfiguration()
 	}
 	if term := findOtherOverride(&newest, change.Evidence); term != 0 && change.Kind != topology.KindAllowDataLoss {
@@ -87,6 +88,15 @@ func (c *Core) resolveHalt(change *topology.Change) error {
 	}
 	change.Kind = topology.KindAdopt
 	return nil
+}
+
+// mayUndoOverride reports whether offered may lack the override of current. If that predates the list of
+// forced terms, only the primary of current can show that offered follows it, by having left it.
+func mayUndoOverride(current, offered *topology.Configuration, evidence *topology.Evidence) bool {
+	hasPrimaryLeft := slices.ContainsFunc(evidence.Reports, func(report topology.Report) bool {
+		return report.Process.Member == current.Primary().Member && report.ForcedTerm > current.ForcedTerm
+	})
+	return !offered.ProvesForcedTerm(current.ForcedTerm) && (!offered.IncludesForcedTerm(current.ForcedTerm) || !hasPrimaryLeft)
 }
 
 // findOtherOverride returns a data node's forced term that adopted does not include, or 0.

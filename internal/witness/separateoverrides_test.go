@@ -7,6 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 // overrideAtBothSites leaves the main nodes, w1 and w2 stopped, with an override by clocks that were an hour ahead.
@@ -137,8 +138,8 @@ func TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog(t *testing.T) {
 	require.Equal(t, "the primary", c.commitJSON("w3", `{"kind": "allow_data_loss"}`).ListCommitSetNames()[0], "west-1")
 }
 
-func TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms(t *testing.T) {
-	c, lost, _ := overrideAtBothSites(t)
+func TestTrustDisksAdoptsAnOverrideWithoutAListOfForcedTermsOnlyIfThePrimaryFollowsIt(t *testing.T) {
+	c, lost, current := overrideAtBothSites(t)
 	unlisted := *lost
 	unlisted.EarlierForcedTerms = nil
 	c.hosts["main-2"].node.configuration = &unlisted
@@ -146,6 +147,9 @@ func TestTrustDisksAdoptsNoOverrideWithoutAListOfForcedTerms(t *testing.T) {
 	c.waitUntil("the witnesses halt", 5*time.Second, func() bool { return c.hosts["w3"].core.GetStatus().Halted })
 	_, err := c.submitJSON("w3", `{"kind": "trust_disks"}`)
 	require.ErrorContains(t, err, "separate overrides")
+	primary := c.hosts[current.ListCommitSetNames()[0]].node
+	primary.handleAnnounce(&wire.Announce{Configuration: &unlisted})
+	require.Equal(t, "the adopted forced term", c.commitJSON("w3", `{"kind": "trust_disks"}`).ForcedTerm, lost.ForcedTerm)
 }
 
 func TestConfirmedAppointmentDoesNotBecomeAnAdoption(t *testing.T) {

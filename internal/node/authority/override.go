@@ -29,7 +29,9 @@ func (p *Peers) DetectOtherOverride(now time.Time, offered *topology.Configurati
 	if offered == nil || own == nil || offered.Cluster != own.Cluster {
 		return false
 	}
-	isNewer, isKnown := offered.Epoch > own.Epoch, own.ProvesForcedTerm(offered.ForcedTerm)
+	// An older epoch needs no proof: witnesses that follow an override of a release without the list skip past every member's epoch.
+	isNewer := offered.Epoch > own.Epoch
+	isKnown := own.ProvesForcedTerm(offered.ForcedTerm) || !isNewer && own.IncludesForcedTerm(offered.ForcedTerm)
 	if isNewer && offered.ProvesForcedTerm(own.ForcedTerm) || !isNewer && isKnown {
 		return false
 	}

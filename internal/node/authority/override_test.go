@@ -9,12 +9,12 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
-func TestOverridesWithoutAListOfForcedTermsAreAConflict(t *testing.T) {
+func TestOnlyALaterOverrideWithoutAListOfForcedTermsIsAConflict(t *testing.T) {
 	earlier, later := &topology.Configuration{Epoch: 8, ForcedTerm: 5}, &topology.Configuration{Epoch: 12, ForcedTerm: 7}
 	for own, offered := range map[*topology.Configuration]*topology.Configuration{earlier: later, later: earlier} {
 		peers := NewPeers(nil, own)
-		require.Equal(t, "DetectOtherOverride", peers.DetectOtherOverride(time.Unix(1e9, 0), offered), true)
-		require.Equal(t, "the conflict", peers.GetConflict(), offered)
+		require.Equal(t, "DetectOtherOverride", peers.DetectOtherOverride(time.Unix(1e9, 0), offered), offered == later)
+		require.Equal(t, "whether there is a conflict", peers.GetConflict() != nil, offered == later)
 	}
 }
 
