@@ -17,6 +17,7 @@ func (n *Node) GetStatus(now time.Time) wire.NodeStatus {
 		Report:      n.getReport(now),
 		Removed:     n.isRemoved(),
 		IsAbandoned: n.peers.IsAbandoned(),
+		HasConflict: n.peers.GetConflict() != nil,
 		Readable:    view.Refusal == nil,
 		FirstOffset: view.GetStoredFirst(),
 		Backfill:    n.getBackfillStatus(),

@@ -69,6 +69,8 @@ func (l *findingList) diagnoseWrites(status *Status) {
 		l.diagnoseSuspicion(status)
 	case status.primary == nil:
 		l.diagnoseFailover(status)
+	case status.primary.HasConflict:
+		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)
 	case status.primary.FreeBytes <= 0:
 		l.add(SeverityCritical, "disk_full", suggestSpaceCommand(status),
 			"writes wait for free space on the primary %s", status.Primary)
@@ -215,6 +217,9 @@ func (l *findingList) diagnoseWitness(entry WitnessStatus) {
 		l.add(SeverityOK, "witness_learner", "", "witness %s has no vote until it catches up, and most data nodes are reachable", entry.Name)
 	case !entry.report.Quorum && entry.report.State == witness.StateFollower:
 		l.add(SeverityWarning, "witness_not_voting", "", "witness %s runs, but cannot reach the leader of the witnesses", entry.Name)
+	case entry.NeedsTrustDisks && *entry.Epoch == 0: // The others have a majority, so no override applies.
+		l.add(SeverityWarning, "witness_not_voting", "",
+			"witness %s has an empty disk, and reaches no other witness that its config.toml lists; repair the network, or list the current ones under [[witnesses]] and restart it", entry.Name)
 	case !entry.Voting:
 		l.add(SeverityWarning, "witness_not_voting", entry.report.Command,
 			"witness %s does not vote: %s", entry.Name, cmp.Or(entry.Detail, "it has no leader"))

@@ -224,6 +224,7 @@ func (p planner) describeWitnesses() {
 	}
 	if p.change.Kind == topology.KindRemoveWitness {
 		p.addRisk("%s loses its vote, and can return only as a new witness", p.change.Name)
+		p.addNote("update [[witnesses]] in each config.toml: a process whose disk is empty needs a current witness there, other than itself")
 	}
 }
 

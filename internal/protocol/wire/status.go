@@ -19,6 +19,8 @@ type NodeStatus struct {
 	Removed bool          `json:"removed,omitempty"`
 	// IsAbandoned is true if the witnesses follow an override that its configuration lacks.
 	IsAbandoned bool `json:"abandoned,omitempty"`
+	// HasConflict is true while it waits for the witnesses to decide between its override and a separate one.
+	HasConflict bool `json:"conflict,omitempty"`
 	// Readable is true if the node serves reads. Otherwise Reason says why.
 	Readable    bool       `json:"readable"`
 	Reason      string     `json:"reason,omitempty"`
