@@ -5,5 +5,6 @@
 - **Cause:** a rejoin detaches the log before any new batch arrives. The report to the witnesses described only the contiguous log, and an appointee with an empty one took its detached ranges for diverged.
 - **Fix:** a node with an empty log reports its last detached range, also while it detaches. If it is appointed, `wal.Log.Reattach` makes that range the log again, as a truncation that recovery completes.
 - **Failed attempts:** none. Detaching only once the new checkpoint has arrived would leave the same state after a crash before the first flush.
-- **Cost:** none in speed or format. If the last segment of that range turns out to be damaged, the log ends before the damage, and so before the offset in the plan. The rest is quarantined.
-- **Test:** `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.
+- **Follow-up:** a tester had a range with damage in its last segment appointed beside an intact log, and cut below the plan's end. A node without a primary now scans that segment, and reports only what a reattachment would keep.
+- **Cost:** none in speed or format.
+- **Test:** `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.

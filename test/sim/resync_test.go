@@ -86,3 +86,27 @@ func TestOverrideKeepsTheLogThatAStandbyHasJustDetached(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(64 << 10)
+		c.n6.killProcess()
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.writeHistory(64 << 10)
+		c.n6.startProcess()
+		log := c.n6.getNode().log
+		end := log.GetState().End
+		c.waitFor("n6 has detached its log", func() bool { return len(log.ListDetached()) > 0 })
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).cutPower)
+		c.n6.killProcess()
+		paths := c.n6.disk.listSegmentFiles()
+		c.n6.flipBit(paths[len(paths)-1], 0)
+		c.n6.startProcess()
+		c.runFor(2 * time.Second)
+		reported := c.n6.getNode().getStatus().Report.End
+		c.require(0 < reported.Position && reported.Position < end.Position, "n6 reports the end %+v, expected one between 0 and %+v", reported, end)
+		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}

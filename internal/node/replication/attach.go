@@ -120,7 +120,7 @@ func (f *follower) reconcileDetached(terms record.TermHistory, start ids.Positio
 
 // reattachLog continues an empty log from its last detached range, which is what the node has reported to the witnesses.
 func (f *follower) reattachLog() {
-	last, _, _ := f.node.log.FindLastDetached()
+	last, _, _ := f.findReattachable()
 	f.node.logger.Info("reattaching the last detached range", "first_offset", last.First.Offset, "end_offset", last.End.Offset)
 	f.withdrawLog()
 	f.queueDiscard(ids.Point{}, (*wal.Log).Reattach)

@@ -83,7 +83,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 	if from := n.follower.discardedFrom; n.follower.isDiscarding && from.Position < state.End.Position {
 		report.End, report.LastTerm = from, state.Terms.FindTermBefore(from.Position)
 	}
-	if last, lastTerm, isFound := n.log.FindLastDetached(); isFound && report.End.Position == 0 { // An appointment reattaches it.
+	if last, lastTerm, isFound := n.follower.findReattachable(); isFound && report.End.Position == 0 { // An appointment reattaches it.
 		report.First, report.End, report.LastTerm = last.First, last.End, lastTerm
 	}
 	report.DamageStart, _, _ = n.log.GetDamage()

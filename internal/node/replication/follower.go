@@ -23,6 +23,7 @@ const (
 // follower is the standby's end of replication.
 type follower struct {
 	tailCutState
+	reattachableState
 	node *Node
 	// link is the attached link, or nil. It was attached for term and member.
 	link   *Link
@@ -193,6 +194,7 @@ func (f *follower) tick(now time.Time) {
 	f.savedRate.observe(now, f.node.saved.Position)
 	f.prepareSuccession(now)
 	f.updateIntactEnd(now)
+	f.scanReattachable(now)
 	if f.keepalive.fire(now, keepaliveInterval) {
 		f.acknowledge()
 	}

@@ -19,6 +19,25 @@ func (l *Log) FindLastDetached() (last ids.Range, lastTerm ids.Term, isFound boo
 	return run.getRange(), run.lastTerm, true
 }
 
+// ScanReattachable returns the range that Reattach would make the log, and the term of its last batch. Both are zero if there is none.
+func (l *Log) ScanReattachable() (kept ids.Range, lastTerm ids.Term, err error) {
+	err = l.retryIfStale(func(view *snapshot) error {
+		kept, lastTerm = ids.Range{}, 0
+		for _, run := range slices.Backward(view.detached) {
+			end := run.end
+			for _, source := range slices.Backward(run.segments) {
+				tail, err := l.scanIntactPrefix(extent{source, end})
+				if end = source.start; err != nil || tail.state.End.Position > 0 {
+					kept, lastTerm = ids.Range{First: run.segments[0].start, End: tail.state.End}, tail.state.Terms.LastTerm()
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return kept, lastTerm, err
+}
+
 // Reattach undoes Detach: the last detached range of an empty log durably becomes the log. The log needs an intact
 // last segment, so it ends before any damage in that, and the rest is kept in the directory that Reattach returns.
 func (l *Log) Reattach() (quarantineDirectory string, err error) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -60,8 +61,12 @@ func TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment(t *testing.T) {
 			log := newDetachedLog(t)
 			last := log.detached[1].segments[0]
 			require.NoError(t, log.memory.FlipBit(log.getPath(last), 8*last.getFileOffset(log.getPoint(test.damagedIndex).Position)))
+			scanned, lastTerm, err := log.ScanReattachable()
+			require.NoError(t, err)
 			directory, err := log.Reattach()
 			require.NoError(t, err)
+			require.Equal(t, "the scanned range", scanned, ids.Range{First: log.GetState().First, End: log.GetState().End})
+			require.Equal(t, "the scanned term", lastTerm, log.GetState().Terms.LastTerm())
 			names, err := log.memory.List(directory)
 			require.NoError(t, err)
 			require.Equal(t, "quarantined file count", len(names), 1)
