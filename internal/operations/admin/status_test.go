@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/config"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 func TestHealthyClusterHasNoFindings(t *testing.T) {
@@ -220,4 +222,20 @@ func TestRestartIsAdvisedOnlyOnceAFailoverWouldHaveFinished(t *testing.T) {
 		}
 		expectEqual(t, "the first finding", expected, cluster.getStatus().Findings[0].Code)
 	}
+}
+
+func TestEmptyWitnessBesideAMajorityIsToldToListItsPeers(t *testing.T) {
+	var findings findingList
+	findings.diagnoseWitness(WitnessStatus{
+		Name: "witness-3", Reachable: true, NeedsTrustDisks: true, Epoch: new(ids.Epoch),
+		report: &witness.Status{State: witness.StateRestarting, Command: "epochlog failover --trust-disks"},
+	})
+	expectContains(t, findings[0].Message, "[[witnesses]]")
+	expectEqual(t, "the command", "", findings[0].Command)
+}
+
+func TestStatusNamesASeparateOverrideAsWhatBlocksWrites(t *testing.T) {
+	var findings findingList
+	findings.diagnoseWrites(&Status{Reason: "a separate override began term 9", primary: &wire.NodeStatus{HasConflict: true}})
+	expectContains(t, findings[0].Message, "a separate override")
 }
