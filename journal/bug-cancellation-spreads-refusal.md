@@ -10,4 +10,7 @@
 
 **Cost.** None. If the shared request itself lost its answer, its appends still end as unknown together.
 
-**Test.** `TestCanceledAppendDoesNotSpreadARecordLimitRefusal`
+**Failed attempts.** Splitting that request too stored its records twice in the producer's model: the refusal is not logged, so a primary whose limit is raised again can still store the first transmission.
+Resending the valid records under the same sequence is no better. The primary compares payloads only for an append without predecessors in flight, so it could confirm them with the original's offset.
+
+**Test.** `TestCanceledAppendDoesNotSpreadARecordLimitRefusal`, `TestRefusedResendIsNotStoredBesideItsDelayedOriginal`, and the marked `TestResentRequestFailsOnlyItsOversizedAppend`

@@ -20,6 +20,8 @@ type modelPrimary struct {
 	log          []string
 	lastSequence ids.Sequence
 	offsets      map[ids.Sequence]ids.Offset
+	// addedLimitBytes raises the record limit.
+	addedLimitBytes int
 }
 
 func (m *modelPrimary) handleAppend(request wire.Append) wire.AppendResult {
@@ -29,7 +31,7 @@ func (m *modelPrimary) handleAppend(request wire.Append) wire.AppendResult {
 	switch {
 	case request.Checksum != request.Payload.ComputeChecksum():
 		panic("the checksum does not match the payload")
-	case largestBytes > modelMaxRecordBytes:
+	case largestBytes > modelMaxRecordBytes+m.addedLimitBytes:
 		result.Code = wire.CodeTooLarge
 	case isStored:
 		result.Offset = offset

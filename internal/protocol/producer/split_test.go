@@ -3,6 +3,7 @@ package producer
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -63,4 +64,23 @@ func TestResentRequestFailsOnlyItsOversizedAppend(t *testing.T) {
 		p.HandleResult(primary.handleAppend(request))
 	}
 	knownbug.ExpectFailure(t, "An oversized append can fail others in a failover", "another append", p.TakeCompletions(nil)[1].Err)
+}
+
+// The refusal does not settle the first transmission, which a primary with a raised limit may still store.
+func TestRefusedResendIsNotStoredBesideItsDelayedOriginal(t *testing.T) {
+	p, primary := newConnectedProducer(), modelPrimary{offsets: map[ids.Sequence]ids.Offset{}}
+	submitRecord(t, p, new(Stream), wire.AnyOffset, strings.Repeat("x", modelMaxRecordBytes+1))
+	submitRecord(t, p, new(Stream), wire.AnyOffset, "a")
+	delayed, _ := p.Next()
+	delayed.Payload = slices.Clone(delayed.Payload)
+	p.Connect(0, modelMaxRecordBytes)
+	resent, _ := p.Next()
+	p.HandleResult(primary.handleAppend(resent))
+	primary.addedLimitBytes = 1
+	primary.handleAppend(delayed)
+	for p.Resume(); p.HasNext(); p.Resume() {
+		request, _ := p.Next()
+		p.HandleResult(primary.handleAppend(request))
+	}
+	require.Equal(t, "count of stored records", len(primary.log), 2)
 }
