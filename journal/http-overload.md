@@ -33,7 +33,17 @@ and handshakes that waited for their turn while they held a handshake slot timed
 probably because an event loop that blocks in `epoll_pwait` keeps the only processor until the runtime takes it back. Lowering it to 7 changed little.
 
 **What remains** is the garbage collector. On one core a cycle over 16,000 stacks takes 500 to 650 ms, about the longest probe, and
-it grows with the number of connections.
+it grows with the number of connections. `go test ./test/httpapi -run DelayNoProbe -v -http-writers 8000` shows it, with the primary alone on one core:
+
+| Setting | Longest probe, ms |
+|---|---|
+| Default | 1168, 415 |
+| `GOGC=off` | 61 |
+| `GOGC=200` | 123, 213 |
+| `GODEBUG=gcshrinkstackoff=1` | 305, 1017 |
+
+So the collector is the cause. `GOGC=200` helps, but lets the heap grow to three times its live size instead of 1.4, and a cycle still grows with the connections.
+Removing the cause takes HTTP without goroutines for each connection, or probes that another process answers.
 
 ## Slow uploads
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/affinity"
 	"github.com/epochlog/epochlog/internal/lab/bench"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
@@ -76,7 +77,7 @@ func measureOverload(b *testing.B, load overloadCase) {
 	}
 	options := bench.Options{Connections: load.connectionCount, Size: load.size, Warmup: 1500 * time.Millisecond, Duration: 3 * time.Second}
 	if load.isOneCore {
-		moveToOneCore(b, cluster.FindProcess(status.Primary).PID)
+		moveToCores(b, cluster.FindProcess(status.Primary).PID, []int{slices.Max(affinity.ListCores())})
 		options.Duration = 10 * time.Second
 	}
 	var probe sync.WaitGroup
@@ -109,9 +110,11 @@ func measureSmallAppend(ctx context.Context, b *testing.B, httpClient *http.Clie
 	return time.Since(startedAt)
 }
 
-func moveToOneCore(b *testing.B, pid int) {
+func moveToCores(b testing.TB, pid int, allowedCores []int) {
 	var cores unix.CPUSet
-	cores.Set(runtime.NumCPU() - 1)
+	for _, core := range allowedCores {
+		cores.Set(core)
+	}
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	require.NoError(b, err)
 	for _, thread := range threads {
