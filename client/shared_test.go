@@ -27,6 +27,13 @@ func newRandomBytes(byteCount int) []byte {
 	return data
 }
 
+// newLoadContext bounds both the total time, without what other processes take of the cores, and each pause on the wall clock.
+func newLoadContext(t *testing.T, cluster *clustertest.Cluster) (_ context.Context, reportProgress func(), _ context.CancelFunc) {
+	ctx, cancel := cluster.WithAvailableTimeout(t.Context(), clustertest.Timeout)
+	t.Cleanup(cancel)
+	return wait.WithProgressTimeout(ctx, clustertest.Timeout)
+}
+
 // verifyRecord reads the record at offset, and compares it with expected.
 func verifyRecord(ctx context.Context, c *client.Client, offset client.Offset, expected []byte) error {
 	reader := c.NewReader(client.ReadOptions{From: &offset, Count: 1})
@@ -57,7 +64,7 @@ func TestLargeAppendsBesideGetBoundsKeepTheirBytes(t *testing.T) {
 	c, err := client.New(options)
 	cluster.Must(err)
 	defer c.Close()
-	ctx, reportProgress, cancel := wait.WithProgressTimeout(t.Context(), clustertest.Timeout)
+	ctx, reportProgress, cancel := newLoadContext(t, cluster)
 	var group errgroup.Group
 	group.Go(func() error {
 		for {
@@ -120,7 +127,7 @@ func TestThousandsOfGoroutinesAppendPipelineAndReadOnOneClient(t *testing.T) {
 		return source[goroutine:][:byteCount]
 	}
 	offsets := make([][appendsPerGoroutine]client.Offset, goroutineCount)
-	ctx, reportProgress, cancel := wait.WithProgressTimeout(t.Context(), clustertest.Timeout)
+	ctx, reportProgress, cancel := newLoadContext(t, cluster)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for goroutine := range goroutineCount {

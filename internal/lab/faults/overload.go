@@ -30,6 +30,8 @@ const (
 // with each other, so the machine's speed does not matter.
 func (e *episode) overloadClient(ctx context.Context) error {
 	defer e.session.suspendLargeRecords()()
+	ctx, cancelRounds := e.cluster.WithAvailableTimeout(ctx, recoveryTimeout)
+	defer cancelRounds()
 	overloaded, err := e.session.newSharedClient()
 	if err != nil {
 		return err
@@ -42,11 +44,13 @@ func (e *episode) overloadClient(ctx context.Context) error {
 	for range overloadRounds {
 		for index, goroutineCount := range []int{overloadFactor * fittingCount, fittingCount} {
 			start := time.Now()
-			round, reportProgress, cancel := wait.WithProgressTimeout(ctx, recoveryTimeout/4)
+			round, cancelTotal := e.cluster.WithAvailableTimeout(ctx, recoveryTimeout/4)
+			round, reportProgress, cancel := wait.WithProgressTimeout(round, recoveryTimeout/4)
 			err := e.session.appendConcurrently(round, overloaded, goroutineCount, overloadRecordCount, overloadRecordBytes, func() {
 				reportProgress()
 				e.resetTimeout()
 			})
+			cancelTotal()
 			if cancel(); err != nil {
 				return fmt.Errorf("append %d records from %d goroutines through one client: %w", overloadRecordCount, goroutineCount, err)
 			}
