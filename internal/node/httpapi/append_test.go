@@ -224,8 +224,8 @@ func TestStalledBodyTimesOutAndClosesConnection(t *testing.T) {
 	t.Parallel()
 	connection := startFixture(t, &fakeNode{}).sendRaw(t, appendPreamble+"Content-Length: 10\r\n\r\n12345")
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*progressTimeout)))
-	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 400") {
-		t.Fatalf("response is %q (%v), expected status 400 and the end of the connection", response, err)
+	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 503") || !strings.Contains(string(response), `"refused"`) {
+		t.Fatalf("response is %q (%v), expected a refusal with status 503 and the end of the connection", response, err)
 	}
 }
 

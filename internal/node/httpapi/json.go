@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 
@@ -71,6 +72,9 @@ func readJSON(writer http.ResponseWriter, request *http.Request, value any) erro
 func convertBodyError(err error) error {
 	if tooLarge, found := errors.AsType[*http.MaxBytesError](err); found {
 		return wire.NewError(wire.CodeTooLarge, "request body exceeds the limit of %d bytes", tooLarge.Limit)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // The request may be valid, so its client should retry.
+		return wire.NewError(wire.CodeUnavailable, "the request body moved less than %d bytes in %s", progressBytes, progressTimeout)
 	}
 	return wire.NewError(wire.CodeMalformed, "invalid request body: %v", err)
 }

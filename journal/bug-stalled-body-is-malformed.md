@@ -1,0 +1,13 @@
+# A stalled upload was called malformed
+
+**Found by.** A model tester of the core, from reading the code.
+
+**Symptom.** An HTTP append whose body timed out got status 400, after which a client does not retry.
+
+**Cause.** Every failure to read the body counted as an invalid one.
+
+**Fix.** A timeout gets status 503 `unavailable`, with the outcome `refused`.
+
+**Cost.** None.
+
+**Test.** `httpapi.TestStalledBodyTimesOutAndClosesConnection`
