@@ -18,7 +18,7 @@ import (
 const (
 	// minReadTimeout is how late a node may be before a Reader tries another.
 	// It grows with each round in which no node served the read.
-	minReadTimeout = time.Second
+	minReadTimeout, maxReadTimeout = time.Second, 10 * time.Second
 	// minOffsetWait covers a node's wait for ReadRequest.MinOffset or From.
 	minOffsetWait  = 5 * time.Second
 	readRetryDelay = 100 * time.Millisecond
@@ -44,7 +44,20 @@ type readAttempt struct {
 }
 
 func (a *readAttempt) getTimeout() time.Duration {
-	return time.Duration(min(max(a.roundCount, 1), 10)) * minReadTimeout
+	return min(time.Duration(max(a.roundCount, 1))*minReadTimeout, maxReadTimeout)
+}
+
+// getStallTimeout is how long a node may be silent after a keepalive. Once no node has served a round,
+// it is as long as the deadline permits, since a new request would restart the node's wait for a slow store.
+func (a *readAttempt) getStallTimeout() time.Duration {
+	switch {
+	case a.roundCount <= 1:
+		return 0
+	case a.deadline.IsZero():
+		return maxReadTimeout
+	default:
+		return min(time.Until(a.deadline), maxReadTimeout)
+	}
 }
 
 // extendDeadline keeps a node's work from counting toward Timeout in the first round, so that the others are asked too.
@@ -90,7 +103,7 @@ func (r *Reader) connect(ctx context.Context, attempt *readAttempt) error {
 		endpoint := attempt.remaining[0]
 		attempt.remaining = attempt.remaining[1:]
 		r.client.cluster.suspects.markAsked(endpoint.Name)
-		err := r.openStream(ctx, endpoint, attempt.getTimeout())
+		err := r.openStream(ctx, endpoint, attempt)
 		if err == nil {
 			r.client.cluster.suspects.setSuspected(endpoint.Name, r.isOnStaleNode())
 			return nil
@@ -251,9 +264,10 @@ func (r *Reader) rankMember(member wire.MemberLocation) int {
 	}
 }
 
-func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time.Duration) error {
+func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, attempt *readAttempt) error {
+	timeout := attempt.getTimeout()
 	if r.stream = r.client.idleStreams.take(ctx, endpoint.Name, timeout); r.stream != nil {
-		err := r.sendRequest(ctx, timeout)
+		err := r.sendRequest(ctx, attempt)
 		if _, isAnswer := errors.AsType[*wire.Error](err); err == nil || isAnswer {
 			return err
 		}
@@ -273,14 +287,14 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, timeout time
 	if request := r.buildRequest(); request.MinOffset != nil || request.From != nil {
 		r.stream.offsetWait = minOffsetWait
 	}
-	return r.sendRequest(ctx, timeout)
+	return r.sendRequest(ctx, attempt)
 }
 
-func (r *Reader) sendRequest(ctx context.Context, timeout time.Duration) error {
+func (r *Reader) sendRequest(ctx context.Context, attempt *readAttempt) error {
 	r.stream.requestTime = time.Now()
 	// If this write fails, the read below reports the node's reason.
 	_ = wire.WriteMessage(r.stream.conn, r.buildRequest())
-	return r.receiveMessage(ctx, timeout)
+	return r.receiveMessage(ctx, attempt.getTimeout(), attempt)
 }
 
 func (r *Reader) buildRequest() *wire.ReadRequest {

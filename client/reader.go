@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"sync"
 	"time"
 
@@ -260,7 +261,7 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 		case r.stream == nil:
 			err = r.connect(ctx, &attempt)
 		default:
-			if failure := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+attempt.getTimeout()); failure == nil {
+			if failure := r.receiveMessage(ctx, wire.ReadHeartbeatInterval+attempt.getTimeout(), &attempt); failure == nil {
 				attempt, r.workDuration = readAttempt{hasFallback: r.leaveStaleNode(&stale)}, 0
 			} else if ctx.Err() == nil {
 				err = r.recordFailure(&attempt, r.status.node, failure)
@@ -274,12 +275,15 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 }
 
 // receiveMessage applies one message of the stream, and closes the stream on failure.
-func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration) error {
+func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration, attempt *readAttempt) error {
 	startTime := time.Now()
 	data, err := r.stream.receive(ctx, timeout+r.stream.offsetWait)
 	for r.stream.offsetWait = 0; errors.Is(err, errKeepalive); {
 		r.workDuration = time.Since(startTime)
-		data, err = r.stream.receive(r.lifetime, timeout) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+		data, err = r.stream.receive(r.lifetime, max(timeout, attempt.getStallTimeout())) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = fmt.Errorf("it began the read and then fell silent, as when its disk or the archive's store stalls: %w", err)
+		}
 	}
 	if err == nil {
 		status := readStatus{node: r.stream.node, lag: data.Lag, savedOffset: data.SavedOffset}

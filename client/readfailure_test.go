@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,4 +154,21 @@ func TestNodeThatFailsAfterKeepalivesLeavesTimeForTheNext(t *testing.T) {
 	})
 	f.nodes[1].answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, Timeout: timeout}), io.EOF, "a")
+}
+
+// The node's keepalives stop while its store has not answered, and a new request would start that wait again.
+func TestSecondRoundWaitsForANodeWithASlowStore(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	var requestCount atomic.Int64
+	f.nodes[0].answerReads(func(read fakeRead) {
+		read.send(wire.Signal(wire.TypeKeepalive))
+		if requestCount.Add(1) == 2 {
+			time.Sleep(4 * minReadTimeout)
+			read.send(newReadData(0, 0, "a"))
+		} else if requestCount.Load() > 2 {
+			read.send(wire.NewError(wire.CodeMalformed, "the second request was abandoned"))
+		}
+	})
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: time.Minute}), io.EOF, "a")
 }
