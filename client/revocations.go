@@ -26,7 +26,7 @@ type revocationLoader struct {
 func newRevocationLoader(options *Options, credentials *pki.Credentials) *revocationLoader {
 	loader := &revocationLoader{options: options, credentials: credentials}
 	if credentials.SetRevocations(options.Revocations); options.contextPath != "" {
-		loader.nextLoadTime.Store(new(time.Now().Add(revocationInterval)))
+		loader.loadRevocations() // The options may be much older than the Client.
 	}
 	return loader
 }

@@ -86,4 +86,9 @@ func TestRunningClientAppliesTheRevocationsOfARefreshedContext(t *testing.T) {
 		_, _ = c.Append(ctx, []byte("a"))
 		return hasLostConnection.Load() && hasFailedDial.Load()
 	})
+
+	_, err = f.openClient(loaded).cluster.dialNode(t.Context(), f.nodes[0].endpoint, wire.ServiceClient)
+	if err == nil || !strings.Contains(err.Error(), "is revoked") {
+		t.Fatalf("the first dial of a new Client with the earlier Options gave %v, expected a revocation", err)
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** It read the context's revocations once.
 
-**Fix.** It reads the file again before a handshake and when frames arrive, at most once a second, and refuses open connections too. An idle client still runs no timer.
+**Fix.** It reads the file again in `New`, before a handshake and when frames arrive, at most once a second, and refuses open connections too. An idle client still runs no timer.
 
 **Rejected.** Learning revocations from the nodes. The revoked server can omit its own, so a client with an old file [stays exposed](bug-stale-process-believes-non-members.md).
 
