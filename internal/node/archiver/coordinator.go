@@ -92,8 +92,9 @@ type Coordinator struct {
 	isExtentCurrent bool
 	// extentEpoch is the latest epoch whose windows an uploader has applied to extent.
 	extentEpoch ids.Epoch
-	// suspects holds those of all members' reports.
+	// suspects and stalled hold those of all members' reports.
 	suspects *wire.ArchiveSuspects
+	stalled  ids.RangeSet
 	// uploader is 0 if there is none.
 	uploader                              ids.MemberID
 	progress                              uint64
@@ -125,9 +126,12 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 // Update takes the uploader's results, and replaces it if another node is better. It requires an agreed archive.
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 	var suspects wire.ArchiveSuspects
+	c.stalled = nil
 	for _, member := range cluster.Members {
 		if member.Report.Generation == c.generation {
-			suspects = append(suspects, member.Report.Suspects.GetList()...)
+			if suspects = append(suspects, member.Report.Suspects.GetList()...); len(member.Stored) > 0 { // A silent member would never withdraw it.
+				c.stalled = c.stalled.Union(member.Report.GetStalled())
+			}
 		}
 	}
 	if !slices.Equal(suspects, c.suspects.GetList()) {
@@ -272,7 +276,7 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 // An object that any node has failed to read is no copy until the uploader has checked it.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
-	holder.Writers, holder.Uploader = c.writers, c.uploader
+	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, c.stalled
 	var suspected ids.RangeSet
 	for _, suspect := range c.suspects.GetList() {
 		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {

@@ -50,8 +50,9 @@ type Worker struct {
 	// handle is nil until the identity has been read, and uploader unless the node is elected.
 	handle   *archive.Archive
 	uploader *archive.Uploader
-	// suspects is the archive.Archive.Suspects of every handle.
+	// suspects and stalls are the archive.Archive.Suspects and Stalls of every handle.
 	suspects chan ids.Range
+	stalls   archive.Stalls
 	// segmentBytes is the policy's, as of the uploader's last task.
 	segmentBytes int64
 	// These count the jobs in progress, also those of a stopped uploader.
@@ -189,6 +190,9 @@ func (w *Worker) TakeJobs(now time.Time, local *Local) (jobs []Job) {
 	if now.Sub(w.readFailedAt) > 2*checkInterval { // By then the uploader reports a fault that lasts.
 		w.report.Read = wire.ArchiveFailure{}
 	}
+	if stalled := w.stalls.ListRanges(); !slices.Equal(stalled, w.report.GetStalled()) { // A stall that fails is a suspect before it ends, so this comes first.
+		w.report.Stalled = &stalled
+	}
 	w.updateSuspects(now)
 	isStale := w.handle != nil && configuration.Archive.ID != "" && w.handle.ID != configuration.Archive.ID
 	if !w.isChecking && (isStale || !now.Before(w.checkAt)) {
@@ -279,7 +283,7 @@ func (w *Worker) startCheck(local *Local, isStale bool) Job {
 				w.report.Write, w.writeCheckAt = describeFailure(writeError), now.Add(writeCheckInterval)
 			}
 			if err == nil {
-				handle.Suspects = w.suspects
+				handle.Suspects, handle.Stalls = w.suspects, &w.stalls
 				w.handle, w.report.ID, w.checkAt = handle, handle.ID, now.Add(checkInterval)
 			} else if failure.Fault == wire.ArchiveNoAccess || isStale {
 				w.handle, w.report.ID = nil, ""

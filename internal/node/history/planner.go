@@ -191,8 +191,19 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 			state.unpinnedAt = c.Saved.Position
 		}
 	}
-	p.updateVerification(c)
+	if p.updateVerification(c); archive != nil {
+		p.holdStalledLog(c, archive.Stalled)
+	}
 	return p.makeOrders(c, own)
+}
+
+// holdStalledLog makes the members keep their copies of objects that may turn out to be unreadable. That is no reason to fill a disk.
+func (p *Planner) holdStalledLog(c *Cluster, stalled ids.RangeSet) {
+	for _, member := range c.Configuration.Members {
+		if node := p.plan.Find(member.ID); len(stalled) > 0 && !p.isFilling(c, member.ID) {
+			node.KeepFrom = min(node.KeepFrom, stalled.Intersect(node.Has).GetFirst().Position)
+		}
+	}
 }
 
 // newLateLocator allows that an earlier primary's index of ages was more precise, and that this one's is from before a restart.

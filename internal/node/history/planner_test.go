@@ -209,3 +209,15 @@ func TestDamageThatPrecedesTheBaselineIsALoss(t *testing.T) {
 		t.Errorf("%v is lost and %v is absent from the baseline, expected the loss of %v", term.plan.Lost, change.Absent, damaged)
 	}
 }
+
+func TestMembersKeepTheLogOfAnObjectWhileItsReadStalls(t *testing.T) {
+	term := startTerm(func(c *topology.Configuration) { c.Policy.Archive.URL, c.Archive.ID = "s3://bucket", "id" })
+	term.attach(1, &fakeLog{first: 700, end: 1050}, 1)
+	archive := retention.Holder{Account: wire.Account{Has: makeRanges(0, 1000), End: 10000, Archive: "id", Epoch: term.getEpoch()}, Contact: retention.Confirmed}
+	for expected, stalled := range map[ids.Position]ids.RangeSet{10000: makeRanges(100, 200), 8000: makeRanges(800, 900)} {
+		archive.Stalled = stalled
+		if actual := term.Update(&term.Cluster, term.keeper.DescribeHolding(&term.Replica), "id", &archive)[0].Limits.KeepFrom; actual != expected {
+			t.Errorf("with a stalled read of %v, KeepFrom is %d, expected %d", stalled, actual, expected)
+		}
+	}
+}

@@ -143,6 +143,16 @@ type ArchiveReport struct {
 	Read ArchiveFailure `json:"read,omitzero"`
 	// Suspects holds the node's failed reads, until an extent has them in Checked.
 	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
+	// Stalled is the log of the objects of which a read has stalled, and has no result yet. It is immutable.
+	Stalled *ids.RangeSet `json:"stalled,omitempty"`
+}
+
+// GetStalled returns nil if Stalled is nil.
+func (r *ArchiveReport) GetStalled() ids.RangeSet {
+	if r.Stalled == nil {
+		return nil
+	}
+	return *r.Stalled
 }
 
 // AppendFrame implements Message.

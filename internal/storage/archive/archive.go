@@ -52,8 +52,9 @@ type Identity struct {
 // Archive is one cluster's part of a store. It is safe for concurrent use.
 type Archive struct {
 	Identity
-	// Suspects, which may be nil, gets the range of each failed or stalled read unless it is full. Set it before the first read.
+	// Suspects, which may be nil, gets the range of each failed read unless it is full. Set it, and Stalls, before the first read.
 	Suspects chan<- ids.Range
+	Stalls   *Stalls
 	store    Store
 	// isOwn is true for the archive of the caller's cluster. No other is ever written to.
 	isOwn bool

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"syscall"
@@ -82,45 +81,52 @@ func TestObjectWhoseReadsHangIsNamedAndStoredAgain(t *testing.T) {
 	})
 }
 
-// slowStore delays every read by delay.
-type slowStore struct {
+// slowObjectStore delays each read of key by 5 s.
+type slowObjectStore struct {
 	Store
-	delay time.Duration
+	key string
 }
 
-func (s slowStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
-	select {
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	case <-time.After(s.delay):
-		return s.Store.Read(ctx, key, offset, buffer)
+func (s slowObjectStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	if key == s.key {
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-time.After(5 * time.Second):
+		}
 	}
+	return s.Store.Read(ctx, key, offset, buffer)
 }
 
-func TestObjectIsASuspectWhileItsReadHangs(t *testing.T) {
+func TestHungObjectIsReportedAlthoughItsReaderGivesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, store, _ := newArchivedFixture(t)
 		segment, suspects := f.listSegments()[3], make(chan ids.Range, 8)
-		f.archive.store, f.archive.Suspects = hungObjectStore{store, segment.Key}, suspects
+		f.archive.store, f.archive.Suspects, f.archive.Stalls = hungObjectStore{store, segment.Key}, suspects, new(Stalls)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		reader := f.getArchivedLog().NewReader(ctx, segment.Start.Offset, segment.End.Offset, nil)
-		defer reader.Close()
-		if _, err := reader.Next(); !errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("the read returned %v, expected %v", err, context.DeadlineExceeded)
-		}
-		require.Equal(t, "suspect count after 2 s", len(suspects), 1)
+		_, err := f.archive.verifySegment(ctx, &segment)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(2*objectTimeout - time.Second)
+		require.Equal(t, "stalled log during the diagnosis", f.archive.Stalls.ListRanges(), ids.RangeSet{segment.GetRange()})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, "counts of stalled ranges and suspects", []int{len(f.archive.Stalls.ListRanges()), len(suspects)}, []int{0, 1})
 		require.Equal(t, "suspect", <-suspects, segment.GetRange())
 	})
 }
 
-func TestSlowStoreMakesNoObjectASuspect(t *testing.T) {
+func TestSlowObjectIsNoSuspect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, store, _ := newArchivedFixture(t)
-		suspects := make(chan ids.Range, 8)
-		f.archive.store, f.archive.Suspects = slowStore{store, 5 * time.Second}, suspects
-		_, err := f.archive.verifySegment(t.Context(), &f.listSegments()[3])
+		segment, suspects := f.listSegments()[3], make(chan ids.Range, 8)
+		f.archive.store, f.archive.Suspects, f.archive.Stalls = slowObjectStore{store, segment.Key}, suspects, new(Stalls)
+		_, err := f.archive.verifySegment(t.Context(), &segment)
 		require.NoError(t, err)
-		require.Equal(t, "suspect count", len(suspects), 0)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err = f.archive.verifySegment(ctx, &segment)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(time.Minute)
+		require.Equal(t, "counts of stalled ranges and suspects", []int{len(f.archive.Stalls.ListRanges()), len(suspects)}, []int{0, 0})
 	})
 }

@@ -156,15 +156,12 @@ func (x *segmentIndex) encode() []byte {
 	return envelope.Append(nil, segmentFormatVersion, body)
 }
 
-// readObject is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
+// diagnoseRead is Store.Read, except that an object is damaged if the store twice refuses or ignores a read of it, and then serves the identity.
 // One such sequence could be the end of an outage.
-func (a *Archive) readObject(ctx context.Context, segment *Segment, offset int64, buffer []byte) (byteCount int, err error) {
-	store, key := a.store, segment.Key
+func (a *Archive) diagnoseRead(ctx context.Context, key string, offset int64, buffer []byte) (byteCount int, err error) {
+	store := a.store
 	if a.isOwn {
 		store = objectTimeoutStore{store}
-		var stop func()
-		ctx, stop = a.detectStalledRead(ctx, segment.GetRange())
-		defer stop()
 	}
 	var timeoutError error
 	for range 2 {

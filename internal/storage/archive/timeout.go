@@ -3,14 +3,8 @@ package archive
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
-
-	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
-
-// stallThreshold is the silence after which a read makes its object a suspect.
-const stallThreshold = time.Second
 
 // objectTimeout is the silence after which a node gives up a read of one object. It is below the
 // timeouts of Verify and of an uploader, which would blame the whole store.
@@ -21,25 +15,6 @@ type objectTimeoutStore struct{ Store }
 
 func (s objectTimeoutStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
 	return cancelOnSilence(ctx, objectTimeout, func(ctx context.Context) (int, error) { return s.Store.Read(ctx, key, offset, buffer) })
-}
-
-// detectStalledRead returns the context for a read of the object with objectRange. It reports that range as a suspect if no byte
-// moves for stallThreshold, nor while the store serves the identity. The nodes then keep their copies until the read has timed out.
-func (a *Archive) detectStalledRead(parent context.Context, objectRange ids.Range) (_ context.Context, stop func()) {
-	probeContext, cancel := context.WithCancel(parent)
-	var progressCount atomic.Uint64
-	timer := time.AfterFunc(stallThreshold, func() {
-		countBeforeProbe := progressCount.Load()
-		if _, err := Open(probeContext, a.store, a.Cluster); (err == nil || isUnreadable(err)) && probeContext.Err() == nil && progressCount.Load() == countBeforeProbe {
-			a.reportSuspect(objectRange)
-		}
-	})
-	return observeProgress(parent, func() {
-		if progressCount.Add(1); probeContext.Err() == nil {
-			timer.Reset(stallThreshold)
-			noteProgress(parent)
-		}
-	}), func() { cancel(); timer.Stop() }
 }
 
 // timeoutStore fails a Read or List in which no byte has moved for timeout. It does not wait for
