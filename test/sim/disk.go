@@ -56,6 +56,8 @@ type bitFlip struct {
 	path   string
 	offset int64
 	value  byte
+	// original is the byte before any flip.
+	original byte
 }
 
 func (s *simulation) newDisk(kind hostKind) *disk {
@@ -157,10 +159,19 @@ func (h *host) flipBit(path string, bitIndex int64) {
 	if d.memory.FlipBit(path, bitIndex) == nil {
 		h.sim.trace(h, "bit %d of byte %d of %s flips", bitIndex%8, bitIndex/8, path)
 		d.secondLog = nil
-		d.flips = append(d.flips, bitFlip{path, bitIndex / 8, byte(d.readByte(path, bitIndex/8))})
+		flip := bitFlip{path: path, offset: bitIndex / 8, value: byte(d.readByte(path, bitIndex/8))}
+		flip.original = flip.value ^ 1<<(bitIndex%8)
+		if index := slices.IndexFunc(d.flips, func(earlier bitFlip) bool {
+			return earlier.path == path && earlier.offset == flip.offset && earlier.value == flip.original
+		}); index >= 0 {
+			flip.original, d.flips = d.flips[index].original, slices.Delete(slices.Clone(d.flips), index, index+1)
+		}
+		if flip.value != flip.original { // A second flip of the same bit restores the byte.
+			d.flips = append(d.flips, flip)
+		}
 		h.sim.recordDataLoss(h) // Above the stored saved point, recovery takes damage for a torn tail.
 		if h.kind == kindNode {
-			segment := h.sim.findDamagedSegment(d.flips[len(d.flips)-1])
+			segment := h.sim.findDamagedSegment(flip)
 			h.destroyed = h.destroyed.Union(segment) // The file may yet grow.
 			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))
 		}
