@@ -2,7 +2,6 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -50,13 +49,15 @@ func TestPrimaryOfAnAbandonedOverrideSavesNothingOnceANodeHasReachedIt(t *testin
 	c.Must(c.Resume("west"))
 	c.Heal()
 
-	clustertest.WaitUntil(t, func() error {
-		log, err := os.ReadFile(c.GetLogPath("west-1"))
-		if err == nil && !strings.Contains(string(log), "separate override") {
-			err = errors.New("west-1 has not logged the separate override")
-		}
-		return err
-	})
+	for _, name := range []string{"west-1", "east-1"} {
+		clustertest.WaitUntil(t, func() error {
+			log, err := os.ReadFile(c.GetLogPath(name))
+			if err == nil && !strings.Contains(string(log), "separate override") {
+				err = fmt.Errorf("%s has not logged the separate override", name)
+			}
+			return err
+		})
+	}
 	ctx, cancel := context.WithTimeout(c.NewContext(), 500*time.Millisecond)
 	defer cancel()
 	if offset, err := writer.Append(ctx, []byte("after")); err == nil {
@@ -97,7 +98,7 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 		return nil
 	})
 	c.MustRun("halted\n", "append", "--timeout", "80s")
-	expectEqual(t, "the primary in the status", c.GetStatus().Primary, "east-1")
+	c.AwaitFullStatus("the status names east-1 as the primary", func(status *admin.Status) bool { return status.Primary == "east-1" })
 	expectEqual(t, "the exit status of --trust-disks", c.Run("", "failover", "--trust-disks", "--yes").Status, 3)
 	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
 	c.AwaitHealthy()
