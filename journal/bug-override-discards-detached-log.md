@@ -6,5 +6,6 @@
 - **Fix:** a node with an empty log reports its last detached range, also while it detaches. If it is appointed, `wal.Log.Reattach` makes that range the log again, as a truncation that recovery completes.
 - **Failed attempts:** none. Detaching only once the new checkpoint has arrived would leave the same state after a crash before the first flush.
 - **Follow-up:** a tester had a range with damage in its last segment appointed beside an intact log, and cut below the plan's end. A node without a primary now scans that segment, and reports only what a reattachment would keep.
+  Another standby's detached range also counted as a source for the repair of the appointee's last segment, but was deleted at the attach. A standby now reattaches a range that the primary can continue.
 - **Cost:** none in speed or format.
-- **Test:** `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.
+- **Test:** `sim.TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary`, `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.

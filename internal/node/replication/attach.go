@@ -85,7 +85,7 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	exactEnd, hasUncertainTerms := node.log.FindUncertainTerms()
 	switch {
 	case state.End.Position == 0:
-		f.reconcileDetached(attach.Terms, attach.Start.Position)
+		f.reconcileDetached(attach)
 	case attach.Mismatch != nil && *attach.Mismatch == getLogEnd(state):
 		f.discardLog(ids.Point{}, "checksum-mismatch")
 	case common != state.End && hasUncertainTerms && common.Position >= exactEnd.Position && !node.isInCommitSet():
@@ -109,10 +109,15 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 	}
 }
 
-// reconcileDetached starts a discard, unless the detached ranges are part of the primary's log and
-// end before the empty log will start. What it deletes for the second reason, the primary has.
-func (f *follower) reconcileDetached(terms record.TermHistory, start ids.Position) {
-	if hasDiverged, exceedsStart := f.node.log.CheckDetached(terms, start); hasDiverged || exceedsStart {
+// reconcileDetached starts a discard, unless the detached ranges are part of the primary's log and end before the
+// empty log will start. It continues one that ends later: a primary with damage may need it for a repair.
+func (f *follower) reconcileDetached(attach *wire.Attach) {
+	terms, start := attach.Terms, attach.Start.Position
+	last, _, _ := f.node.log.FindLastDetached()
+	switch hasDiverged, exceedsStart := f.node.log.CheckDetached(terms, start); {
+	case exceedsStart && !hasDiverged && last.End.Position >= attach.SkipLimit: // Below that limit, it would be detached again.
+		f.reattachLog()
+	case exceedsStart || hasDiverged:
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(terms, start) })
 	}
