@@ -8,12 +8,11 @@ import (
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
 
-// awaitRelay waits until one of names feeds the others, and they have stored
-// log that was saved meanwhile. It returns that relay and its targets.
+// awaitRelay waits until one of names feeds the others, and they have caught up
+// with log that was saved meanwhile. It returns that relay and its targets.
 func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []string) {
 	c.t.Helper()
 	c.awaitRecords(windowRecords)
-	// The lag itself has no bound, because the primary holds standbys back while its commits are delayed.
 	// Only records that arrive between two statuses with the same relay count.
 	var previousRelay string
 	var previousOffset, relayedCount int64
@@ -41,7 +40,7 @@ func (c *loadedCluster) awaitRelay(names ...string) (relay string, targets []str
 			relayedCount += receivedOffset - previousOffset
 		}
 		previousRelay, previousOffset = relay, receivedOffset
-		return relayedCount >= windowRecords/2
+		return relayedCount >= windowRecords/2 && lagRecords <= windowRecords/2
 	})
 	return relay, targets
 }
