@@ -92,3 +92,8 @@ Not kept: the median falls, but the worst case does not. `findFault` also waits 
 Until then, a freeze on a congested interface can cost `sync_timeout` and the spare's catch-up, as in the release.
 
 Of 11 periods with 5% loss, eight hit the node while it was the primary, by a mistake in the script. They cost waits of 418 to 864 ms, and nothing deposed it. The two that hit a synchronous standby caused no wait over 21 ms and no swap, so they do not show that a lossy link is replaced.
+
+## Why the thresholds cannot be lower
+
+A lower threshold replaces a frozen standby sooner, and also replaces every standby that pauses for that long, since the primary sees the same events until the pause ends.
+The 25 ms for each stalled member, and the higher thresholds after a needless swap, each removed needless swaps that the table above lists. [The first one](bug-busy-machines-cause-a-swap.md) remains.

@@ -93,3 +93,11 @@ Ten virtual machines at `03e7c6a` against `9caaa5da337e`, so the commit path dif
 The first rows show no difference beyond the noise. A first run under jitter proved nothing, because the commit set seems to have moved to a site without it.
 
 On one machine with emulated disks of 120 MB/s, cold readers got 36 to 42 MB/s of each disk instead of 17 to 22, in two runs. The commit p99 stayed at 14 ms, but the median rose from 4.4 and 4.9 ms to 8.9 and 8.2; it is about 2 without readers.
+
+## Two limits that no scheduler can meet
+
+**25 ms in *burst*.** Over 400 seeds the commits' own queue, without any byte of a lower class, reached 30 ms, and exceeded 25 ms in four. So the test requires 25 ms unless the commits' own
+queue in the same 150 ms exceeds half of that, and then allows 12.5 ms on top of it. In the seeds above 25 ms, the lower classes had added at most 6.5 ms.
+
+**No pause under jitter.** The first delay of jitter is the same sample as that of a queue, and only a pause tells them apart: a queue shrinks. Without the pause, commits would wait behind every real queue.
+A pause lasts at most 200 ms at a time, and the jitter is learned within a few. The lag in the tests adds the time to send the backlog and the commits' own latency, so they allow 2 s.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,17 +37,22 @@ func (c *scenario) limitInterface(copyCount float64) {
 type interfaceLoad struct {
 	// delay is the 99th percentile of the queueing delay. addedDelay is the most by which the lower classes have lengthened it.
 	delay, addedDelay time.Duration
-	utilization       float64
+	// commitDelay is what delay would be if the lower classes sent nothing.
+	commitDelay time.Duration
+	utilization float64
 }
 
 func (c *scenario) measureInterface(h *host, duration time.Duration) (load interfaceLoad) {
 	egress := &h.egress
-	sentBytes, delays := egress.sentBytes, []time.Duration(nil)
+	sentBytes := egress.sentBytes
+	var delays, commitDelays []time.Duration
 	for end := c.now + duration; c.now < end; c.runFor(time.Millisecond) {
-		delays = append(delays, max(0, egress.emptyAt-c.now))
+		delays, commitDelays = append(delays, max(0, egress.emptyAt-c.now)), append(commitDelays, max(0, egress.commitsEmptyAt-c.now))
 		load.addedDelay = max(load.addedDelay, egress.emptyAt-max(c.now, egress.commitsEmptyAt))
 	}
 	slices.Sort(delays)
+	slices.Sort(commitDelays)
+	load.commitDelay = commitDelays[len(commitDelays)*99/100]
 	load.delay, load.utilization = delays[len(delays)*99/100], float64(egress.sentBytes-sentBytes)/duration.Seconds()/float64(egress.bytesPerSecond)
 	return load
 }
@@ -79,6 +85,25 @@ func TestAsyncStandbysLagOnAFullInterface(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Real processes are allowed 5 s for the same changes and faults.
+func TestAsyncStandbysPauseNoWriteOnAFullInterface(t *testing.T) {
+	runScenario(t, func(p *parameters) { configureBulkLoad(p); keepHistory(p) }, func(c *scenario) {
+		since, term := c.now, c.getNewest().Term
+		c.limitInterface(4)
+		c.removeStandby(c.n6)
+		added := c.startStandby("n10", 0)
+		c.waitFor("the new standby copies history", func() bool { return len(added.fetchedBytes) > 0 })
+		c.runFor(500 * time.Millisecond)
+		slow := c.listAsyncHosts()
+		applyToEach(slow, func(h *host) { h.disk.extraSyncLatency, h.bytesPerSecond = 2*maxPause, 100_000 })
+		c.runFor(time.Second)
+		c.require(c.measureWorstPause(since) <= maxPause, "writes paused for %v, expected at most %v", c.measureWorstPause(since), maxPause)
+		c.requireTerm(term)
+		applyToEach(slow, func(h *host) { h.disk.extraSyncLatency, h.bytesPerSecond = 0, 0 })
+		c.n1.egress.bytesPerSecond = 0
+	})
 }
 
 func TestFullInterfaceLeavesACandidateForTheCommitSet(t *testing.T) {
@@ -130,8 +155,10 @@ func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
 		for range 4 {
 			c.sync1.pauseProcess()
 			c.schedule(15*time.Millisecond, c.sync1.resumeProcess)
-			added := c.measureInterface(c.n1, 150*time.Millisecond).addedDelay
-			c.require(added <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", added, maxAddedDelay)
+			load := c.measureInterface(c.n1, 150*time.Millisecond)
+			c.require(load.addedDelay <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", load.addedDelay, maxAddedDelay)
+			limit := max(maxQueueDelay, load.commitDelay+maxQueueDelay/2)
+			c.require(load.delay <= limit, "the queueing delay is %v, of which commits cause %v, expected at most %v", load.delay, load.commitDelay, limit)
 		}
 		c.n1.egress.bytesPerSecond = 0
 	})
@@ -159,6 +186,7 @@ func (c *scenario) limitEgress(copyCount int, hosts ...*host) {
 func TestSourcesOfHistoryKeepTheirQueuesShort(t *testing.T) {
 	for name, syncCount := range map[string]int{"synchronous standbys": 2, "a primary without any": 0} {
 		t.Run(name, func(t *testing.T) {
+			var underusedCount atomic.Uint64
 			runScenario(t, func(p *parameters) {
 				configureBulkLoad(p)
 				keepHistory(p)
@@ -181,8 +209,9 @@ func TestSourcesOfHistoryKeepTheirQueuesShort(t *testing.T) {
 				load := c.measureInterface(sources[0], 500*time.Millisecond)
 				c.require(load.delay <= limit, "the queueing delay is %v, expected at most %v", load.delay, limit)
 				if load.utilization < 0.7 {
-					knownbug.AllowFailure(t, "A primary without synchronous standbys can underuse a full interface", `^with 0 synchronous standbys, 0\.[2-7]`,
-						fmt.Errorf("with %d synchronous standbys, %.2f of the interface is used, expected at least 0.7", syncCount, load.utilization))
+					err := fmt.Errorf("with %d synchronous standbys, %.2f of the interface is used, expected at least 0.7", syncCount, load.utilization)
+					c.require(underusedCount.Add(1) <= 1+*scenarioSeedCountFlag/8, "%v, and that is no longer rare", err)
+					knownbug.AllowFailure(t, "A primary without synchronous standbys can underuse a full interface", `^with 0 synchronous standbys, 0\.[2-7]`, err)
 				}
 				c.limitEgress(0, sources...)
 			})
