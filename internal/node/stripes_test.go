@@ -59,6 +59,7 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 	primary := nodes[0]
 	client, data := primary.connect(wire.ServiceClient), make([]byte, 3<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	writers := []*testClient{client, primary.connect(wire.ServiceClient)}
 	writeRound := func() {
 		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 		for _, recordBytes := range []int{100, 200 << 10, len(data), 1000, 600 << 10} {
@@ -71,8 +72,14 @@ func TestLinkThatOneConnectionCannotCarryIsStripedAndStaysInOrder(t *testing.T) 
 		}
 		// A sender finds its connection full only when a write blocks, and the kernel's send buffer can hold 4 MiB.
 		// A busy machine appends more slowly than one connection carries, so only a larger record is sure to fill it.
-		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
-		client.requireSaved(bytes.Repeat(data, 4))
+		// A link that is then idle for 100 ms returns to one connection, so a second writer has the next record ready.
+		for _, writer := range writers {
+			require.NoError(t, writer.SetDeadline(time.Now().Add(testTimeout)))
+			writer.send(writer.encodeAppend(bytes.Repeat(data, 4)))
+		}
+		for _, writer := range writers {
+			writer.requireResult(wire.CodeOK)
+		}
 		for range 3 {
 			writeRound()
 		}
