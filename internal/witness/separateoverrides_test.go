@@ -159,3 +159,25 @@ func TestConfirmedAppointmentDoesNotBecomeAnAdoption(t *testing.T) {
 	_, err := c.submitJSON("w3", `{"kind": "allow_data_loss", "name": "west-1"}`)
 	require.ErrorContains(t, err, "appoints nobody")
 }
+
+func TestOverrideKeepsTheSavedOffsetUpToTheEndOfItsAppointee(t *testing.T) {
+	for kind, appointee := range map[string]struct {
+		name string
+		end  ids.Offset
+	}{"trust_disks": {"main-1", 100}, "allow_data_loss": {"east-1", 60}} {
+		c := newHealthyCluster(t, 1)
+		c.hosts["main-1"].node.setLog(c.newest.Term, 100, 100)
+		c.hosts["east-1"].node.setLog(c.newest.Term, 60, 60)
+		c.runFor(2 * time.Second)
+		applyToNames(c.nodes, c.killHost)
+		c.startHost(appointee.name)
+		c.runFor(3 * time.Second)
+		forced := c.commitJSON("w1", `{"kind": "`+kind+`"}`)
+		require.Equal(t, "the recorded saved offset after "+kind, c.hosts["w1"].core.replica.RecordedSaved, appointee.end)
+		c.killHost(appointee.name)
+		applyToNames(c.nodes, func(name string) { c.hosts[name].node.setLog(0, 0, 0) })
+		applyToNames(c.nodes, c.startHost)
+		c.runFor(3 * time.Second)
+		require.Equal(t, "the term after the appointee lost its disk", c.newest.Term, forced.Term)
+	}
+}

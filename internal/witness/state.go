@@ -164,7 +164,7 @@ func (s *state) isHaltNeeded(cause halt) bool {
 
 func (s *state) applyTransition(next *transition) {
 	if next.Configuration.AbandonsLogOf(s.Configuration) {
-		s.RecordedSaved = 0
+		s.RecordedSaved = min(s.RecordedSaved, next.findAppointedEnd())
 	}
 	if next.Entry.Change.Kind == topology.KindAdopt {
 		s.Halt, s.MayLackEpochs = nil, true
@@ -176,6 +176,19 @@ func (s *state) applyTransition(next *transition) {
 	}
 	s.Configuration = next.Configuration
 	s.appendHistory(next.Entry)
+}
+
+// findAppointedEnd returns the offset up to which the new primary continues its log, or 0 if the evidence does not show it.
+func (t *transition) findAppointedEnd() ids.Offset {
+	if cut := t.Configuration.ForcedEnd; cut.Position > 0 {
+		return cut.Offset
+	}
+	if evidence := t.Entry.Change.Evidence; evidence != nil {
+		if report := evidence.FindReport(t.Configuration.Primary().Member); report != nil {
+			return report.End.Offset
+		}
+	}
+	return 0
 }
 
 func (s *state) appendHistory(entry topology.HistoryEntry) {
