@@ -16,16 +16,15 @@ import (
 )
 
 const (
-	// A procedure holds no lock between two of its transactions, so one sample does not show that it has ended.
-	statementSampleCount, statementSampleInterval = 10, 10 * time.Millisecond
 	// probeCancelInterval spaces the requests that end the wait of a probe's COMMIT.
 	probeCancelInterval = 100 * time.Millisecond
 	// savedWALTimeout is how long a check waits for the log before it reports the WAL as missing.
 	savedWALTimeout, savedWALPollInterval = 500 * time.Millisecond, 5 * time.Millisecond
 
-	// statementsQuery lists the backends that may be within a statement. Without privileges, it shows only whether those of other roles are in a transaction.
+	// statementsQuery lists the backends that may be within a statement that precedes a reload. Without privileges, those are all of other roles:
+	// a procedure holds no lock while its COMMIT removes files.
 	statementsQuery = `SELECT pid, extract(epoch FROM query_start) FROM pg_catalog.pg_stat_activity WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid <> pg_catalog.pg_backend_pid()
-AND (state = 'active' OR coalesce(state, '') NOT LIKE 'idle%' AND pid IN (SELECT pid FROM pg_catalog.pg_locks WHERE locktype = 'virtualxid'))
+AND (state NOT LIKE 'idle%' OR backend_start IS NULL) AND pg_catalog.pg_conf_load_time() > pg_catalog.pg_postmaster_start_time()
 AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication)`
 	// probeCommit ends the transaction of probeBegin, which writes WAL but leaves no data. It also ends the probes of receivers that were killed.
 	probeCommit = "COMMIT -- epochlog checks that commits wait"
@@ -45,10 +44,10 @@ type serverCorrection struct {
 	hasCanceledWait bool
 }
 
-// newServerCorrection assumes either cause for a stored exception.
 func newServerCorrection(stored sourceState) serverCorrection {
-	isStored := slices.Contains(stored.ExceptionNames, serverException)
-	return serverCorrection{mayBeUnapplied: isStored, mayHaveAsyncStatements: isStored}
+	return serverCorrection{
+		mayBeUnapplied: slices.Contains(stored.ExceptionNames, serverException), mayHaveAsyncStatements: slices.Contains(stored.ExceptionNames, commitLevelMarker),
+	}
 }
 
 // noteSettings reports whether current lets commits bypass the receiver.
@@ -71,7 +70,8 @@ func (c *serverCorrection) listExceptions(ctx context.Context, source *server) (
 		if err := c.updateStatements(ctx, source); err != nil {
 			return nil, err
 		} else if c.mayHaveAsyncStatements = len(c.statements) > 0; c.mayHaveAsyncStatements {
-			return []wire.AsyncException{{Name: serverException, Reason: fmt.Sprintf("%d statements may keep the server's earlier synchronous_commit until they end (PID %s)",
+			return []wire.AsyncException{{Name: serverException, Reason: fmt.Sprintf("%d statements may keep the server's earlier synchronous_commit until they end (PID %s); "+
+				"unless the receiver's role has pg_read_all_stats, their connections must end",
 				len(c.statements), formatPIDs(slices.Sorted(maps.Keys(c.statements))))}}, nil
 		}
 	}
@@ -87,21 +87,15 @@ func (c *serverCorrection) listExceptions(ctx context.Context, source *server) (
 }
 
 func (c *serverCorrection) updateStatements(ctx context.Context, source *server) error {
+	rows, err := source.queryRows(ctx, statementsQuery)
+	if err != nil {
+		return err
+	}
 	running := make(map[string]string)
-	for range statementSampleCount {
-		rows, err := source.queryRows(ctx, statementsQuery)
-		if err != nil {
-			return err
+	for _, row := range rows {
+		if startedAt, isKnown := c.statements[string(row[0])]; c.statements == nil || isKnown && startedAt == string(row[1]) {
+			running[string(row[0])] = string(row[1])
 		}
-		for _, row := range rows {
-			if startedAt, isKnown := c.statements[string(row[0])]; c.statements == nil || isKnown && startedAt == string(row[1]) {
-				running[string(row[0])] = string(row[1])
-			}
-		}
-		if c.statements != nil && len(running) == len(c.statements) {
-			break
-		}
-		wait.Sleep(ctx, statementSampleInterval)
 	}
 	c.statements = running
 	return nil

@@ -17,6 +17,8 @@ import (
 const (
 	// serverException names the server's own settings among the exceptions.
 	serverException = "server"
+	// commitLevelMarker accompanies serverException in the log if its cause includes synchronous_commit. No report has it.
+	commitLevelMarker = "server:synchronous_commit"
 	// unverifiedException names the settings of a server that could not be checked.
 	unverifiedException = "unverified"
 	// standbyExceptionPrefix precedes an application_name that several standbys have.
@@ -228,7 +230,7 @@ func isStandbyException(exception wire.AsyncException) bool {
 
 // addException does nothing if report has an exception of that name.
 func addException(report *wire.ReceiverStatus, added wire.AsyncException) {
-	if !hasException(report.Exceptions, added.Name) {
+	if added.Name != commitLevelMarker && !hasException(report.Exceptions, added.Name) {
 		report.Exceptions = append(report.Exceptions, added)
 	}
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +17,20 @@ const observedStoreTimeout = 5 * time.Second
 
 // observedExceptions are those of a server that the log may not have stored, because the stream ended first or the log refused writes.
 type observedExceptions struct {
+	systemID SystemID
 	timeline Timeline
-	names    []string
+	// unconfirmedHost is the server's address, unless a session has accepted it as the log's source.
+	unconfirmedHost string
+	names           []string
 }
 
-// noteObserved keeps exceptions of a server on timeline for storeObserved, and reports them meanwhile.
-func (r *receiver) noteObserved(timeline Timeline, names ...string) {
-	if r.observed.timeline != timeline {
-		r.observed = observedExceptions{timeline: timeline}
+// noteObserved keeps exceptions of source for storeObserved, and reports them meanwhile.
+func (r *receiver) noteObserved(source *server, names ...string) {
+	if r.observed.systemID != source.systemID || r.observed.timeline != source.flushed.Timeline {
+		r.observed = observedExceptions{systemID: source.systemID, timeline: source.flushed.Timeline, unconfirmedHost: identifyHost(source.host)}
+	}
+	if source.isAccepted {
+		r.observed.unconfirmedHost = ""
 	}
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.Exceptions = slices.Clone(status.Exceptions) // A report in flight shares the previous slice.
@@ -38,27 +45,39 @@ func (r *receiver) noteObserved(timeline Timeline, names ...string) {
 }
 
 // awaitLog checks source for as long as the log does not answer, since an operator may then let commits return without it.
-func (r *receiver) awaitLog(ctx context.Context, source *server) {
+// It fails if the connection has ended, so that the next one is checked too.
+func (r *receiver) awaitLog(ctx context.Context, source *server) error {
+	if r.streamedHost != "" && r.streamedHost != identifyHost(source.host) {
+		return nil
+	}
 	queryCtx, endQuery := context.WithCancel(ctx)
 	defer endQuery()
 	go func() {
 		_, _ = r.log.GetBounds(queryCtx) // The session reports a failure.
 		endQuery()
 	}()
-	for !source.conn.IsClosed() && wait.Sleep(queryCtx, r.getCheckInterval()) == nil {
+	for delay := asyncSettingsInterval; wait.Sleep(queryCtx, delay) == nil; delay = r.getCheckInterval() {
 		checkCtx, cancelCheck := context.WithTimeout(ctx, settingsTimeout)
-		exceptions, _ := source.readAllExceptions(checkCtx, r.options.ApplicationName, source.host.User) // What it has read counts.
+		var exceptions []wire.AsyncException
+		err := source.describe(checkCtx)
+		if err == nil {
+			exceptions, err = source.readAllExceptions(checkCtx, r.options.ApplicationName, source.host.User) // What it has read counts.
+		}
 		cancelCheck()
 		for _, exception := range exceptions {
-			if !slices.Contains(r.observed.names, exception.Name) && !slices.Contains(r.options.AcceptedNames, exception.Name) {
+			if exception.Name != commitLevelMarker && !slices.Contains(r.observed.names, exception.Name) && !slices.Contains(r.options.AcceptedNames, exception.Name) {
 				r.options.Logger.Error("commits are not protected while the log is unreachable", "error", exception.Reason)
 			}
-			r.noteObserved(source.flushed.Timeline, exception.Name)
+			r.noteObserved(source, exception.Name)
+		}
+		if err != nil && source.conn.IsClosed() {
+			return fmt.Errorf("check the server while the log does not answer: %w", err)
 		}
 	}
+	return nil
 }
 
-// storeObserved adds the observed exceptions to the log's state, if that is of their timeline.
+// storeObserved adds the observed exceptions to the log's state, if that is of their server.
 func (r *receiver) storeObserved(ctx context.Context) error {
 	if len(r.observed.names) == 0 {
 		return nil
@@ -77,7 +96,7 @@ func (r *receiver) storeObserved(ctx context.Context) error {
 		return err
 	}
 	state, _, err := a.readSourceState(ctx)
-	if err == nil && a.last.Timeline == r.observed.timeline {
+	if err == nil && a.systemID == r.observed.systemID && a.last.Timeline == r.observed.timeline && cmp.Or(r.observed.unconfirmedHost, state.Host) == state.Host {
 		err = a.storeExceptions(ctx, log, &state, r.observed.names)
 	}
 	if err == nil {

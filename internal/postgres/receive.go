@@ -123,6 +123,8 @@ type receiver struct {
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	observed   observedExceptions
+	// streamedHost is the server of the latest stream, or empty.
+	streamedHost string
 	// serverTimeout is the time.Duration of the latest settings.
 	serverTimeout atomic.Int64
 }
@@ -261,10 +263,9 @@ func (r *receiver) streamFromAnyHost(ctx context.Context, hosts []databaseHost) 
 // smart shutdown accepts no other, and waits for its commits. It returns nil at a timeline's end.
 func (r *receiver) runSessions(ctx context.Context, source *server) error {
 	defer source.conn.Conn().Close()
-	var wasAccepted bool
 	for retry := (retryTimer{maxDelay: maxLogRetryDelay}); ; retry.sleep(ctx) {
-		if wasAccepted = wasAccepted || source.isAccepted; wasAccepted {
-			r.awaitLog(ctx, source)
+		if err := r.awaitLog(ctx, source); err != nil {
+			return logError{err}
 		}
 		retry.startedAt = time.Now()
 		err := r.runSession(ctx, source)
@@ -296,10 +297,13 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 	}
 	source.isAccepted = true
 	correction := newServerCorrection(state)
-	if correction.noteSettings(current, r.options.ApplicationName) && !slices.Contains(state.ExceptionNames, serverException) {
-		state.ExceptionNames = append(state.ExceptionNames, serverException)
-		if !source.hasMovedFrom(lastHost) { // Any other server may yet be refused as a copy.
-			r.noteObserved(source.flushed.Timeline, serverException)
+	correction.noteSettings(current, r.options.ApplicationName)
+	for _, exception := range current.listExceptions(r.options.ApplicationName) {
+		if !slices.Contains(state.ExceptionNames, exception.Name) {
+			state.ExceptionNames = append(state.ExceptionNames, exception.Name)
+			if !source.hasMovedFrom(lastHost) { // Any other server may yet be refused as a copy.
+				r.noteObserved(source, exception.Name)
+			}
 		}
 	}
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
@@ -315,6 +319,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 	if hasSQLState(err, stateNotInPrerequisite) {
 		r.invalidatedAt = address
 	} else if err == nil {
+		r.streamedHost = state.Host
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.next.LSN))
@@ -344,7 +349,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	})
 	err := group.Wait()
 	r.observed = observedExceptions{} // The watcher knows which of them remain.
-	r.noteObserved(source.flushed.Timeline, slices.Sorted(maps.Keys(watcher.unsaved))...)
+	r.noteObserved(source, slices.Sorted(maps.Keys(watcher.unsaved))...)
 	return err
 }
 

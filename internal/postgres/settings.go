@@ -73,12 +73,15 @@ func (s settings) checkSynchronous(name string) error {
 	return nil
 }
 
-// listExceptions returns the failure of checkSynchronous as an exception.
-func (s settings) listExceptions(name string) []wire.AsyncException {
+// listExceptions returns the failure of checkSynchronous as an exception, with commitLevelMarker if that applies.
+func (s settings) listExceptions(name string) (exceptions []wire.AsyncException) {
 	if err := s.checkSynchronous(name); err != nil {
-		return []wire.AsyncException{{Name: serverException, Reason: describeProblem(err)}}
+		exceptions = append(exceptions, wire.AsyncException{Name: serverException, Reason: describeProblem(err)})
 	}
-	return nil
+	if err := checkCommitLevel(s.synchronousCommit); err != nil {
+		exceptions = append(exceptions, wire.AsyncException{Name: commitLevelMarker, Reason: err.Error()})
+	}
+	return exceptions
 }
 
 // checkCommitLevel takes any spelling of a value of synchronous_commit, since ALTER ROLE stores it as typed.
@@ -248,6 +251,9 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 		exceptions = append(exceptions, wire.AsyncException{Name: unverifiedException, Reason: describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
 			"it needs a free walsender, and pg_hba.conf must let its role connect to the database postgres: %w", w.lastError))})
 	}
+	if w.correction.mayHaveAsyncStatements && !hasException(exceptions, commitLevelMarker) {
+		exceptions = append(exceptions, wire.AsyncException{Name: commitLevelMarker})
+	}
 	serverEnd := max(w.serverEnd, LSN(w.reports.serverLSN.Load()))
 	exceptions = append(exceptions, w.unsaved.listExceptions(ctx, exceptions, serverEnd, w.reports.getSavedLSN)...)
 	if index := slices.IndexFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == unverifiedException }); index >= 0 {
@@ -259,6 +265,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 	for _, exception := range exceptions {
 		w.state.ExceptionNames = append(w.state.ExceptionNames, exception.Name)
 	}
+	exceptions = slices.DeleteFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == commitLevelMarker })
 	select {
 	case w.states <- w.state:
 	case <-ctx.Done():

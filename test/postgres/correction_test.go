@@ -1,9 +1,12 @@
 package postgres
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
@@ -86,7 +89,7 @@ func TestPostgresExceptionOutlastsACrashDuringTheFirstCheck(t *testing.T) {
 	receiver = f.startReceiver(proxied)
 	receiver.awaitOutput("streaming WAL")
 	primary.stop(syscall.SIGQUIT)
-	f.awaitStoredText(`"exceptions":["server"]`)
+	f.awaitStoredText(`"exceptions":["server","server:synchronous_commit"]`)
 	receiver.stop(syscall.SIGKILL)
 	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }
@@ -120,7 +123,7 @@ func TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt(t *testing.T) {
 	f := newFixture(t, nil)
 	receiver, restartLog := f.crashAsyncDatabaseInAnOutage()
 	restartLog()
-	f.awaitStoredText(`"exceptions":["server"]`)
+	f.awaitStoredText(`"exceptions":["server","server:synchronous_commit"]`)
 	receiver.stop(syscall.SIGKILL)
 	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }
@@ -134,4 +137,48 @@ func TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage(t *testing.T
 	_, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
 	f.cluster.Must(err)
 	f.expectStatus(3, "--accept-async", "", "postgres", "fence")
+}
+
+func TestPostgresReceiverChecksANewConnectionDuringAnOutageOfTheLog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary, "--async-timeout", "1s") })
+	names := []string{"main-1", "main-2", "main-3", "east-1"}
+	f.cluster.Must(f.cluster.Kill(names...))
+	primary.stop(syscall.SIGQUIT)
+	primary = primary.restart("primary")
+	receiver.awaitOutput("commits are not protected while the log is unreachable")
+	primary.stop(syscall.SIGQUIT)
+	f.cluster.Must(f.cluster.Start(names...))
+	f.awaitStoredText(`"exceptions":["server"]`)
+}
+
+// Without privileges, an idle connection cannot be told from a procedure that is within a COMMIT.
+func TestPostgresOpenConnectionKeepsOnlyACorrectedCommitLevel(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startUnprivilegedReceiver()
+	conn, err := pgx.Connect(t.Context(), primary.dsn)
+	require.NoError(t, err)
+	defer conn.PgConn().Conn().Close()
+	correctAfterNewStream := func(name, asyncValue, value string) {
+		primary.changeSetting(name, asyncValue)
+		f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+		oldPID := primary.getValue("SELECT pid::text FROM pg_stat_replication WHERE application_name = 'epochlog'")
+		primary.execute("SELECT pg_terminate_backend(" + oldPID + ")")
+		primary.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE application_name = 'epochlog' AND state = 'streaming' AND pid <> " + oldPID)
+		primary.changeSetting(name, value)
+	}
+	_, err = conn.Exec(t.Context(), "BEGIN")
+	require.NoError(t, err)
+	correctAfterNewStream("synchronous_standby_names", "", "epochlog")
+	f.awaitDatabase("synchronous", isSynchronous)
+
+	_, err = conn.Exec(t.Context(), "ROLLBACK")
+	require.NoError(t, err)
+	correctAfterNewStream("synchronous_commit", "local", "on")
+	f.awaitCheck(2, fmt.Sprintf("(PID %d)", conn.PgConn().PID()))
+	primary.execute("GRANT pg_read_all_stats TO epochlog")
+	f.awaitDatabase("synchronous", isSynchronous)
 }
