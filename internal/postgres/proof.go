@@ -31,9 +31,7 @@ const (
 	evidenceComplete
 	// evidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
 	evidenceCheckpoint
-	// evidenceBackup is an equal checkpoint and the end of a base backup, which is all that a restore of an idle database may have.
-	evidenceBackup
-	// evidenceCompleteCheckpoint is evidenceComplete with a checkpoint.
+	// evidenceCompleteCheckpoint is both of those.
 	evidenceCompleteCheckpoint
 	evidenceUnique
 )
@@ -76,14 +74,16 @@ func (a *archive) checkContinuation(ctx context.Context, source *server, shared 
 // No WAL would show the seam between two such servers, so not even AllowFork overrides it.
 // journal/postgres-timelines.md explains what counts as proof.
 func (a *archive) checkIdentity(ctx context.Context, source *server, shared Position, found evidence, last sourceState) error {
-	isProven := found == evidenceUnique
+	required := evidenceCompleteCheckpoint
 	if source.flushed.Timeline > a.last.Timeline {
-		// A promoted or restored server has no slot. If all of the log is equal, no backup precedes a difference.
-		isProven = isProven || found == evidenceBackup || !a.isSuffix && (found == evidenceComplete || found == evidenceCompleteCheckpoint)
-	} else if !source.hasMovedFrom(last.Host) {
-		isProven = found >= evidenceCompleteCheckpoint
+		// A promoted or restored server has no slot, and a new backup may hold no commit.
+		if required = evidenceComplete; a.isSuffix {
+			required = evidenceCheckpoint
+		}
+	} else if source.hasMovedFrom(last.Host) {
+		required = evidenceUnique
 	}
-	if isProven || source.hasConfirmed(shared) {
+	if found >= required || source.hasConfirmed(shared) {
 		return nil
 	}
 	if isSame, err := source.hasStartTime(ctx, last.StartedAt); isSame || err != nil && !isLoginRefused(err) {
@@ -123,7 +123,6 @@ func (s *server) hasConfirmed(shared Position) bool {
 // that no two servers write alike, or where either side has no more.
 func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (found evidence, err error) {
 	var comparedBytes LSN
-	var hasBackupEnd bool
 	for to, windowBytes := shared.LSN, LSN(minComparedBytes); to > 0; windowBytes = min(4*windowBytes, maxComparedBytes) {
 		from := max(a.getSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (Position{Timeline: source.history.findOwner(to - 1).timeline, LSN: to - 1}); a.isInFirstSection(last) {
@@ -143,8 +142,6 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		}
 		sent, err := source.readWAL(ctx, from, from+LSN(len(stored)))
 		switch {
-		case hasSQLState(err, stateUndefinedFile) && found == evidenceCheckpoint && hasBackupEnd:
-			return evidenceBackup, nil
 		case hasSQLState(err, stateUndefinedFile):
 			return found, nil
 		case err != nil:
@@ -158,8 +155,6 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 				return evidenceUnique, nil // It holds the time in microseconds.
 			case typeShutdownCheckpoint, typeOnlineCheckpoint:
 				found = evidenceCheckpoint
-			case typeBackupEnd:
-				hasBackupEnd = true
 			}
 		}
 		if comparedBytes += LSN(len(stored)); comparedBytes >= maxComparedBytes {

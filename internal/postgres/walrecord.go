@@ -37,7 +37,6 @@ const (
 	typeShutdownCheckpoint recordType = 0x0000
 	typeOnlineCheckpoint   recordType = 0x0010
 	typeSwitch             recordType = 0x0040
-	typeBackupEnd          recordType = 0x0050
 	typeEndOfRecovery      recordType = 0x0090
 	typeCommit             recordType = 0x0100
 	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.

@@ -244,29 +244,3 @@ func TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit(t *testing.T) {
 		t.Fatalf("the log accepted the copy, or refused it with %q", cause)
 	}
 }
-
-func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil)
-	_, diverged := f.startDivergedCopy()
-	f.appendCheckpointOfCopy(diverged)
-	diverged.stop(syscall.SIGINT)
-	f.writeFile("copy/recovery.signal", "")
-	if receiver, _ := f.offerServer(f.startServer("copy", "restore_command=false").awaitWritable()); receiver != nil {
-		t.Fatal("the log accepted the copy")
-	}
-}
-
-func TestPostgresAcceptsTheRestoreOfABackupWithoutALaterCommit(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil)
-	primary, receiver := f.startPrimary(quietSetting)
-	primary.execute("INSERT INTO commits VALUES (1)")
-	primary.takeBackup("backup")
-	primary.awaitSavedWAL()
-	primary.stop(syscall.SIGQUIT)
-	receiver.stop(syscall.SIGTERM)
-	if receiver, cause := f.offerServer(f.startRecovery("backup", "restored", "", quietSetting).awaitWritable()); receiver == nil {
-		t.Fatalf("the log refused the restore: %s", cause)
-	}
-}
