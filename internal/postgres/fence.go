@@ -141,13 +141,12 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		if err != nil {
 			return nil, err
 		}
-		queriedAt := time.Now()
 		primary, err := remoteLog{logClient}.describePrimary(ctx)
 		if err != nil {
 			return nil, err
 		}
 		isShutDown := a.endsWithShutdown(ctx)
-		probe.checkSource(ctx, a, stored, *options, a.getLocalLastTime(primary, queriedAt))
+		probe.checkSource(ctx, a, stored, *options)
 		if err := probe.storeResult(ctx, remoteLog{logClient}, a, &stored); errors.Is(err, client.ErrConflict) {
 			report.State = wire.ReceiverQuery
 			continue

@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -32,8 +31,7 @@ type primaryProbe struct {
 }
 
 // checkSource replaces the result. It does not repeat a refused login, since each fills the server's log.
-// lastWALTime is the result of getLocalLastTime.
-func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourceState, options FenceOptions, lastWALTime time.Time) {
+func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourceState, options FenceOptions) {
 	if isLoginRefused(p.err) {
 		return
 	}
@@ -58,7 +56,7 @@ func (p *primaryProbe) checkSource(ctx context.Context, a *archive, source sourc
 	if p.hasAnswer = err == nil || errors.Is(err, errStandbyServer); err == nil {
 		checked := &server{conn: conn, host: hosts[0]}
 		if p.checkServer(ctx, a, checked, cmp.Or(source.ApplicationName, options.ApplicationName), source.User); p.err == nil && p.isSource {
-			p.checkReload(ctx, a, checked, source, lastWALTime)
+			p.checkReload(ctx, a, checked, source)
 		}
 		_ = conn.Close(ctx)
 	} else if mayBePrimary(err) {
@@ -88,12 +86,12 @@ func (p *primaryProbe) checkServer(ctx context.Context, a *archive, checked *ser
 }
 
 // checkReload adds an exception if the server's present settings say nothing about WAL that the log lacks. serverException covers that WAL too.
-func (p *primaryProbe) checkReload(ctx context.Context, a *archive, checked *server, stored sourceState, lastWALTime time.Time) {
-	if checked.flushed.LSN <= a.last.getEnd().LSN || hasException(p.exceptions, serverException) || slices.Contains(stored.ExceptionNames, serverException) {
+func (p *primaryProbe) checkReload(ctx context.Context, a *archive, checked *server, stored sourceState) {
+	if stored.ReloadedAt == "" || checked.flushed.LSN <= a.last.getEnd().LSN || hasException(p.exceptions, serverException) || slices.Contains(stored.ExceptionNames, serverException) {
 		return
 	}
-	age, err := checked.queryValue(ctx, "SELECT "+reloadAgeExpression)
-	if p.err = err; err == nil && parseReloadTime(age).After(lastWALTime) {
+	reloadedAt, err := checked.queryValue(ctx, "SELECT "+reloadTimeExpression)
+	if p.err = err; err == nil && reloadedAt != stored.ReloadedAt {
 		p.exceptions = append(p.exceptions, wire.AsyncException{Name: unverifiedException, Reason: describeUncheckedWAL(checked.flushed.LSN)})
 	}
 }

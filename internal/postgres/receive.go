@@ -340,7 +340,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	watcher := &settingsWatcher{
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
-		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), checkedAt: start.lastWALTime,
+		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state),
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
@@ -359,7 +359,6 @@ func quoteSlot(slot string) string { return `"` + slot + `"` }
 // findStart reads the log's end before the server's, which is then never
 // behind it merely because another receiver has appended. It also returns the log's state of the server's timeline.
 func (r *receiver) findStart(ctx context.Context, log receiverLog, source *server) (cursor, sourceState, error) {
-	queriedAt := time.Now()
 	bounds, primary, err := describeLog(ctx, log)
 	if err != nil {
 		return cursor{}, sourceState{}, logError{err}
@@ -370,9 +369,6 @@ func (r *receiver) findStart(ctx context.Context, log receiverLog, source *serve
 	if errors.Is(err, errUnproven) && a.isSuffix {
 		a, err = openArchiveOf(ctx, log, Source{})
 		start, state, err = r.findStartIn(ctx, a, err, source)
-	}
-	if err == nil {
-		start.lastWALTime = a.getLocalLastTime(primary, queriedAt)
 	}
 	if limit := LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
 		if start.pageBytes, start.maxWALBytes = source.pageBytes, limit-headerBytes; limit < headerBytes+source.pageBytes {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -44,8 +43,6 @@ type cursor struct {
 	maxWALBytes, pageBytes LSN
 	// state is the encoded sourceState, storedState that at the log's end, and sectionState that of the last section.
 	state, storedState, sectionState string
-	// lastWALTime is the result of getLocalLastTime when the session began.
-	lastWALTime time.Time
 }
 
 // newCursor returns a cursor for the server's WAL from lsn on, which starts a section at offset.

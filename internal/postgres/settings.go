@@ -171,8 +171,6 @@ type settingsWatcher struct {
 	unsaved    unsavedCommits
 	// serverEnd is the end of the server's WAL after the last check that succeeded.
 	serverEnd LSN
-	// checkedAt is the time of the last checkReload, or before the first that of the log's last WAL.
-	checkedAt time.Time
 	// state is the result in the form that the log stores, for which it is sent to states.
 	state  sourceState
 	states chan<- sourceState

@@ -31,6 +31,8 @@ type sourceState struct {
 	ApplicationName string `json:"application_name,omitempty"`
 	// StartedAt is when its postmaster started, which tells it from a copy at any address.
 	StartedAt string `json:"started_at,omitempty"`
+	// ReloadedAt is the reloadTimeExpression that the last check has read.
+	ReloadedAt string `json:"reloaded_at,omitempty"`
 	// ExceptionNames and IsUnverified are the result of the last check that commits wait for the log.
 	ExceptionNames []string `json:"exceptions,omitempty"`
 	IsUnverified   bool     `json:"is_unverified,omitempty"`
@@ -52,7 +54,8 @@ func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 	for _, name := range s.ExceptionNames {
 		reason := fmt.Sprintf("at the last check of %s, commits did not wait because of %q", s.Host, name)
 		if name == unverifiedException {
-			reason = s.Host + " was reloaded or restarted while no receiver streamed, and the log lacks WAL whose commits may not have waited"
+			reason = s.Host + " was reloaded or restarted after a receiver's last check, and the log lacks WAL whose commits may not have waited " +
+				"(a receiver can save it, after `epochlog postgres fence --lift` if the timeline is fenced)"
 		}
 		addException(report, wire.AsyncException{Name: name, Reason: reason})
 	}

@@ -101,3 +101,22 @@ func TestPostgresRefusedSnapshotStoresNoException(t *testing.T) {
 	spare.awaitOutput("another receiver still lists the database")
 	f.cluster.MustRun("", "postgres", "fence")
 }
+
+func TestPostgresLaggingStreamDoesNotHideAReload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var link *proxy
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) {
+		link = startProxy(t, primary.getAddress())
+		receiver = f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+	})
+	link.bytesPerSecond.Store(256 << 10)
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 30 << 20))")
+	primary.changeSetting("synchronous_commit", "on")
+	savedLSN := primary.getValue("SELECT flush_lsn::text FROM pg_stat_replication WHERE application_name = 'epochlog'")
+	primary.awaitCondition("flush_lsn > '" + savedLSN + "'::pg_lsn + (256 << 10) FROM pg_stat_replication WHERE application_name = 'epochlog'")
+	receiver.stop(syscall.SIGKILL)
+	f.expectStatus(3, "--accept-async", "", "postgres", "fence")
+}
