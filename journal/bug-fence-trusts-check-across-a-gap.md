@@ -9,7 +9,7 @@ It also passed if a setting was changed and corrected between two checks, while 
 
 **Fix.** A check needs evidence that it covers the WAL that the log lacks. Otherwise the server is `unverified`.
 
-- A server that answers must not have been reloaded or restarted since the previous check, whose `pg_conf_load_time()` the log stores. Otherwise, and at a timeline's first check, the log must first save the WAL that the server has flushed.
+- A server that answers must not have been reloaded or restarted since the previous check, whose `pg_conf_load_time()` the log stores. Otherwise, and at a new timeline's first check, the log must first save the WAL that the server has flushed.
 - For a server that does not answer, the log's primary must have been running at the log's last WAL, or have had a streaming receiver since its start. After the loss of a host or a site, the node that takes over was running.
 
 **Failed attempts.** The reload was first compared with the time of the log's last append. A tester showed that a backlog moves that time past the reload.

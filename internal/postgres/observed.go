@@ -29,7 +29,7 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 	if r.observed.systemID != source.systemID || r.observed.timeline != source.flushed.Timeline {
 		r.observed = observedExceptions{systemID: source.systemID, timeline: source.flushed.Timeline, unconfirmedHost: identifyHost(source.host)}
 	}
-	if source.isAccepted {
+	if source.isAccepted || r.streamedHost == identifyHost(source.host) {
 		r.observed.unconfirmedHost = ""
 	}
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
@@ -37,7 +37,9 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 		for _, name := range names {
 			if name != unverifiedException && !slices.Contains(r.observed.names, name) {
 				r.observed.names = append(r.observed.names, name)
-				addException(status, wire.AsyncException{Name: name, Reason: fmt.Sprintf("when the receiver last read its settings, commits did not wait because of %q", name)})
+				if r.observed.unconfirmedHost == "" { // Any other server may be a copy.
+					addException(status, wire.AsyncException{Name: name, Reason: fmt.Sprintf("when the receiver last read its settings, commits did not wait because of %q", name)})
+				}
 			}
 		}
 		status.Exceptions = boundExceptions(status.Exceptions)

@@ -340,7 +340,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	watcher := &settingsWatcher{
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
-		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state),
+		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), wasLogEmpty: !start.hasPrefix,
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {

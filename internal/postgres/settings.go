@@ -155,6 +155,7 @@ type settingsWatcher struct {
 	walsenderPID uint32
 	timeline     Timeline
 	format       walFormat
+	wasLogEmpty  bool
 	// current and exceptions are the latest that could be read. exceptions excludes that of current.
 	current    settings
 	exceptions []wire.AsyncException
