@@ -94,7 +94,9 @@ type Coordinator struct {
 	extentEpoch ids.Epoch
 	// suspects and stalled hold those of all members' reports.
 	suspects *wire.ArchiveSuspects
-	stalled  ids.RangeSet
+	stalled  *ids.RangeSet
+	// inheritedStalls is the stalled of the previous primary, which counts for inheritedStallDuration.
+	inheritedStalls ids.RangeSet
 	// uploader is 0 if there is none.
 	uploader                              ids.MemberID
 	progress                              uint64
@@ -115,9 +117,15 @@ type penalty struct {
 	duration time.Duration
 }
 
+// inheritedStallDuration lets every running member report to a new primary.
+const inheritedStallDuration = 5 * time.Second
+
 // NewCoordinator starts from what the primary's own worker has heard.
 func NewCoordinator(now time.Time, own *Worker) *Coordinator {
-	return &Coordinator{logger: own.logger, generation: own.report.Generation, startedAt: now, extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{}}
+	c := &Coordinator{logger: own.logger, generation: own.report.Generation, startedAt: now, extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{}}
+	c.stalled = cmp.Or(own.order.Stalled, new(ids.RangeSet))
+	c.inheritedStalls = *c.stalled
+	return c
 }
 
 // GetGeneration returns that of its topology.Archive.
@@ -126,13 +134,19 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 // Update takes the uploader's results, and replaces it if another node is better. It requires an agreed archive.
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 	var suspects wire.ArchiveSuspects
-	c.stalled = nil
+	var stalled ids.RangeSet
+	if now.Sub(c.startedAt) < inheritedStallDuration {
+		stalled = c.inheritedStalls
+	}
 	for _, member := range cluster.Members {
 		if member.Report.Generation == c.generation {
 			if suspects = append(suspects, member.Report.Suspects.GetList()...); len(member.Stored) > 0 { // A silent member would never withdraw it.
-				c.stalled = c.stalled.Union(member.Report.GetStalled())
+				stalled = stalled.Union(member.Report.GetStalled())
 			}
 		}
+	}
+	if !slices.Equal(stalled, *c.stalled) {
+		c.stalled = &stalled
 	}
 	if !slices.Equal(suspects, c.suspects.GetList()) {
 		c.suspects = &suspects
@@ -161,7 +175,7 @@ func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 
 // MakeOrder returns the order for member.
 func (c *Coordinator) MakeOrder(cluster *Cluster, member ids.MemberID) wire.ArchiveOrder {
-	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent}
+	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent, Stalled: c.stalled}
 	if member == c.uploader {
 		order.Assignment, order.KeepFrom, order.Epoch = c.getAssignment(), cluster.getKeepFrom(), cluster.Configuration.Epoch
 		order.Suspects = c.suspects
@@ -276,7 +290,7 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 // An object that any node has failed to read is no copy until the uploader has checked it.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
-	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, c.stalled
+	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, *cmp.Or(c.stalled, new(ids.RangeSet))
 	var suspected ids.RangeSet
 	for _, suspect := range c.suspects.GetList() {
 		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {

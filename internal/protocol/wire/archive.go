@@ -111,6 +111,8 @@ type ArchiveOrder struct {
 	Epoch    ids.Epoch    `json:"epoch,omitempty"`
 	// Suspects holds those of all reports, for the uploader to check.
 	Suspects *ArchiveSuspects `json:"suspects,omitempty"`
+	// Stalled is the union of those of all reports, for the next primary. It is immutable.
+	Stalled *ids.RangeSet `json:"stalled,omitempty"`
 }
 
 // AppendFrame implements Message.
