@@ -81,12 +81,17 @@ did not start the node that their status asked for.
 The simulated operator did not run `archive release` after an allowed loss, or append after a release that left the archive empty. Two scenarios were wrong at one seed each:
 one deleted the archive's end instead of making a hole, and one counted the detach of a standby that reconnected late after a switchover.
 
-Open:
+Four single failures of those sweeps were never traced to the end: two in the guard, a released segment that was reported as damaged, and a hole without a record in the archive. Their commits no longer exist, so
+they cannot be replayed. None recurred in the sweeps below, nor did a slow backfill that once outlasted the 45 s.
 
-- The guard takes a member's report of an earlier epoch for all that it has, and measures a shorter window from that member's own end of the log. Each failed one seed, and neither has recurred.
-- A re-added node released a segment that it had reported as damaged, and the check counted that as a last copy. Why the check missed the flipped bit is not known.
-- With segments and stripes of 1 KiB, a remote backfill of 3 MB was still advancing after the 45 s.
-- At d4b6782, archive seed 52400539 ends with a hole of 52 bytes, without a record, in the archive. It has not been traced.
+| Commit | Seeds | Failed | With an archive | Failed |
+|---|---|---|---|---|
+| fe98d9d | 16,700 | 3 | 4,000 | 0 |
+| 7bb3019, before its rebase | 7,900 | 6 | 2,000 | 2 |
+| 8cfd91c, before its rebase | 5,700 | 0 | 1,800 | 0 |
+
+Seven were faults of the product: [a cut log that outranked an intact one](bug-cut-log-is-trusted-too-much.md), five of its first fix, which refused an empty log in a new cluster, and [a release that was not durable](bug-restart-brings-back-released-log.md).
+Four were faults of the checks: a status that led the limits during a catch-up, a bit that was flipped twice, and twice a flipped bit that was overwritten before its repair.
 
 ## Wrong guesses
 

@@ -58,8 +58,11 @@ and the owed log carried it for good. A union now keeps the lowest.
 
 It expected trimmed records through any node, copies on a member that was down, and archived records that had yet to be uploaded. It judged a read by a window that was set after the read began, and a status from
 before a skip by the disk after it. That last one is the likely, but unproved, cause of one false `complete`.
+Seed 346 has since passed with 100 steps, as have 11 of 13 other seeds, and the simulator's check of `complete` failed in none of 38,000.
 
 ## Left open
 
+- Seed 611 (60 steps) fails `copy`: the ledger starts a new archive's window at the members' own windows, and the product holds only the policy's. A window of 8 s passed 50 records before their upload.
+- Seed 604 (60 steps) fails `copy`, and then `complete` and `released`: a stopped member lost its disk, and a trim then released the other copies of its window. Nobody could know of the first, but the ledger excuses only what is lost at the moment of a fault.
 - At a load average of 400 on 32 cores, one read of 30 MB did not end in 90 s. The cause was not established.
 - Flipped bits are only in a scenario: the inventory cannot see them, and damage that nobody knows of may rightly be lost.
