@@ -47,16 +47,16 @@ func (a *readAttempt) getTimeout() time.Duration {
 	return min(time.Duration(max(a.roundCount, 1))*minReadTimeout, maxReadTimeout)
 }
 
-// getStallTimeout is how long a node may be silent after a keepalive. Once no node has served a round,
-// it is as long as the deadline permits, since a new request would restart the node's wait for a slow store.
-func (a *readAttempt) getStallTimeout() time.Duration {
+// getStallTimeout is how long a node may be silent after a keepalive. Once no node has served a round, it is
+// a full readTimeout even if that passes the deadline, since a new request would restart the node's wait for a slow store.
+func (a *readAttempt) getStallTimeout(readTimeout time.Duration) time.Duration {
 	switch {
 	case a.roundCount <= 1:
 		return 0
-	case a.deadline.IsZero():
+	case readTimeout <= 0:
 		return maxReadTimeout
 	default:
-		return min(time.Until(a.deadline), maxReadTimeout)
+		return min(readTimeout, maxReadTimeout)
 	}
 }
 

@@ -280,7 +280,7 @@ func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration, atte
 	data, err := r.stream.receive(ctx, timeout+r.stream.offsetWait)
 	for r.stream.offsetWait = 0; errors.Is(err, errKeepalive); {
 		r.workDuration = time.Since(startTime)
-		data, err = r.stream.receive(r.lifetime, max(timeout, attempt.getStallTimeout())) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+		data, err = r.stream.receive(r.lifetime, max(timeout, attempt.getStallTimeout(r.options.Timeout))) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("it began the read and then fell silent, as when its disk or the archive's store stalls: %w", err)
 		}

@@ -172,3 +172,23 @@ func TestSecondRoundWaitsForANodeWithASlowStore(t *testing.T) {
 	})
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: time.Minute}), io.EOF, "a")
 }
+
+func TestSecondRoundGivesASlowStoreTheFullTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	const timeout = 5 * time.Second
+	var requestCount atomic.Int64
+	f.nodes[0].answerReads(func(read fakeRead) {
+		read.send(wire.Signal(wire.TypeKeepalive))
+		if requestCount.Add(1) == 1 {
+			return
+		}
+		// Keepalives continue past the deadline, as while an earlier object arrives. Then the store is slow again.
+		for started := time.Now(); time.Since(started) < timeout; time.Sleep(100 * time.Millisecond) {
+			_ = wire.WriteMessage(read.conn, wire.Signal(wire.TypeKeepalive))
+		}
+		time.Sleep(3 * minReadTimeout)
+		_ = wire.WriteMessage(read.conn, newReadData(0, 0, "a"))
+	})
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: timeout}), io.EOF, "a")
+}
