@@ -154,19 +154,26 @@ func hasErrorCode(err error, code wire.Code) bool {
 // response into result. Connecting and the request each get timeout, so a distant
 // process that answers is waited for longer than a silent one.
 func (c *Client) callEndpoint(ctx context.Context, timeout time.Duration, address, path string, body, result any) error {
+	return c.callProcess(ctx, timeout, wire.Endpoint{Address: address}, path, body, result)
+}
+
+// callProcess is callEndpoint, but rejects a response whose certificate lacks endpoint.Name, unless that is empty.
+func (c *Client) callProcess(ctx context.Context, timeout time.Duration, endpoint wire.Endpoint, path string, body, result any) error {
 	requestCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
 	requestCtx = httptrace.WithClientTrace(requestCtx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(timeout) }})
-	request, err := newRequest(requestCtx, "https://"+address+path, body)
+	request, err := newRequest(requestCtx, "https://"+endpoint.Address+path, body)
 	if err != nil {
 		return err
 	}
 	response, err := c.http.Do(request)
 	if err == nil {
 		defer func() { _ = response.Body.Close() }()
-		err = decodeResponse(response, result)
+		if err = checkServerName(response, endpoint); err == nil {
+			err = decodeResponse(response, result)
+		}
 	}
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
@@ -176,6 +183,17 @@ func (c *Client) callEndpoint(ctx context.Context, timeout time.Duration, addres
 	}
 	if wrapper, found := errors.AsType[*url.Error](err); found {
 		return wrapper.Err
+	}
+	return err
+}
+
+func checkServerName(response *http.Response, expected wire.Endpoint) error {
+	if expected.Name == "" {
+		return nil
+	}
+	server, err := pki.IdentifyPeer(response.TLS)
+	if err == nil && server.Name != expected.Name {
+		return fmt.Errorf("%s answers at %s", server.Name, expected.Address)
 	}
 	return err
 }

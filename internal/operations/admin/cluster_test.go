@@ -2,12 +2,16 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -182,7 +186,10 @@ func (c *fakeCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
 	recorder.WriteHeader(status)
 	err = json.NewEncoder(recorder).Encode(body)
-	return recorder.Result(), err
+	response := recorder.Result()
+	identity := &url.URL{Scheme: "epochlog", Host: "cluster", Path: "/node/" + process.Name}
+	response.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{URIs: []*url.URL{identity}, SerialNumber: big.NewInt(1)}}}
+	return response, err
 }
 
 // fakeCommitter decides changes as a witness does, without Raft.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 const (
@@ -103,7 +104,7 @@ type Difference struct {
 // covers the range that ends at boundary endIndex-i.
 type replica struct {
 	ReplicaReport
-	address  string
+	endpoint wire.Endpoint
 	starts   []ids.Point
 	endIndex int
 	digests  []Digest
@@ -121,7 +122,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyRepo
 	}
 	replicas := make([]*replica, len(status.Members))
 	for index, member := range status.Members {
-		replicas[index] = &replica{ReplicaReport: ReplicaReport{Name: member.Name}, address: member.Address}
+		replicas[index] = &replica{ReplicaReport: ReplicaReport{Name: member.Name}, endpoint: wire.Endpoint{Name: member.Name, Address: member.Address}}
 		if !member.Reachable {
 			replicas[index].Error = member.Detail
 		}
@@ -210,7 +211,7 @@ func runOnReplicas(replicas []*replica, step func(*replica) error) {
 
 func (c *Client) fetchSegments(ctx context.Context, target *replica) error {
 	var list SegmentList
-	if err := c.callEndpoint(ctx, requestTimeout, target.address, PathSegments, nil, &list); err != nil {
+	if err := c.callProcess(ctx, requestTimeout, target.endpoint, PathSegments, nil, &list); err != nil {
 		return err
 	}
 	if len(list.Starts) > 0 {
@@ -255,7 +256,7 @@ func (c *Client) fetchDigests(ctx context.Context, target *replica, boundaries [
 		for from > max(firstIndex, to-MaxDigestRanges) && boundaries[to].Position-boundaries[from].Position < digestRequestBytes {
 			from--
 		}
-		digests, err := c.requestDigests(ctx, target.address, boundaries[from:to+1], busyRate)
+		digests, err := c.requestDigests(ctx, target.endpoint, boundaries[from:to+1], busyRate)
 		if err != nil {
 			return err
 		}
@@ -267,7 +268,7 @@ func (c *Client) fetchDigests(ctx context.Context, target *replica, boundaries [
 	return nil
 }
 
-func (c *Client) requestDigests(ctx context.Context, address string, boundaries []ids.Point, busyRate int64) ([]Digest, error) {
+func (c *Client) requestDigests(ctx context.Context, endpoint wire.Endpoint, boundaries []ids.Point, busyRate int64) ([]Digest, error) {
 	positions := make([]string, len(boundaries))
 	for index, point := range boundaries {
 		positions[index] = strconv.FormatUint(uint64(point.Position), 10)
@@ -275,7 +276,7 @@ func (c *Client) requestDigests(ctx context.Context, address string, boundaries 
 	path := fmt.Sprintf("%s?positions=%s&busy_rate=%d", PathDigests, strings.Join(positions, ","), busyRate)
 	pacedSeconds := int64(boundaries[len(boundaries)-1].Position-boundaries[0].Position) / busyRate
 	var list DigestList
-	if err := c.callEndpoint(ctx, digestTimeout+2*time.Duration(pacedSeconds)*time.Second, address, path, nil, &list); err != nil {
+	if err := c.callProcess(ctx, digestTimeout+2*time.Duration(pacedSeconds)*time.Second, endpoint, path, nil, &list); err != nil {
 		return nil, err
 	}
 	if len(list.Digests) != len(boundaries)-1 {

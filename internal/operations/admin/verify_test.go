@@ -157,3 +157,27 @@ func TestVerifyReadsDetachedRangesAndSkipsGaps(t *testing.T) {
 		t.Errorf("main-3 is %+v, expected 2.5 compared segments and none released", actual)
 	}
 }
+
+func TestVerifyRejectsDigestsOfAnotherMemberAtTheAddress(t *testing.T) {
+	cluster := newFakeCluster(t, "main-1", "main-2", "main-3")
+	intact := fakeLog{end: 10 * segmentBytes}
+	cluster.processes["main-1"].serve, cluster.processes["main-2"].serve = intact.serve, intact.serve
+	// After its first digests, the address of the damaged main-3 leads to main-2.
+	moved, digestRequestCount := cluster.processes["main-3"], 0
+	moved.serve = func(request *http.Request) (int, any, error) {
+		if request.URL.Path == PathDigests {
+			digestRequestCount++
+		}
+		if digestRequestCount > 1 {
+			moved.Name = "main-2"
+			return intact.serve(request)
+		}
+		return fakeLog{end: intact.end, damagedAt: 5}.serve(request)
+	}
+	report, err := cluster.newClient().Verify(t.Context(), VerifyOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "complete", false, report.Complete)
+	expectContains(t, report.Replicas[2].Error, "main-2 answers at "+getAddress("main-3"))
+}
