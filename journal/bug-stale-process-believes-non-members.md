@@ -8,7 +8,7 @@
   Each announcement carries a signature of its sender's name. A process accepts an unknown witness only with that, or if its `config.toml` lists it.
 - **Cost:** the witness file holds a secret. A restore from a data node replaces the key, so a process that missed it and knows no current peer needs a current `config.toml`.
   So does one whose stored configuration predates the key.
-  A process with an empty disk has no key, and believes only the witnesses in its file. If all others there were replaced, it waits until the file is updated, as `status` or its log says.
+  A process with an empty disk has no key, and believes only the witnesses in its file. If all others there were replaced, it waits until the file is updated, as `status` says.
   It once believed any witness after 5 s, but it is a member, so the others would accept what it had been told.
 - **Still open:** a client, and a process whose disk is empty, believe the servers in their files.
   A server that was removed or revoked after the files were written can send exactly the messages that it sent before. The files are the same too, so no rule can accept it then and refuse it now.

@@ -30,6 +30,10 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		case !member.Reachable:
 			unreachable = append(unreachable, member)
 		case status.primary == nil:
+		case !member.Connected && member.node.Report.Epoch == 0 && member.node.Term == 0:
+			l.add(gradeHold(member), "member_disconnected", "",
+				"%s has an empty disk, and has reached no witness that its config.toml lists%s; repair the network, or list the current ones under [[witnesses]] and restart it",
+				member.Name, describeHold(member))
 		case !member.Connected:
 			disconnected = append(disconnected, member)
 		case len(status.findStandbyView(member.ID).AwaitedHolders) > 0:

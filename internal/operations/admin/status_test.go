@@ -239,3 +239,20 @@ func TestStatusNamesASeparateOverrideAsWhatBlocksWrites(t *testing.T) {
 	findings.diagnoseWrites(&Status{Reason: "a separate override began term 9", primary: &wire.NodeStatus{HasConflict: true}})
 	expectContains(t, findings[0].Message, "a separate override")
 }
+
+func TestAnotherMemberAtAnAddressCountsAsUnreachable(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.processes["east-1"], cluster.processes["witness-3"] = cluster.processes["east-2"], cluster.processes["witness-2"]
+	status := cluster.getStatus()
+	expectEqual(t, "witness-3 is reachable", false, status.FindWitness("witness-3").Reachable)
+	expectContains(t, requireFinding(t, CheckStatus(status, CheckOptions{}).Findings, "member_unreachable").Message, "east-2 answers at "+getAddress("east-1"))
+}
+
+func TestNodeWithoutAConfigurationIsAdvisedToUpdateItsWitnesses(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.getView("east-1").Connected = false
+	cluster.processes["east-1"].Configuration, cluster.processes["east-1"].Node = nil, &wire.NodeStatus{Name: "east-1", FreeBytes: units.GiB}
+	finding := requireFinding(t, cluster.getStatus().Findings, "member_disconnected")
+	expectContains(t, finding.Message, "[[witnesses]]")
+	expectEqual(t, "command", "", finding.Command)
+}
