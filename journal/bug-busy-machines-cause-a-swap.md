@@ -10,4 +10,7 @@ gives the primary exactly the same events as a freeze. So no selector can replac
 **Failed attempt.** A stall had to last four times as long as the longest delay of any other member in the last 8 s. 21 of 30 seeds still swapped, 15 of them in the first 1.5 s, before there was such a delay.
 A single flush of 50 ms would also have made every freeze in the next 8 s cost 200 ms. It was not kept.
 
+**Repeated swaps (fixed).** 2 of about 150 seeds swapped two or three times. Three or four more pauses of the replaced standby in its 2 s of review added up to 200 ms of excess, so its fault passed for real, and no cooldown began.
+A standby whose median delay is normal now needs 600 ms, and 400 seeds pass. The cost: a real fault of fewer short stalls starts a cooldown. `TestSelect` has the case.
+
 **Test.** `TestBusyMachinesCauseNoChurn` allows one swap as a known issue, and no second one.

@@ -188,6 +188,14 @@ func TestSelect(t *testing.T) {
 			m.runFor(10 * time.Second)
 			m.freeze("b", 150*ms)
 		}, time.Second, "b c", "a stalled"},
+		{"stall after a needless swap whose loser paused again", func(m *model) {
+			for range 4 {
+				m.freeze("a", 80*ms)
+				m.runFor(400 * ms)
+			}
+			m.runFor(10 * time.Second)
+			m.freeze("b", 150*ms)
+		}, time.Second, "b c", "a stalled"},
 		{"stall at the end of the cooldown", func(m *model) {
 			m.freeze("a", 40*ms)
 			m.runFor(10 * time.Second)

@@ -113,10 +113,16 @@ func (s *Selector) reviewSwaps(now time.Time, incumbents []*Member) {
 			if !now.Before(m.verdictUntil) {
 				m.lostAt = time.Time{}
 			}
-		case m.fitness == unfit || m.getWait(now) > maxStall || s.measureOwnExcess(now, m, incumbents) >= maxStall:
+		case m.fitness == unfit || m.getWait(now) > maxStall || s.isFaultLasting(now, m, incumbents):
 			m.lostAt, m.excess = time.Time{}, 0
 		}
 	}
+}
+
+// isFaultLasting judges the excess of a loser. On busy machines, a few pauses of one member add up to maxStall by chance, so one that is mostly on time needs more.
+func (s *Selector) isFaultLasting(now time.Time, m *Member, incumbents []*Member) bool {
+	excess := s.measureOwnExcess(now, m, incumbents)
+	return excess >= excessRatio*maxStall || excess >= maxStall && s.measureExcess(m, m.getMedian()) > 0
 }
 
 // returnToSite prefers a local standby to a remote incumbent, if it is as fast.
