@@ -102,6 +102,7 @@ has the current figures.
 
 Each entry says who found a bug, how it showed, its cause, the fix with its cost, and the test.
 
+- [The primary of an abandoned override kept saving after the sites met](bug-abandoned-primary-keeps-saving.md)
 - [An adoption added a witness that conflicted with a removed one](bug-adoption-adds-conflicting-witness.md)
 - [An adoption gave a removed witness its vote back](bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bug-advancing-download-times-out.md)
@@ -110,6 +111,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A change of `archive_url` gave up the archive's own window](bug-archive-change-drops-its-window.md)
 - [A pending change of `archive_url` filled the disks](bug-archive-change-fills-disks.md)
 - [A change of `archive_url` trusted an unverified copy](bug-archive-change-unverified.md)
+- [The archive gained keys without a new version](bug-archive-changed-without-its-version.md)
 - [One node's long window made the archive fill the other disks](bug-archive-followed-longest-window.md)
 - [The archive's lag fell without an upload](bug-archive-lag-restarts.md)
 - [The archive never caught up after an outage](bug-archive-never-caught-up.md)
@@ -123,20 +125,26 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`check` advised giving up a backlog](bug-backlog-reported-as-critical.md)
 - [A backup without its empty directories passed the trim, and did not restore](bug-backup-without-empty-directories.md)
 - [The first baseline hid a damaged last copy](bug-baseline-hides-damage.md)
+- [Busy machines cause a needless swap (open)](bug-busy-machines-cause-a-swap.md)
 - [A canceled append spread the refusal of an oversized one](bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bug-certificate-list-is-incomplete.md)
 - [A change after an override of the witnesses' disks reused a lost epoch](bug-change-reuses-a-lost-epoch.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bug-check-misses-a-hung-disk.md)
 - [One chunked upload took all memory for large bodies](bug-chunked-upload-takes-all-memory.md)
+- [The client's HTTP requests accepted any server of the cluster](bug-client-http-skips-server-name.md)
 - [A running reader stopped following the members](bug-client-loses-contact.md)
 - [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)
+- [A large commit inflated the measured capacity](bug-commit-confirms-its-own-bytes.md)
 - [Commits waited behind a frame of the lowest standby class](bug-commits-wait-behind-a-paced-frame.md)
 - [The committer could block in `statx`](bug-committer-calls-statx.md)
+- [A complete recovery without `wal_keep_size` was refused](bug-complete-recovery-cannot-prove.md)
 - [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
+- [A corrected setting counted before the server's processes had applied it](bug-correction-counts-before-it-applies.md)
 - [A crash during a receiver's first check made the fence refuse](bug-crash-during-first-check.md)
 - [One partly cut witness blocked failover](bug-cut-leader-blocks-failover.md)
+- [A log that was cut at its damage won over an intact one, or without one](bug-cut-log-is-trusted-too-much.md)
 - [Recovery cut off damaged log although a later flush proved it durable](bug-damage-before-later-flush.md)
 - [Damage found on a full volume was forgotten at a restart](bug-damage-forgotten-on-full-volume.md)
 - [Recovery cut off a damaged last record without a word](bug-damage-taken-for-torn-tail.md)
@@ -149,9 +157,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
 - [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
+- [`status` advised retiring a node that needed only a current list of witnesses](bug-empty-node-gets-wrong-advice.md)
+- [An equal checkpoint admits a diverged copy (open)](bug-equal-checkpoint-admits-copy.md)
+- [An exception ended before the log had its commits](bug-exception-ends-before-catch-up.md)
+- [One expired node certificate failed appends while the other nodes were down](bug-expired-node-fails-appends.md)
 - [`verify` missed the hole after an ancestor's objects](bug-expiry-after-an-ancestor.md)
 - [Expired objects were taken for lost, and lost ones for expired](bug-expiry-and-loss-confused.md)
 - [`check` ignored the expiry of a certificate's issuers](bug-expiry-ignores-issuers.md)
+- [A failover of the log voided a fence without `--dsn`](bug-failover-voids-fence.md)
 - [The fence's own check cleared exceptions, or stored a false one](bug-fence-clears-exceptions.md)
 - [A fence without `--dsn` compared its host's clock with the server's](bug-fence-compares-two-clocks.md)
 - [The fence forgot the last commit check with its receiver](bug-fence-forgets-commit-check.md)
@@ -159,12 +172,15 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Settings of the fence's own connection changed its answer](bug-fence-inherits-session-settings.md)
 - [The fence kept a replica from catching up](bug-fence-starves-walreceiver.md)
 - [A fence's timestamp was read on the clock of a later primary](bug-fence-time-of-earlier-primary.md)
+- [The fence trusted a check across a time in which nothing was checked (partly open)](bug-fence-trusts-check-across-a-gap.md)
 - [The fence passed for an asynchronous primary that answered the receiver](bug-fenced-primary-is-half-checked.md)
 - [The first attach refused the server whose WAL it had stored](bug-first-attach-refuses-own-server.md)
 - [A following read by time returned earlier records](bug-follower-by-time-starts-early.md)
 - [A follower stayed on a deposed primary](bug-follower-stays-on-deposed-primary.md)
+- [A forced term forgot the saved offset](bug-forced-term-forgets-the-saved-offset.md)
 - [`check` was critical for a hold that was in the archive](bug-forecast-for-an-archived-hold.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bug-full-volume.md)
+- [A shorter window gave up a damaged last copy without a refusal](bug-guard-misses-damaged-copy.md)
 - [Every new primary repeated a finished handover](bug-handover-repeats.md)
 - [Five ways to give up a copy before another was verified](bug-handover-skips-verification.md)
 - [`faults run` blamed a standby change for a wait that began before it](bug-harness-blames-change-for-earlier-wait.md)
@@ -183,7 +199,11 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The copy of a large batch timed out although its source was sending](bug-large-batch-times-out.md)
 - [A node released the last copy after a read of its object had failed](bug-last-copy-released-after-failed-read.md)
 - [A late acknowledgement failed every test of a fast link](bug-late-acknowledgement-fails-link-test.md)
+- [`recovery_target_timeline=latest` on the command line disabled the check of a recovery's end](bug-latest-timeline-skips-end-check.md)
 - [Live producers left the deduplication window early](bug-live-producers-expire-early.md)
+- [A primary without synchronous standbys underuses a full interface (open)](bug-lone-primary-underuses-its-interface.md)
+- [The recorded loss of a wiped holder ended too early](bug-loss-after-an-old-account.md)
+- [A lost object before the archive's start offset was neither held nor recorded](bug-loss-before-archive-start.md)
 - [A loss of history was not recorded](bug-loss-is-not-recorded.md)
 - [A lost manifest turned gaps into damage, and a corrupt `node.json` stopped the start](bug-lost-metadata-files.md)
 - [Pending connections crashed a primary with a low file limit](bug-low-file-limit.md)
@@ -191,13 +211,18 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
 - [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
+- [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
 - [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)
+- [An override committed another appointment than the confirmed one](bug-override-commits-another-plan.md)
+- [An override discarded the log that a standby had just detached](bug-override-discards-detached-log.md)
 - [An override made lost objects pass for expired log](bug-override-forgets-archive-start.md)
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
+- [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
 - [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
+- [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
 - [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
@@ -212,6 +237,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A node whose `log/` was on another file system could not start after an override](bug-quarantine-across-file-systems.md)
 - [A quarantine on another file system filled it, and the node could not start](bug-quarantine-fills-volume.md)
 - [The scheduler took its own queue for jitter](bug-queue-taken-for-jitter.md)
+- [Commits waited for a grant that was queued in a lower class](bug-queued-grant-is-not-promoted.md)
 - [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
 - [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
@@ -224,6 +250,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A rejected certificate waited for a silent node](bug-rejection-waits-for-silent-node.md)
 - [Covered log was called released while the node released it](bug-released-before-the-view.md)
 - [Log of a returning member was called released](bug-released-while-a-returning-member-has-it.md)
+- [The removal of a stopped sole holder recorded no loss](bug-removal-of-stopped-holder-records-no-loss.md)
 - [A removal took the only intact copy](bug-removal-takes-the-only-intact-copy.md)
 - [Removing a reached target canceled the recovery](bug-removed-target-cancels-recovery.md)
 - [A certificate renewal reverted a node's S3 keys](bug-renewal-reverts-archive-keys.md)
@@ -232,10 +259,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repeated `standby add` ignored its settings](bug-repeated-addition-ignores-settings.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bug-replay-drops-bulk-flush.md)
 - [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
+- [Log that a restart brought back was called released](bug-restart-brings-back-released-log.md)
 - [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bug-restore-advice.md)
 - [Two servers shared a timeline, and a restore mixed their rows](bug-restore-crosses-seam.md)
+- [A restore after a change of archive_url refused inherited cursors](bug-restore-drops-former-ancestors.md)
 - [A restored cluster copied the whole archive to every node](bug-restore-fills-disks.md)
 - [A lagging site served no WAL, or a restore from it never ended](bug-restore-from-lagging-site.md)
 - [A restored cluster hid the intact start of a damaged object](bug-restore-hid-replaced-start.md)
@@ -252,9 +281,12 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A reused sequence was acknowledged, and its records were dropped](bug-reused-sequence-is-saved.md)
 - [A reused sequence was saved for records that end with their CRC32C](bug-reused-sequence-with-equal-crc.md)
 - [One request ended a majority of the witnesses](bug-revocation-date-ends-witnesses.md)
+- [A running client accepted a revoked server after `context refresh`](bug-revocation-needs-client-restart.md)
 - [A revocation was reported done and had no effect](bug-revocation-without-effect.md)
 - [A revoked node kept its roles](bug-revoked-node-keeps-its-roles.md)
 - [`context refresh` and `cert renew` locked an application out of its files](bug-rewritten-file-loses-its-owner.md)
+- [Two runbooks waited for a day after a loss](bug-runbook-waits-for-a-past-loss.md)
+- [A running witness kept the epochs that an override had lost](bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
 - [A second `archive release` on an idle log had no effect](bug-second-archive-release-ignored.md)
 - [A disk of an earlier restore replaced a committed epoch](bug-second-restore-reuses-raft-terms.md)
@@ -269,6 +301,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A change of async standbys deposed a primary with a slow disk](bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bug-slow-read-is-taken-for-failure.md)
 - [One slow status reply refused a change](bug-slow-status-refuses-change.md)
+- [A slow store served no read, whatever its timeout](bug-slow-store-serves-no-read.md)
 - [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
 - [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
 - [A spare's remembered alias admitted a disk snapshot](bug-spare-alias-admits-snapshot.md)
@@ -277,14 +310,20 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Stale markers in the archive recorded a loss that did not happen](bug-stale-markers-record-a-loss.md)
 - [A stale node's answer ended a read](bug-stale-node-gives-final-answer.md)
 - [A client or process with stale files believes servers that are not members (partly open)](bug-stale-process-believes-non-members.md)
+- [A stalled upload was called malformed](bug-stalled-body-is-malformed.md)
+- [An archived object whose reads hung counted as a copy](bug-stalled-object-counts-as-a-copy.md)
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
+- [The fence overlooked a standby with the receiver's name](bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
 - [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
+- [The test of stripes failed on a busy machine](bug-stripe-test-leaves-its-link-idle.md)
 - [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
+- [A switchover made a running standby detach its log](bug-switchover-detaches-late-standby.md)
 - [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
+- [`restore-wal` refused targets that PostgreSQL accepts](bug-target-time-formats.md)
 - [A read by time called existing log released](bug-time-called-released.md)
 - [Trials for the commit set made standbys flap between their relay and the primary](bug-trial-cancels-relay.md)
 - [One witness address failed every `Trim`](bug-trim-fails-on-one-rejecting-witness.md)
@@ -299,5 +338,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A server without any proof could continue the log](bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
+- [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
+- [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
+- [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
+- [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bug-zero-padded-offset.md)
