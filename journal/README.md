@@ -19,11 +19,13 @@ has the current figures.
 | [bulk-throughput](bulk-throughput.md) | What bounds batched appends, large records and fast links? |
 | [checkpoints-in-the-log](checkpoints-in-the-log.md) | How do deduplication state and term history outlive released log? |
 | [wan-compression](wan-compression.md) | Which codec, and how do senders share one compression? |
+| [peer-connections](peer-connections.md) | Why does each peer get one connection? |
 | [relay](relay.md) | How does a site get one copy of the log without a new safety rule? |
 | [seeding](seeding.md) | What limits the copy of a log from a quiet primary? |
 | [backfill](backfill.md) | How does a member follow the log first, and copy its history later? |
 | [one-fetcher](one-fetcher.md) | How do repair, catch-up and history share one fetcher, and when is a gap skipped? |
 | [one account of history](one-account-of-history.md) | How does one function decide who keeps, fetches and has lost which log? |
+| [remaining-exemptions](remaining-exemptions.md) | What do the history checks still exempt, and why? |
 | [history-baseline](history-baseline.md) | How does any primary notice a loss, whatever became of the other disks? |
 | [retention](retention.md) | How do holds survive a change of primary, and which changes keep the last copy? |
 | [catch-up-pacing](catch-up-pacing.md) | How did fixed pacers keep seeding and cold reads from delaying writes? |
