@@ -27,7 +27,7 @@ continues once it reaches a promoted server. Repeating the command is safe.
 It refuses if it or the receiver finds a setting that lets the old primary's commits
 return without the log, unless --accept-async names it here or for the receiver.
 Here, "server" names the old primary's own settings, and "unverified" a primary
-that answers but cannot be checked.
+that cannot be checked, or whose last check may be outdated.
 
 With --dsn, it first checks that the replica's commits will wait for the receiver,
 and after fencing waits until the replica has replayed all WAL in the log.

@@ -38,7 +38,7 @@ WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') O
 	// subscriptionsQuery lists the setting that each apply worker uses in place of the server's.
 	subscriptionsQuery = `SELECT subname, subsynccommit FROM pg_catalog.pg_subscription WHERE subenabled ORDER BY 1`
 	// standbysQuery lists the walsenders that may be streaming. Without privileges, those of other roles have no state and no command.
-	standbysQuery = `SELECT pid, r.application_name, r.usename, a.query FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
+	standbysQuery = `SELECT pid, r.application_name, r.usename, a.query, r.replay_lsn FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
 WHERE a.state IS DISTINCT FROM 'idle' AND pid <> pg_catalog.pg_backend_pid()`
 	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege, without which the server's is returned.
 	backendsQuery = `SELECT pid, usename, datname, extract(epoch FROM coalesce(backend_start, pg_catalog.pg_postmaster_start_time()))::bigint FROM pg_catalog.pg_stat_activity
@@ -75,12 +75,12 @@ func (s *server) queryRows(ctx context.Context, statement string) ([][][]byte, e
 }
 
 // standbyConnection is a row of standbysQuery.
-type standbyConnection struct{ processID, name, role, command string }
+type standbyConnection struct{ processID, name, role, command, replayedLSN string }
 
 // mayBeReceiver reports whether the connection can be that of a receiver with receiverName and receiverRole, which is empty if unknown.
-// Neither a walreceiver nor pg_receivewal sends the optional keyword PHYSICAL.
+// Neither a walreceiver nor pg_receivewal sends the optional keyword PHYSICAL, and a receiver reports no replay.
 func (c standbyConnection) mayBeReceiver(receiverName, receiverRole string) bool {
-	if !strings.EqualFold(c.name, receiverName) {
+	if !strings.EqualFold(c.name, receiverName) || c.replayedLSN != "" {
 		return false
 	} else if strings.HasPrefix(c.command, "START_REPLICATION ") {
 		return strings.Contains(c.command, " PHYSICAL ")
@@ -186,7 +186,7 @@ func (s *server) listDuplicateStandbys(ctx context.Context, standbyNames, receiv
 		}
 		namesByPID := make(map[string]string)
 		for _, row := range rows {
-			connection := standbyConnection{processID: string(row[0]), name: string(row[1]), role: string(row[2]), command: string(row[3])}
+			connection := standbyConnection{processID: string(row[0]), name: string(row[1]), role: string(row[2]), command: string(row[3]), replayedLSN: string(row[4])}
 			if _, isKnown := previous[connection.processID]; (isKnown || previous == nil) && !isReceiver(connection) {
 				namesByPID[connection.processID] = connection.name
 			}

@@ -169,3 +169,16 @@ func TestPostgresFenceSeesAStandbyThatTakesTheReceiversName(t *testing.T) {
 		})
 	}
 }
+
+func TestPostgresFenceSeesAStandbyWhoseCommandIsNotTracked(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary("track_activities=off")
+	primary.takeBackup("standby", "--wal-method=stream")
+	f.awaitStoredText(`"started_at"`)
+	receiver.stop(syscall.SIGKILL)
+	f.writeFile("standby/standby.signal", "")
+	f.startServer("standby", "primary_conninfo="+primary.dsn+" application_name=epochlog")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	f.expectStatus(3, "--accept-async 'standby:epochlog'", "", "postgres", "fence")
+}
