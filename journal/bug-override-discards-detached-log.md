@@ -7,5 +7,6 @@
 - **Failed attempts:** none. Detaching only once the new checkpoint has arrived would leave the same state after a crash before the first flush.
 - **Follow-up:** a tester had a range with damage in its last segment appointed beside an intact log, and cut below the plan's end. A node without a primary now scans that segment, and reports only what a reattachment would keep.
   Another standby's detached range also counted as a source for the repair of the appointee's last segment, but was deleted at the attach. A standby now reattaches a range that the primary can continue.
-- **Cost:** none in speed or format.
-- **Test:** `sim.TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary`, `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.
+  The scan never ran if the primary fell silent with its link open; it now starts after half of `failure_timeout`. An appointee whose reattachment ends below its report, through later damage, exits instead of leading.
+- **Cost:** none in speed or format. After that exit, the operator restarts the node and repeats the override.
+- **Test:** `sim.TestStandbyScansItsDetachedLogWhileThePrimaryIsSilent`, `sim.TestAppointeeStartsNoTermBelowTheEndThatItReported`, `sim.TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary`, `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.

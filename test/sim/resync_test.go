@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/replication"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -100,12 +101,61 @@ func TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment(t *testing.T) 
 		others := c.listHosts(kindNode)[:5]
 		applyToEach(others, (*host).cutPower)
 		c.n6.killProcess()
-		paths := c.n6.disk.listSegmentFiles()
-		c.n6.flipBit(paths[len(paths)-1], 0)
+		c.n6.damageLastSegment()
 		c.n6.startProcess()
 		c.runFor(2 * time.Second)
 		reported := c.n6.getNode().getStatus().Report.End
 		c.require(0 < reported.Position && reported.Position < end.Position, "n6 reports the end %+v, expected one between 0 and %+v", reported, end)
+		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}
+
+// detachLogAndPausePrimary leaves n6 with only a detached log, and an open link to a silent primary. It returns the end of that log.
+func (c *scenario) detachLogAndPausePrimary() ids.Point {
+	c.writeHistory(64 << 10)
+	c.n6.killProcess()
+	c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+	c.writeHistory(64 << 10)
+	c.n6.startProcess()
+	log := c.n6.getNode().log
+	end := log.GetState().End
+	c.waitFor("n6 has detached its log", func() bool { return len(log.ListDetached()) > 0 })
+	applyToEach(c.listHosts(kindNode)[:5], (*host).pauseProcess)
+	return end
+}
+
+func (h *host) damageLastSegment() {
+	paths := h.disk.listSegmentFiles()
+	h.flipBit(paths[len(paths)-1], 0)
+}
+
+func TestStandbyScansItsDetachedLogWhileThePrimaryIsSilent(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		end := c.detachLogAndPausePrimary()
+		c.n6.damageLastSegment()
+		c.runFor(2 * time.Second)
+		reported := c.n6.getNode().getStatus().Report.End
+		c.require(0 < reported.Position && reported.Position < end.Position, "n6 reports the end %+v, expected one between 0 and %+v", reported, end)
+		applyToEach(c.listHosts(kindNode)[:5], (*host).resumeProcess)
+		c.waitForWrites()
+	})
+}
+
+func TestAppointeeStartsNoTermBelowTheEndThatItReported(t *testing.T) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.maxFaultDuration = time.Second }, func(c *scenario) {
+		c.detachLogAndPausePrimary()
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).cutPower)
+		c.runFor(5 * time.Second)
+		c.n6.damageLastSegment() // After the scan.
+		appointee := c.n6.getNode()
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.waitFor("n6 leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+		c.require(!appointee.isPrimary, "n6 leads with a log that ends at %+v", appointee.log.GetState().End)
+		c.n6.startProcess()
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 		applyToEach(others, (*host).startProcess)
 		c.waitForWrites()
 	})

@@ -204,6 +204,10 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 		node.halt(now, fmt.Errorf("a term of the primary starts at offset %d, where this log has no batch; %s: %w", f.discardedFrom.Offset, foreignLogHint, err))
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
+	case node.log.GetState().End.Position < f.discardedFrom.Position && node.GetConfiguration().Primary() == node.getProcess():
+		// A reattachment has cut the log that the witnesses chose, and another node may have the rest.
+		node.halt(now, fmt.Errorf("%s was appointed with a log that ends at offset %d, but only that before offset %d is intact; restart the process, and repeat the override: %w",
+			node.self.Name, f.discardedFrom.Offset, node.log.GetState().End.Offset, wal.ErrDamaged))
 	}
 	f.pending = pendingAttach{}
 	node.keeper.DropForeignAges()

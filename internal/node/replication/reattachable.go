@@ -26,10 +26,11 @@ func (f *follower) findReattachable() (kept ids.Range, lastTerm ids.Term, isFoun
 	return kept, lastTerm, isFound
 }
 
-// scanReattachable reads nothing while a primary is attached, which is about to fill the log.
+// scanReattachable reads nothing while a primary sends, which is about to fill the log. The link of a silent one stays open.
 func (f *follower) scanReattachable(now time.Time) {
 	log := f.node.log
-	if f.link != nil || f.isDiscarding || f.isScanning || log.GetState().End.Position > 0 {
+	hearsPrimary := f.link != nil && now.Sub(f.echoedAt) < f.node.getPolicy().FailureTimeout/2
+	if hearsPrimary || f.isDiscarding || f.isScanning || log.GetState().End.Position > 0 {
 		return
 	}
 	last, _, isFound := log.FindLastDetached()
