@@ -27,6 +27,8 @@ type faultRun struct {
 	// admitted since. The fault model allows a minority of them.
 	unsound  map[string]bool
 	outcomes map[ids.RequestID]error
+	// removals holds the submitted removals of witnesses. Each can commit while its IfEpoch is the newest epoch.
+	removals []topology.Change
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -105,7 +107,7 @@ func (r *faultRun) replaceDisk(witness *host) {
 		}
 	}
 	voterCount := r.newest.CountVoters()
-	if voterCount < len(r.newest.Witnesses) || 2*(len(r.unsound)+1) >= voterCount {
+	if voterCount < len(r.newest.Witnesses) || 2*(len(r.unsound)+1) >= voterCount || r.breaksPendingMajority(witness.Name) {
 		return
 	}
 	r.killHost(witness.Name)
@@ -118,6 +120,19 @@ func (r *faultRun) replaceDisk(witness *host) {
 	r.startHost(witness.Name)
 }
 
+// breaksPendingMajority reports whether the loss of the disk of name leaves no intact majority after a pending removal.
+func (r *faultRun) breaksPendingMajority(name string) bool {
+	return slices.ContainsFunc(r.removals, func(removal topology.Change) bool {
+		unsoundCount := 0
+		for _, voter := range r.newest.Witnesses {
+			if voter.Name != removal.Name && (voter.Name == name || r.unsound[voter.Name]) {
+				unsoundCount++
+			}
+		}
+		return removal.IfEpoch == r.newest.Epoch && 2*unsoundCount >= r.newest.CountVoters()-1
+	})
+}
+
 func (r *faultRun) submitRandomChange(name string) {
 	id := ids.RequestID(fmt.Sprintf("request-%d", len(r.outcomes)))
 	change := topology.Change{Request: id, Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: strconv.Itoa(1+len(r.outcomes)) + "B"}
@@ -126,6 +141,7 @@ func (r *faultRun) submitRandomChange(name string) {
 		change.Kind, change.Witness = topology.KindAddWitness, topology.Witness{Name: target.Name, Site: target.site, Address: target.Address}
 	case r.random.IntN(8) == 0 && len(r.witnesses) == 5 && r.newest.CountVoters() == 5 && len(r.unsound) == 0:
 		change.Kind, change.Name, change.IfEpoch = topology.KindRemoveWitness, target.Name, r.newest.Epoch
+		r.removals = append(r.removals, change)
 	}
 	epochAtStart := r.newest.Epoch
 	r.outcomes[id] = ErrOutcomeUnknown // Unless the witness lives to answer.
