@@ -13,5 +13,8 @@
 - **Still open:** a client, and a process whose disk is empty, believe the servers in their files.
   A server that was removed or revoked after the files were written can send exactly the messages that it sent before. The files are the same too, so no rule can accept it then and refuse it now.
   Only a proof that expires could, and then no client could connect without a majority of the witnesses.
+- **Caused by the fix, and open:** such a process once rejoined with no command after every other witness in its file was replaced. Its files predate the successors, and a certificate that was never added
+  can send all that they send, so it must accept both or neither. A key in its bundle would not help existing bundles, or after a restore.
+  `sim.TestNodeRejoinsAfterItsKnownPeersWereReplaced` (empty disk) and `sim.TestEmptyWitnessRejoinsAfterItsListedPeersWereReplaced` are expected to fail.
 - **Test:** `authority.TestNodeWithoutTheWitnessKeyAcceptsOnlyItsSeeds`, `authority.TestEmptyNodeAcceptsOnlyItsSeeds`, `witness.TestEmptyWitnessIgnoresAWitnessThatWasNeverAdded`, `sim.TestIsolatedNodeIgnoresAWitnessThatWasNeverAdded`, `witness.TestIsolatedWitnessIgnoresAWitnessThatWasNeverAdded`, `witness.TestGroupKeySurvivesARestartAndIsReplacedAfterARestore`.
   `authority.TestStaleNodeBelievesOnlyCurrentWitnesses` and `authority.TestClientWithAnOldContextRefusesARevokedServer` are expected to fail.

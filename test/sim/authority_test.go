@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -27,6 +28,18 @@ func (c *scenario) replaceWitnesses(replaced []*host) {
 	}
 }
 
+// expectRejoinFailure asserts that h, whose disk is empty, rejoins with no command. It then applies the workaround of that known issue.
+func (c *scenario) expectRejoinFailure(t *testing.T, h *host, hasRejoined func() bool) {
+	var err error
+	if c.runFor(20 * time.Second); !hasRejoined() {
+		err = fmt.Errorf("%s has not rejoined after 20s", h.Name)
+	}
+	knownbug.ExpectFailure(t, "An empty process waits if its listed witnesses were all replaced", "has not rejoined", err)
+	h.killProcess()
+	h.seeds = c.listSeeds()
+	h.startProcess()
+}
+
 func TestNodeRejoinsAfterItsKnownPeersWereReplaced(t *testing.T) {
 	for name, isWiped := range map[string]bool{"old disk": false, "empty disk": true} {
 		t.Run(name, func(t *testing.T) {
@@ -44,12 +57,9 @@ func TestNodeRejoinsAfterItsKnownPeersWereReplaced(t *testing.T) {
 				c.commitChange(topology.Change{Kind: topology.KindRequestSwitchover, Name: added.Name})
 				c.waitFor("n7 is the primary", func() bool { return c.getPrimaryHost() == added })
 				c.runFor(2 * time.Second)
-				if c.n6.startProcess(); isWiped { // It cannot tell the successors from witnesses that were never added.
-					c.runFor(3 * topology.IsolationTimeout)
-					c.require(c.n6.getNode().core.GetConfiguration() == nil, "n6 believed a witness that its file does not list")
-					c.n6.killProcess()
-					c.n6.seeds = c.listSeeds()
-					c.n6.startProcess()
+				if c.n6.startProcess(); isWiped {
+					tip := c.getNewestTimeline().getTip()
+					c.expectRejoinFailure(t, c.n6, func() bool { return c.n6.getNode().isReadable && c.n6.getNode().durable.hasPrefix(tip) })
 				}
 				c.waitForCatchUp(c.n6)
 			})
@@ -77,6 +87,20 @@ func TestWitnessRejoinsAfterItsKnownPeersWereReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyWitnessRejoinsAfterItsListedPeersWereReplaced(t *testing.T) {
+	runScenario(t, nil, func(c *scenario) {
+		wiped := c.witnesses[4]
+		wiped.seeds = c.listSeeds()
+		c.replaceWitnesses(c.witnesses[:4])
+		wiped.cutPower()
+		wiped.wipeDisk()
+		wiped.startProcess()
+		isVoting := func() bool { return wiped.getWitness().core.GetStatus().IsVoting() }
+		c.expectRejoinFailure(t, wiped, isVoting)
+		c.waitFor("w5 votes", isVoting)
+	})
 }
 
 func TestRemovedProcessesCannotMisleadAnIsolatedOne(t *testing.T) {
