@@ -2,12 +2,15 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
+	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
@@ -159,4 +162,26 @@ func TestSessionLeavesAnAbandonedTermForALowerOne(t *testing.T) {
 	f.HandleConnected(link)
 	f.HandleLocation(link, &wire.Location{Epoch: 50, Term: 50, IsPrimary: true, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: current}}})
 	require.Equal(t, "whether appends go to the primary of term 50", f.active == link, true)
+}
+
+// The node that reported term 90 never answers again, so it cannot report that term as abandoned.
+func TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable(t *testing.T) {
+	f, current := newFixture(t), wire.Endpoint{Name: "current"}
+	f.HandleConnected(f.opened[0])
+	f.HandleLocation(f.opened[0], &wire.Location{Epoch: 90, Term: 90, Members: []wire.MemberLocation{{Endpoint: testEndpoint}, {Endpoint: current}}})
+	f.advanceClock(time.Second)
+	link := f.findLink(current.Name)
+	f.HandleConnected(link)
+	for range 60 {
+		f.HandleConfiguration(&topology.Configuration{
+			Epoch: 50, Term: 50, ForcedTerm: 50, CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: current.Name}},
+		})
+		f.HandleLocation(link, &wire.Location{Epoch: 50, Term: 50, IsPrimary: true, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: current}}})
+		f.advanceClock(time.Second)
+	}
+	var err error
+	if f.active != link {
+		err = fmt.Errorf("no primary after 60s; the view has term %d", f.cluster.GetView().Term)
+	}
+	knownbug.ExpectFailure(t, "A client can keep the epoch of a returning site that it no longer reaches", "the view has term 90", err)
 }
