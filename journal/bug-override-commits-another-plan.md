@@ -6,4 +6,4 @@
 - **Fix:** the request names the confirmed appointee and the end of its log. The witnesses wait 3.5 s for that report, and otherwise refuse. They also refuse if they have halted meanwhile.
   A confirmed adoption that needs no skip is sent as `--trust-disks`, which cannot give up the epochs of a node that falls silent.
 - **Limit:** `--yes` confirms in advance whatever the reports then show, as the runbook says. An earlier `--dry-run` does not bind it.
-- **Test:** `fault.TestOverrideCommitsOnlyTheConfirmedAppointment`, `witness.TestConfirmedAppointmentDoesNotBecomeAnAdoption`.
+- **Test:** `fault.TestOverrideCommitsOnlyTheConfirmedAppointment`, `fault.TestOverrideCommitsOnlyTheConfirmedAdoption`, `witness.TestConfirmedAppointmentDoesNotBecomeAnAdoption`.

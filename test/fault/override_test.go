@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/linkemulator"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -107,6 +109,31 @@ func TestOverrideKeepsTheIntactRecordsOfADamagedLog(t *testing.T) {
 	}
 }
 
+// expectRefusalAfterConfirmation runs --allow-data-loss at a terminal. It confirms a plan with expectedText after it has killed lostSite.
+func expectRefusalAfterConfirmation(t *testing.T, c *clustertest.Cluster, expectedText, lostSite string) {
+	clustertest.WaitUntil(t, func() error {
+		master, terminal := clustertest.OpenTerminal(t)
+		command := clustertest.NewCommand(c.NewContext(), t, "--context", c.GetContextPath(), "failover", "--allow-data-loss")
+		command.Stdin = terminal
+		stderr, err := command.StderrPipe()
+		c.Must(errors.Join(err, command.Start()))
+		output := bufio.NewReader(stderr)
+		plan, _ := output.ReadString(']')          // The end of the prompt.
+		if !strings.Contains(plan, expectedText) { // A report was late.
+			_, _ = fmt.Fprintln(master, "n")
+			return fmt.Errorf("the plan is %q: %w", plan, command.Wait())
+		}
+		c.Must(c.Kill(lostSite))
+		_, err = fmt.Fprintln(master, "y")
+		c.Must(err)
+		answer, _ := io.ReadAll(output)
+		if err := command.Wait(); command.ProcessState.ExitCode() != 3 {
+			t.Fatalf("the override ended with %v, expected a refusal: %s", err, answer)
+		}
+		return nil
+	})
+}
+
 func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 	t.Parallel()
 	layout := stabilizeCommitSet(newTopology(newSite("main", 1, 0), newSite("east", 1, 0), newSite("west", 1, 1)))
@@ -116,26 +143,23 @@ func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 	c.MustRun("saved\n", "append")
 	awaitSavedOffset(c, "east-1", 1)
 	c.Must(c.Kill("main"))
-	clustertest.WaitUntil(t, func() error {
-		master, terminal := clustertest.OpenTerminal(t)
-		command := clustertest.NewCommand(c.NewContext(), t, "--context", c.GetContextPath(), "failover", "--allow-data-loss")
-		command.Stdin = terminal
-		stderr, err := command.StderrPipe()
-		c.Must(errors.Join(err, command.Start()))
-		output := bufio.NewReader(stderr)
-		plan, _ := output.ReadString(']')                     // The end of the prompt.
-		if !strings.Contains(plan, "appointment of east-1") { // A report was late.
-			_, _ = fmt.Fprintln(master, "n")
-			return fmt.Errorf("the plan is %q: %w", plan, command.Wait())
-		}
-		c.Must(c.Kill("east"))
-		_, err = fmt.Fprintln(master, "y")
-		c.Must(err)
-		answer, _ := io.ReadAll(output)
-		if err := command.Wait(); command.ProcessState.ExitCode() != 3 {
-			t.Fatalf("the override ended with %v, expected a refusal: %s", err, answer)
-		}
-		return nil
-	})
+	expectRefusalAfterConfirmation(t, c, "appointment of east-1", "east")
 	expectEqual(t, "the number of overrides", countChanges(c, topology.KindAllowDataLoss), 0)
+}
+
+// The plan adopts the epoch of main-1. Without that node, --allow-data-loss would give up the epoch instead.
+func TestOverrideCommitsOnlyTheConfirmedAdoption(t *testing.T) {
+	t.Parallel()
+	layout := newTopology(newSite("main", 1, 0), newSite("quorum", 0, 1))
+	layout.Policy.SyncStandbys, layout.Policy.FailureTimeout = 0, time.Minute
+	c := clustertest.Start(t, layout)
+	c.Must(c.Terminate("quorum"))
+	c.Must(c.SaveImage("quorum"))
+	c.Must(c.Start("quorum"))
+	c.MustRun("", "policy", "set", "max_record_bytes", "1000", "--wait", "--timeout", "80s")
+	c.Must(c.Terminate("quorum"))
+	c.Must(c.RestoreImage("quorum"))
+	c.Must(c.Start("quorum"))
+	c.AwaitFullStatus("the witness halts", func(status *admin.Status) bool { return admin.NeedsOverride(status, topology.KindTrustDisks) })
+	expectRefusalAfterConfirmation(t, c, "Proceed?", "main")
 }
