@@ -19,6 +19,6 @@ That includes an outage of the log that loses the receiver, but does not restart
 
 **Cost.** If the log's nodes restart and the database's host stays down, the failover needs `--accept-async unverified`. So does the loss of a host if the database has written no WAL since the log's next primary was restarted.
 An old primary that answers as a standby passes, so Patroni recovers from a loss of power by itself. The second rule compares the clocks of two nodes.
-A fenced primary that is reloaded while a commit waits makes the next fence refuse. The state has an optional field more, which the previous release ignores.
+A fenced primary that is reloaded while a commit waits makes the next fence refuse. The state's record has version 5, which the previous release refuses, so every program that reads the WAL must be upgraded before the receiver.
 
 **Test.** `TestPostgresLaggingStreamDoesNotHideAReload`, `TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning`, `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`, `TestPostgresUnseenReloadCountsUntilTheLogHasTheEarlierWAL`, and the marked `TestPostgresFenceSeesASettingThatNoCheckHasRead`

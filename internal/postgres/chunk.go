@@ -9,11 +9,11 @@
 // Each record has this header; integers are little-endian.
 //
 //	 0  magic           "PGWL"
-//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kinds 6 and 7
+//	 4  version         u8   1 for kinds 1 and 2, 2 for kinds 3 and 4, 3 for kind 5, 4 for kind 6, 5 for kind 7, or 4 without reloaded_at
 //	 5  kind            u8   1 starts a section, 2 is WAL, 3 is a fence without a time, 4 lifts a fence, 5 is a fence,
 //	                         6 is up to 1 MiB of WAL as one S2 block, 7 is the state of the source as JSON
 //	 6  segment size    u8   base-2 logarithm of wal_segment_size
-//	 7  optional        u8   1 for kind 7, which readers of earlier versions therefore skip, and otherwise 0
+//	 7  optional        u8   1 for kind 7, which readers before version 4 therefore skip, and otherwise 0
 //	 8  system ID       u64
 //	16  timeline        u32
 //	20  LSN             u64  of the first byte of WAL
@@ -43,9 +43,11 @@ import (
 const (
 	magic       = "PGWL"
 	headerBytes = 36
-	// formatVersion is the newest version. Each kind is written in the version that introduced it.
-	formatVersion  = 4
-	fenceTimeBytes = 8
+	// formatVersion is the newest version. Each kind is written in the version that last changed it.
+	formatVersion = 5
+	// firstStateVersion is that of a kindSourceState without ReloadedAt and commitLevelMarker, which is still read.
+	firstStateVersion = 4
+	fenceTimeBytes    = 8
 	// maxCompressedWALBytes is a walsender's largest message, with the largest pages.
 	maxCompressedWALBytes = 1 << 20
 	// PostgreSQL allows segments of 1 MiB to 1 GiB.
@@ -112,7 +114,7 @@ const (
 func (k kind) isWAL() bool { return k == kindSection || k == kindWAL }
 
 func (k kind) getVersion() byte {
-	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4, kindSourceState: 4}[k]
+	return [...]byte{kindSection: 1, kindWAL: 1, kindFence: 2, kindLift: 2, kindReplicaFence: 3, kindCompressedWAL: 4, kindSourceState: 5}[k]
 }
 
 func (k kind) getOptionalFlag() byte {
@@ -228,7 +230,8 @@ func parseChunk(record client.Record) (chunk, error) {
 		sectionOffset: client.Offset(binary.LittleEndian.Uint64(data[28:])),
 		data:          data[headerBytes:],
 	}
-	isKindValid := parsed.kind >= kindSection && parsed.kind <= kindSourceState && data[4] == parsed.kind.getVersion()
+	isKindValid := parsed.kind >= kindSection && parsed.kind <= kindSourceState &&
+		(data[4] == parsed.kind.getVersion() || parsed.kind == kindSourceState && data[4] == firstStateVersion)
 	if isKindValid && parsed.kind == kindCompressedWAL {
 		wal, err := decompressWAL(parsed.data)
 		if err != nil {

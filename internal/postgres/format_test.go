@@ -57,6 +57,19 @@ func TestSourceStateFormatVersion4(t *testing.T) {
 	const encoded = `{"host":"db1:5432","exceptions":["server"],"is_unverified":true,"accepted":["role:a"]}`
 	header, _ := hex.DecodeString("5047574c04071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
 	state := sourceState{Host: "db1:5432", ExceptionNames: []string{"server"}, IsUnverified: true, AcceptedNames: []string{"role:a"}}
+	parsed, err := parseChunk(client.Record{Data: append(header, encoded...)})
+	if err != nil || parsed.kind != kindSourceState {
+		t.Fatalf("the record parses as %+v with error %v", parsed, err)
+	}
+	if actual, err := parseSourceState(string(parsed.data)); err != nil || !reflect.DeepEqual(actual, state) {
+		t.Errorf("the state is %+v with error %v, expected %+v", actual, err, state)
+	}
+}
+
+func TestSourceStateFormatVersion5(t *testing.T) {
+	const encoded = `{"host":"db1:5432","reloaded_at":"1.5","exceptions":["server","server:synchronous_commit"],"is_unverified":true,"accepted":["role:a"]}`
+	header, _ := hex.DecodeString("5047574c05071401" + "0807060504030201" + "03000000" + "0000000000000000" + "0000000000000000")
+	state := sourceState{Host: "db1:5432", ReloadedAt: "1.5", ExceptionNames: []string{serverException, commitLevelMarker}, IsUnverified: true, AcceptedNames: []string{"role:a"}}
 	stored := (&cursor{database: testDatabase, next: Position{Timeline: 3}, state: state.encodeJSON()}).encodeState()
 	if actual, err := parseChunk(client.Record{Data: stored}); err != nil || actual.kind != kindSourceState || string(stored) != string(header)+encoded {
 		t.Errorf("the record is %q, and parses as %+v with error %v", stored, actual, err)
