@@ -242,6 +242,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Commits waited for a grant that was queued in a lower class](bug-queued-grant-is-not-promoted.md)
 - [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
+- [The random test of the witnesses exceeded its fault model](bug-random-witness-faults-exceed-the-model.md)
 - [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
 - [A read stayed on a node whose archive connection hung](bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bug-reattach-on-slow-link.md)
