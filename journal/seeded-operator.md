@@ -60,9 +60,15 @@ It expected trimmed records through any node, copies on a member that was down, 
 before a skip by the disk after it. That last one is the likely, but unproved, cause of one false `complete`.
 Seed 346 has since passed with 100 steps, as have 11 of 13 other seeds, and the simulator's check of `complete` failed in none of 38,000.
 
+Two more failures were faults of the ledger:
+
+- **Seed 611 (60 steps), `copy`.** The ledger held for a new archive all that the members' own windows covered. The archive has always been documented to start with the policy's window, and the 50 records had left
+  every window. Older log is now required of the archive while a member's window covers it, and for good once the archive has stored it.
+- **Seed 604 (60 steps), `copy`, `complete` and `released`.** A stopped member lost its disk, and a trim then deleted the other copies of its window. Until that member reports, no process can tell this from a trim
+  that precedes the wipe. The product recorded the loss, after which `complete` and `released` are the documented answers. The ledger now excuses just those records, and `check` must show their loss.
+  `TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss` has both orders of the report and the trim.
+
 ## Left open
 
-- Seed 611 (60 steps) fails `copy`: the ledger starts a new archive's window at the members' own windows, and the product holds only the policy's. A window of 8 s passed 50 records before their upload.
-- Seed 604 (60 steps) fails `copy`, and then `complete` and `released`: a stopped member lost its disk, and a trim then released the other copies of its window. Nobody could know of the first, but the ledger excuses only what is lost at the moment of a fault.
 - At a load average of 400 on 32 cores, one read of 30 MB did not end in 90 s. The cause was not established.
 - Flipped bits are only in a scenario: the inventory cannot see them, and damage that nobody knows of may rightly be lost.

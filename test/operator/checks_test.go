@@ -40,6 +40,9 @@ func (c *cluster) checkState() {
 		return member.Name == "" || member.Reachable && member.Current && member.Readable && c.isAvailable(name)
 	})
 	stored := c.takeInventory(c.status.listMembers())
+	if archive := c.ledger.archive; archive != nil {
+		archive.unheld = archive.unheld.Subtract(stored.archived)
+	}
 	c.excuseForcedLosses(stored)
 	c.checkRemovals(stored)
 	c.checkFinishedReads()

@@ -181,6 +181,23 @@ func (c *cluster) setMemberWindow(name, text string, flag lossFlag) bool {
 	}, "standby", "set", name, "history", text)
 }
 
+// excuseUnreportedDiskLoss runs deleteRecords, which enters an explicit deletion in the ledger. Until a wiped member reports, that
+// cannot be told from a wipe after the deletion, so its window may lose the deleted records that its disk lacks. check must show that loss.
+func (c *cluster) excuseUnreportedDiskLoss(deleteRecords func()) {
+	listRequiredOfOthers := func(name string) offsetSet {
+		return c.ledger.listRequired(slices.DeleteFunc(c.ledger.listMemberPromises(), func(p *promise) bool { return p == c.ledger.own[name] })...)
+	}
+	previous := map[string]offsetSet{}
+	for _, name := range c.wiped {
+		previous[name] = listRequiredOfOthers(name)
+	}
+	deleteRecords()
+	for name, required := range previous {
+		stored, _ := c.inspectDisk(name)
+		c.ledger.excuse(required.Subtract(listRequiredOfOthers(name)).Subtract(stored.certain), c.ledger.own[name])
+	}
+}
+
 func (c *cluster) setPolicyWindow(text string) bool {
 	c.t.Helper()
 	window, key := c.parseWindow(text), "history_bytes"
@@ -191,7 +208,7 @@ func (c *cluster) setPolicyWindow(text string) bool {
 	}
 	isCommitted := c.submit("policy", "set", key, text)
 	if isCommitted {
-		c.ledger.setPolicy(*window)
+		c.excuseUnreportedDiskLoss(func() { c.ledger.setPolicy(*window) })
 	}
 	return isCommitted
 }
@@ -226,7 +243,7 @@ func (c *cluster) trimLog(offset int, flag lossFlag) bool {
 	c.t.Helper()
 	isCommitted := c.submitWithFlag(flag, "trim", strconv.Itoa(offset))
 	if isCommitted {
-		c.ledger.trim(offset, bool(flag))
+		c.excuseUnreportedDiskLoss(func() { c.ledger.trim(offset, bool(flag)) })
 		if archive := c.ledger.archive; archive != nil && len(c.listArchivedObjects()) == 0 { // It may have yet to start.
 			archive.bounds = archive.bounds.Subtract(newOffsetSet(0, offset))
 		}
@@ -251,7 +268,7 @@ func (c *cluster) setArchive(next *store, flag lossFlag) bool {
 		c.ledger.excuse(unprotected, c.ledger.listPromises()...)
 	}
 	if next != nil {
-		c.ledger.archive = c.ledger.newPromise("the archive's window", c.archiveAge, c.ledger.trimOffset)
+		c.ledger.startArchive(c.archiveAge)
 	}
 	return true
 }

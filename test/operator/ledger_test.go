@@ -51,6 +51,8 @@ type promise struct {
 	bounds offsetSet
 	// excused may be lost, because an operator allowed that or a limit forced it.
 	excused offsetSet
+	// unheld is the log from before a new archive's start that it has yet to store. It is required only while a member's window requires it.
+	unheld offsetSet
 }
 
 // attempt is the start of an append of the records before end.
@@ -129,9 +131,14 @@ func (l *ledger) listCovered(p *promise) offsetSet {
 // listRequired returns the records that some of promises require.
 func (l *ledger) listRequired(promises ...*promise) (required offsetSet) {
 	for _, p := range promises {
-		if p != nil {
-			required = required.Union(l.listCovered(p).Subtract(p.excused))
+		if p == nil {
+			continue
 		}
+		covered := l.listCovered(p).Subtract(p.excused)
+		if len(p.unheld) > 0 {
+			covered = covered.Subtract(p.unheld.Subtract(l.listRequired(l.listMemberPromises()...)))
+		}
+		required = required.Union(covered)
 	}
 	return required
 }
@@ -164,6 +171,12 @@ func (l *ledger) newPromise(description string, window topology.HistoryWindow, t
 		first, _ = getBounds(existing[len(existing)-1])
 	}
 	return &promise{description: description, window: window, bounds: newOffsetSet(max(first, trimOffset), unbounded)}
+}
+
+// startArchive holds the policy's window for the archive, and no older log.
+func (l *ledger) startArchive(window topology.HistoryWindow) {
+	l.archive = l.newPromise("the archive's window", window, l.trimOffset)
+	l.archive.unheld = l.archive.bounds.Intersect(newOffsetSet(0, l.getSavedEnd())).Subtract(l.listCovered(l.policy))
 }
 
 // setPolicy is an explicit deletion of what the new window does not cover.

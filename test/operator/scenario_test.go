@@ -147,6 +147,32 @@ func TestCheckShowsWhatTheHoldLimitCostALongWindow(t *testing.T) {
 	require.Equal(t, "records are lost", len(c.listLost()) > 0, true)
 }
 
+// Only the window of east-1 outlasts the trim. The others can hold log for it only once it has reported its empty disk.
+func TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss(t *testing.T) {
+	t.Parallel()
+	for _, hasReported := range []bool{false, true} {
+		t.Run(fmt.Sprint("reported=", hasReported), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, 1)
+			c.expectCommitted(c.setPolicyWindow("until_trim") && c.setMemberWindow("east-1", "1h", keepHistory))
+			c.appendSegments(24)
+			start := c.stopWhenFlushed("east-1")
+			require.Equal(t, "east-1 may lose its disk", c.wipeDisk("east-1"), true)
+			if hasReported {
+				c.limitProcess("east-1", slowDisk)
+				start()
+				c.waitUntilCurrent("east-1")
+			}
+			c.expectCommitted(c.trimLog(c.ledger.getSavedEnd()/2, keepHistory))
+			if !hasReported {
+				c.waitUntilReleased(0, mainNodes...)
+			}
+			c.checkRecovery()
+			require.Equal(t, "records are lost", len(c.listLost()) > 0, !hasReported)
+		})
+	}
+}
+
 func TestShortWindowsAreNoCopyOfALongOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
