@@ -254,3 +254,35 @@ func TestLastCopyOfABadObjectBeforeTheStartOffsetIsHeld(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
 	})
 }
+
+func TestSecondLossOfAReleasedObjectIsRecorded(t *testing.T) {
+	for name, raisesStartOffset := range map[string]bool{"first release": true, "repeated release": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.Archive.Interval = time.Second }, func(c *scenario) {
+				segment := c.archiveOlderLog()
+				c.setOwnWindow(c.n6, "default")
+				c.waitFor("the nodes have released the segment", func() bool { return c.haveRunningNodesReleased(segment.End.Position) })
+				damaged := ids.RangeSet{segment.GetRange()}
+				loseObject := func() {
+					c.ledger.hasCauseOfLoss, c.store.destroyed = true, damaged
+					c.flipObjectBit(segment.Key)
+					c.requireFailedRead(c.n1, segment)
+					c.ledger.gone = c.ledger.gone.Union(damaged) // The ledger does not see a flipped bit in an object.
+					c.waitFor("the loss is recorded", func() bool { return slices.Equal(c.getNewest().GetLostRanges(), damaged) })
+				}
+				loseObject()
+				release := topology.Change{Kind: topology.KindSkipArchive, Offset: c.getNewest().Archive.StartOffset, Lost: damaged}
+				if raisesStartOffset {
+					release.Offset = c.findObject(c.getArchiveStatus().Extent.End.Position - 1).End.Offset
+				}
+				c.commitChange(release)
+				c.require((len(c.getNewest().Archive.Released) == 0) == raisesStartOffset, "Archive.Released is %+v", c.getNewest().Archive.Released)
+				c.waitFor("the gap is recorded", func() bool { return c.getArchiveStatus().Extent.Gap != nil })
+				c.flipObjectBit(segment.Key)
+				c.waitFor("the restoration is recorded", func() bool { return len(c.getNewest().GetLostRanges()) == 0 })
+				loseObject()
+				c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "none", AllowHistoryLoss: true})
+			})
+		})
+	}
+}

@@ -37,7 +37,7 @@ type Archive struct {
 	ID ArchiveID `json:"id,omitempty"`
 	// StartOffset is the offset before which no log is held for the archive.
 	StartOffset ids.Offset `json:"start_offset,omitempty"`
-	// Released is the lost log that a later release, which did not raise StartOffset, has given up. It is immutable.
+	// Released is the lost log that a later release, which did not raise StartOffset, has given up, until its restoration. It is immutable.
 	Released ids.RangeSet `json:"released,omitempty"`
 	// Ancestors holds the clusters whose log this one continues at the same URL, oldest first. It is immutable.
 	Ancestors []Ancestor `json:"ancestors,omitempty"`

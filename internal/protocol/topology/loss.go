@@ -94,7 +94,7 @@ func recordLoss(c *Configuration, change Change) error {
 }
 
 func recordRestoration(c *Configuration, change Change) error {
-	c.Losses = slices.Clone(c.Losses)
+	c.Losses, c.Archive.Released = slices.Clone(c.Losses), c.Archive.Released.Subtract(ids.NewRangeSet(change.Restored...))
 	for index := range c.Losses {
 		loss := &c.Losses[index]
 		loss.Restored = loss.Restored.Union(loss.Ranges.Intersect(ids.NewRangeSet(change.Restored...)))

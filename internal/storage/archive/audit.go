@@ -65,7 +65,7 @@ func (u *Uploader) auditStore(ctx context.Context, l *Log, source Source, task *
 		return u.replaceStart(ctx, l, next)
 	}
 	for _, step := range []func(context.Context, *Log, Source, *Task) error{
-		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkFirstGap, storeTrim,
+		u.storeBranch, u.surveyStore, u.storeClaim, u.listNextSegments, u.checkSuspects, followAncestor, u.shrinkGaps, storeTrim,
 	} {
 		if stepError := step(ctx, l, source, task); errors.Is(stepError, ErrFull) { // Expiry needs the remaining steps.
 			err = stepError

@@ -195,25 +195,41 @@ func (u *Uploader) recordGap(ctx context.Context, l *Log, hole ids.Range, record
 	return err
 }
 
-// shrinkFirstGap claims the log before StartOffset once it is uploaded, so that its loss is reported.
-func (u *Uploader) shrinkFirstGap(ctx context.Context, l *Log, source Source, task *Task) error {
-	for index, gap := range u.gaps {
-		filled, isFilled := u.getReadable().Subtract(u.audit.unchecked).Find(gap.To.Position - 1)
-		isShrunk := slices.ContainsFunc(u.gaps, func(other Gap) bool { return other.From == gap.From && other.To == filled.First })
-		if gap.From.Position > 0 || !isFilled || isShrunk || len(u.listOlderUploads(source, task)) > 0 {
+// shrinkGaps claims the log of a gap that the store has after all, so that its loss is reported.
+func (u *Uploader) shrinkGaps(ctx context.Context, l *Log, source Source, task *Task) error {
+	if u.audit.isUrgent { // Until the listing ends, the inventory may have objects that are gone.
+		return nil
+	}
+	for _, gap := range slices.Clone(u.gaps) {
+		filled := u.findFilled(gap)
+		if len(filled) == 0 {
 			continue
 		}
-		if filled.First.Position > 0 {
-			if err := u.recordGap(ctx, l, ids.Range{End: filled.First}, gap.RecordedAt); err != nil {
+		if uploads := slices.Concat(u.listUploads(source, task), u.listOlderUploads(source, task)); len(gap.getRanges().Intersect(ids.NewRangeSet(uploads...))) > 0 {
+			continue // Each of them would cost another record.
+		}
+		for _, rest := range gap.getRanges().Subtract(filled) {
+			if slices.ContainsFunc(u.gaps, func(other Gap) bool { return other.From == rest.First && other.To == rest.End }) {
+				continue
+			}
+			if err := u.recordGap(ctx, l, rest, gap.RecordedAt); err != nil {
 				return err
 			}
 		}
 		if l.archive.store.Delete(ctx, gap.getKey(l)) == nil {
-			u.gaps = slices.Delete(u.gaps, index, index+1)
+			u.gaps = slices.DeleteFunc(u.gaps, func(other Gap) bool { return other == gap })
 		}
-		break
 	}
 	return nil
+}
+
+// findFilled returns the readable log in gap. Each range has a record, so that what remains of gap gets other keys.
+func (u *Uploader) findFilled(gap Gap) ids.RangeSet {
+	filled := gap.getRanges().Intersect(u.getReadable()).Subtract(u.audit.unchecked).SelectRecords()
+	if gap.From.Position == 0 { // The log before the archive's start stays one gap, since any other counts as given up.
+		return slices.DeleteFunc(filled, func(r ids.Range) bool { return r.End.Position < gap.To.Position })
+	}
+	return filled
 }
 
 func (u *Uploader) replaceStart(ctx context.Context, l *Log, next start) error {
