@@ -131,6 +131,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	var best *Report
 	var missing []string
 	var skipped []*Report
+	compareReports := func(left, right *Report) int { return c.compareReports(kind, left, right) }
 	for _, member := range c.listAppointmentCandidates(kind) {
 		report := evidence.FindReport(member)
 		if report != nil && kind == KindAllowDataLoss && report.IntactEnd.Position > 0 && !evidence.canRepairTail(report) {
@@ -143,7 +144,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
 		case report.Damaged && !evidence.canRepairLog(c, report) && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
 			skipped = append(skipped, report)
-		case best == nil || c.compareReports(report, best) > 0:
+		case best == nil || compareReports(report, best) > 0:
 			best = report
 		}
 	}
@@ -154,8 +155,8 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		switch {
 		case best == nil || best.End.Offset < saved || !report.Healthy || report.TailDamageEnd == 0:
 		case report.IntactEnd.Position > 0:
-			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, c.compareReports)
-		case report.IsIntactEndPending && c.compareReports(report, best) > 0 && kind == KindRecover:
+			best = slices.MaxFunc([]*Report{best, report.cutAtDamage()}, compareReports)
+		case report.IsIntactEndPending && compareReports(report, best) > 0 && kind == KindRecover:
 			return nil, Refuse("%s has the longest log, and is still finding where its damage starts", c.getMemberName(report.Process.Member))
 		}
 	}
@@ -224,10 +225,13 @@ func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 
 // compareReports ranks a process that the commit set names above any restarted
 // one: it holds every saved record, even those saved since it reported. A part of its log need not.
-func (c *Configuration) compareReports(left, right *Report) int {
+// KindAllowDataLoss prefers an abandoned log to an empty one. For the other kinds, its length could hide a loss.
+func (c *Configuration) compareReports(kind Kind, left, right *Report) int {
+	isPreferredToEmpty := func(report *Report) bool { return kind == KindAllowDataLoss && report.End.Position > 0 }
 	hasSavedLog := func(report *Report) bool { return slices.Contains(c.CommitSet, report.Process) && !report.isCut() }
 	return cmp.Or(
 		compareBools(hasSavedLog(left), hasSavedLog(right)),
+		compareBools(isPreferredToEmpty(left), isPreferredToEmpty(right)),
 		compareBools(c.KeepsSavedLogOf(left.LastTerm), c.KeepsSavedLogOf(right.LastTerm)),
 		cmp.Compare(left.LastTerm, right.LastTerm),
 		cmp.Compare(left.End.Position, right.End.Position),

@@ -42,3 +42,14 @@ func TestLogIsCutAtItsDamageOnlyIfThatLosesNoSavedRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestOverridePrefersALogOfALostTermToAnEmptyOne(t *testing.T) {
+	configuration := newRunningConfiguration(t)
+	configuration.Term, configuration.ForcedTerm, configuration.ContinuedTerm, configuration.EarlierForcedTerms = 90, 90, 2, []ids.Term{0}
+	empty, lost := makeReport(1, 0), makeReport(2, 120)
+	empty.End, empty.LastTerm, lost.LastTerm = ids.Point{}, 0, 5
+	best, err := configuration.ChooseBestLog(KindAllowDataLoss, &Evidence{Reports: []Report{empty, lost}})
+	if err != nil || best.Process != lost.Process {
+		t.Errorf("the appointee is %+v with the error %v, expected member 2", best, err)
+	}
+}
