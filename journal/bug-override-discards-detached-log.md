@@ -8,5 +8,6 @@
 - **Follow-up:** a tester had a range with damage in its last segment appointed beside an intact log, and cut below the plan's end. A node without a primary now scans that segment, and reports only what a reattachment would keep.
   Another standby's detached range also counted as a source for the repair of the appointee's last segment, but was deleted at the attach. A standby now reattaches a range that the primary can continue.
   The scan never ran if the primary fell silent with its link open; it now starts after half of `failure_timeout`. An appointee whose reattachment ends below its report, through later damage, exits instead of leading.
+  That exit first also struck a node that was appointed while it detached. And a range longer than the appointee's log was still cut as diverged; it is now reattached, and loses only its tail.
 - **Cost:** none in speed or format. After that exit, the operator restarts the node and repeats the override.
-- **Test:** `sim.TestStandbyScansItsDetachedLogWhileThePrimaryIsSilent`, `sim.TestAppointeeStartsNoTermBelowTheEndThatItReported`, `sim.TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary`, `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.
+- **Test:** `sim.TestStandbyThatIsAppointedWhileItDetachesLeadsWithItsWholeLog`, `sim.TestStandbyScansItsDetachedLogWhileThePrimaryIsSilent`, `sim.TestAppointeeStartsNoTermBelowTheEndThatItReported`, `sim.TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary`, `sim.TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment`, `sim.TestOverrideKeepsTheLogThatAStandbyHasJustDetached`, `wal.TestReattachmentKeepsEveryRangeWhereverItCrashes`, `wal.TestReattachmentQuarantinesTheLogFromDamageInTheLastSegment`.

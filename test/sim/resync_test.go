@@ -163,30 +163,62 @@ func TestAppointeeStartsNoTermBelowTheEndThatItReported(t *testing.T) {
 
 // The primary may need that log for a repair, so the standby must not delete it to copy it again.
 func TestStandbyContinuesADetachedLogThatEndsInTheLastSegmentOfANewPrimary(t *testing.T) {
-	runScenario(t, giveLongWindow, func(c *scenario) {
+	for name, isLonger := range map[string]bool{"same end": false, "longer": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, giveLongWindow, func(c *scenario) {
+				c.writeHistory(64 << 10)
+				c.isLoadEnabled = false
+				c.runFor(3 * time.Second)
+				end := c.n6.getNode().log.GetState().End
+				if c.n5.killProcess(); isLonger {
+					c.waitForOutcome(c.writers[0].submitCall(false))
+					c.runFor(3 * time.Second)
+				}
+				c.n6.killProcess()
+				c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+				c.isLoadEnabled = true
+				c.writeHistory(64 << 10)
+				c.n6.startProcess()
+				c.waitFor("n6 has detached its log", func() bool { return len(c.n6.getNode().log.ListDetached()) > 0 })
+				others := c.listHosts(kindNode)[:4]
+				applyToEach(others, (*host).cutPower)
+				c.n6.killProcess()
+				c.n5.startProcess()
+				c.runFor(5 * time.Second)
+				c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+				c.waitFor("n5 leads", func() bool { return c.n5.getNode().isPrimary })
+				c.n6.startProcess()
+				log := c.n6.getNode().log
+				c.waitFor("n6 has a contiguous log", func() bool { return log.GetState().End.Position > 0 })
+				state := log.GetState()
+				c.require(state.First.Position == 0 && state.End.Position >= end.Position, "n6 restarted its log from %+v to %+v, expected 0 to %+v", state.First, state.End, end)
+				applyToEach(others, (*host).startProcess)
+				c.waitForWrites()
+			})
+		})
+	}
+}
+
+func TestStandbyThatIsAppointedWhileItDetachesLeadsWithItsWholeLog(t *testing.T) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.policy.FailureTimeout = 15 * time.Second }, func(c *scenario) {
 		c.writeHistory(64 << 10)
-		c.isLoadEnabled = false
-		c.runFor(3 * time.Second)
-		end := c.n6.getNode().log.GetState().End
-		c.n5.killProcess()
 		c.n6.killProcess()
 		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
-		c.isLoadEnabled = true
 		c.writeHistory(64 << 10)
 		c.n6.startProcess()
-		c.waitFor("n6 has detached its log", func() bool { return len(c.n6.getNode().log.ListDetached()) > 0 })
-		others := c.listHosts(kindNode)[:4]
-		applyToEach(others, (*host).cutPower)
-		c.n6.killProcess()
-		c.n5.startProcess()
-		c.runFor(5 * time.Second)
+		appointee := c.n6.getNode()
+		end := appointee.log.GetState().End
+		appointee.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 8 * time.Second}
+		c.runFor(2 * time.Second)
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).killProcess)
+		c.runFor(2 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
-		c.waitFor("n5 leads", func() bool { return c.n5.getNode().isPrimary })
-		c.n6.startProcess()
-		log := c.n6.getNode().log
-		c.waitFor("n6 has a contiguous log", func() bool { return log.GetState().End.Position > 0 })
-		state := log.GetState()
-		c.require(state.First.Position == 0 && state.End.Position >= end.Position, "n6 restarted its log from %+v to %+v, expected 0 to %+v", state.First, state.End, end)
+		c.require(len(appointee.log.ListDetached()) == 0, "n6 has detached its log before its appointment")
+		c.waitFor("n6 has detached its log", func() bool { return len(appointee.log.ListDetached()) > 0 })
+		appointee.requestDelays = nil
+		c.waitFor("n6 leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+		c.require(appointee.isPrimary && appointee.log.GetState().End.Offset == end.Offset, "n6 does not lead with the log up to %+v", end)
 		applyToEach(others, (*host).startProcess)
 		c.waitForWrites()
 	})

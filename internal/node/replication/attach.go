@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/node/readview"
@@ -110,13 +111,15 @@ func (f *follower) reconcileLog(now time.Time, attach *wire.Attach) {
 }
 
 // reconcileDetached starts a discard, unless the detached ranges are part of the primary's log and end before the
-// empty log will start. It continues one that ends later: a primary with damage may need it for a repair.
+// empty log will start. It continues one whose shared part ends later: a primary with damage may need it for a repair.
 func (f *follower) reconcileDetached(attach *wire.Attach) {
 	terms, start := attach.Terms, attach.Start.Position
-	last, _, _ := f.node.log.FindLastDetached()
+	last, lastTerm, _ := f.findReattachable()
+	minEnd := max(start+1, attach.SkipLimit) // Below that limit, it would be detached again.
+	hasLastTerm := slices.ContainsFunc(terms, func(term record.TermStart) bool { return term.Term == lastTerm })
 	switch hasDiverged, exceedsStart := f.node.log.CheckDetached(terms, start); {
-	case exceedsStart && !hasDiverged && last.End.Position >= attach.SkipLimit: // Below that limit, it would be detached again.
-		f.reattachLog()
+	case last.End.Position >= minEnd && hasLastTerm && terms.FindTermBefore(minEnd) <= lastTerm:
+		f.reattachLog() // reconcileLog then discards only what diverges.
 	case exceedsStart || hasDiverged:
 		f.withdrawLog()
 		f.queueDiscard(ids.Point{}, func(log *wal.Log) (string, error) { return log.CutDetached(terms, start) })
@@ -204,7 +207,7 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 		node.halt(now, fmt.Errorf("a term of the primary starts at offset %d, where this log has no batch; %s: %w", f.discardedFrom.Offset, foreignLogHint, err))
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
-	case node.log.GetState().End.Position < f.discardedFrom.Position && node.GetConfiguration().Primary() == node.getProcess():
+	case node.getReport(now).End.Position < f.discardedFrom.Position && node.GetConfiguration().Primary() == node.getProcess():
 		// A reattachment has cut the log that the witnesses chose, and another node may have the rest.
 		node.halt(now, fmt.Errorf("%s was appointed with a log that ends at offset %d, but only that before offset %d is intact; restart the process, and repeat the override: %w",
 			node.self.Name, f.discardedFrom.Offset, node.log.GetState().End.Offset, wal.ErrDamaged))
