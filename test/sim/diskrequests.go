@@ -127,6 +127,9 @@ func (n *nodeShell) executeDiskRequest(request *replication.DiskRequest) {
 		defer n.disarmTruncationCrash()
 	}
 	request.Execute(&n.disk)
+	if request.Kind == replication.DiskDiscard && isNoSpace(request.Err) {
+		n.sim.count("discard lacked space")
+	}
 	if request.Kind == replication.DiskStoreIdentity || request.Kind == replication.DiskRecordSaved {
 		n.checkBackgroundError(request.Err)
 	}

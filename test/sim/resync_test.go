@@ -111,18 +111,22 @@ func TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment(t *testing.T) 
 	})
 }
 
-// detachLogAndPausePrimary leaves n6 with only a detached log, and an open link to a silent primary. It returns the end of that log.
-func (c *scenario) detachLogAndPausePrimary() ids.Point {
+// detachLogAndPausePrimary leaves n6 with only a detached log, and an open link to a silent primary. It returns the bounds of its last segment.
+func (c *scenario) detachLogAndPausePrimary() (start, end ids.Point) {
 	c.writeHistory(64 << 10)
+	c.waitFor("n6 has flushed records after its last checkpoint", func() bool {
+		state := c.n6.getNode().log.GetState()
+		return state.Durable == state.End && state.End.Offset > state.LastCheckpoint.Offset
+	})
 	c.n6.killProcess()
 	c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
 	c.writeHistory(64 << 10)
 	c.n6.startProcess()
 	log := c.n6.getNode().log
-	end := log.GetState().End
+	start, end = log.GetState().LastCheckpoint, log.GetState().End
 	c.waitFor("n6 has detached its log", func() bool { return len(log.ListDetached()) > 0 })
 	applyToEach(c.listHosts(kindNode)[:5], (*host).pauseProcess)
-	return end
+	return start, end
 }
 
 func (h *host) damageLastSegment() {
@@ -132,7 +136,7 @@ func (h *host) damageLastSegment() {
 
 func TestStandbyScansItsDetachedLogWhileThePrimaryIsSilent(t *testing.T) {
 	runScenario(t, giveLongWindow, func(c *scenario) {
-		end := c.detachLogAndPausePrimary()
+		_, end := c.detachLogAndPausePrimary()
 		c.n6.damageLastSegment()
 		c.runFor(2 * time.Second)
 		reported := c.n6.getNode().getStatus().Report.End
@@ -219,6 +223,31 @@ func TestStandbyThatIsAppointedWhileItDetachesLeadsWithItsWholeLog(t *testing.T)
 		appointee.requestDelays = nil
 		c.waitFor("n6 leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
 		c.require(appointee.isPrimary && appointee.log.GetState().End.Offset == end.Offset, "n6 does not lead with the log up to %+v", end)
+		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}
+
+func TestAppointeeWithAFullDiskRetriesItsReattachmentAfterADelay(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		start, end := c.detachLogAndPausePrimary()
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).cutPower)
+		c.n6.killProcess()
+		paths := c.n6.disk.listSegmentFiles()
+		c.n6.flipBit(paths[len(paths)-1], 8*int64(end.Position-1-start.Position)) // The tail needs a copy, unlike a whole segment.
+		c.n6.startProcess()
+		c.runFor(5 * time.Second)
+		c.n6.getNode().requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskDiscard: 300 * time.Millisecond}
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.runFor(250 * time.Millisecond)
+		c.n6.getNode().requestDelays = nil
+		c.n6.disk.memory.SetCapacity(1)
+		c.runFor(3 * time.Second)
+		count := c.counts["discard lacked space"]
+		c.require(count > 0 && count <= 4, "%d reattachments lacked space within 3s, expected 1 to 4", count)
+		c.n6.disk.memory.SetCapacity(1 << 30)
+		c.waitFor("n6 leads", func() bool { return c.n6.getNode().isPrimary })
 		applyToEach(others, (*host).startProcess)
 		c.waitForWrites()
 	})

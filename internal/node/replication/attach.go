@@ -193,6 +193,7 @@ func (f *follower) queueDiscard(from ids.Point, discard func(*wal.Log) (director
 func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error) {
 	node, pending := f.node, f.pending
 	f.isDiscarding = false
+	isAppointed := node.GetConfiguration().Primary() == node.getProcess()
 	switch {
 	case intactEnd != nil && !node.isInCommitSet():
 		// A process of the commit set may not give up saved log, so it halts, and its successor does this.
@@ -203,11 +204,14 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 		if pending.link != nil {
 			pending.link.close()
 		}
+		if isAppointed {
+			f.discardRetryTime = now.Add(discardRetryDelay)
+		}
 	case errors.Is(err, wal.ErrOutOfRange): // The primary's log may be the foreign one, so this one stays.
 		node.halt(now, fmt.Errorf("a term of the primary starts at offset %d, where this log has no batch; %s: %w", f.discardedFrom.Offset, foreignLogHint, err))
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
-	case node.getReport(now).End.Position < f.discardedFrom.Position && node.GetConfiguration().Primary() == node.getProcess():
+	case node.getReport(now).End.Position < f.discardedFrom.Position && isAppointed:
 		// A reattachment has cut the log that the witnesses chose, and another node may have the rest.
 		node.halt(now, fmt.Errorf("%s was appointed with a log that ends at offset %d, but only that before offset %d is intact; restart the process, and repeat the override: %w",
 			node.self.Name, f.discardedFrom.Offset, node.log.GetState().End.Offset, wal.ErrDamaged))

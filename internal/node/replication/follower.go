@@ -18,6 +18,8 @@ const (
 	keepaliveInterval = 200 * time.Millisecond
 	// slowFlushThreshold is the flush duration that makes a standby impaired.
 	slowFlushThreshold = 250 * time.Millisecond
+	// discardRetryDelay is how long an appointee waits after a discard that lacked space.
+	discardRetryDelay = time.Second
 )
 
 // follower is the standby's end of replication.
@@ -36,6 +38,8 @@ type follower struct {
 	isDiscarding  bool
 	discardedFrom ids.Point
 	pending       pendingAttach
+	// discardRetryTime is when an appointee repeats a discard that lacked space, or zero.
+	discardRetryTime time.Time
 	// echo is the primary's latest stamp in term, which arrived at echoedAt.
 	echo     wire.Stamp
 	echoedAt time.Time
@@ -200,6 +204,10 @@ func (f *follower) tick(now time.Time) {
 	}
 	if f.lazyFlush.fire(now, lazyFlushInterval) && f.node.getUnflushedBytes() > 0 {
 		f.node.requestFlush()
+	}
+	if !f.discardRetryTime.IsZero() && !now.Before(f.discardRetryTime) {
+		f.discardRetryTime = time.Time{}
+		f.node.assumeRole(now)
 	}
 }
 

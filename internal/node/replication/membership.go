@@ -92,7 +92,7 @@ func (n *Node) assumeRole(now time.Time) {
 	switch {
 	case n.primary != nil:
 		n.primary.handleConfiguration(now)
-	case !leads || n.follower.isDiscarding:
+	case !leads || n.follower.isDiscarding || !n.follower.discardRetryTime.IsZero():
 	case n.lastLedTerm == configuration.Term:
 		n.halt(now, fmt.Errorf("%s gave up term %d while its certificate was revoked or its epoch abandoned, and cannot resume it; restart the process", n.self.Name, configuration.Term))
 	case n.mustCutTail():
