@@ -75,7 +75,7 @@ func (a *nodeAdminAPI) referToWitnesses(_ http.ResponseWriter, request *http.Req
 }
 
 // handleListSegments describes only saved log: an unsaved tail may rightly differ
-// between replicas, and may be truncated.
+// between replicas, and may be truncated. Detached ranges are listed whatever the saved offset is.
 func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *http.Request) error {
 	if query := newQuery(request); query.err != nil {
 		return query.err
@@ -86,7 +86,17 @@ func (a *nodeAdminAPI) handleListSegments(writer http.ResponseWriter, request *h
 	if status.Durable.Position < list.End.Position {
 		list.End = status.Durable
 	}
-	starts, gaps := a.node.GetLog().ListAllSegments()
+	log := a.node.GetLog()
+	isSavedKnown := status.Readable && (status.Primary == nil || status.Primary.SavedKnown)
+	if first := log.GetState().First; !isSavedKnown && list.End.Position <= first.Position && status.Durable.Offset > first.Offset {
+		return wire.NewError(wire.CodeUnavailable, "this node stores offsets %d to %d, but does not know which of them are saved", first.Offset, status.Durable.Offset-1)
+	}
+	for _, detached := range log.ListDetached() {
+		if detached.End.Position > list.End.Position {
+			list.End = detached.End
+		}
+	}
+	starts, gaps := log.ListAllSegments()
 	list.Starts = slices.DeleteFunc(starts, func(start ids.Point) bool { return start.Position >= list.End.Position })
 	list.Gaps = slices.DeleteFunc(gaps, func(gap ids.Range) bool { return gap.First.Position >= list.End.Position })
 	return writeJSON(writer, list)
@@ -110,7 +120,7 @@ func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request 
 		switch {
 		case err == nil:
 			list.Digests = append(list.Digests, admin.Digest{Checksum: checksum})
-		case errors.Is(err, wal.ErrReleased):
+		case errors.Is(err, wal.ErrReleased), errors.Is(err, wal.ErrOutOfRange) && a.isInGap(positions[index]):
 			list.Digests = append(list.Digests, admin.Digest{Released: true})
 		case errors.Is(err, wal.ErrOutOfRange) && to > a.node.GetLog().GetState().End.Position:
 			return wire.NewError(wire.CodeOutOfRange, "%v", err)
@@ -121,6 +131,12 @@ func (a *nodeAdminAPI) handleComputeDigests(writer http.ResponseWriter, request 
 		}
 	}
 	return writeJSON(writer, list)
+}
+
+// isInGap reports whether position is between two stored ranges. An empty log calls such a position out of range, not released.
+func (a *nodeAdminAPI) isInGap(position ids.Position) bool {
+	_, gaps := a.node.GetLog().ListAllSegments()
+	return slices.ContainsFunc(gaps, func(gap ids.Range) bool { return gap.Contains(position) })
 }
 
 func parsePositions(text string) ([]ids.Position, error) {
