@@ -69,6 +69,9 @@ func (a *witnessAdminAPI) handleChange(writer http.ResponseWriter, request *http
 	if body.Kind.GetOrigin() != topology.OriginOperator {
 		return wire.NewError(wire.CodeMalformed, "kind %.64q is not a change that an operator may request", body.Kind)
 	}
+	if body.Kind.IsOverride() && body.Offset != 0 && body.Name == "" {
+		return wire.NewError(wire.CodeMalformed, "the override has offset %d but no name; set name to the appointee of the dry run", body.Offset)
+	}
 	return a.executeChange(writer, request, body)
 }
 

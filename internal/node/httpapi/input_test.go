@@ -67,6 +67,13 @@ func TestDigestCoversTheBodyAsSentInEveryFormat(t *testing.T) {
 	}
 }
 
+func TestOverrideWithAnOffsetAndNoNameIsRefused(t *testing.T) {
+	for _, kind := range []string{"allow_data_loss", "trust_disks"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, admin.PathChanges, strings.NewReader(`{"kind":"`+kind+`","offset":5}`))
+		require.ErrorContains(t, new(witnessAdminAPI).handleChange(httptest.NewRecorder(), request), "has offset 5 but no name")
+	}
+}
+
 func TestAmbiguousChangeIsRefused(t *testing.T) {
 	readChange := func(body, digest string) (change admin.ChangeRequest, err error) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, admin.PathChanges, strings.NewReader(body))
