@@ -6,8 +6,8 @@
 
 **Cause.** Every failure to read the body counted as an invalid one.
 
-**Fix.** A timeout gets status 503 `unavailable`, with the outcome `refused`.
+**Fix.** A timeout gets status 503 `unavailable`, with the outcome `refused`. net/http reports a timeout in a chunked body's trailer as a syntax error, so any failure after the deadline counts as a timeout.
 
 **Cost.** None.
 
-**Test.** `httpapi.TestStalledBodyTimesOutAndClosesConnection`
+**Test.** `httpapi.TestStalledBodyTimesOutAndClosesConnection`, `httpapi.TestStalledTrailerIsRefusedAsUnavailable`

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -226,6 +227,19 @@ func TestStalledBodyTimesOutAndClosesConnection(t *testing.T) {
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*progressTimeout)))
 	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 503") || !strings.Contains(string(response), `"refused"`) {
 		t.Fatalf("response is %q (%v), expected a refusal with status 503 and the end of the connection", response, err)
+	}
+}
+
+func TestStalledTrailerIsRefusedAsUnavailable(t *testing.T) {
+	t.Parallel()
+	server := startFixture(t, &fakeNode{})
+	const request = appendPreamble + "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n"
+	connections := []*tls.Conn{server.sendRaw(t, request), server.sendRaw(t, request+"Content-Dig")}
+	for _, connection := range connections {
+		require.NoError(t, connection.SetReadDeadline(time.Now().Add(6*progressTimeout)))
+		if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 503") {
+			t.Errorf("response is %q (%v), expected status 503 and the end of the connection", response, err)
+		}
 	}
 }
 

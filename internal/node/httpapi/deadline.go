@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -29,8 +31,9 @@ type progressBody struct {
 	writer http.ResponseWriter
 	// original keeps its body, whose type net/http inspects, and receives the trailer.
 	original, request *http.Request
-	// dueBytes must arrive before the next renewal.
+	// dueBytes must arrive before deadline, for the next renewal.
 	dueBytes int
+	deadline time.Time
 	err      error
 }
 
@@ -49,11 +52,14 @@ func (b *progressBody) Read(buffer []byte) (byteCount int, _ error) {
 		return 0, b.err
 	}
 	if b.dueBytes <= 0 {
-		b.dueBytes = progressBytes
+		b.dueBytes, b.deadline = progressBytes, time.Now().Add(progressTimeout)
 		renewReadDeadline(b.writer)
 	}
 	// A read of a chunked body does not return before it has filled the buffer or the chunk.
 	byteCount, b.err = b.original.Body.Read(buffer[:min(len(buffer), b.dueBytes)])
+	if b.err != nil && !errors.Is(b.err, io.EOF) && !time.Now().Before(b.deadline) {
+		b.err = os.ErrDeadlineExceeded // net/http reports a timeout in the trailer as a syntax error.
+	}
 	b.dueBytes -= byteCount
 	b.request.Trailer = b.original.Trailer
 	return byteCount, b.err
