@@ -291,7 +291,7 @@ func (r *Reader) openStream(ctx context.Context, endpoint Endpoint, attempt *rea
 }
 
 func (r *Reader) sendRequest(ctx context.Context, attempt *readAttempt) error {
-	r.stream.requestTime = time.Now()
+	r.stream.requestTime, r.stream.stallTimeout = time.Now(), 0
 	// If this write fails, the read below reports the node's reason.
 	_ = wire.WriteMessage(r.stream.conn, r.buildRequest())
 	return r.receiveMessage(ctx, attempt.getTimeout(), attempt)

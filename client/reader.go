@@ -277,15 +277,22 @@ func (r *Reader) fetchRecords(ctx context.Context) error {
 // receiveMessage applies one message of the stream, and closes the stream on failure.
 func (r *Reader) receiveMessage(ctx context.Context, timeout time.Duration, attempt *readAttempt) error {
 	startTime := time.Now()
-	data, err := r.stream.receive(ctx, timeout+r.stream.offsetWait)
+	data, err := r.stream.receive(ctx, max(timeout+r.stream.offsetWait, r.stream.stallTimeout))
 	for r.stream.offsetWait = 0; errors.Is(err, errKeepalive); {
 		r.workDuration = time.Since(startTime)
-		data, err = r.stream.receive(r.lifetime, max(timeout, attempt.getStallTimeout(r.options.Timeout))) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+		stallTimeout := max(r.stream.stallTimeout, attempt.getStallTimeout(r.options.Timeout))
+		data, err = r.stream.receive(r.lifetime, max(timeout, stallTimeout)) //nolint:contextcheck // ReadOptions.Timeout does not apply to a node that is working.
+		if time.Since(startTime)-r.workDuration > minReadTimeout {
+			r.stream.stallTimeout = stallTimeout // The store's next object is probably as slow.
+		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("it began the read and then fell silent, as when its disk or the archive's store stalls: %w", err)
 		}
 	}
 	if err == nil {
+		if data.To >= data.SavedOffset {
+			r.stream.stallTimeout = 0 // The read has left the archive.
+		}
 		status := readStatus{node: r.stream.node, lag: data.Lag, savedOffset: data.SavedOffset}
 		if err = r.applyMessage(data); err != nil {
 			status.lastErr = r.status.lastErr

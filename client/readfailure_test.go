@@ -192,3 +192,27 @@ func TestSecondRoundGivesASlowStoreTheFullTimeout(t *testing.T) {
 	})
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: timeout}), io.EOF, "a")
 }
+
+func TestStreamFromASlowStoreKeepsItsStallTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	var hasServed atomic.Bool
+	var requestCount atomic.Int64
+	f.nodes[0].answerReads(func(read fakeRead) {
+		read.send(wire.Signal(wire.TypeKeepalive))
+		if requestCount.Add(1) == 1 {
+			return
+		}
+		time.Sleep(3 * minReadTimeout / 2)
+		if hasServed.Swap(true) {
+			read.send(newReadData(1, 1, "from a repeated request"))
+			return
+		}
+		first := newReadData(0, 0, "a")
+		first.SavedOffset = 2
+		read.send(first, &wire.ReadData{From: 1, To: 1, SavedOffset: 2}) // After its first message, a node sends heartbeats.
+		time.Sleep(wire.ReadHeartbeatInterval + 2*minReadTimeout)
+		read.send(newReadData(1, 1, "b"))
+	})
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: time.Minute}), io.EOF, "a", "b")
+}

@@ -38,6 +38,8 @@ type readStream struct {
 	isInFrame bool
 	// offsetWait extends the timeout of the next frame only.
 	offsetWait time.Duration
+	// stallTimeout replaces a shorter timeout from a stall that the current read has outlasted until it reaches the saved offset.
+	stallTimeout time.Duration
 	// requestTime is just before the latest request was sent.
 	requestTime time.Time
 	// watch is for the context of the latest readFrame, or nil.
