@@ -109,6 +109,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An adoption gave a removed witness its vote back](bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bug-advancing-download-times-out.md)
 - [Ambiguous HTTP appends were saved with other bytes](bug-ambiguous-http-append.md)
+- [An appointee with a full disk retried its discard without a delay](bug-appointee-retries-a-discard-without-delay.md)
 - [A shorter `archive_age` needed no confirmation while no primary answered](bug-archive-age-without-confirmation.md)
 - [A change of `archive_url` gave up the archive's own window](bug-archive-change-drops-its-window.md)
 - [A pending change of `archive_url` filled the disks](bug-archive-change-fills-disks.md)
@@ -186,6 +187,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Every new primary repeated a finished handover](bug-handover-repeats.md)
 - [Five ways to give up a copy before another was verified](bug-handover-skips-verification.md)
 - [`faults run` blamed a standby change for a wait that began before it](bug-harness-blames-change-for-earlier-wait.md)
+- [HELD omits archived log in an outage of the store (open)](bug-held-bytes-in-a-store-outage.md)
 - [A standby skipped the log that was held for it](bug-held-log-is-skipped.md)
 - [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
@@ -216,12 +218,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
+- [An overridden primary replaces a deleted archive identity (open)](bug-overridden-primary-replaces-archive-identity.md)
 - [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)
 - [An override committed another appointment than the confirmed one](bug-override-commits-another-plan.md)
 - [An override discarded the log that a standby had just detached](bug-override-discards-detached-log.md)
 - [An override made lost objects pass for expired log](bug-override-forgets-archive-start.md)
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
 - [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
+- [An override preferred an empty log to one of a lost term](bug-override-prefers-an-empty-log.md)
 - [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
 - [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
@@ -292,6 +296,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A running witness kept the epochs that an override had lost](bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
 - [A second `archive release` on an idle log had no effect](bug-second-archive-release-ignored.md)
+- [The second loss of a released object was not recorded](bug-second-loss-in-a-gap.md)
 - [A disk of an earlier restore replaced a committed epoch](bug-second-restore-reuses-raft-terms.md)
 - [A skip among the lost epochs defeated the next skip](bug-second-skip-reuses-term.md)
 - [Seeds that failed at 12a52cf](bug-seeds-that-failed-at-12a52cf.md)
