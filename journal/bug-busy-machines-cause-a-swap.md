@@ -13,4 +13,4 @@ A single flush of 50 ms would also have made every freeze in the next 8 s cost 2
 **Repeated swaps (fixed).** 2 of about 150 seeds swapped two or three times. Three or four more pauses of the replaced standby in its 2 s of review added up to 200 ms of excess, so its fault passed for real, and no cooldown began.
 A standby whose median delay is normal now needs 600 ms, and 400 seeds pass. The cost: a real fault of fewer short stalls starts a cooldown. `TestSelect` has the case.
 
-**Test.** `TestBusyMachinesCauseNoChurn` allows one swap as a known issue, and no second one.
+**Test.** `TestBusyMachinesCauseNoChurn` allows one swap as a known issue, and no second one. So does `TestSlowMembersDoNotHideEachOther`: if the whole commit set becomes slow during a batch, that batch can be slow on one standby alone (seed 1009, 1 of 60 seeds).

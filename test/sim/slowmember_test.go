@@ -170,9 +170,7 @@ func TestMembersThatAreSlowAlikeAreNotSwapped(t *testing.T) {
 	}
 }
 
-// delayFlushes starts between two batches. Otherwise one batch could be slow on one standby alone, as at the start of a freeze.
 func (c *scenario) delayFlushes(hosts []*host, delay time.Duration) {
-	c.waitFor("no batch is being flushed", func() bool { return c.getNewestTimeline().getTip() == c.n1.getNode().tip })
 	applyToEach(hosts, func(h *host) { h.disk.extraSyncLatency = delay })
 }
 
