@@ -98,6 +98,8 @@ On one machine with emulated disks of 120 MB/s, cold readers got 36 to 42 MB/s o
 
 **25 ms in *burst*.** Over 400 seeds the commits' own queue, without any byte of a lower class, reached 30 ms, and exceeded 25 ms in four. So the test requires 25 ms unless the commits' own
 queue in the same 150 ms exceeds half of that, and then allows 12.5 ms on top of it. In the seeds above 25 ms, the lower classes had added at most 6.5 ms.
+Only a window whose commits alone exceed 25 ms is beyond any scheduler. In another, the excess is an open bug, which the test marks as a known issue: in 1 of 480 windows (120 seeds), lower classes raised 24.0 ms to 26.0.
+Their bytes are already in the queue when a burst of commits arrives. No fix has been attempted.
 
 **No pause under jitter.** The first delay of jitter is the same sample as that of a queue, and only a pause tells them apart: a queue shrinks. Without the pause, commits would wait behind every real queue.
 A pause lasts at most 200 ms at a time, and the jitter is learned within a few. The lag in the tests adds the time to send the backlog and the commits' own latency, so they allow 2 s.

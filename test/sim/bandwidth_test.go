@@ -157,8 +157,13 @@ func TestWarmCandidateDoesNotFloodAFullInterface(t *testing.T) {
 			c.schedule(15*time.Millisecond, c.sync1.resumeProcess)
 			load := c.measureInterface(c.n1, 150*time.Millisecond)
 			c.require(load.addedDelay <= maxAddedDelay, "lower classes add %v to the queue, expected at most %v", load.addedDelay, maxAddedDelay)
+			// No scheduler meets maxQueueDelay if commitDelay exceeds it. Any other excess is the known issue, up to limit.
 			limit := max(maxQueueDelay, load.commitDelay+maxQueueDelay/2)
 			c.require(load.delay <= limit, "the queueing delay is %v, of which commits cause %v, expected at most %v", load.delay, load.commitDelay, limit)
+			if load.delay > maxQueueDelay && load.commitDelay <= maxQueueDelay {
+				knownbug.AllowFailure(t, "Lower traffic classes can add to a queue of over 25 ms", "lower classes raise",
+					fmt.Errorf("lower classes raise the queueing delay from %v to %v, expected at most %v", load.commitDelay, load.delay, maxQueueDelay))
+			}
 		}
 		c.n1.egress.bytesPerSecond = 0
 	})
