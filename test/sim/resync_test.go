@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestNodeIsNotCompleteWhileItSkipsLog(t *testing.T) {
@@ -107,6 +111,27 @@ func TestStandbyReportsADetachedLogOnlyUpToDamageInItsLastSegment(t *testing.T) 
 		reported := c.n6.getNode().getStatus().Report.End
 		c.require(0 < reported.Position && reported.Position < end.Position, "n6 reports the end %+v, expected one between 0 and %+v", reported, end)
 		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}
+
+func TestReadOfAFullyDetachedLogReturnsRecordsOrAnError(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.detachLogAndPausePrimary()
+		c.runFor(2 * time.Second)
+		n := c.n6.getNode()
+		detached := n.log.ListDetached()[0]
+		c.require(detached.First.Offset == 0 && n.log.GetState().End.Position == 0, "n6 has the detached range %+v and the log %+v, expected only a range from offset 0", detached, n.log.GetState())
+
+		view, request := n.core.GetReadView(n.readClock()), wire.ReadRequest{From: new(ids.Offset(0)), AllowUnconfirmed: true}
+		var err error
+		if view.CheckRequest(&request) == nil {
+			if cursor, refusal := reads.NewCursor(n.log, &view, request); refusal == nil && cursor.IsFinished() {
+				err = fmt.Errorf("the read from offset 0 ended with no record and no error, although n6 stores the offsets before %d", detached.End.Offset)
+			}
+		}
+		knownbug.ExpectFailure(t, "A read of a fully detached log returns no record", "no record and no error", err)
+		applyToEach(c.listHosts(kindNode)[:5], (*host).resumeProcess)
 		c.waitForWrites()
 	})
 }
