@@ -223,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An override committed another appointment than the confirmed one](bug-override-commits-another-plan.md)
 - [An override discarded the log that a standby had just detached](bug-override-discards-detached-log.md)
 - [An override made lost objects pass for expired log](bug-override-forgets-archive-start.md)
+- [An override ignored `offset` without `name`](bug-override-ignores-offset.md)
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
 - [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
 - [An override preferred an empty log to one of a lost term](bug-override-prefers-an-empty-log.md)
@@ -247,6 +248,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
 - [The random test of the witnesses exceeded its fault model](bug-random-witness-faults-exceed-the-model.md)
+- [A read of a fully detached log returns no record (open)](bug-read-of-a-detached-log-is-empty.md)
 - [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
 - [A read stayed on a node whose archive connection hung](bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bug-reattach-on-slow-link.md)
@@ -309,6 +311,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A change of async standbys deposed a primary with a slow disk](bug-slow-primary-deposed.md)
 - [A read failed because it was slow](bug-slow-read-is-taken-for-failure.md)
 - [One slow status reply refused a change](bug-slow-status-refuses-change.md)
+- [A reader left a node with a slow store after each object](bug-slow-store-read-restarts.md)
 - [A slow store served no read, whatever its timeout](bug-slow-store-serves-no-read.md)
 - [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
 - [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
@@ -348,6 +351,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
 - [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
+- [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
