@@ -98,7 +98,7 @@ func TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord(t *testing.T) {
 		return nil
 	})
 	c.MustRun("halted\n", "append", "--timeout", "80s")
-	c.AwaitFullStatus("the status names east-1 as the primary", func(status *admin.Status) bool { return status.Primary == "east-1" })
+	expectEqual(t, "the primary in the status", c.GetStatus().Primary, "east-1")
 	expectEqual(t, "the exit status of --trust-disks", c.Run("", "failover", "--trust-disks", "--yes").Status, 3)
 	c.MustRun("", "failover", "--allow-data-loss", "--yes", "--wait")
 	c.AwaitHealthy()
