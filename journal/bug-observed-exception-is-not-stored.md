@@ -18,4 +18,4 @@ A receiver that ends before the log accepts writes again takes the exception wit
 
 **Cost.** One more read of the log's end after a stream that had an exception, and one more query of its bounds before each session.
 
-**Test.** `TestPostgresReceiverChecksANewConnectionDuringAnOutageOfTheLog`, `TestPostgresExceptionOutlastsACrashDuringTheFirstCheck`, `TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt`, `TestPostgresRefusedSnapshotStoresNoException`, `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`
+**Test.** `TestPostgresReceiverChecksANewConnectionDuringAnOutageOfTheLog`, `TestPostgresExceptionOutlastsACrashDuringTheFirstCheck`, `TestPostgresExceptionDuringAnOutageOfTheLogIsStoredAfterIt`, `TestPostgresRefusedSnapshotStoresNoException`, `TestPostgresReceiverReportsNoExceptionOfARefusedSnapshot`, `TestPostgresFenceSeesAnExceptionOfAReceiverThatEndedInAnOutage`

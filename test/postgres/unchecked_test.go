@@ -102,6 +102,30 @@ func TestPostgresRefusedSnapshotStoresNoException(t *testing.T) {
 	f.cluster.MustRun("", "postgres", "fence")
 }
 
+// While the log does not answer, the receiver reads the settings of a server that it has not yet accepted.
+func TestPostgresReceiverReportsNoExceptionOfARefusedSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	primary.stop(syscall.SIGINT)
+	receiver.awaitOutput("connection refused")
+	f.copyDirectory("primary", "snapshot")
+	snapshot := f.startServer("snapshot", quietSetting).awaitWritable()
+	members := f.cluster.GetStatus().Members
+	for _, member := range members {
+		f.cluster.Must(f.cluster.Pause(member.Name))
+	}
+	spare := f.startReceiver(snapshot)
+	spare.awaitOutput("commits are not protected while the log is unreachable")
+	for _, member := range members {
+		f.cluster.Must(f.cluster.Resume(member.Name))
+	}
+	spare.awaitOutput("another receiver still lists the database")
+	// The fence merges the status of all receivers, and would refuse because of the snapshot's exception "server".
+	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+}
+
 func TestPostgresLaggingStreamDoesNotHideAReload(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
