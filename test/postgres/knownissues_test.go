@@ -34,6 +34,20 @@ func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
 	_, diverged := f.startDivergedCopy()
+	f.checkRefusalOfPromotedCopy(diverged)
+}
+
+// The copy can replay a later commit of the database, since its own records have the same lengths.
+func TestPostgresRefusesADivergedCopyThatHasReplayedALaterCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	_, diverged := f.startDivergedCopy()
+	// The log gets the checkpoint and the commit that the copy would have replayed.
+	diverged.execute("INSERT INTO commits VALUES (2)")
+	f.checkRefusalOfPromotedCopy(diverged)
+}
+
+func (f *fixture) checkRefusalOfPromotedCopy(diverged *server) {
 	f.appendCheckpointOfCopy(diverged)
 	diverged.stop(syscall.SIGINT)
 	f.writeFile("copy/recovery.signal", "")
@@ -41,7 +55,7 @@ func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
 	if receiver, _ := f.offerServer(f.startServer("copy", "restore_command=false").awaitWritable()); receiver != nil {
 		err = errors.New("the log accepted the copy")
 	}
-	knownbug.AllowFailure(t, "A diverged copy with an equal checkpoint can attach", "accepted the copy", err)
+	knownbug.AllowFailure(f.t, "A diverged copy with an equal checkpoint can attach", "accepted the copy", err)
 }
 
 // The outer shell lowers the limit, and the inner one is that of restore_command.

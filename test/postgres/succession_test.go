@@ -244,3 +244,39 @@ func TestPostgresRefusesARecoveryThatReplayedAnotherLastCommit(t *testing.T) {
 		t.Fatalf("the log accepted the copy, or refused it with %q", cause)
 	}
 }
+
+func TestPostgresAcceptsTheRestoreOfABackupWithoutALaterCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.takeBackup("backup")
+	f.expectRestoredBackupToAttach(primary, receiver)
+}
+
+// A standby's backup writes no record of its end, so a checkpoint is the only evidence.
+func TestPostgresAcceptsTheRestoreOfAnIdleStandbysBackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	standby := f.startStandby(primary, "standby", "")
+	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()", "CHECKPOINT")
+	standby.awaitCondition("pg_last_wal_replay_lsn() >= '" + primary.getValue("SELECT pg_current_wal_flush_lsn()::text") + "'")
+	standby.takeBackup("backup")
+	standby.stop(syscall.SIGQUIT)
+	f.expectRestoredBackupToAttach(primary, receiver)
+}
+
+// expectRestoredBackupToAttach crashes primary, and offers the recovery of the directory "backup" to the log.
+func (f *fixture) expectRestoredBackupToAttach(primary *server, receiver *process) {
+	f.t.Helper()
+	primary.awaitSavedWAL()
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	require.NoError(f.t, os.RemoveAll(f.getPath("backup", "standby.signal")))
+	restored := f.startRecovery("backup", "restored", "", quietSetting, "primary_conninfo=").awaitWritable()
+	if receiver, cause := f.offerServer(restored); receiver == nil {
+		f.t.Fatalf("the log refused the restore: %s", cause)
+	}
+	expectCommits(restored, 1)
+}
