@@ -13,7 +13,7 @@ that is no longer has every saved record, but it was also made beside a log that
 **Fix.** A cut log competes only by its term and end. It does not compete, except in `--allow-data-loss`, if the best undamaged log ends before the known saved offset.
 
 **Failed attempts.** Refusing every empty log beside a damaged one, also while no offset is known to be saved. The first primary can restart before its first flush,
-with an intact and empty disk, and 2 of about 2,000 simulator seeds then waited for an override.
+with an intact and empty disk, and 2 of about 2,000 simulator seeds then waited for an override. [A later fix](bug-emptied-disk-replaces-damaged-log.md) tells the two apart.
 
 **Cost.** If no disk of the commit set is intact, the cluster waits for a node that can repair the damage, or for the override, even where the cut would have lost nothing.
 

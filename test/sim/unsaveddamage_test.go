@@ -47,3 +47,38 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(flushed[1]), "the new primary lacks the intact log before %+v", flushed[1].End())
 	})
 }
+
+// The emptied members copy the log up to the damage, which is beyond the saved offset that the witnesses know.
+func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) {
+	runScenario(t, func(p *parameters) {
+		useSteadyLoad(p)
+		useLargeSegments(p)
+		forbidRemoteSync(p)
+		p.stateStorageInterval = time.Hour
+	}, func(c *scenario) {
+		applyToEach(c.witnesses, (*host).killProcess)
+		c.runFor(200 * time.Millisecond)
+		c.waitForWrites()
+		damaged := c.getNewestTimeline().getTip()
+		c.waitForWrites()
+		c.waitForWrites()
+		saved := c.getNewestTimeline().getTip()
+		c.waitForCatchUp(c.n4)
+		applyToEach(c.listHosts(kindNode), (*host).killProcess)
+		c.sync1.damageEachCopy(damaged.Bytes[:16])
+		applyToEach([]*host{c.n1, c.sync2}, (*host).wipeDisk)
+		heal := c.partitionHosts([]*host{c.sync1}, []*host{c.n4})
+		applyToEach(append([]*host{c.n1, c.sync1, c.sync2, c.n4}, c.witnesses...), (*host).startProcess)
+		c.waitForNewTerm()
+		term := c.getNewest().Term
+		c.require(c.getPrimaryHost() == c.sync1, "%s is the primary, expected %s", c.getPrimaryHost(), c.sync1)
+		c.runFor(2 * time.Second)
+		c.n4.killProcess()
+		c.runFor(2 * time.Second)
+		c.requireTerm(term)
+		heal()
+		c.n4.startProcess()
+		c.waitForWrites()
+		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(saved), "the primary lacks the saved log before %+v", saved.End())
+	})
+}

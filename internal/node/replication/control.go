@@ -72,6 +72,7 @@ func (n *Node) getReport(now time.Time) topology.Report {
 		Confirmed:   n.member != nil,
 		Healthy:     n.isHealthy(now),
 		Damaged:     n.isDamaged(),
+		HasLostLog:  n.identity.HasLostLog,
 		HasReceiver: n.receiverCount > 0,
 		LastTerm:    state.Terms.LastTerm(),
 		First:       state.First,

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline, and version 3 no damage in the ledger.
+	// IdentityFormatVersion is the version of the identity file. Version 1 has no ledger, version 2 no baseline, and version 3 no damage in the ledger and no HasLostLog.
 	IdentityFormatVersion = 4
 
 	identityFileName = "node.json"
@@ -34,6 +34,8 @@ type Identity struct {
 	Retention     *history.Stored         `json:"retention,omitempty"`
 	// ArchiveFingerprint tells a store that has lost every object from another one.
 	ArchiveFingerprint string `json:"archive_fingerprint,omitempty"`
+	// HasLostLog is the value of topology.Report.HasLostLog.
+	HasLostLog bool `json:"has_lost_log,omitempty"`
 }
 
 // identityDocument is the identity of ids.DefaultLog, and those of the directory's other logs.

@@ -69,12 +69,24 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 		defer func() { n.follower.freshness = readview.Freshness{} }() // After a step-down, which sets it.
 	}
 	n.follower.wasSwitchoverTarget = previous != nil && n.member != nil && previous.SwitchoverTarget == n.member.ID
+	n.updateHasLostLog(previous, next)
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.
 	n.reviewLinkedNeeds(now)
 	// In the same write as the epoch, so no disk has a ledger from before an override.
 	n.identity.Retention = n.keeper.TakeSnapshot(new(n.describeReplica(now)))
 	return true
+}
+
+// updateHasLostLog detects an emptied data directory: a member of the commit set stores a configuration before it acknowledges any log.
+func (n *Node) updateHasLostLog(previous, next *topology.Configuration) {
+	switch member := next.FindMemberByName(n.self.Name); {
+	case member == nil:
+	case slices.Contains(next.CommitSet, topology.Process{Member: member.ID, Boot: n.getProcess().Boot}):
+		n.identity.HasLostLog = false
+	case previous == nil && next.Term != 0 && next.IsInCommitSet(member.ID) && n.log.GetState().End.Position == 0:
+		n.identity.HasLostLog = true
+	}
 }
 
 // assumeRole makes the node's role match its configuration.

@@ -132,6 +132,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	var missing []string
 	var skipped []*Report
 	compareReports := func(left, right *Report) int { return c.compareReports(kind, left, right) }
+	hasIntactDisk := false
 	for _, member := range c.listAppointmentCandidates(kind) {
 		report := evidence.FindReport(member)
 		if report != nil && kind == KindAllowDataLoss && report.IntactEnd.Position > 0 && !evidence.canRepairTail(report) {
@@ -144,8 +145,11 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			return nil, Refuse("primary %s is running and healthy; to move it, run `epochlog switchover`", c.getMemberName(member))
 		case report.Damaged && !evidence.canRepairLog(c, report) && (kind != KindAllowDataLoss || !evidence.canRepairTail(report)), !report.Healthy && kind.IsOverride():
 			skipped = append(skipped, report)
-		case best == nil || compareReports(report, best) > 0:
-			best = report
+		default:
+			hasIntactDisk = hasIntactDisk || !report.HasLostLog
+			if best == nil || compareReports(report, best) > 0 {
+				best = report
+			}
 		}
 	}
 	// The best of the others may be shorter because it has lost saved records. If that is
@@ -176,6 +180,9 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	case kind != KindAllowDataLoss && best.End.Offset < saved:
 		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
+	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) > 0: // The known saved offset lags, so it does not rule out a loss.
+		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
+			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(skipped[0].Process.Member))
 	}
 	return best, nil
 }

@@ -53,3 +53,28 @@ func TestOverridePrefersALogOfALostTermToAnEmptyOne(t *testing.T) {
 		t.Errorf("the appointee is %+v with the error %v, expected member 2", best, err)
 	}
 }
+
+func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Member 2 has log up to offset 120, and damage from 60 to 110. Member 1 has lost its log, and members 1 and 3 end at otherEnd.
+		isStuckPrimary  bool
+		otherEnd, saved ids.Offset
+	}{
+		"no offset is known to be saved":                {false, 0, 0},
+		"the others have copied up to the saved offset": {true, 60, 40},
+	} {
+		configuration := newRunningConfiguration(t)
+		damaged := makeReport(2, 120, 60, 110)
+		damaged.TailDamageEnd, damaged.IntactEnd, damaged.IntactTerm = damaged.DamageEnd, makeReport(2, 60).End, damaged.LastTerm
+		damaged.Healthy = !test.isStuckPrimary
+		for _, hasThirdLostLog := range []bool{true, false} {
+			evidence := &Evidence{RecordedSaved: test.saved, Reports: []Report{makeReport(1, test.otherEnd), damaged, makeReport(3, test.otherEnd)}}
+			evidence.Reports[0].HasLostLog, evidence.Reports[2].HasLostLog = true, hasThirdLostLog
+			for kind, isRefusalExpected := range map[Kind]bool{KindRecover: hasThirdLostLog, KindTrustDisks: hasThirdLostLog, KindAllowDataLoss: false} {
+				if _, err := configuration.ChooseBestLog(kind, evidence); (err != nil) != isRefusalExpected {
+					t.Errorf("%s, HasLostLog of member 3 = %v: %s returns the error %v, expected refusal = %v", name, hasThirdLostLog, kind, err, isRefusalExpected)
+				}
+			}
+		}
+	}
+}

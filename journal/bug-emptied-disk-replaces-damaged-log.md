@@ -1,0 +1,24 @@
+# A member with an emptied disk counted as an intact copy beside a damaged log
+
+**Found by** a model reviewer of [the previous fix](bug-cut-log-is-trusted-too-much.md).
+
+**Symptom.** With `sync_standbys = 1`, the primary returned with an empty disk and the standby with a flipped bit. Acknowledged records were lost without an override, in two ways:
+
+- In a new cluster, before any saved offset was stored, the witnesses cut the standby's log at the damage.
+- The standby was appointed, since an async standby could repair it. The emptied node copied the log up to the damage before that one attached.
+  The appointee then reported itself unhealthy, and the witnesses replaced it with the emptied node.
+
+**Cause.** A damaged log may be cut or skipped because an undamaged log of the commit set has every saved record. That is false of an emptied disk,
+and the only test for one was the known saved offset, which lags by up to a second.
+
+**Fix.** A node that has no log and no stored configuration, and learns that it is a member of the commit set after the first appointment, stores `has_lost_log` in `node.json`
+and reports it. It clears that when the commit set names its process. If every usable log has the flag, only `--allow-data-loss` cuts or skips another one.
+A first primary that restarts before its first flush has a stored configuration, so it does not get the flag.
+
+**Failed attempts.** Refusing every empty log, as the previous fix describes. That would also have missed the second case, whose log is not empty.
+
+**Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
+
+**Limit.** A disk that returns with an older copy, or that loses `log/` but keeps `node.json`, does not get the flag. Beside a damaged log, only the known saved offset detects it.
+
+**Test.** `sim.TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember` and `topology.TestEmptiedDisksDoNotReplaceADamagedLog`.
