@@ -19,6 +19,8 @@ A first primary that restarts before its first flush has a stored configuration,
 
 **Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
 
-**Limit.** A disk that returns with an older copy, or that loses `log/` but keeps `node.json`, does not get the flag. Beside a damaged log, only the known saved offset detects it.
+**Still open.** A disk that returns with an older copy, or that loses `log/` but keeps `node.json`, does not get the flag. Beside a damaged log, only the known saved offset detects it.
+An older copy reports what an intact disk with a shorter log would. Waiting beside every restarted log would stop a cluster whose only fault is damage to unsaved log.
+`sim.TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks` is marked.
 
 **Test.** `sim.TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember` and `topology.TestEmptiedDisksDoNotReplaceADamagedLog`.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -80,5 +82,40 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 		c.n4.startProcess()
 		c.waitForWrites()
 		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(saved), "the primary lacks the saved log before %+v", saved.End())
+	})
+}
+
+func TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("short mode is for the race detector, and a scenario runs on one goroutine")
+	}
+	t.Parallel()
+	runSeeds(t, func(seed uint64) *violation {
+		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		var err error
+		if failure := c.catchViolation(func() {
+			c.start(func(p *parameters) {
+				useSteadyLoad(p)
+				useLargeSegments(p)
+				forbidRemoteSync(p)
+			})
+			rolledBack := []*host{c.n1, c.sync2}
+			applyToEach(c.witnesses, (*host).killProcess)
+			c.runFor(200 * time.Millisecond)
+			applyToEach(rolledBack, (*host).saveImage)
+			c.waitForWrites()
+			damaged := c.getNewestTimeline().getTip()
+			c.waitForWrites()
+			c.waitForWrites()
+			applyToEach(c.listHosts(kindNode), (*host).killProcess)
+			c.sync1.damageEachCopy(damaged.Bytes[:16])
+			applyToEach(rolledBack, func(h *host) { h.restoreImage(0) })
+			applyToEach(append([]*host{c.n1, c.sync1, c.sync2}, c.witnesses...), (*host).startProcess)
+			c.runFor(5 * time.Second)
+		}); failure != nil {
+			err = fmt.Errorf("seed %d: %w", seed, failure)
+		}
+		knownbug.ExpectFailure(t, "An older copy of a disk can replace a damaged log", "without the saved batch|truncated saved records", err)
+		return nil
 	})
 }
