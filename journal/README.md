@@ -214,6 +214,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A lowered record limit refused valid appends](bug-lowered-record-limit.md)
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
 - [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
+- [A rolling upgrade could stop an attached database](bug-mixed-releases-stop-the-database.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
@@ -326,6 +327,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
+- [A restart of the log's standbys can make the fence refuse (open)](bug-standby-restart-makes-the-fence-refuse.md)
 - [The fence overlooked a standby with the receiver's name](bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
