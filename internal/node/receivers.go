@@ -126,6 +126,7 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 				merged.ListedHosts = append(merged.ListedHosts, status.ListedHosts...)
 				merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
 				merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
+				merged.UnconfirmedServers = append(merged.UnconfirmedServers, status.UnconfirmedServers...)
 				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
 				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
 			}

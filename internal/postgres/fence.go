@@ -154,6 +154,7 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			return nil, fmt.Errorf("save the check of the old primary: %w", err)
 		}
 		stored.mergeInto(report, isShutDown)
+		a.mergeUnconfirmed(report, stored.Host)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
 		// Without that answer, a shutdown or a node that has run since the last WAL, nothing shows that the log could store each result.
 		if stored.Host != "" && !isShutDown && !probe.hasAnswer && !slices.Contains(report.CheckedHosts, stored.Host) && primary.UnattachedStartTime.After(a.lastTime) {

@@ -38,12 +38,44 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 			if name != unverifiedException && !slices.Contains(r.observed.names, name) {
 				r.observed.names = append(r.observed.names, name)
 				if r.observed.unconfirmedHost == "" { // Any other server may be a copy.
-					addException(status, wire.AsyncException{Name: name, Reason: fmt.Sprintf("when the receiver last read its settings, commits did not wait because of %q", name)})
+					addException(status, newObservedException(name))
 				}
 			}
 		}
-		status.Exceptions = boundExceptions(status.Exceptions)
+		status.Exceptions, status.UnconfirmedServers = boundExceptions(status.Exceptions), r.observed.listUnconfirmedServers()
 	})
+}
+
+func newObservedException(name string) wire.AsyncException {
+	return wire.AsyncException{Name: name, Reason: fmt.Sprintf("when the receiver last read its settings, commits did not wait because of %q", name)}
+}
+
+func (o observedExceptions) listUnconfirmedServers() []wire.UnconfirmedServer {
+	if o.unconfirmedHost == "" || len(o.names) == 0 {
+		return nil
+	}
+	var exceptions []wire.AsyncException
+	for _, name := range o.names {
+		exceptions = append(exceptions, newObservedException(name))
+	}
+	return []wire.UnconfirmedServer{{Host: o.unconfirmedHost, SystemID: uint64(o.systemID), Timeline: uint32(o.timeline), Exceptions: boundExceptions(exceptions)}}
+}
+
+// clearObserved must follow the append of storeObserved, since a fence reads the report before the stored state.
+func (r *receiver) clearObserved() {
+	r.observed = observedExceptions{}
+	r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.UnconfirmedServers = nil })
+}
+
+// mergeUnconfirmed adds to report the exceptions that storeObserved is about to store. sourceHost is the Host of the log's state.
+func (a *archive) mergeUnconfirmed(report *wire.ReceiverStatus, sourceHost string) {
+	for _, unconfirmed := range report.UnconfirmedServers {
+		if SystemID(unconfirmed.SystemID) == a.systemID && Timeline(unconfirmed.Timeline) == a.last.Timeline && unconfirmed.Host == sourceHost {
+			for _, exception := range unconfirmed.Exceptions {
+				addException(report, exception)
+			}
+		}
+	}
 }
 
 // awaitLog checks source for as long as the log does not answer, since an operator may then let commits return without it.
@@ -92,7 +124,7 @@ func (r *receiver) storeObserved(ctx context.Context) error {
 	}
 	a, err := openSuffix(ctx, log, bounds, primary.FirstStoredOffset)
 	if errors.Is(err, errEmptyLog) {
-		r.observed = observedExceptions{}
+		r.clearObserved()
 		return nil
 	} else if err != nil && !errors.Is(err, errNoWholeSection) {
 		return err
@@ -102,7 +134,7 @@ func (r *receiver) storeObserved(ctx context.Context) error {
 		err = a.storeExceptions(ctx, log, &state, r.observed.names)
 	}
 	if err == nil {
-		r.observed = observedExceptions{}
+		r.clearObserved()
 	}
 	return err
 }

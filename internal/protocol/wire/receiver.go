@@ -54,6 +54,14 @@ type AsyncException struct {
 	Reason string `json:"reason"`
 }
 
+// UnconfirmedServer is a server whose exceptions a receiver has read while the log could not tell it whether that is the log's source.
+type UnconfirmedServer struct {
+	Host       string           `json:"host"`
+	SystemID   uint64           `json:"system_id,string"`
+	Timeline   uint32           `json:"timeline"`
+	Exceptions []AsyncException `json:"exceptions"`
+}
+
 // ReceiverStatus is a receiver's report to a node, which answers with the report of another
 // receiver that is streaming, or with an empty one. It holds the answer to a spare until no other
 // is streaming, or for ReceiverReportInterval. A report counts until its connection ends.
@@ -78,6 +86,8 @@ type ReceiverStatus struct {
 
 	// Exceptions is the result of the last check of the server. It outlasts the connection, since a fence usually follows the server's loss.
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
+	// UnconfirmedServers holds exceptions that are not stored yet. They count only if their server is the log's source, since it may be a copy.
+	UnconfirmedServers []UnconfirmedServer `json:"unconfirmed_servers,omitempty"`
 	// UnverifiedReason, if set, says why the server could not be checked, although it was streaming.
 	UnverifiedReason string `json:"unverified_reason,omitempty"`
 	// RefusingHosts holds those of ListedHosts that have answered a detached receiver, but could not be checked.

@@ -1,0 +1,61 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/wait"
+)
+
+// The test sends the report itself, since a receiver's append would race with the fence.
+func TestPostgresFenceCountsAnUnstoredExceptionOnlyOfTheSource(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	systemID, err := strconv.ParseUint(primary.getValue("SELECT system_identifier::text FROM pg_control_system()"), 10, 64)
+	require.NoError(t, err)
+	_, fields, _ := bytes.Cut(f.awaitStoredText(`"started_at"`), []byte(`{"host"`))
+	var stored struct {
+		Host string `json:"host"`
+	}
+	require.NoError(t, json.Unmarshal(append([]byte(`{"host"`), fields...), &stored))
+	primary.stop(syscall.SIGINT)
+	receiver.awaitOutput("connection refused")
+
+	startReporting := func(servers ...wire.UnconfirmedServer) (stop func()) {
+		ctx, cancel := context.WithCancel(f.cluster.NewContext())
+		reporter, status := f.cluster.NewClient().NewReceiverReporter(), wire.ReceiverStatus{State: wire.ReceiverDetached, UnconfirmedServers: servers}
+		_, err := reporter.ReportReceiver(ctx, status)
+		require.NoError(t, err)
+		var reporting sync.WaitGroup
+		reporting.Go(func() {
+			for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+				_, _ = reporter.ReportReceiver(ctx, status) // The next one repeats it.
+			}
+		})
+		return func() {
+			cancel()
+			reporting.Wait()
+			reporter.Close()
+		}
+	}
+	exceptions := []wire.AsyncException{{Name: "server", Reason: "synchronous_standby_names is empty"}}
+	defer startReporting(
+		wire.UnconfirmedServer{Host: "copy.example:5432", SystemID: systemID, Timeline: 1, Exceptions: exceptions},
+		wire.UnconfirmedServer{Host: stored.Host, SystemID: systemID + 1, Timeline: 1, Exceptions: exceptions},
+		wire.UnconfirmedServer{Host: stored.Host, SystemID: systemID, Timeline: 2, Exceptions: exceptions},
+	)()
+	f.cluster.MustRun("", "postgres", "fence")
+	defer startReporting(wire.UnconfirmedServer{Host: stored.Host, SystemID: systemID, Timeline: 1, Exceptions: exceptions})()
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+}
