@@ -159,6 +159,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
+- [A member with an emptied disk counted as an intact copy beside a damaged log](bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bug-empty-node-gets-wrong-advice.md)
 - [An equal checkpoint admits a diverged copy (open)](bug-equal-checkpoint-admits-copy.md)
@@ -346,6 +347,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A failed rename stopped a node that discarded log](bug-truncation-rename-fails.md)
 - [One lost witness stopped an intact majority](bug-unapplied-voters-block-election.md)
 - [A removal or a trim exited with 0 before it was in effect](bug-unconfirmed-change-exits-with-zero.md)
+- [The fence missed an exception that a restarted receiver had read](bug-unconfirmed-exception-loses-race-with-fence.md)
 - [One file that could not be written or deleted stopped all deletion](bug-undeletable-file.md)
 - [Unflushed log counted as a copy](bug-unflushed-log-counts-as-a-copy.md)
 - [A server without any proof could continue the log](bug-unproven-server-attaches.md)
