@@ -8,8 +8,10 @@
 
 **Fix.** The report has such exceptions in `unconfirmed_servers`, with the server's address, system ID and timeline, until they are stored. The fence counts those of the stored source.
 
-A report must still reach the log's primary before the fence's query does, as for any receiver. Nothing makes the fence wait for a receiver that has not reconnected.
+If the server does not answer, the log lacks its shutdown, and no receiver reports, the fence waits up to 3 s for a report. A receiver that reconnects later, or after another one has reported, can still be missed.
 
-**Cost.** One JSON field, which needs no new protocol version. A primary of an earlier release drops it.
+**Failed attempts.** Without that wait, the fence still exited with 0 in 2 of 12 runs on a loaded machine.
 
-**Test.** `TestReceiverThatHasNotStreamedReportsExceptionsWithTheirServer`, `TestPostgresFenceCountsAnUnstoredExceptionOnlyOfTheSource`
+**Cost.** One JSON field, which needs no new protocol version. A primary of an earlier release drops it. A fence after the loss of the database and every receiver takes 3 s longer, and up to one more connection attempt.
+
+**Test.** `TestReceiverThatHasNotStreamedReportsExceptionsWithTheirServer`, `TestPostgresFenceCountsAnUnstoredExceptionOnlyOfTheSource`, `TestPostgresFenceWaitsForAReceiverToReconnect`

@@ -23,6 +23,8 @@ const (
 	replayPollInterval   = 100 * time.Millisecond
 	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
 	stoppingTimeout = 2 * defaultConnectTimeout
+	// reconnectTimeout is how long the fence waits for a first report. It outlasts an attempt that began in an outage of the log, and the next one.
+	reconnectTimeout = reportTimeout + 2*wire.ReceiverReportInterval
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
 	// It doubles with each restart, since the next one must connect and receive its segment from the start.
 	replayStallTimeout = 500 * time.Millisecond
@@ -127,6 +129,7 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 	var probe primaryProbe
 	for startedAt := time.Now(); report.State == wire.ReceiverQuery; {
 		var err error
+		queriedAt := time.Now()
 		if report, err = queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
 			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
 		} else if report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
@@ -161,7 +164,9 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL, "+
 				"and %s does not answer, so its settings may have changed during an outage of the log", stored.Host))
 		}
-		if (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
+		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
+		isAwaitingReport := stored.Host != "" && !isShutDown && !probe.hasAnswer && len(report.ListedHosts) == 0 && queriedAt.Sub(startedAt) < reconnectTimeout
+		if isAwaitingReport || (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
 			wait.Sleep(ctx, replayPollInterval)
 		}

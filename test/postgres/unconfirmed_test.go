@@ -59,3 +59,18 @@ func TestPostgresFenceCountsAnUnstoredExceptionOnlyOfTheSource(t *testing.T) {
 	defer startReporting(wire.UnconfirmedServer{Host: stored.Host, SystemID: systemID, Timeline: 1, Exceptions: exceptions})()
 	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }
+
+func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	receiver.stop(syscall.SIGKILL)
+	primary.stop(syscall.SIGQUIT)
+	startedAt := time.Now()
+	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+	// A slow machine cannot violate a lower bound.
+	if duration, expected := time.Since(startedAt), 6*wire.ReceiverReportInterval; duration < expected {
+		t.Fatalf("the fence returned after %s without a receiver's report, expected at least %s", duration, expected)
+	}
+}
