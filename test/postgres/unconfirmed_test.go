@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"strconv"
 	"sync"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
@@ -73,4 +75,30 @@ func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
 	if duration, expected := time.Since(startedAt), 6*wire.ReceiverReportInterval; duration < expected {
 		t.Fatalf("the fence returned after %s without a receiver's report, expected at least %s", duration, expected)
 	}
+}
+
+func TestPostgresFenceSeesAnExceptionOfAReceiverThatReconnectsLate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	receiver.stop(syscall.SIGKILL)
+	var names []string
+	for _, member := range f.cluster.GetStatus().Members {
+		names = append(names, member.Name)
+	}
+	f.cluster.Must(f.cluster.Pause(names...))
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	receiver = f.startReceiver(primary)
+	receiver.awaitOutput("commits are not protected while the log is unreachable")
+	require.NoError(t, receiver.command.Process.Signal(syscall.SIGSTOP))
+	defer receiver.stop(syscall.SIGKILL)
+	primary.stop(syscall.SIGQUIT)
+	f.cluster.Must(f.cluster.Resume(names...))
+	var err error
+	if f.cluster.Run("", "postgres", "fence").Status == 0 {
+		err = errors.New("the fence passed although the log lacks a returned COMMIT")
+	}
+	knownbug.AllowFailure(t, "The fence misses a setting that no check has seen", "the fence passed", err)
 }
