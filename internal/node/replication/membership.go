@@ -84,7 +84,7 @@ func (n *Node) updateHasLostLog(previous, next *topology.Configuration) {
 	case member == nil:
 	case slices.Contains(next.CommitSet, topology.Process{Member: member.ID, Boot: n.getProcess().Boot}):
 		n.identity.HasLostLog = false
-	case previous == nil && next.Term != 0 && next.IsInCommitSet(member.ID) && n.log.GetState().End.Position == 0:
+	case previous == nil && next.Term != 0 && next.IsInCommitSet(member.ID) && n.log.GetState().End.Offset <= next.Archive.GetInheritedEnd():
 		n.identity.HasLostLog = true
 	}
 }

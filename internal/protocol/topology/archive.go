@@ -64,8 +64,8 @@ type InheritedAge struct {
 	Age time.Duration `json:"age_ns"`
 }
 
-// getInheritedEnd returns the offset at which a restored cluster starts, or 0.
-func (a *Archive) getInheritedEnd() ids.Offset {
+// GetInheritedEnd returns the offset at which a restored cluster starts, or 0.
+func (a *Archive) GetInheritedEnd() ids.Offset {
 	if len(a.Ancestors) == 0 {
 		return 0
 	}

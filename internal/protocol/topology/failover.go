@@ -173,10 +173,10 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		return nil, Refuse("no commit set member reports an undamaged log; only `epochlog failover --allow-data-loss` can appoint another node")
 	case !best.Healthy:
 		return nil, Refuse("%s has the best log, but its flushes do not complete; restart or stop it", c.getMemberName(best.Process.Member))
-	case c.Term == 0 && best.End.Offset < c.Archive.getInheritedEnd():
+	case c.Term == 0 && best.End.Offset < c.Archive.GetInheritedEnd():
 		return nil, Refuse("the cluster continues an archive that ends at offset %d, but the best log, on %s, ends at offset %d; "+
 			"stop the nodes, and replace each data_directory's content with that of data/ in its bundle from `epochlog init`",
-			c.Archive.getInheritedEnd(), c.getMemberName(best.Process.Member), best.End.Offset)
+			c.Archive.GetInheritedEnd(), c.getMemberName(best.Process.Member), best.End.Offset)
 	case kind != KindAllowDataLoss && best.End.Offset < saved:
 		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
