@@ -233,6 +233,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
 - [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
 - [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
+- [Damage that a flush has overwritten is recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
 - [A read of one node failed if that node had been the primary](bug-pinned-read-needs-primary.md)
