@@ -357,6 +357,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
 - [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
 - [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)
+- [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
