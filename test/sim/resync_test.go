@@ -139,10 +139,10 @@ func TestReadOfAFullyDetachedLogReturnsRecordsOrAnError(t *testing.T) {
 // detachLogAndPausePrimary leaves n6 with only a detached log, and an open link to a silent primary. It returns the bounds of its last segment.
 func (c *scenario) detachLogAndPausePrimary() (start, end ids.Point) {
 	c.writeHistory(64 << 10)
-	c.waitFor("n6 has flushed records after its last checkpoint", func() bool {
-		state := c.n6.getNode().log.GetState()
-		return state.Durable == state.End && state.End.Offset > state.LastCheckpoint.Offset
-	})
+	return c.detachExistingLogAndPausePrimary()
+}
+
+func (c *scenario) detachExistingLogAndPausePrimary() (start, end ids.Point) {
 	c.n6.killProcess()
 	c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
 	c.writeHistory(64 << 10)
@@ -255,7 +255,12 @@ func TestStandbyThatIsAppointedWhileItDetachesLeadsWithItsWholeLog(t *testing.T)
 
 func TestAppointeeWithAFullDiskRetriesItsReattachmentAfterADelay(t *testing.T) {
 	runScenario(t, giveLongWindow, func(c *scenario) {
-		start, end := c.detachLogAndPausePrimary()
+		c.writeHistory(64 << 10)
+		c.waitFor("n6 has flushed records after its last checkpoint", func() bool {
+			state := c.n6.getNode().log.GetState()
+			return state.Durable == state.End && state.End.Offset > state.LastCheckpoint.Offset
+		})
+		start, end := c.detachExistingLogAndPausePrimary()
 		others := c.listHosts(kindNode)[:5]
 		applyToEach(others, (*host).cutPower)
 		c.n6.killProcess()
