@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -47,9 +48,35 @@ func defineIssuance(command *cobra.Command, run func(*provision.Issuer, []string
 			return err
 		}
 		issuer.Validity = time.Duration(validity)
+		if err := fetchRevocations(command, issuer); err != nil {
+			printProgress(command, "warning: %v; if the name was revoked since its last certificate, repeat `epochlog cert renew` when the cluster answers", err)
+		}
 		return classifyProvisionError(run(issuer, arguments))
 	}
 	return command
+}
+
+// fetchRevocations sets issuer.Revocations, and returns an error if they may be incomplete.
+// It uses a temporary certificate, because the caller's own may be expired or revoked.
+func fetchRevocations(command *cobra.Command, issuer *provision.Issuer) error {
+	clientContext, err := loadContext(command)
+	if err != nil || !issuer.CanSign() {
+		return err
+	}
+	credentials, err := issuer.IssueCredentials(pki.Request{Role: pki.RoleMonitor, Name: "issuer-" + strings.ToLower(rand.Text()), Validity: units.Day})
+	if err != nil {
+		return err
+	}
+	client := admin.NewClientWithCredentials(clientContext, credentials)
+	defer client.Close()
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return errors.New("no process of the cluster reported its revocations")
+	}
+	if issuer.Revocations = status.Configuration.Revocations; !status.WitnessMajority {
+		return errors.New("no witness majority confirmed the revocations")
+	}
+	return nil
 }
 
 func newCertIssueCommand() *cobra.Command {
@@ -151,7 +178,8 @@ func newCertRenewCommand() *cobra.Command {
 		Use:   "renew NAME|DIRECTORY...",
 		Short: "Replace the keys and certificates of bundles",
 		Long: `Give each bundle a new key and certificate, even if the old one has expired or is
-revoked. Give a name from 'cert list', or the path of a bundle.
+revoked. Give a name from 'cert list', or the path of a bundle. After a revocation
+by name, the cluster must answer, or the context must list that revocation.
 
 Then copy the bundle's tls directory over the one on its host. Running processes
 and Go clients use it for new connections within a second, and keep their open

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,7 @@ func newCertRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NAME | --serial SERIAL",
 		Short: "Refuse a certificate everywhere, and close its connections",
-		Long: `Revoke the certificates of NAME that 'cert list' shows and any other whose time of
-issue has passed, or the one with a serial number.
+		Long: `Revoke every certificate issued to NAME so far, or the one with a serial number.
 Each node and witness closes the certificate's connections as it learns of the
 new epoch. A revocation cannot be undone; 'cert renew' issues a new certificate.
 
@@ -55,7 +55,7 @@ func parseRevocation(arguments []string, serial string) (topology.Revocation, er
 	return topology.Revocation{Serial: serial}, nil
 }
 
-// findRevocationTime uses this host's clock and not a witness's, since that stamps the next certificate.
+// findRevocationTime matters for certificates that only state their time of issue, which this host's clock stamped.
 func findRevocationTime(command *cobra.Command, name string) time.Time {
 	issuer, err := openIssuer(command)
 	if err != nil {
@@ -64,5 +64,6 @@ func findRevocationTime(command *cobra.Command, name string) time.Time {
 	if len(issuer.ListBundlesNamed(name)) == 0 {
 		printProgress(command, "Warning: `epochlog cert list` has no bundle named %s; check the spelling.", name)
 	}
-	return issuer.GetNextIssueTime(name)
+	// A listed certificate from the future would give each revocation the same time, which counts as a repetition.
+	return issuer.GetNextIssueTime(name).Add(rand.N(time.Millisecond))
 }

@@ -2,7 +2,6 @@ package authority_test
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/epochlog/epochlog/internal/config"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
 	"github.com/epochlog/epochlog/internal/operations/provision"
@@ -68,19 +66,43 @@ func TestRevocationByNameCoversACertificateFromAClockThatWasAhead(t *testing.T) 
 	}
 }
 
-// Such a certificate is from an earlier release, or from a copy of the authority.
+// Such a certificate is from a copy of the authority.
 func TestRevocationByNameCoversACertificateThatIsNotListed(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, nil)
-	path := issueWithClockAhead(t, c, "reports", t.TempDir())
-	require.NoError(t, os.RemoveAll(filepath.Join(c.GetDirectory(), "authority", "external")))
-	if result := c.Run("", "cert", "revoke", "reports", "--yes"); result.Status != 0 || !strings.Contains(result.Stdout, "whose time of issue is before") {
-		t.Fatalf("the revocation got %v, expected success and the time up to which it applies", result)
+	directory := t.TempDir()
+	path := issueWithClockAhead(t, c, "reports", directory)
+	// The second revocation is the latest by the clocks, so the third must not be taken for a repetition.
+	for _, issuedBefore := range []time.Time{{}, time.Now().Add(24 * time.Hour), {}} {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.GetDirectory(), "authority", "external")))
+		if issuedBefore.IsZero() {
+			c.MustRun("", "cert", "revoke", "reports", "--yes")
+		} else {
+			_, err := c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: topology.Revocation{Name: "reports", IssuedBefore: issuedBefore}})
+			require.NoError(t, err)
+		}
+		awaitEpoch(t, c)
+		if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+			t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+		}
+		c.MustRun("", "cert", "renew", directory)
+		c.MustRun("", "--context", path, "history")
 	}
-	awaitEpoch(t, c)
-	var err error
-	if result := c.Run("", "--context", path, "history"); !strings.Contains(result.Stderr, "is revoked") {
-		err = fmt.Errorf("the revoked certificate got %v", result)
-	}
-	knownbug.ExpectFailure(t, "A revocation by name can miss a certificate from a clock that was ahead", "exit status 0", err)
+}
+
+func TestRevokedAdminRenewsItsCertificateWithAndWithoutTheCluster(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	other := strings.TrimSpace(c.MustRun("", "cert", "issue", "--role", "admin", "other"))
+	c.MustRun("", "--context", other, "cert", "revoke", provision.AdminName, "--yes", "--wait")
+	c.MustRun("", "cert", "renew", provision.AdminName)
+	c.MustRun("", "history")
+
+	clientContext, err := config.LoadContext(c.GetContextPath())
+	require.NoError(t, err)
+	offline, err := provision.OpenIssuer(clientContext)
+	require.NoError(t, err)
+	_, err = offline.Renew(offline.GetBundleDirectory(provision.AdminName), nil)
+	require.NoError(t, err)
+	c.MustRun("", "history")
 }

@@ -54,8 +54,10 @@ type Request struct {
 	Hosts []string
 	// Validity is DefaultValidity if zero.
 	Validity time.Duration
-	// IssuedAt is what a revocation by name is compared with. It is the current time if zero.
+	// IssuedAt is the current time if zero.
 	IssuedAt time.Time
+	// Supersedes is the IssuedBefore of the latest revocation of Name, if any. Every later one covers the certificate.
+	Supersedes time.Time
 }
 
 // NewAuthority creates a self-signed authority for cluster.
@@ -104,7 +106,12 @@ func (a *Authority) Issue(request Request) (Bundle, error) {
 		return Bundle{}, err
 	}
 	now := time.Now()
-	template.URIs[0].RawQuery = issuedParameter + "=" + strconv.FormatInt(cmp.Or(request.IssuedAt, now).UnixMicro(), 10)
+	supersedes := max(request.Supersedes.Add(time.Microsecond-1).UnixMicro(), 0) // Rounded up.
+	template.URIs[0].RawQuery = url.Values{
+		// Earlier releases compare only this parameter with a revocation.
+		issuedParameter:     {strconv.FormatInt(max(cmp.Or(request.IssuedAt, now).UnixMicro(), supersedes), 10)},
+		supersedesParameter: {strconv.FormatInt(supersedes, 10)},
+	}.Encode()
 	template.NotBefore = now.Add(-maxClockSkew)
 	template.NotAfter = now.Add(min(cmp.Or(request.Validity, DefaultValidity), a.certificate.NotAfter.Sub(now)))
 	bundle, err := signCertificate(template, key, a.certificate, a.key)

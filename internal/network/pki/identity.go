@@ -8,6 +8,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -27,6 +28,8 @@ const (
 	// issuedParameter holds the time of issue in Unix microseconds. NotBefore cannot: it is
 	// backdated, so a revocation by name would also refuse the certificate that replaces it.
 	issuedParameter = "issued"
+	// supersedesParameter holds Identity.Supersedes in Unix microseconds.
+	supersedesParameter = "supersedes"
 )
 
 // Role says what the holder of a certificate may do.
@@ -75,7 +78,13 @@ type Identity struct {
 	NotAfter  time.Time `json:"not_after"`
 	// IssuedAt equals NotBefore if the certificate does not state it.
 	IssuedAt time.Time `json:"issued_at"`
+	// Supersedes is the IssuedBefore of the latest revocation of Name that the issuer knew of, or the
+	// Unix epoch. It is zero if the certificate is from an external authority or an earlier release.
+	Supersedes time.Time `json:"-"`
 }
+
+// GetRevocationBound returns the latest IssuedBefore of a revocation by name that does not cover the certificate.
+func (i *Identity) GetRevocationBound() time.Time { return cmp.Or(i.Supersedes, i.IssuedAt) }
 
 // IdentifyPeer returns the identity of the peer of a connection that used NewServerTLS or
 // NewClientTLS, which have verified it.
@@ -108,6 +117,9 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	if microseconds, err := strconv.ParseInt(uri.Query().Get(issuedParameter), 10, 64); err == nil {
 		identity.IssuedAt = time.UnixMicro(microseconds).UTC()
+	}
+	if microseconds, err := strconv.ParseInt(uri.Query().Get(supersedesParameter), 10, 64); err == nil {
+		identity.Supersedes = time.UnixMicro(microseconds).UTC()
 	}
 	return identity, nil
 }

@@ -275,7 +275,8 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	unaffected, err := server.connect(t, other, wire.ServiceClient)
 	require.NoError(t, err)
 
-	server.SetRevocations([]topology.Revocation{{Name: "app", IssuedBefore: time.Now()}})
+	server.authority.Supersedes = time.Now()
+	server.SetRevocations([]topology.Revocation{{Name: "app", IssuedBefore: server.authority.Supersedes}})
 	requireClosed(t, native)
 	requireClosed(t, web)
 	_, err = server.connect(t, revoked, wire.ServiceClient)

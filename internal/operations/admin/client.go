@@ -79,9 +79,14 @@ func NewClient(clientContext *config.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return NewClientWithCredentials(clientContext, credentials), nil
+}
+
+// NewClientWithCredentials is NewClient with other credentials than the context's.
+func NewClientWithCredentials(clientContext *config.Context, credentials *pki.Credentials) *Client {
 	credentials.SetRevocations(clientContext.Revocations)
 	dialer := &transport.Dialer{Credentials: credentials, Cluster: clientContext.Cluster}
-	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes)), nil
+	return NewClientWithHTTP(dialer.NewHTTPClient(), clientContext.Cluster, slices.Concat(clientContext.Witnesses, clientContext.Nodes))
 }
 
 // NewClientWithHTTP returns a client that sends its requests with httpClient.

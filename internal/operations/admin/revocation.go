@@ -106,7 +106,7 @@ func identifyServer(ctx context.Context, client *http.Client, address string) (p
 func (p planner) describeRevocation() {
 	for _, revocation := range p.next.Revocations {
 		if name := revocation.Name; name != "" && name == p.change.Revocation.Name {
-			p.addNote("this covers the certificates of %s whose time of issue is before %s; revoke any other, as from a clock that was ahead, by its serial number",
+			p.addNote("this covers every certificate of %s so far; of an external authority or an earlier release, only those whose time of issue is before %s",
 				name, revocation.IssuedBefore.Format(time.RFC3339))
 		}
 	}

@@ -42,6 +42,8 @@ type Bundle struct {
 
 	isRevoked bool
 	issuedAt  time.Time
+	// revocationBound is the result of pki.Identity.GetRevocationBound.
+	revocationBound time.Time
 }
 
 // IsRevoked reports whether Issuer.Revocations covered the certificate when it was read.
@@ -54,7 +56,7 @@ type Issuer struct {
 	// KeepsCertificates makes AddProcess keep a certificate that already covers the hosts. Set it
 	// when repeating a change: the bundle may be deployed, and must match what is in use.
 	KeepsCertificates bool
-	// Revocations names the certificates that are replaced even so.
+	// Revocations names the certificates that are replaced even so. A new certificate supersedes those of its name.
 	Revocations []topology.Revocation
 
 	context  *config.Context
@@ -103,6 +105,21 @@ func (i *Issuer) GetNextIssueTime(name string) time.Time {
 		}
 	}
 	return next
+}
+
+// findLatestRevocation returns the latest IssuedBefore for name in Revocations and the context,
+// or that an earlier certificate of name supersedes. It is zero if there is none.
+func (i *Issuer) findLatestRevocation(name string) time.Time {
+	bounds := []time.Time{{}}
+	for _, revocation := range slices.Concat(i.Revocations, i.context.Revocations) {
+		if revocation.Name == name {
+			bounds = append(bounds, revocation.IssuedBefore)
+		}
+	}
+	for _, previous := range i.ListBundlesNamed(name) {
+		bounds = append(bounds, previous.revocationBound)
+	}
+	return slices.MaxFunc(bounds, time.Time.Compare)
 }
 
 // CheckProcess returns the error that AddProcess would, as far as that is known without writing.
@@ -227,7 +244,7 @@ func (i *Issuer) Renew(directory string, extraHosts []string) (Bundle, error) {
 	if err != nil {
 		return Bundle{}, err
 	}
-	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...)})
+	bundle, err := i.writeCredentials(directory, pki.Request{Role: previous.Role, Name: previous.Name, Hosts: append(hosts, extraHosts...), Supersedes: previous.revocationBound})
 	bundle.ReplacedSerial = previous.Serial
 	return bundle, err
 }
@@ -275,7 +292,7 @@ func (i *Issuer) readBundle(directory string) (bundle Bundle, hosts []string, er
 	}
 	return Bundle{
 		Name: identity.Name, Role: identity.Role, Directory: directory, Serial: identity.Serial, NotAfter: pki.FindExpiry(chain, roots),
-		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt,
+		isRevoked: identity.IsRevoked(i.Revocations), issuedAt: identity.IssuedAt, revocationBound: identity.GetRevocationBound(),
 	}, hosts, nil
 }
 
@@ -286,12 +303,15 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
 	}
 	request.Validity, request.IssuedAt = i.Validity, i.GetNextIssueTime(request.Name)
+	if latest := i.findLatestRevocation(request.Name); latest.After(request.Supersedes) {
+		request.Supersedes = latest
+	}
 	issued, err := i.authority.Issue(request)
 	if err != nil {
 		return Bundle{}, err
 	}
 	_, identity, err := pki.ParseChain(issued.Certificate)
-	bundle.Serial, bundle.NotAfter, bundle.issuedAt = identity.Serial, identity.NotAfter, identity.IssuedAt
+	bundle.Serial, bundle.NotAfter, bundle.issuedAt, bundle.revocationBound = identity.Serial, identity.NotAfter, identity.IssuedAt, identity.GetRevocationBound()
 	if err == nil {
 		err = i.recordExternalBundle(bundle, issued.Certificate)
 	}

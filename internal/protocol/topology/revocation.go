@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// minRevocationStep exceeds the microsecond to which a certificate rounds the revocation that it supersedes.
+const minRevocationStep = time.Millisecond
+
 var serialPattern = regexp.MustCompile(`^(?:serial=)?(?:0x)?([0-9a-f]{1,128})$`)
 
 // NormalizeSerial returns a hexadecimal serial number, as any tool prints it, in lower case and without leading zeros.
@@ -41,8 +44,11 @@ func revokeCertificate(c *Configuration, change Change) error {
 		return ValidateName("name", revocation.Name)
 	case c.FindMemberByName(revocation.Name) != nil || c.FindWitnessByName(revocation.Name) != nil:
 		return Refuse("%s is part of the cluster; remove it first, or renew its certificate and revoke the old serial number", revocation.Name)
-	case existing != nil && !revocation.IssuedBefore.After(existing.IssuedBefore):
+	case existing != nil && revocation.IssuedBefore.Equal(existing.IssuedBefore):
 		return ErrAlreadyDone
+	case existing != nil && revocation.IssuedBefore.Sub(existing.IssuedBefore) < minRevocationStep:
+		// Whatever the clocks say, this must cover the certificates that supersede the existing one.
+		revocation.IssuedBefore = existing.IssuedBefore.Add(minRevocationStep)
 	case existing == nil && len(c.Revocations) >= MaxRevocations:
 		return Refuse("the cluster already has the maximum of %d revocations", MaxRevocations)
 	}

@@ -11,7 +11,9 @@ import (
 
 // Authority is the authority of a new cluster. Its methods fail the test on an error.
 type Authority struct {
-	Cluster ids.ClusterID
+	// Supersedes is that of each later pki.Request.
+	Supersedes time.Time
+	Cluster    ids.ClusterID
 
 	t         testing.TB
 	authority *pki.Authority
@@ -36,7 +38,7 @@ func (a *Authority) IssueBundle(role pki.Role, name string) pki.Bundle {
 
 func (a *Authority) issueExpiringBundle(role pki.Role, name string, validity time.Duration) pki.Bundle {
 	a.t.Helper()
-	bundle, err := a.authority.Issue(pki.Request{Role: role, Name: name, Hosts: []string{"127.0.0.1"}, Validity: validity})
+	bundle, err := a.authority.Issue(pki.Request{Role: role, Name: name, Hosts: []string{"127.0.0.1"}, Validity: validity, Supersedes: a.Supersedes})
 	if err != nil {
 		a.t.Fatal(err)
 	}
