@@ -23,6 +23,8 @@ type Member struct {
 	// Tail is the end of its finished segments.
 	Tail ids.Position
 	Lag  time.Duration
+	// IsDetached is true if Report is from a link that has ended.
+	IsDetached bool
 }
 
 // Cluster is the primary's view of all nodes.
@@ -84,6 +86,7 @@ func (c *Cluster) explainNoCandidate() wire.ArchiveFailure {
 
 // Coordinator elects the uploader, and knows from it what the archive has. It serves one generation of the archive, in one term.
 type Coordinator struct {
+	suspectTracker
 	logger     *slog.Logger
 	generation ids.Epoch
 	startedAt  time.Time
@@ -92,11 +95,6 @@ type Coordinator struct {
 	isExtentCurrent bool
 	// extentEpoch is the latest epoch whose windows an uploader has applied to extent.
 	extentEpoch ids.Epoch
-	// suspects and stalled hold those of all members' reports.
-	suspects *wire.ArchiveSuspects
-	stalled  *ids.RangeSet
-	// inheritedStalls is the stalled of the previous primary, which counts for inheritedStallDuration.
-	inheritedStalls ids.RangeSet
 	// uploader is 0 if there is none.
 	uploader                              ids.MemberID
 	progress                              uint64
@@ -117,14 +115,10 @@ type penalty struct {
 	duration time.Duration
 }
 
-// inheritedStallDuration lets every running member report to a new primary.
-const inheritedStallDuration = 5 * time.Second
-
 // NewCoordinator starts from what the primary's own worker has heard.
 func NewCoordinator(now time.Time, own *Worker) *Coordinator {
 	c := &Coordinator{logger: own.logger, generation: own.report.Generation, startedAt: now, extent: own.GetExtent(), penalties: map[ids.MemberID]penalty{}}
-	c.stalled = cmp.Or(own.order.Stalled, new(ids.RangeSet))
-	c.inheritedStalls = *c.stalled
+	c.InheritSuspects(now, *cmp.Or(own.order.Stalled, new(ids.RangeSet)))
 	return c
 }
 
@@ -133,24 +127,12 @@ func (c *Coordinator) GetGeneration() ids.Epoch { return c.generation }
 
 // Update takes the uploader's results, and replaces it if another node is better. It requires an agreed archive.
 func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
-	var suspects wire.ArchiveSuspects
-	var stalled ids.RangeSet
-	if now.Sub(c.startedAt) < inheritedStallDuration {
-		stalled = c.inheritedStalls
+	var currentExtent *wire.ArchiveExtent
+	if c.isExtentCurrent {
+		currentExtent = c.extent
 	}
-	for _, member := range cluster.Members {
-		if member.Report.Generation == c.generation {
-			if suspects = append(suspects, member.Report.Suspects.GetList()...); len(member.Stored) > 0 { // A silent member would never withdraw it.
-				stalled = stalled.Union(member.Report.GetStalled())
-			}
-		}
-	}
-	if !slices.Equal(stalled, *c.stalled) {
-		c.stalled = &stalled
-	}
-	if !slices.Equal(suspects, c.suspects.GetList()) {
-		c.suspects = &suspects
-	}
+	reporters := slices.DeleteFunc(slices.Clone(cluster.Members), func(m Member) bool { return m.Report.Generation != c.generation })
+	c.updateSuspects(now, reporters, currentExtent, cluster.Configuration.Archive.StartOffset)
 	if index := slices.IndexFunc(cluster.Members, func(m Member) bool { return m.ID == c.uploader }); index >= 0 {
 		c.observeUploader(now, &cluster.Members[index].Report)
 	}
@@ -178,7 +160,7 @@ func (c *Coordinator) MakeOrder(cluster *Cluster, member ids.MemberID) wire.Arch
 	order := wire.ArchiveOrder{Generation: c.generation, Extent: c.extent, Stalled: c.stalled}
 	if member == c.uploader {
 		order.Assignment, order.KeepFrom, order.Epoch = c.getAssignment(), cluster.getKeepFrom(), cluster.Configuration.Epoch
-		order.Suspects = c.suspects
+		order.Suspects = c.ordered
 	}
 	return order
 }
@@ -291,17 +273,19 @@ func (c *Coordinator) chooseStore(now time.Time, cluster *Cluster) (id topology.
 func (c *Coordinator) DescribeHolder(configuration *topology.Configuration, last *wire.Account) retention.Holder {
 	holder := c.describeExtent(configuration, last)
 	holder.Writers, holder.Uploader, holder.Stalled = c.writers, c.uploader, *cmp.Or(c.stalled, new(ids.RangeSet))
-	var suspected ids.RangeSet
-	for _, suspect := range c.suspects.GetList() {
+	for _, suspect := range c.suspects {
 		if !c.isExtentCurrent || !slices.Contains(c.extent.Checked, suspect) {
-			suspected = suspected.Union(holder.Has.Intersect(ids.NewRangeSet(suspect.Range)))
+			holder.Suspected = holder.Suspected.Union(ids.NewRangeSet(suspect.Range))
 		}
 	}
+	suspected := holder.Has.Intersect(holder.Suspected)
 	holder.Has, holder.Pending = holder.Has.Subtract(suspected), holder.Pending.Union(suspected)
+	holder.Suspected = holder.Suspected.Union(holder.Stalled)
 	// Until the gaps before StartOffset are recorded, a hole there may be log that was given up.
 	if extent, startOffset := c.extent, configuration.Archive.StartOffset; extent != nil && extent.ReleasedOffset >= startOffset {
 		unreadable := extent.Missing.Union(extent.Damaged).Union(extent.Cold).Union(extent.Unchecked).Union(suspected)
 		holder.EarlyUnreadable = slices.DeleteFunc(slices.Clone(unreadable), func(r ids.Range) bool { return r.First.Offset >= startOffset })
+		holder.Suspected = holder.Suspected.Union(holder.EarlyUnreadable)
 	}
 	return holder
 }
@@ -318,6 +302,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 	if !c.isExtentCurrent {
 		if last != nil && last.Archive == holder.Archive {
 			holder.Account, holder.Contact = *last, retention.Silent
+			holder.Damaged = nil // InheritSuspects has taken it.
 			holder.IsLastObjectUnread = cmp.Or(extent, new(wire.ArchiveExtent)).End.Position < last.End
 		}
 		return holder

@@ -165,7 +165,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	observed := p.plan.Observed.Union(p.destroyed)
 	for _, holder := range holders {
 		if holder.Contact != retention.Unknown || holder.IsUnknown {
-			ledger.Accounts = append(ledger.Accounts, holder.Account)
+			ledger.Accounts = append(ledger.Accounts, makeAccount(&holder, holders))
 		}
 		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
 			observed = observed.Union(holder.Damaged)
@@ -195,6 +195,17 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 		p.holdStalledLog(c, archive.Stalled)
 	}
 	return p.makeOrders(c, own)
+}
+
+// makeAccount returns the ledger's entry for holder. Suspected log that no member has needs no hold.
+func makeAccount(holder *retention.Holder, holders []retention.Holder) wire.Account {
+	account := holder.Account
+	for index := range holders {
+		if other := &holders[index]; len(holder.Suspected) > 0 && other.Member != topology.ArchiveHolder {
+			account.Damaged = account.Damaged.Union(holder.Suspected.Intersect(other.Has))
+		}
+	}
+	return account
 }
 
 // holdStalledLog makes the members keep their copies of objects that may turn out to be unreadable. That is no reason to fill a disk.

@@ -67,6 +67,9 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
 	if p.archive == nil || p.archive.GetGeneration() != p.node.GetConfiguration().Archive.Generation {
 		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive)
+		if account := p.node.keeper.GetLedger().FindAccount(""); account != nil && account.Archive == p.node.GetConfiguration().Archive.ID {
+			p.archive.InheritSuspects(p.node.tickedAt, account.Damaged)
+		}
 	}
 	return p.archive
 }
@@ -76,7 +79,7 @@ func (p *primary) describeArchiveCluster() *archiver.Cluster {
 	cluster := &archiver.Cluster{Configuration: node.GetConfiguration(), Plan: p.planner.GetPlan(), Log: node.log, Saved: node.saved}
 	cluster.Members = []archiver.Member{{Member: node.member, Report: node.archive.GetReport(), Stored: own.Ranges.Union(ids.NewSuffix(own.Tail))}}
 	for _, s := range p.standbys {
-		member := archiver.Member{Member: s.member, Report: s.archiveReport, Lag: s.ack.Staleness}
+		member := archiver.Member{Member: s.member, Report: s.archiveReport, Lag: s.ack.Staleness, IsDetached: !s.attached}
 		if s.attached && s.isShippable() && s.ack.Received != s.ack.First {
 			tail := new(s.describeHistory()).GetTail()
 			member.Stored, member.Tail = s.holding.Ranges.Union(ids.NewSuffix(tail)), tail.Position

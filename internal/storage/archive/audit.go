@@ -36,6 +36,8 @@ type auditState struct {
 	unchecked ids.RangeSet
 	// ordered is the Task.Suspects of the last audit, and checked the part for wire.ArchiveExtent.Checked.
 	ordered, checked wire.ArchiveSuspects
+	// remaining holds, for each other entry of ordered, the ranges that keep it out of checked.
+	remaining map[wire.ArchiveSuspect][]ids.Range
 }
 
 type suspectCheck struct {
@@ -207,12 +209,22 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		return err
 	}
 	a, checks, suspects := &u.audit, map[ids.Range]suspectCheck{}, slices.Clip(marked)
+	remaining := map[wire.ArchiveSuspect][]ids.Range{}
 	for _, ordered := range task.Suspects {
-		if !slices.Contains(a.ordered, ordered) {
-			delete(a.checks, ordered.Range)
+		ranges := slices.Clone(a.remaining[ordered])
+		if ranges == nil && !slices.Contains(a.checked, ordered) {
+			if ranges, err = l.splitSuspect(ctx, ordered.Range, marked); err != nil {
+				return err
+			}
 		}
-		if !slices.Contains(a.checked, ordered) && !slices.Contains(suspects, ordered.Range) {
-			suspects = append(suspects, ordered.Range)
+		remaining[ordered] = ranges
+		for _, suspect := range ranges {
+			if !slices.Contains(a.ordered, ordered) {
+				delete(a.checks, suspect)
+			}
+			if !slices.Contains(suspects, suspect) {
+				suspects = append(suspects, suspect)
+			}
 		}
 	}
 	var unchecked, due []ids.Range
@@ -236,10 +248,13 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		}
 	}
 	// A failure without a marker, as in a full store, stays in the orders, so that the next uploader checks it too.
-	a.ordered, a.checked = task.Suspects, slices.DeleteFunc(slices.Clone(task.Suspects), func(ordered wire.ArchiveSuspect) bool {
-		suspect := ordered.Range
-		return !slices.Contains(a.checked, ordered) &&
-			(slices.Index(unchecked, suspect) >= maxPassSegments || u.failures[suspect] != nil && !slices.Contains(marked, suspect) && l.writeMarker(ctx, suspect) != nil)
+	isChecked := func(suspect ids.Range) bool {
+		return slices.Index(unchecked, suspect) < maxPassSegments && (u.failures[suspect] == nil || slices.Contains(marked, suspect) || l.writeMarker(ctx, suspect) == nil)
+	}
+	a.ordered, a.remaining = task.Suspects, remaining
+	a.checked = slices.DeleteFunc(slices.Clone(task.Suspects), func(ordered wire.ArchiveSuspect) bool {
+		remaining[ordered] = slices.DeleteFunc(remaining[ordered], isChecked)
+		return len(remaining[ordered]) > 0
 	})
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
 
 func TestStaleMarkersAreNotReportedAsDamage(t *testing.T) {
@@ -34,4 +36,25 @@ func TestStaleMarkersAreNotReportedAsDamage(t *testing.T) {
 	requireOffsets(t, "unchecked log", extent.Unchecked, 2*maxPassSegments, 2*segmentCount)
 	f.audit(successor)
 	requireOffsets(t, "the archive", successor.GetExtent().Ranges, 0, 2*segmentCount)
+}
+
+func TestEachObjectOfAMergedSuspectIsChecked(t *testing.T) {
+	const segmentCount = 2*maxPassSegments + 4
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	f.appendSegments(segmentCount, 1, 10)
+	require.NoError(t, f.log.Flush())
+	f.upload(uploader)
+	f.release(segmentCount - 1)
+	segments := f.listSegments()
+	damaged := segments[segmentCount-3]
+	objectFaults["damaged"].apply(store, damaged.Key)
+
+	f.task.Suspects = wire.ArchiveSuspects{{Range: ids.Range{First: segments[1].Start, End: damaged.End}, FoundAt: 1}}
+	for passCount := 0; len(uploader.GetExtent().Checked) == 0; passCount++ {
+		require.Equal(t, "whether three passes suffice", passCount < 3, true)
+		require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+	}
+	requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
+	requireOffsets(t, "unchecked log", uploader.GetExtent().Unchecked)
 }
