@@ -3,13 +3,11 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/archive"
@@ -130,7 +128,7 @@ func TestArchivedHoldIsLimitedInAnOutageOfTheStore(t *testing.T) {
 
 func TestHeldBytesIncludeArchivedLogThatANodeRetainsInAnOutage(t *testing.T) {
 	runScenario(t, useArchiveForever, func(c *scenario) {
-		c.setOwnWindow(c.n4, "until_trim")
+		c.setOwnWindow(c.n4, "5s")
 		c.n6.killProcess()
 		c.writeHistory(512 << 10)
 		c.waitFor("the hold of n6 is archived", func() bool {
@@ -140,14 +138,10 @@ func TestHeldBytesIncludeArchivedLogThatANodeRetainsInAnOutage(t *testing.T) {
 		c.store.fault, c.store.faultyUntil = errors.New("connection refused"), time.Hour
 		c.writeHistory(64 << 10)
 		c.waitFor("n6 is charged with the unarchived log", func() bool { return c.findStandbyStatus(c.n6).HeldBytes >= 64<<10 })
-		c.setOwnWindow(c.n4, "default") // From here on, n4 retains the archived log only for n6.
-		c.runFor(time.Second)
+		c.runFor(6 * time.Second) // The window of n4 passes the archived log, so n4 retains that only for n6.
 		retainedBytes, _ := c.n4.getNode().measureChargedLog()
-		var err error
-		if heldBytes := c.findStandbyStatus(c.n6).HeldBytes; heldBytes < retainedBytes {
-			err = fmt.Errorf("HeldBytes of n6 is %d, but n4 retains %d bytes outside its windows", heldBytes, retainedBytes)
-		}
-		knownbug.ExpectFailure(t, "`HELD` can be too low in an outage of the store", "bytes outside its windows", err)
+		heldBytes := c.findStandbyStatus(c.n6).HeldBytes
+		c.require(retainedBytes > 512<<10 && heldBytes >= retainedBytes, "HeldBytes of n6 is %d, but n4 retains %d bytes outside its windows", heldBytes, retainedBytes)
 
 		c.store.faultyUntil = c.now
 		c.waitFor("n4 has released the archived log", func() bool { return c.n4.getNode().first > 256<<10 })

@@ -149,6 +149,30 @@ func (p *Planner) measurePinnedBytes(member ids.MemberID) (pinnedBytes int64) {
 	return pinnedBytes
 }
 
+// measureRetainedBytes returns the saved log of node from pin on, if pin keeps any outside its windows.
+func measureRetainedBytes(node *retention.Assignment, pin ids.Position, saved ids.Point) int64 {
+	retained := node.Has.Intersect(ids.NewRangeSet(ids.Range{First: ids.Point{Position: pin}, End: saved}))
+	if retained.GetFirst().Position >= node.Windows.GetStart().Position {
+		return 0
+	}
+	return retained.CountBytes()
+}
+
+// measureArchivedHold returns the most log that a member keeps because it may not leave the hold of holder to the
+// archive now, as in an outage. Its archived part does not grow, so it does not count against max_hold_bytes.
+func (p *Planner) measureArchivedHold(holder *retention.Assignment, saved ids.Point) (heldBytes int64) {
+	archive := p.plan.Find(topology.ArchiveHolder)
+	for index := range p.plan.Assignments {
+		if node := &p.plan.Assignments[index]; holder.UsesArchive && node != holder && node != archive && node.Contact >= retention.Reachable {
+			pin := p.plan.FindPin(holder, node)
+			if _, isArchived := archive.Has.Find(pin); isArchived {
+				heldBytes = max(heldBytes, measureRetainedBytes(node, pin, saved))
+			}
+		}
+	}
+	return heldBytes
+}
+
 // exceedsMaxHold reports whether member, whose hold starts at from, is known to lack more than max_hold_bytes.
 func (p *Planner) exceedsMaxHold(c *Cluster, member ids.MemberID, from ids.Position) bool {
 	limit := c.Configuration.Policy.MaxHoldBytes
@@ -236,7 +260,8 @@ func (p *Planner) MeasureArchiveHold(saved ids.Point) (heldBytes int64) {
 	for index := range p.plan.Assignments {
 		if node := &p.plan.Assignments[index]; archive != nil && node != archive && node.Contact >= retention.Reachable {
 			pinned := ids.NewRangeSet(ids.Range{First: ids.Point{Position: p.plan.FindPin(archive, node)}, End: saved})
-			heldBytes = max(heldBytes, pinned.Intersect(node.Has).CountBytes())
+			stalledBytes := measureRetainedBytes(node, archive.Stalled.Intersect(node.Has).GetFirst().Position, saved)
+			heldBytes = max(heldBytes, pinned.Intersect(node.Has).CountBytes(), stalledBytes)
 		}
 	}
 	return heldBytes

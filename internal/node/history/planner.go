@@ -376,7 +376,7 @@ func (p *Planner) FillStatus(c *Cluster, status *wire.PrimaryStatus) {
 		if ledger := p.keeper.ledger; pinnedBytes > 0 && ledger != nil { // The windows have moved since the plan.
 			pinnedBytes += measureDistance(ledger.Saved, c.Saved.Position)
 		}
-		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), pinnedBytes)
+		shown.HeldBytes = max(measureDistance(p.findHoldStart(s), c.Saved.Position), pinnedBytes, p.measureArchivedHold(assignment, c.Saved))
 	}
 	for _, current := range p.handovers {
 		if current.verificationEpoch != 0 {

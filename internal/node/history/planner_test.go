@@ -221,3 +221,15 @@ func TestMembersKeepTheLogOfAnObjectWhileItsReadStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestArchiveIsChargedWithTheLogThatAStalledReadRetains(t *testing.T) {
+	term := startTerm(func(c *topology.Configuration) {
+		c.Policy.History, c.Policy.Archive.URL, c.Archive.ID = topology.HistoryWindow{Bytes: 1000}, "s3://bucket", "id"
+	})
+	term.attach(1, &fakeLog{first: 700, end: 1050}, 1)
+	archive := retention.Holder{Account: wire.Account{Has: makeRanges(0, 1000), End: 10000, Archive: "id", Epoch: term.getEpoch()}, Contact: retention.Confirmed, Stalled: makeRanges(800, 900)}
+	term.Update(&term.Cluster, term.keeper.DescribeHolding(&term.Replica), "id", &archive)
+	if heldBytes := term.MeasureArchiveHold(term.Saved); heldBytes != 2500 {
+		t.Errorf("the archive is charged with %d bytes, expected 2500", heldBytes)
+	}
+}

@@ -10,6 +10,9 @@ import (
 // in flight. The rates of the latter differ from the write rate only by noise.
 const minForecastLagSeconds = 2
 
+// maxHoldLimit is the MemberStatus.HoldLimit of a hold that the policy bounds.
+const maxHoldLimit = "max_hold_bytes"
+
 // addForecasts extrapolates the current rates for each standby that is behind:
 // when it will catch up, or when its hold will reach a limit.
 func (s *Status) addForecasts() {
@@ -25,7 +28,11 @@ func (s *Status) addForecasts() {
 		if growthRate < 0 {
 			member.CatchUpSeconds = new(float64(*member.LagBytes) / -growthRate)
 		} else if limitBytes, limit := s.findHoldLimit(member); growthRate > 0 && limit != "" && !s.isHoldMovingToArchive(member) {
-			member.HoldSecondsLeft = new(float64(max(limitBytes-*member.HeldBytes, 0)) / growthRate)
+			heldBytes := *member.HeldBytes
+			if archive := s.getArchiveView(); limit == maxHoldLimit && archive != nil && s.findStandbyView(member.ID).IsHeldInArchive {
+				heldBytes = min(heldBytes, archive.HeldBytes) // Only the log that is not archived counts against that limit.
+			}
+			member.HoldSecondsLeft = new(float64(max(limitBytes-heldBytes, 0)) / growthRate)
 			member.HoldLimit = limit
 		}
 	}
@@ -53,7 +60,7 @@ func (s *Status) isBehind(member *MemberStatus) bool {
 func (s *Status) findHoldLimit(member *MemberStatus) (limitBytes int64, limit string) {
 	limitBytes = math.MaxInt64
 	if maxHoldBytes := s.Configuration.Policy.MaxHoldBytes; maxHoldBytes > 0 {
-		limitBytes, limit = maxHoldBytes, "max_hold_bytes"
+		limitBytes, limit = maxHoldBytes, maxHoldLimit
 	}
 	for index := range s.Members {
 		other := &s.Members[index]

@@ -122,6 +122,11 @@ func TestHoldForecastUsesTheNearestLimit(t *testing.T) {
 
 	cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "max_hold_bytes", Value: "11GiB"})
 	expectEqual(t, "seconds left", 256, *cluster.getStatus().FindMember("east-1").HoldSecondsLeft)
+
+	cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "archive_url", Value: "s3://bucket"})
+	cluster.processes["main-1"].Node.Primary.Archive = &wire.ArchiveStatus{HeldBytes: units.GiB, Failure: wire.ArchiveFailure{Fault: wire.ArchiveUnreachable}}
+	cluster.getView("east-1").HeldBytes, cluster.getView("east-1").IsHeldInArchive = 20*units.GiB, true
+	expectEqual(t, "seconds left with 19 GiB of archived log", 256, *cluster.getStatus().FindMember("east-1").HoldSecondsLeft)
 }
 
 func TestJoiningStandbyThatCannotGainIsReported(t *testing.T) {

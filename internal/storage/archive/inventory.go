@@ -138,7 +138,8 @@ func (l *Log) splitSuspect(ctx context.Context, suspect ids.Range, marked []ids.
 			return nil, err
 		} else if segment.GetServedRange().First.Position >= suspect.End.Position {
 			break
-		} else if segment.GetRange() != suspect {
+		}
+		if segment.GetRange() != suspect {
 			ranges = append(ranges, segment.GetRange())
 		}
 	}
