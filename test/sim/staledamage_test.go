@@ -1,18 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
 // overwriteDetectedDamage flips a bit in the last block of the log of h, lets the scrub detect it, and waits until h has
-// finished that segment, which writes the block again. It returns false if h lists no damage then, as after a repair.
+// finished that segment, which writes the block again. It returns true if h still lists the overwritten damage then.
 func (c *scenario) overwriteDetectedDamage(h *host) bool {
 	n := h.getNode()
 	scrubAll := func() {
@@ -39,34 +37,21 @@ func (c *scenario) overwriteDetectedDamage(h *host) bool {
 }
 
 func TestOverwrittenDamageIsNotRecordedAsLoss(t *testing.T) {
-	if testing.Short() {
-		t.Skip("short mode is for the race detector, and a scenario runs on one goroutine")
-	}
-	t.Parallel()
-	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
-		var err error
-		if failure := c.catchViolation(func() {
-			c.start(func(p *parameters) {
-				useSteadyLoad(p)
-				disableReads(p)
-				forbidRemoteSync(p) // No partition replaces the standby.
-				p.maxRecordBytes, p.policy.SegmentBytes, p.policy.History = 1000, 4096, topology.HistoryWindow{Bytes: 1}
-			})
-			c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.sync1.Name, Key: "history", Value: "until_trim"})
-			for range 20 { // An attempt has no effect if the standby fetches a repair first, or the other members still hold the segment for it.
-				c.runFor(130 * time.Millisecond)
-				if c.overwriteDetectedDamage(c.sync1) {
-					heal := c.partitionHosts([]*host{c.sync1}, c.listHosts(kindNode))
-					c.runFor(500 * time.Millisecond) // The other members release the segment.
-					heal()
-					c.runFor(time.Second)
-				}
+	runScenario(t, func(p *parameters) {
+		useSteadyLoad(p)
+		disableReads(p)
+		forbidRemoteSync(p) // No partition replaces the standby.
+		p.maxRecordBytes, p.policy.SegmentBytes, p.policy.History = 1000, 4096, topology.HistoryWindow{Bytes: 1}
+	}, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.sync1.Name, Key: "history", Value: "until_trim"})
+		for range 20 { // An attempt has no effect if the standby fetches a repair first, or the other members still hold the segment for it.
+			c.runFor(130 * time.Millisecond)
+			if c.overwriteDetectedDamage(c.sync1) {
+				heal := c.partitionHosts([]*host{c.sync1}, c.listHosts(kindNode))
+				c.runFor(500 * time.Millisecond) // The other members release the segment.
+				heal()
+				c.runFor(time.Second)
 			}
-		}); failure != nil {
-			err = fmt.Errorf("seed %d: %w", seed, failure)
 		}
-		knownbug.ExpectFailure(t, "Damage that a flush has overwritten can be reported as lost history", "is recorded as lost, and a holder has it", err)
-		return nil
 	})
 }

@@ -128,6 +128,9 @@ func (l *Log) verifySegment(view *snapshot, source extent, visit func(record.Bat
 		return err
 	}
 	if err = l.recordDamage(view, Range{source.start.Position, end}, damage); err == nil && len(damage) > 0 {
+		if end == view.Stored.Position && !view.isDetached && l.GetState().End.Position > end { // A flush may have overwritten it during the scan.
+			l.recheckLastBlock(view)
+		}
 		_ = l.storeScrubState(nil) // The next StoreScrubState tries again, and reports the error.
 	}
 	return err

@@ -288,6 +288,43 @@ func TestKnownDamageIsFoundAgainAfterARestart(t *testing.T) {
 	require.Equal(t, "damage after the repair", found, false)
 }
 
+func TestFlushForgetsOnlyTheDamageThatItHasOverwritten(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isInLastBlock, isRestarted, isSegmentFinished bool }{
+		"in the last block":                       {isInLastBlock: true},
+		"in the last block of a finished segment": {isInLastBlock: true, isSegmentFinished: true},
+		"in an earlier block of the last batch":   {},
+		"in a block that a restart has read":      {isInLastBlock: true, isRestarted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newSavedLog(t, 1)
+			appendAndFlush(t, log.Log, log.addRecords(2*vfs.MinBlockSize))
+			require.NoError(t, log.RecordSaved(log.getEnd()))
+			index, byteIndex := len(log.batches)-1, 60
+			if test.isInLastBlock {
+				byteIndex = log.batches[index].Length - 1
+			}
+			if log.flipBit(t, index, byteIndex); test.isRestarted {
+				log.crashAndOpen(t)
+			}
+			scrubWholeLog(t, log.Log)
+			log.requireDamage(t, index, index+1)
+			if test.isSegmentFinished {
+				appendAndFlush(t, log.Log, log.addSegments(1, 1, 600))
+			} else {
+				appendAndFlush(t, log.Log, log.addRecords(10))
+			}
+			if !test.isInLastBlock || test.isRestarted {
+				log.requireDamage(t, index, index+1)
+				return
+			}
+			require.Equal(t, "damage", len(log.damage), 0)
+			log.crashAndOpen(t)
+			requireContent(t, log.Log, log.history)
+		})
+	}
+}
+
 func TestScrubCompletesAPassAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	const segmentCount = 6

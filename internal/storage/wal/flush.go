@@ -106,6 +106,9 @@ func (l *Log) flushLocked() error {
 		if err := l.checkWrittenFiles(); err != nil {
 			return err
 		}
+		if durable == view.Stored { // Before the segment counts as finished, from when its damage can be recorded as a loss.
+			l.recheckLastBlock(&view)
+		}
 		if target.end == view.End {
 			l.storedMark = view.getEndMark()
 		}

@@ -66,14 +66,36 @@ func (l *Log) scrubNext(view *snapshot, buffer []byte, maxBytes int) ([]byte, er
 }
 
 // recheckDamage forgets the beginning of a damaged range if that verifies now:
-// a flush has stored its block again, or the read error was transient.
-func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) {
+// a flush has stored its block again, or the read error was transient. It returns the end of that part.
+func (l *Log) recheckDamage(view *snapshot, source extent, damaged Range) ids.Position {
 	span := Range{max(damaged.From, source.start.Position), min(damaged.To, source.end.Position)}
 	valid, err := fetchBatches(nil, span, newReadLimit(digestReadBytes), true, func(destination []byte, position ids.Position) error {
 		return l.readSegmentDirectly(source.segment, destination, position)
 	})
-	if err == nil {
-		l.clearDamage(view, span.From, len(valid))
+	if err != nil {
+		return span.From
+	}
+	l.clearDamage(view, span.From, len(valid))
+	return span.From + ids.Position(len(valid))
+}
+
+// recheckLastBlock reads the damaged ranges again that end in the last stored block of view.
+// The next flush writes that block from memory, which corrects any bit that has flipped since the previous one.
+func (l *Log) recheckLastBlock(view *snapshot) {
+	if view.Stored.Position <= view.First.Position {
+		return
+	}
+	source := view.findExtent(view.Stored.Position - 1)
+	position := view.Stored.Position - ids.Position(source.getFileOffset(view.Stored.Position)%l.blockSize)
+	for position < view.Stored.Position {
+		from, to, isFound := l.GetDamageAfter(position)
+		if !isFound || from >= view.Stored.Position {
+			return
+		}
+		for previous := noLimit; from != previous && from < min(to, source.end.Position); {
+			previous, from = from, l.recheckDamage(view, source, Range{from, to})
+		}
+		position = to
 	}
 }
 
