@@ -109,6 +109,7 @@ func (s *Status) addPrimary(replies replySet) {
 		return
 	case process.Node.Primary == nil || process.Node.Term != s.Term:
 		s.Reason = fmt.Sprintf("%s is appointed for term %d but does not lead it yet", member.Name, s.Term)
+		s.isAppointeeFull = process.Node.FreeBytes <= 0
 		return
 	}
 	s.primary = process.Node

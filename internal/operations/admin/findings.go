@@ -68,6 +68,10 @@ func (l *findingList) diagnoseWrites(status *Status) {
 	case status.Writable:
 		l.diagnoseSuspicion(status)
 	case status.primary == nil:
+		if status.isAppointeeFull { // Commands that release log need a primary.
+			l.add(SeverityCritical, "disk_full", "", "%s is appointed as the primary, and has no free space above its reserve; "+
+				"free space on the volume of its data_directory, so that it can start term %d", status.Primary, status.Term)
+		}
 		l.diagnoseFailover(status)
 	case status.primary.HasConflict:
 		l.add(SeverityCritical, "not_writable", "", "writes wait for the primary %s: %s", status.Primary, status.Reason)

@@ -23,3 +23,12 @@ func TestNoSynchronousStandbyDrawsAFinding(t *testing.T) {
 	cluster.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "sync_standbys", Value: "0"})
 	expectEqual(t, "severity", SeverityWarning, requireFinding(t, cluster.getStatus().Findings, "single_copy").Severity)
 }
+
+func TestFullDiskOfAnAppointeeThatDoesNotLeadYetDrawsAFinding(t *testing.T) {
+	cluster := newFakeCluster(t)
+	appointee := cluster.processes["main-1"].Node
+	appointee.Primary, appointee.FreeBytes = nil, 0
+	finding := requireFinding(t, cluster.getStatus().Findings, "disk_full")
+	expectEqual(t, "severity", SeverityCritical, finding.Severity)
+	expectContains(t, finding.Message, "main-1")
+}

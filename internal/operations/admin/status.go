@@ -79,6 +79,8 @@ type Status struct {
 	Configuration *topology.Configuration `json:"-"`
 	// primary is the report of the process that leads Term, or nil.
 	primary *wire.NodeStatus
+	// isAppointeeFull is true if the process that is appointed for Term does not lead it yet, and has no free space.
+	isAppointeeFull bool
 }
 
 // MemberStatus combines a member's own report with the primary's view of it.
