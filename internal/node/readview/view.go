@@ -30,6 +30,8 @@ type View struct {
 	LinkedTerm    ids.Term
 	Configuration *topology.Configuration
 	IsMember      bool
+	// HasLog is true if the node stores any log, contiguous or detached.
+	HasLog bool
 	// Refusal is why the node serves no ordinary read, or nil.
 	Refusal *wire.Error
 }
@@ -53,6 +55,8 @@ func (v *View) CheckRequest(request *wire.ReadRequest) *wire.Error {
 	switch {
 	case v.Refusal != nil && (!request.AllowUnconfirmed || v.Refusal.Code == wire.CodeRemoved):
 		return v.Refusal
+	case v.Refusal != nil && v.HasLog && v.Saved.Position == 0: // An empty result would pass for an empty log.
+		return wire.NewError(wire.CodeUnavailable, "%s stores log, but knows no saved offset until it has heard from a primary; read from another node", v.Name)
 	case request.MaxLag > 0 && v.Lag.Staleness == wire.UnknownStaleness:
 		return wire.NewError(wire.CodeLagging, "the lag of %s is unknown, and max_lag is %s", v.Name, request.MaxLag)
 	case request.MaxLag > 0 && v.Lag.Staleness > request.MaxLag:

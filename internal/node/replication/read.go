@@ -21,6 +21,7 @@ func (n *Node) GetReadView(now time.Time) readview.View {
 	}
 	view.Catalog = n.keeper.GetCatalog(new(n.describeReplica(now)))
 	view.FirstOffset = view.GetReadableFirst()
+	view.HasLog = n.saved.Position > 0 || n.log.GetState().End.Position > 0 || len(n.log.ListDetached()) > 0
 	if n.primary != nil {
 		view.Lag.Staleness = readview.MeasureStaleness(n.primary.getFreshTime(), now)
 	} else {
