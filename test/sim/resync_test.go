@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/node/reads"
 	"github.com/epochlog/epochlog/internal/node/replication"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -124,13 +122,10 @@ func TestReadOfAFullyDetachedLogReturnsRecordsOrAnError(t *testing.T) {
 		c.require(detached.First.Offset == 0 && n.log.GetState().End.Position == 0, "n6 has the detached range %+v and the log %+v, expected only a range from offset 0", detached, n.log.GetState())
 
 		view, request := n.core.GetReadView(n.readClock()), wire.ReadRequest{From: new(ids.Offset(0)), AllowUnconfirmed: true}
-		var err error
 		if view.CheckRequest(&request) == nil {
-			if cursor, refusal := reads.NewCursor(n.log, &view, request); refusal == nil && cursor.IsFinished() {
-				err = fmt.Errorf("the read from offset 0 ended with no record and no error, although n6 stores the offsets before %d", detached.End.Offset)
-			}
+			cursor, refusal := reads.NewCursor(n.log, &view, request)
+			c.require(refusal != nil || !cursor.IsFinished(), "the read from offset 0 ended with no record and no error, although n6 stores the offsets before %d", detached.End.Offset)
 		}
-		knownbug.ExpectFailure(t, "A read of a fully detached log returns no record", "no record and no error", err)
 		applyToEach(c.listHosts(kindNode)[:5], (*host).resumeProcess)
 		c.waitForWrites()
 	})
@@ -182,6 +177,33 @@ func TestAppointeeStartsNoTermBelowTheEndThatItReported(t *testing.T) {
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
 		c.waitFor("n6 leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
 		c.require(!appointee.isPrimary, "n6 leads with a log that ends at %+v", appointee.log.GetState().End)
+		c.n6.startProcess()
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		applyToEach(others, (*host).startProcess)
+		c.waitForWrites()
+	})
+}
+
+func TestAppointeeStartsNoTermIfAScanHasShortenedItsLogSinceItsReport(t *testing.T) {
+	runScenario(t, func(p *parameters) { giveLongWindow(p); p.maxFaultDuration = time.Second }, func(c *scenario) {
+		_, end := c.detachLogAndPausePrimary()
+		appointee := c.n6.getNode()
+		appointee.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskRead: 10 * time.Second}
+		c.n6.damageLastSegment()
+		others := c.listHosts(kindNode)[:5]
+		applyToEach(others, (*host).cutPower)
+		c.runFor(5 * time.Second)
+		appointee.requestDelays = nil
+		submitted := c.submitChange(c.waitForWitnessLeader(c.witnesses...), topology.Change{Kind: topology.KindAllowDataLoss})
+		c.runFor(400 * time.Millisecond) // n6 has reported, and the round still waits for the others.
+		heal := c.partitionHosts([]*host{c.n6}, c.witnesses)
+		c.waitFor("the override is committed", func() bool { return submitted.isCommitted })
+		c.waitFor("n6 has scanned its log", func() bool { return appointee.getStatus().Report.End.Position < end.Position })
+		c.require(appointee.getStatus().Term < c.getNewest().Term, "n6 has learned of its appointment before the end of its scan")
+		heal()
+		c.waitFor("n6 leads or exits", func() bool { return appointee.isPrimary || appointee.hasEnded })
+		c.require(!appointee.isPrimary, "n6 leads with a log that ends at %+v, and was appointed with %+v", appointee.log.GetState().End, end)
 		c.n6.startProcess()
 		c.runFor(5 * time.Second)
 		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})

@@ -212,9 +212,7 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 	case err != nil:
 		node.halt(now, fmt.Errorf("discard the log from offset %d: %w", f.discardedFrom.Offset, err))
 	case node.getReport(now).End.Position < f.discardedFrom.Position && isAppointed:
-		// A reattachment has cut the log that the witnesses chose, and another node may have the rest.
-		node.halt(now, fmt.Errorf("%s was appointed with a log that ends at offset %d, but only that before offset %d is intact; restart the process, and repeat the override: %w",
-			node.self.Name, f.discardedFrom.Offset, node.log.GetState().End.Offset, wal.ErrDamaged))
+		node.haltShortAppointee(now, f.discardedFrom.Offset)
 	}
 	f.pending = pendingAttach{}
 	node.keeper.DropForeignAges()
@@ -223,6 +221,12 @@ func (f *follower) finishDiscard(now time.Time, intactEnd *ids.Point, err error)
 	if pending.link != nil {
 		node.HandleMessage(now, pending.link, pending.attach)
 	}
+}
+
+// haltShortAppointee follows a reattachment that has cut the log which the witnesses chose. Another node may have the rest.
+func (n *Node) haltShortAppointee(now time.Time, appointedEnd ids.Offset) {
+	n.halt(now, fmt.Errorf("%s was appointed with a log that ends at offset %d, but only that before offset %d is intact; restart the process, and repeat the override: %w",
+		n.self.Name, appointedEnd, n.log.GetState().End.Offset, wal.ErrDamaged))
 }
 
 // fence detaches from a primary that the configuration no longer names. This

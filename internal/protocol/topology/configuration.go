@@ -39,7 +39,8 @@ type Configuration struct {
 	// SwitchoverTarget is the member to which an operator asked the primary to
 	// hand over. Any new term clears it.
 	SwitchoverTarget ids.MemberID `json:"switchover_target,omitempty"`
-	// ForcedEnd, if set, is where the appointee cuts its damaged log before it starts this term.
+	// ForcedEnd is the end of the log that the witnesses chose, below which the appointee does not start this term.
+	// It has a position only if the appointee must first cut its damaged log there. Any other override sets only the offset.
 	ForcedEnd ids.Point `json:"forced_end,omitzero"`
 	// ForcedTerm is the last term that began by an operator's override. Log of
 	// earlier terms that diverges from it is quarantined, even if it was saved.
