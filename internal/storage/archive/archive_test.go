@@ -29,6 +29,8 @@ type fixture struct {
 	log     *wal.Log
 	term    ids.Term
 	task    Task
+	// clockOffset is added to the time of each batch.
+	clockOffset time.Duration
 }
 
 func newFixture(t testing.TB, store Store) *fixture {
@@ -50,7 +52,7 @@ func (f *fixture) appendBatch(kind record.Kind, recordCount int, encoded []byte)
 	state := f.log.GetState()
 	require.NoError(f.t, f.log.Append(record.Seal(encoded, record.Header{
 		PreviousChecksum: state.LastChecksum, RecordCount: recordCount, Term: f.term, Start: state.End, Kind: kind,
-		UnixNano: int64(int(state.End.Offset)+recordCount) * 1e9,
+		UnixNano: int64(int(state.End.Offset)+recordCount)*1e9 + int64(f.clockOffset),
 	}).Bytes))
 }
 

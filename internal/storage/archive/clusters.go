@@ -73,7 +73,7 @@ func chooseSnapshot(ctx context.Context, store Store) (*Snapshot, error) {
 	var descriptions []string
 	for index, s := range candidates {
 		s.Others = slices.Concat(candidates[:index], candidates[index+1:])
-		if slices.ContainsFunc(s.Others, func(other *Snapshot) bool { return !s.supersedes(other) }) {
+		if slices.ContainsFunc(s.Others, func(other *Snapshot) bool { return !s.supersedes(ctx, other) }) {
 			descriptions = append(descriptions, s.Describe())
 			continue
 		}
@@ -86,11 +86,23 @@ func chooseSnapshot(ctx context.Context, store Store) (*Snapshot, error) {
 }
 
 // supersedes reports whether other was restored from s, and was a drill: it added no
-// record, or s went on after the restore and has the later end.
-func (s *Snapshot) supersedes(other *Snapshot) bool {
+// record, or s has saved one since the end of other.
+func (s *Snapshot) supersedes(ctx context.Context, other *Snapshot) bool {
 	fork, isAncestor := other.findInheritedEnd(s)
-	hasOutlived := s.Last.End.Offset > fork.Offset && s.Last.UnixNano > other.Last.UnixNano
-	return isAncestor && s.Last.End.Offset >= fork.Offset && (other.Last.End.Offset <= fork.Offset || hasOutlived)
+	if !isAncestor || s.Last.End.Offset < fork.Offset {
+		return false
+	}
+	return other.Last.End.Offset <= fork.Offset || s.Last.End.Offset > fork.Offset && s.hasRecordAfter(ctx, other.Last.UnixNano)
+}
+
+// hasRecordAfter is false if the store does not show that. Last.UnixNano is no evidence, since a
+// lost cluster that is powered on again ends its segment of old records with a new checkpoint.
+func (s *Snapshot) hasRecordAfter(ctx context.Context, unixNano int64) bool {
+	offset, err := s.FindTime(ctx, unixNano+1)
+	if absent, isAbsent := errors.AsType[*AbsentError](err); isAbsent && absent.Next > 0 {
+		offset, err = absent.Next, nil
+	}
+	return err == nil && offset < s.Last.End.Offset
 }
 
 // findInheritedEnd returns the end of the log that s inherited from ancestor.

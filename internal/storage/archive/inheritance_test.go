@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
@@ -102,5 +103,29 @@ func TestVerifyIgnoresObjectsThatExpireMeanwhile(t *testing.T) {
 		check, err := f.getArchivedLog().Verify(t.Context(), nil, 0, func() bool { return false })
 		require.NoError(t, err)
 		require.Equal(t, trigger+": problems, gaps and segment count", fmt.Sprint(check.Problems, check.Gaps, check.SegmentCount), "[] [] 3")
+	}
+}
+
+func TestLostClusterThatArchivesOldRecordsDoesNotSupersedeItsSuccessor(t *testing.T) {
+	parent, store, uploader := newArchivedFixture(t)
+	entry := record.Entry{RecordCount: 1, Payload: record.Payload{}.AppendRecord(makeContent(10))}
+	parent.appendBatch(record.KindRecords, 1, entry.AppendTo(make([]byte, record.HeaderSize)))
+	child := parent.restore(store, "child")
+	child.appendSegments(2, 2, 10)
+	child.upload(new(Uploader))
+
+	parent.clockOffset = time.Hour
+	parent.appendCheckpoint()
+	parent.upload(uploader)
+	_, err := ReadSnapshot(t.Context(), store, "")
+	require.ErrorContains(t, err, "choose one with --archive-cluster")
+
+	parent.appendSegments(2, 2, 10)
+	parent.upload(uploader)
+	for _, expiredCount := range []int{1, 7} { // The second also expires the first record after the end of child.
+		parent.expireObjects(store, parent.listSegments()[:expiredCount])
+		snapshot, err := ReadSnapshot(t.Context(), store, "")
+		require.NoError(t, err)
+		require.Equal(t, "cluster after it has saved new records", snapshot.GetCluster(), "cluster")
 	}
 }
