@@ -28,8 +28,11 @@ import (
 )
 
 const (
-	// FormatVersion covers the keys and the documents. Every term stores a document, so a build that would miss a kind of key refuses the archive.
-	FormatVersion = 2
+	// FormatVersion covers the keys and the documents.
+	FormatVersion = 3
+	// documentFormatVersion is that of every document but a cancellation. Every term stores one, so a build of an earlier
+	// version refuses the archive. A build that ignores cancellations only misses a second loss in a gap.
+	documentFormatVersion = 2
 	// segmentFormatVersion covers the object of a segment, and settingsFormatVersion the settings file.
 	segmentFormatVersion, settingsFormatVersion = 1, 1
 
@@ -179,7 +182,11 @@ func (a *Archive) CheckIdentity(ctx context.Context) error {
 }
 
 func writeDocument(ctx context.Context, store Store, key string, value any) error {
-	encoded, err := envelope.SealJSON(FormatVersion, value)
+	return writeVersionedDocument(ctx, store, key, documentFormatVersion, value)
+}
+
+func writeVersionedDocument(ctx context.Context, store Store, key string, version uint32, value any) error {
+	encoded, err := envelope.SealJSON(version, value)
 	if err != nil {
 		return err
 	}

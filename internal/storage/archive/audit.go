@@ -154,19 +154,28 @@ func (u *Uploader) storeClaim(ctx context.Context, l *Log, _ Source, task *Task)
 
 // storeGaps also copies the ancestors' gaps if isFirst, since their prefixes may be deleted.
 func (u *Uploader) storeGaps(ctx context.Context, l *Log, isFirst bool) error {
-	gaps, err := l.listGaps(ctx)
+	gaps, cancellations, err := l.listGaps(ctx)
 	if err != nil {
 		return err
 	}
+	for _, gap := range gaps { // A record outlasts shrinkGaps if deletions are denied, or it is an ancestor's.
+		if slices.Contains(u.cancellations, gap.getCancellationName()) {
+			if err := l.cancelGap(ctx, gap); err != nil {
+				return err
+			}
+		}
+	}
+	u.cancellations = slices.Compact(slices.Sorted(slices.Values(append(cancellations, u.cancellations...))))
+	gaps = removeCanceledGaps(gaps, u.cancellations)
 	storedCount := len(gaps)
-	for _, gap := range u.gaps {
+	for _, gap := range removeCanceledGaps(slices.Clone(u.gaps), u.cancellations) {
 		if gap.To.Position > u.start.expired.Position && !slices.ContainsFunc(gaps, func(other Gap) bool { return other.From == gap.From && other.To == gap.To }) {
 			gaps = append(gaps, gap)
 		}
 	}
 	for index, gap := range gaps {
 		if index >= storedCount || isFirst && len(l.archive.Ancestors) > 0 {
-			if err := l.writeGap(ctx, gap); err != nil {
+			if err := l.writeGap(ctx, gap, u.cancellations); err != nil {
 				return err
 			}
 		}

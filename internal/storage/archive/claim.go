@@ -19,6 +19,9 @@ const startNameFormat = "%016x-%016x-%016x-%016x.json"
 
 var gapNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){1,2}(-[0-9a-f]{2})?\.json$`)
 
+// cancellationNamePattern matches the key of a Gap.getCancellationName.
+var cancellationNamePattern = regexp.MustCompile(`^[0-9a-f]{16}(-[0-9a-f]{16}){3}\.canceled\.json$`)
+
 // Claim is the log that an archive should have. It tells log that was given up from log that is lost.
 type Claim struct {
 	// Expired is the end of the log that archive_age has given up.
@@ -95,7 +98,7 @@ func (l *Log) ReadClaim(ctx context.Context) (claim Claim, err error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	claim.Gaps, err = l.listGaps(ctx)
+	claim.Gaps, _, err = l.listGaps(ctx)
 	return claim, err
 }
 
@@ -139,24 +142,40 @@ func (l *Log) findFirstPoint(ctx context.Context) (ids.Point, error) {
 	return ids.Point{}, nil
 }
 
-// listGaps returns the gaps of the branch. Without its record, a gap counts as lost log.
-func (l *Log) listGaps(ctx context.Context) (gaps []Gap, err error) {
+// listGaps returns the gaps of the branch, and the names of all cancellations. Without its record, a gap counts as lost log.
+func (l *Log) listGaps(ctx context.Context) (gaps []Gap, cancellations []string, err error) {
 	for _, owner := range l.listOwners() {
 		directory := getLogDirectory(owner.Cluster, l.id) + "/gaps"
 		for entry, err := range listEntries(ctx, l.archive.store, directory, "") {
 			var gap Gap
-			if err == nil && gapNamePattern.MatchString(strings.TrimPrefix(entry.Key, directory+"/")) {
+			if name := strings.TrimPrefix(entry.Key, directory+"/"); err == nil && gapNamePattern.MatchString(name) {
 				err = readDocument(ctx, l.archive.store, entry.Key, &gap)
+			} else if cancellationNamePattern.MatchString(name) {
+				cancellations = append(cancellations, name)
 			}
 			if err != nil && !isUnreadable(err) {
-				return nil, err
+				return nil, nil, err
 			}
 			if err == nil && gap.To.Position > 0 && gap.To.Offset < owner.End.Offset && l.terms.FindTermBefore(gap.To.Position+1) == gap.Term {
 				gaps = append(gaps, gap)
 			}
 		}
 	}
-	return gaps, nil
+	return removeCanceledGaps(gaps, cancellations), cancellations, nil
+}
+
+func removeCanceledGaps(gaps []Gap, cancellations []string) []Gap {
+	return slices.DeleteFunc(gaps, func(gap Gap) bool { return slices.Contains(cancellations, gap.getCancellationName()) })
+}
+
+// getCancellationName names the document that stands for the deletion of every copy of the record, also of an
+// ancestor's. It has RecordedAt, so that it does not apply to a later release of the same log.
+func (g *Gap) getCancellationName() string {
+	return fmt.Sprintf("%016x-%016x-%016x-%016x.canceled.json", g.To.Offset, g.Term, g.From.Offset, uint64(g.RecordedAt.UnixNano()))
+}
+
+func (l *Log) cancelGap(ctx context.Context, gap Gap) error {
+	return ignoreExisting(writeVersionedDocument(ctx, l.archive.store, l.getDirectory()+"/gaps/"+gap.getCancellationName(), FormatVersion, struct{}{}))
 }
 
 func (g *Gap) getKey(l *Log) string {
@@ -167,13 +186,15 @@ func (g *Gap) getKey(l *Log) string {
 	return name + ".json"
 }
 
-// writeGap uses the first key that has no unreadable object. If there is none, the gap counts as lost log, and uploads go on.
-func (l *Log) writeGap(ctx context.Context, gap Gap) error {
+// writeGap uses the first key that has no unreadable object, and no record in cancellations. If there is none, the gap counts as lost log, and uploads go on.
+func (l *Log) writeGap(ctx context.Context, gap Gap, cancellations []string) error {
 	for gap.CopyNumber = 0; gap.CopyNumber <= maxCopyNumber; gap.CopyNumber++ {
 		if err := writeDocument(ctx, l.archive.store, gap.getKey(l), gap); !errors.Is(err, ErrExists) {
 			return err
 		}
-		if err := readDocument(ctx, l.archive.store, gap.getKey(l), new(Gap)); !isUnreadable(err) {
+		var stored Gap
+		err := readDocument(ctx, l.archive.store, gap.getKey(l), &stored)
+		if isCanceled := err == nil && slices.Contains(cancellations, stored.getCancellationName()); !isCanceled && !isUnreadable(err) {
 			return err
 		}
 	}

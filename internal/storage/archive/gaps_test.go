@@ -2,13 +2,10 @@ package archive
 
 import (
 	"errors"
-	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -83,12 +80,7 @@ func TestObjectThatReturnsIntoAGapIsClaimedAgainWithoutDeletions(t *testing.T) {
 	store, uploader := new(MemoryStore), new(Uploader)
 	f := newFixture(t, store)
 	segments, restoreObject := releaseLostObjects(f, store, uploader)
-	store.Intercept = func(operation, _ string) error {
-		if operation == "delete" {
-			return errors.New("access denied")
-		}
-		return nil
-	}
+	store.Intercept = denyDeletions
 	restoreObject(3)
 	f.audit(uploader)
 	objectCount := len(store.objects)
@@ -96,9 +88,87 @@ func TestObjectThatReturnsIntoAGapIsClaimedAgainWithoutDeletions(t *testing.T) {
 	require.Equal(t, "object count after a further audit", len(store.objects), objectCount)
 	delete(store.objects, segments[3].Key)
 	f.audit(uploader)
-	var err error
-	if missing := uploader.GetExtent().Missing; !slices.Equal(missing, ids.RangeSet{segments[3].GetRange()}) {
-		err = fmt.Errorf("the missing log is %v, expected offset 3", missing)
+	for _, auditor := range []*Uploader{NewUploader(nil), uploader} {
+		f.audit(auditor)
+		requireOffsets(t, "missing log", auditor.GetExtent().Missing, 3, 4)
 	}
-	knownbug.ExpectFailure(t, "A gap that cannot be deleted hides a later loss", `missing log is \[\]`, err)
+	requireClaimedOffsets(f, 0, 2, 3, 4, 5, ids.UnboundedOffset)
+}
+
+func denyDeletions(operation, _ string) error {
+	if operation == "delete" {
+		return errors.New("access denied")
+	}
+	return nil
+}
+
+func requireClaimedOffsets(f *fixture, expected ...ids.Offset) {
+	f.t.Helper()
+	claim, err := f.getArchivedLog().ReadClaim(f.t.Context())
+	require.NoError(f.t, err)
+	requireOffsets(f.t, "the claim in the store", claim.GetRanges(), expected...)
+}
+
+func TestCanceledGapCanBeReleasedAgain(t *testing.T) {
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	segments, restoreObject := releaseLostObjects(f, store, uploader)
+	store.Intercept = denyDeletions
+	for range 2 {
+		f.task.Released = nil
+		for offset := 2; offset < 5; offset++ {
+			restoreObject(offset)
+		}
+		f.audit(uploader)
+		requireClaimedOffsets(f, 0, ids.UnboundedOffset)
+		for _, segment := range segments[2:5] {
+			delete(store.objects, segment.Key)
+		}
+		uploader = NewUploader(nil)
+		f.audit(uploader)
+		requireOffsets(t, "missing log", uploader.GetExtent().Missing, 2, 5)
+
+		f.task.Released = uploader.GetExtent().Missing
+		f.audit(uploader)
+		objectCount := len(store.objects)
+		f.audit(uploader)
+		require.Equal(t, "object count after a further audit", len(store.objects), objectCount)
+		requireOffsets(t, "missing log after the release", uploader.GetExtent().Missing)
+		requireClaimedOffsets(f, 0, 2, 5, ids.UnboundedOffset)
+	}
+}
+
+func TestObjectThatReturnsIntoAnInheritedGapIsClaimedAgain(t *testing.T) {
+	store := new(MemoryStore)
+	parent := newFixture(t, store)
+	_, restoreObject := releaseLostObjects(parent, store, new(Uploader))
+	child, uploader := parent.restore(store, "child"), new(Uploader)
+	child.audit(uploader)
+	restoreObject(3)
+	child.audit(uploader)
+	child.audit(uploader)
+	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool {
+		return strings.Contains(key, "/0000000000000004-") && strings.HasSuffix(key, ".log")
+	})
+	successor := NewUploader(nil)
+	child.audit(successor)
+	requireOffsets(t, "missing log", successor.GetExtent().Missing, 3, 4)
+	requireClaimedOffsets(parent, 0, 2, 5, ids.UnboundedOffset)
+}
+
+func TestInheritedGapOfADamagedObjectOutlivesTheAncestorsPrefix(t *testing.T) {
+	parent, store, uploader := newArchivedFixture(t)
+	parent.release(10)
+	damaged := parent.listSegments()[1]
+	objectFaults["damaged"].apply(store, damaged.Key)
+	require.ErrorIs(t, readAll(t, parent.getArchivedLog(), 2, 4), ErrDamaged)
+	parent.task.StartOffset = 10
+	parent.audit(uploader)
+	requireClaimedOffsets(parent, 0, 2, 4, ids.UnboundedOffset)
+
+	child, childUploader := parent.restore(store, "child"), new(Uploader)
+	child.audit(childUploader)
+	child.audit(childUploader)
+	maps.DeleteFunc(store.objects, func(key string, _ memoryObject) bool { return strings.HasPrefix(key, "cluster/") })
+	requireClaimedOffsets(child, 0, 2, 4, ids.UnboundedOffset)
 }

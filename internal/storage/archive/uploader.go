@@ -76,6 +76,8 @@ type Uploader struct {
 	start      start
 	gaps       []Gap
 	isSurveyed bool
+	// cancellations holds the Gap.getCancellationName of each gap that any uploader has replaced.
+	cancellations []string
 	// branch is the last that was stored.
 	branch branchName
 	// blocked is log that cannot be uploaded until the next audit, and unfinished until then or until the log after it is local.
@@ -188,7 +190,7 @@ func (u *Uploader) recordGaps(ctx context.Context, l *Log, source Source, task *
 
 func (u *Uploader) recordGap(ctx context.Context, l *Log, hole ids.Range, recordedAt time.Time) error {
 	gap := Gap{From: hole.First, To: hole.End, RecordedAt: recordedAt.UTC(), Term: l.terms.FindTermBefore(hole.End.Position + 1)}
-	err := l.writeGap(ctx, gap)
+	err := l.writeGap(ctx, gap, u.cancellations)
 	if err == nil {
 		u.gaps = append(u.gaps, gap)
 	}
@@ -200,6 +202,7 @@ func (u *Uploader) shrinkGaps(ctx context.Context, l *Log, source Source, task *
 	if u.audit.isUrgent { // Until the listing ends, the inventory may have objects that are gone.
 		return nil
 	}
+	canceledCount := len(u.cancellations)
 	for _, gap := range slices.Clone(u.gaps) {
 		filled := u.findFilled(gap)
 		if len(filled) == 0 {
@@ -216,16 +219,19 @@ func (u *Uploader) shrinkGaps(ctx context.Context, l *Log, source Source, task *
 				return err
 			}
 		}
-		if l.archive.store.Delete(ctx, gap.getKey(l)) == nil {
-			u.gaps = slices.DeleteFunc(u.gaps, func(other Gap) bool { return other == gap })
-		}
+		_ = l.archive.store.Delete(ctx, gap.getKey(l)) // storeGaps cancels a record that stays.
+		u.cancellations = append(u.cancellations, gap.getCancellationName())
 	}
-	return nil
+	if len(u.cancellations) == canceledCount {
+		return nil
+	}
+	return u.storeGaps(ctx, l, false)
 }
 
 // findFilled returns the readable log in gap. Each range has a record, so that what remains of gap gets other keys.
+// An inherited object counts only once it is copied, since the markers of its ancestor are not inherited.
 func (u *Uploader) findFilled(gap Gap) ids.RangeSet {
-	filled := gap.getRanges().Intersect(u.getReadable()).Subtract(u.audit.unchecked).SelectRecords()
+	filled := gap.getRanges().Intersect(u.getReadable()).Subtract(u.audit.unchecked).Subtract(u.inherited).SelectRecords()
 	if gap.From.Position == 0 { // The log before the archive's start stays one gap, since any other counts as given up.
 		return slices.DeleteFunc(filled, func(r ids.Range) bool { return r.End.Position < gap.To.Position })
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"path"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -14,4 +15,25 @@ func TestReaderOfVersion1RefusesTheArchive(t *testing.T) {
 	name, err := log.findNewestBranch(t.Context())
 	require.NoError(t, err)
 	require.ErrorContains(t, envelope.ParseJSON(store.objects[name.getKey(log)].content, 1, new(Branch)), "format version is 2")
+}
+
+// A build of version 2 must go on reading the archive in a rolling upgrade.
+func TestOnlyCancellationsHaveVersion3(t *testing.T) {
+	store, uploader := new(MemoryStore), new(Uploader)
+	f := newFixture(t, store)
+	_, restoreObject := releaseLostObjects(f, store, uploader)
+	store.Intercept = denyDeletions
+	restoreObject(3)
+	f.audit(uploader)
+	cancellationCount := 0
+	for key, object := range store.objects {
+		if name := path.Base(key); cancellationNamePattern.MatchString(name) {
+			cancellationCount++
+			require.Equal(t, "whether version 2 opens "+name, gapNamePattern.MatchString(name), false)
+			require.ErrorContains(t, envelope.ParseJSON(object.content, 2, new(struct{})), "format version is 3")
+		} else if path.Ext(name) == ".json" {
+			require.NoError(t, envelope.ParseJSON(object.content, 2, new(struct{})))
+		}
+	}
+	require.Equal(t, "cancellation count", cancellationCount, 1)
 }
