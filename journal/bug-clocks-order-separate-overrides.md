@@ -13,9 +13,7 @@
   The term is now always forced, and such a log ranks last (`witness.TestAdoptionWithoutThePrimaryOutranksTheAbandonedLog`).
 - **Clients:** one that had asked a returning node kept its higher epoch, and found no primary. The node now names its term as abandoned, and a client
   or a status collector that holds it accepts a lower epoch again.
-- **Still open:** a client that reaches no node of that site any more keeps the epoch until it is restarted, or the witnesses pass that epoch
-  (`session.TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable`, expected to fail). It must not accept a lower epoch from whoever answers: a cut-off site that an override
-  abandoned gives the same answers, and would acknowledge appends that are lost. A fix needs a linearizable read of the witnesses for clients, and has not been attempted.
+  One that reaches no node of that site [asks the witnesses](bug-client-keeps-abandoned-epoch.md).
 - **Cost:** changes and failover wait for the operator. A lost site's primary that still runs [stops saving](bug-abandoned-primary-keeps-saving.md) at the first contact.
 - **Test:** `fault.TestSiteThatReturnsWithAnotherOverrideDiscardsNoRecord`, `witness.TestReturningOverrideWithAHigherEpochDoesNotReplaceTheCurrentOne`,
   `witness.TestRestartPassesOverTheDisksOfAnAbandonedOverride`, `session.TestSessionLeavesAnAbandonedTermForALowerOne`.

@@ -115,3 +115,24 @@ func TestOverrideWaivesAWitnessThatStartsToWaitLater(t *testing.T) {
 	_, err := c.GetAdmin().OverrideWitnesses(c.NewContext(), status)
 	c.Must(err)
 }
+
+func TestClientLeavesAnAbandonedOverrideWhoseNodesAreUnreachable(t *testing.T) {
+	t.Parallel()
+	c := startStoppedSites(t)
+	overrideAtSite(c, "east")
+	c.Must(c.Terminate("east"))
+	c.Must(c.SaveImage("quorum"))
+	overrideAtSite(c, "west")
+	c.Must(c.Start("quorum"))
+	c.MustRun("", "policy", "set", "failure_timeout", "2s", "--wait") // A client asks the witnesses after twice this time.
+	c.Must(c.Terminate("quorum"))
+	writer := c.NewClient()
+	_, err := writer.Append(c.NewContext(), []byte("abandoned"))
+	c.Must(err)
+	c.Must(c.Kill("west"))
+	c.Must(c.RestoreImage("quorum"))
+	c.Must(c.Start("main", "east", "quorum"))
+	_, err = writer.Append(c.NewContext(), []byte("current"))
+	c.Must(err)
+	expectEqual(t, "the log", c.MustRun("", "read", "--timeout", "80s"), "east\ncurrent\n")
+}

@@ -119,10 +119,22 @@ func (a *clusterAPI) handleCheck(writer http.ResponseWriter, request *http.Reque
 }
 
 func (a *clusterAPI) handleGetConfiguration(writer http.ResponseWriter, request *http.Request) error {
-	if query := newQuery(request); query.err != nil {
+	query := newQuery(request, "linearizable")
+	isLinearizable := query.getBool("linearizable")
+	if query.err != nil {
 		return query.err
 	}
 	configuration := a.self.GetConfiguration()
+	if isLinearizable {
+		server, isWitness := a.self.(Witness)
+		if !isWitness {
+			return wire.NewError(wire.CodeMalformed, "parameter linearizable requires a witness, but %s is a data node", a.name)
+		}
+		var err error
+		if configuration, err = server.ReadConfiguration(request.Context()); err != nil {
+			return newError(wire.CodeUnavailable, err.Error())
+		}
+	}
 	if configuration == nil {
 		return wire.NewError(wire.CodeUnavailable, "%s knows no configuration yet", a.name)
 	}

@@ -286,6 +286,8 @@ paths:
       tags: [administration]
       x-role: monitor
       x-served-by: [node, witness]
+      parameters:
+        - {name: linearizable, in: query, schema: {type: boolean}, description: Only on a witness. Answer only once a majority has confirmed the configuration.}
       responses:
         "200":
           description: The configuration.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
@@ -20,6 +21,7 @@ type Witness interface {
 	GetStatus() witness.Status
 	GetHistory() []topology.HistoryEntry
 	GetConfiguration() *topology.Configuration
+	ReadConfiguration(context.Context) (*topology.Configuration, error)
 	GetCredentials() *pki.Credentials
 }
 

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/protocol/topology"
@@ -24,6 +26,22 @@ func (s *Session) HandleConfiguration(configuration *topology.Configuration) {
 	now := s.driver.ReadClock()
 	s.cluster.learnLocation(now, new(wire.NewLocation(configuration)))
 	s.reconcile(now)
+}
+
+// MayBeAbandonedBy reports whether configuration has an override that v lacks, and no higher epoch with which to replace v.
+func (v *View) MayBeAbandonedBy(configuration *topology.Configuration) bool {
+	return configuration.Epoch <= v.Epoch && len(v.ForcedTerms) > 0 && !topology.IncludesForcedTerm(v.ForcedTerms, configuration.ForcedTerm)
+}
+
+// HandleLinearizableReads takes one result, or nil, for each of view.Witnesses, from reads that started after view was adopted.
+// It leaves view for a lower epoch only if most of them follow another override. Any fewer could be
+// part of a site that view's override abandoned, whose primary would acknowledge appends that are lost.
+func (s *Session) HandleLinearizableReads(view *View, results []*topology.Configuration) {
+	results = slices.DeleteFunc(slices.Clone(results), func(result *topology.Configuration) bool { return result == nil || !view.MayBeAbandonedBy(result) })
+	if 2*len(results) > len(view.Witnesses) {
+		s.cluster.forgetTerm(view.Term)
+		s.HandleConfiguration(slices.MaxFunc(results, func(a, b *topology.Configuration) int { return cmp.Compare(a.Epoch, b.Epoch) }))
+	}
 }
 
 // askWitness asks the next witness, unless one was asked lately.

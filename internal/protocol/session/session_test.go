@@ -2,11 +2,9 @@ package session
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/producer"
@@ -166,22 +164,33 @@ func TestSessionLeavesAnAbandonedTermForALowerOne(t *testing.T) {
 
 // The node that reported term 90 never answers again, so it cannot report that term as abandoned.
 func TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable(t *testing.T) {
-	f, current := newFixture(t), wire.Endpoint{Name: "current"}
-	f.HandleConnected(f.opened[0])
-	f.HandleLocation(f.opened[0], &wire.Location{Epoch: 90, Term: 90, Members: []wire.MemberLocation{{Endpoint: testEndpoint}, {Endpoint: current}}})
-	f.advanceClock(time.Second)
-	link := f.findLink(current.Name)
-	f.HandleConnected(link)
-	for range 60 {
-		f.HandleConfiguration(&topology.Configuration{
-			Epoch: 50, Term: 50, ForcedTerm: 50, CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: current.Name}},
+	current := wire.Endpoint{Name: "current"}
+	newConfiguration := func(forcedTerm ids.Term) *topology.Configuration {
+		return &topology.Configuration{Epoch: 50, Term: 50, ForcedTerm: forcedTerm, CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: current.Name}}}
+	}
+	separate, rolledBack, forcedTerms := newConfiguration(50), newConfiguration(20), []ids.Term{0, 20, 90}
+	for name, test := range map[string]struct {
+		forcedTerms []ids.Term
+		results     []*topology.Configuration
+		isAbandoned bool
+	}{
+		"a majority follows another override": {forcedTerms, []*topology.Configuration{separate, nil, separate, separate}, true},
+		"half follow another override":        {forcedTerms, []*topology.Configuration{separate, nil, separate, rolledBack}, false},
+		"the witnesses were rolled back":      {forcedTerms, []*topology.Configuration{rolledBack, rolledBack, rolledBack}, false},
+		"the node is of an earlier release":   {nil, []*topology.Configuration{separate, separate, separate}, false},
+	} {
+		f := newFixture(t)
+		f.HandleConnected(f.opened[0])
+		f.HandleLocation(f.opened[0], &wire.Location{
+			Epoch: 90, Term: 90, ForcedTerms: test.forcedTerms, Witnesses: make([]wire.Endpoint, len(test.results)),
+			Members: []wire.MemberLocation{{Endpoint: testEndpoint}, {Endpoint: current}},
 		})
-		f.HandleLocation(link, &wire.Location{Epoch: 50, Term: 50, IsPrimary: true, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: current}}})
 		f.advanceClock(time.Second)
+		link := f.findLink(current.Name)
+		f.HandleConnected(link)
+		f.HandleConfiguration(separate)
+		f.HandleLinearizableReads(f.cluster.GetView(), test.results)
+		f.HandleLocation(link, &wire.Location{Epoch: 50, Term: 50, IsPrimary: true, MaxRecordBytes: 1 << 20, Members: []wire.MemberLocation{{Endpoint: current}}})
+		require.Equal(t, "whether appends go to the primary of term 50 if "+name, f.active == link, test.isAbandoned)
 	}
-	var err error
-	if f.active != link {
-		err = fmt.Errorf("no primary after 60s; the view has term %d", f.cluster.GetView().Term)
-	}
-	knownbug.ExpectFailure(t, "A client can keep the epoch of a returning site that it no longer reaches", "the view has term 90", err)
 }

@@ -35,6 +35,8 @@ type Location struct {
 	IsPrimary bool `json:"is_primary,omitempty"`
 	// IsAbandoned is true if the witnesses follow an override that Term lacks. Only Term is set then.
 	IsAbandoned bool `json:"abandoned,omitempty"`
+	// ForcedTerms is the result of topology.Configuration.ListForcedTerms. Earlier releases omit it.
+	ForcedTerms []ids.Term `json:"forced_terms,omitempty"`
 	// Members starts with the commit set: the primary, then its successors in
 	// order. It is empty if the node knows no configuration.
 	Members   []MemberLocation `json:"members"`
@@ -61,6 +63,7 @@ func NewLocation(configuration *topology.Configuration) Location {
 	location := Location{
 		Epoch:          configuration.Epoch,
 		Term:           configuration.Term,
+		ForcedTerms:    configuration.ListForcedTerms(),
 		MaxRecordBytes: configuration.Policy.MaxRecordBytes,
 		FailureTimeout: configuration.Policy.FailureTimeout,
 	}
