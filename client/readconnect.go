@@ -19,6 +19,8 @@ const (
 	// minReadTimeout is how late a node may be before a Reader tries another.
 	// It grows with each round in which no node served the read.
 	minReadTimeout, maxReadTimeout = time.Second, 10 * time.Second
+	// maxStallTimeout is how long a node waits for a byte of an archived object.
+	maxStallTimeout = 15 * time.Second
 	// minOffsetWait covers a node's wait for ReadRequest.MinOffset or From.
 	minOffsetWait  = 5 * time.Second
 	readRetryDelay = 100 * time.Millisecond
@@ -54,9 +56,9 @@ func (a *readAttempt) getStallTimeout(readTimeout time.Duration) time.Duration {
 	case a.roundCount <= 1:
 		return 0
 	case readTimeout <= 0:
-		return maxReadTimeout
+		return maxStallTimeout
 	default:
-		return min(readTimeout, maxReadTimeout)
+		return min(readTimeout, maxStallTimeout)
 	}
 }
 

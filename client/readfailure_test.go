@@ -193,6 +193,22 @@ func TestSecondRoundGivesASlowStoreTheFullTimeout(t *testing.T) {
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: timeout}), io.EOF, "a")
 }
 
+func TestLongTimeoutCoversTheWaitOfANodeForAnObject(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	var requestCount atomic.Int64
+	f.nodes[0].answerReads(func(read fakeRead) {
+		read.send(wire.Signal(wire.TypeKeepalive))
+		if requestCount.Add(1) == 2 {
+			time.Sleep(maxReadTimeout + time.Second)
+			_ = wire.WriteMessage(read.conn, newReadData(0, 0, "a"))
+		} else if requestCount.Load() > 2 {
+			read.send(newReadData(0, 0, "from a repeated request"))
+		}
+	})
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: time.Minute}), io.EOF, "a")
+}
+
 func TestStreamFromASlowStoreKeepsItsStallTimeout(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t)

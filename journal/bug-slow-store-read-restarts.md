@@ -10,6 +10,6 @@
 
 **Failed attempts.** Keeping it only after a keepalive. After its first message, a node that waits for the store sends heartbeats instead.
 
-**Cost.** Such a stream takes up to 10 s, not 1.5 s, to notice a silent node.
+**Cost.** Such a stream takes up to 15 s, not 1.5 s, to notice a silent node.
 
 **Test.** `client.TestStreamFromASlowStoreKeepsItsStallTimeout`

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -81,10 +82,11 @@ func TestObjectWhoseReadsHangIsNamedAndStoredAgain(t *testing.T) {
 	})
 }
 
-// slowObjectStore delays each read of key by 5 s.
+// slowObjectStore delays each read of key.
 type slowObjectStore struct {
 	Store
-	key string
+	key   string
+	delay time.Duration
 }
 
 func (s slowObjectStore) Read(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
@@ -92,7 +94,7 @@ func (s slowObjectStore) Read(ctx context.Context, key string, offset int64, buf
 		select {
 		case <-ctx.Done():
 			return 0, ctx.Err()
-		case <-time.After(5 * time.Second):
+		case <-time.After(s.delay):
 		}
 	}
 	return s.Store.Read(ctx, key, offset, buffer)
@@ -119,7 +121,7 @@ func TestSlowObjectIsNoSuspect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, store, _ := newArchivedFixture(t)
 		segment, suspects := f.listSegments()[3], make(chan ids.Range, 8)
-		f.archive.store, f.archive.Suspects, f.archive.Stalls = slowObjectStore{store, segment.Key}, suspects, new(Stalls)
+		f.archive.store, f.archive.Suspects, f.archive.Stalls = slowObjectStore{store, segment.Key, 5 * time.Second}, suspects, new(Stalls)
 		_, err := f.archive.verifySegment(t.Context(), &segment)
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -128,5 +130,18 @@ func TestSlowObjectIsNoSuspect(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		time.Sleep(time.Minute)
 		require.Equal(t, "counts of stalled ranges and suspects", []int{len(f.archive.Stalls.ListRanges()), len(suspects)}, []int{0, 0})
+	})
+}
+
+func TestSlowObjectIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, store, _ := newArchivedFixture(t)
+		segment := f.listSegments()[3]
+		readWithDelay := func(delay time.Duration) error {
+			f.archive.store = slowObjectStore{store, segment.Key, delay}
+			return readAll(t, f.getArchivedLog(), segment.Start.Offset, segment.End.Offset)
+		}
+		require.NoError(t, readWithDelay(14*time.Second))
+		knownbug.ExpectFailure(t, "A store that needs 15 s for a byte serves no read", "has not answered for 15s", readWithDelay(16*time.Second))
 	})
 }
