@@ -8,7 +8,7 @@
 
 **Fix.** No flag waives the proof. On the log's timeline, a checkpoint counts only if all of the log's WAL was compared. The postmaster's start time is a new proof, so a database whose slot was dropped attaches without a flag.
 
-**Not fixed.** On a new timeline an equal checkpoint must still count: the restore of an idle database's new backup has nothing else. Marking that seam in the log instead would make every older backup unusable after such a restore. So a copy that wrote records of equal lengths, and then a checkpoint in the same second, can still attach after a promotion.
+**Not fixed.** On a new timeline an equal checkpoint still counted, which is [a bug of its own](bug-equal-checkpoint-admits-copy.md). Marking that seam in the log instead would make every older backup unusable after the restore of an idle database.
 
 **Cost.** A genuine server that has restarted, lacks the slot and has recycled that WAL needs a restore, or a start-over of the log.
 

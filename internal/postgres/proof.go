@@ -31,7 +31,9 @@ const (
 	evidenceComplete
 	// evidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
 	evidenceCheckpoint
-	// evidenceCompleteCheckpoint is both of those.
+	// evidenceBackup is an equal checkpoint and the end of a base backup, which is all that a restore of an idle database may have.
+	evidenceBackup
+	// evidenceCompleteCheckpoint is evidenceComplete with a checkpoint.
 	evidenceCompleteCheckpoint
 	evidenceUnique
 )
@@ -74,16 +76,14 @@ func (a *archive) checkContinuation(ctx context.Context, source *server, shared 
 // No WAL would show the seam between two such servers, so not even AllowFork overrides it.
 // journal/postgres-timelines.md explains what counts as proof.
 func (a *archive) checkIdentity(ctx context.Context, source *server, shared Position, found evidence, last sourceState) error {
-	required := evidenceCompleteCheckpoint
+	isProven := found == evidenceUnique
 	if source.flushed.Timeline > a.last.Timeline {
-		// A promoted or restored server has no slot, and a new backup may hold no commit.
-		if required = evidenceComplete; a.isSuffix {
-			required = evidenceCheckpoint
-		}
-	} else if source.hasMovedFrom(last.Host) {
-		required = evidenceUnique
+		// A promoted or restored server has no slot. If all of the log is equal, no backup precedes a difference.
+		isProven = isProven || found == evidenceBackup || !a.isSuffix && (found == evidenceComplete || found == evidenceCompleteCheckpoint)
+	} else if !source.hasMovedFrom(last.Host) {
+		isProven = found >= evidenceCompleteCheckpoint
 	}
-	if found >= required || source.hasConfirmed(shared) {
+	if isProven || source.hasConfirmed(shared) {
 		return nil
 	}
 	if isSame, err := source.hasStartTime(ctx, last.StartedAt); isSame || err != nil && !isLoginRefused(err) {
@@ -123,6 +123,7 @@ func (s *server) hasConfirmed(shared Position) bool {
 // that no two servers write alike, or where either side has no more.
 func (a *archive) compareWAL(ctx context.Context, source *server, shared Position) (found evidence, err error) {
 	var comparedBytes LSN
+	var hasBackupEnd bool
 	for to, windowBytes := shared.LSN, LSN(minComparedBytes); to > 0; windowBytes = min(4*windowBytes, maxComparedBytes) {
 		from := max(a.getSegmentStart(to-1), (to-1)&^(windowBytes-1))
 		if last := (Position{Timeline: source.history.findOwner(to - 1).timeline, LSN: to - 1}); a.isInFirstSection(last) {
@@ -142,6 +143,8 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		}
 		sent, err := source.readWAL(ctx, from, from+LSN(len(stored)))
 		switch {
+		case hasSQLState(err, stateUndefinedFile) && found == evidenceCheckpoint && hasBackupEnd:
+			return evidenceBackup, nil
 		case hasSQLState(err, stateUndefinedFile):
 			return found, nil
 		case err != nil:
@@ -150,11 +153,14 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 			return evidenceNone, newDivergenceError(shared)
 		}
 		for record := range source.listRecords(from, stored) {
+			if record.recordType.isUnique() {
+				return evidenceUnique, nil
+			}
 			switch record.recordType {
-			case typeCommit, typeCommitWithInfo, typeEndOfRecovery:
-				return evidenceUnique, nil // It holds the time in microseconds.
 			case typeShutdownCheckpoint, typeOnlineCheckpoint:
 				found = evidenceCheckpoint
+			case typeBackupEnd:
+				hasBackupEnd = true
 			}
 		}
 		if comparedBytes += LSN(len(stored)); comparedBytes >= maxComparedBytes {

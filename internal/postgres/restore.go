@@ -137,6 +137,12 @@ func restoreFile(ctx context.Context, logClient *client.Client, options RestoreO
 	// PostgreSQL refuses to open before its target, and reads ahead of it. So such a recovery gets whatever can be read.
 	isTargeted := isArchiveRecovery(directory) && hasRecoveryTarget(directory)
 	err := fetchFile(ctx, options, parsed, path, isTargeted, openArchive)
+	if parsed.isSegment && isRecovering(directory) && (err == nil || errors.Is(err, errOwnSegment)) {
+		// The recovery needs none of that WAL, and a log that was trimmed to the backup has none.
+		if err := restoreProofSegments(ctx, directory, openArchive); err != nil && !errors.Is(err, errReleasedWAL) {
+			options.Report("The WAL before the backup was not restored, so without a later commit this server may be refused with `cannot prove`: %v", err)
+		}
+	}
 	if !parsed.isSegment || !isArchiveRecovery(directory) {
 		return err
 	}

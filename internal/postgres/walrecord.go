@@ -37,6 +37,7 @@ const (
 	typeShutdownCheckpoint recordType = 0x0000
 	typeOnlineCheckpoint   recordType = 0x0010
 	typeSwitch             recordType = 0x0040
+	typeBackupEnd          recordType = 0x0050
 	typeEndOfRecovery      recordType = 0x0090
 	typeCommit             recordType = 0x0100
 	// typeCommitWithInfo has XLOG_XACT_HAS_INFO set.
@@ -49,6 +50,11 @@ const (
 	typeAbortPrepared    recordType = 0x01C0
 	typeCreateTablespace recordType = 0x0500
 )
+
+// isUnique reports whether the record holds the time in microseconds, so that no two servers write it alike.
+func (t recordType) isUnique() bool {
+	return t == typeCommit || t == typeCommitWithInfo || t == typeEndOfRecovery
+}
 
 // recordHeader is the start of a WAL record.
 type recordHeader struct {

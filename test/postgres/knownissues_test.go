@@ -30,13 +30,6 @@ func TestPostgresFenceSeesASettingThatNoCheckHasRead(t *testing.T) {
 	knownbug.ExpectFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
 }
 
-func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nil)
-	_, diverged := f.startDivergedCopy()
-	f.checkRefusalOfPromotedCopy(diverged)
-}
-
 // The copy can replay a later commit of the database, since its own records have the same lengths.
 func TestPostgresRefusesADivergedCopyThatHasReplayedALaterCommit(t *testing.T) {
 	t.Parallel()
@@ -44,18 +37,11 @@ func TestPostgresRefusesADivergedCopyThatHasReplayedALaterCommit(t *testing.T) {
 	_, diverged := f.startDivergedCopy()
 	// The log gets the checkpoint and the commit that the copy would have replayed.
 	diverged.execute("INSERT INTO commits VALUES (2)")
-	f.checkRefusalOfPromotedCopy(diverged)
-}
-
-func (f *fixture) checkRefusalOfPromotedCopy(diverged *server) {
-	f.appendCheckpointOfCopy(diverged)
-	diverged.stop(syscall.SIGINT)
-	f.writeFile("copy/recovery.signal", "")
 	var err error
-	if receiver, _ := f.offerServer(f.startServer("copy", "restore_command=false").awaitWritable()); receiver != nil {
+	if receiver, _ := f.offerServer(f.promoteDivergedCopy(diverged, "false")); receiver != nil {
 		err = errors.New("the log accepted the copy")
 	}
-	knownbug.AllowFailure(f.t, "A diverged copy with an equal checkpoint can attach", "accepted the copy", err)
+	knownbug.AllowFailure(t, "A diverged copy that has replayed a later commit can attach", "accepted the copy", err)
 }
 
 // The outer shell lowers the limit, and the inner one is that of restore_command.

@@ -97,6 +97,23 @@ func (f *fixture) appendCheckpointOfCopy(diverged *server) {
 	require.NoError(f.t, err)
 }
 
+// promoteDivergedCopy gives the log the last checkpoint of diverged, and restarts that on a new timeline.
+func (f *fixture) promoteDivergedCopy(diverged *server, restoreCommand string) *server {
+	f.appendCheckpointOfCopy(diverged)
+	diverged.stop(syscall.SIGINT)
+	f.writeFile("copy/recovery.signal", "")
+	return f.startServer("copy", "restore_command="+restoreCommand).awaitWritable()
+}
+
+func TestPostgresRefusesThePromotionOfACopyWithAnEqualCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	_, diverged := f.startDivergedCopy()
+	if receiver, cause := f.offerServer(f.promoteDivergedCopy(diverged, f.formatRestoreCommand(""))); receiver != nil || !strings.Contains(cause, "cannot prove") {
+		t.Fatalf("the log accepted the copy, or refused it with %q", cause)
+	}
+}
+
 func TestPostgresAllowForkRefusesACopyAtTheDatabasesAddress(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
@@ -254,17 +271,51 @@ func TestPostgresAcceptsTheRestoreOfABackupWithoutALaterCommit(t *testing.T) {
 	f.expectRestoredBackupToAttach(primary, receiver)
 }
 
-// A standby's backup writes no record of its end, so a checkpoint is the only evidence.
+// A standby's backup writes no record of its end, so the segments that restore-wal adds are the only evidence.
 func TestPostgresAcceptsTheRestoreOfAnIdleStandbysBackup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
+	f.expectRestoredBackupToAttach(f.takeIdleStandbyBackup())
+}
+
+func TestPostgresAcceptsAnIdleStandbysBackupAfterARestoreOrAPromotion(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"restore", "promotion"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			primary, receiver := f.takeIdleStandbyBackup("--wal-method=stream")
+			primary.awaitSavedWAL()
+			primary.stop(syscall.SIGINT)
+			var successor *server
+			if method == "promotion" {
+				successor = f.restartStandby("backup", "", "primary_conninfo=")
+				successor.awaitCondition("pg_is_in_recovery()")
+				f.cluster.MustRun("", "postgres", "fence", "--dsn", successor.dsn)
+				successor.execute("SELECT pg_promote()")
+			} else if status, stdout, stderr := f.runRestore("backup", "restored"); status != 0 {
+				t.Fatalf("status %d: %s%s", status, stdout, stderr)
+			} else {
+				successor = f.startServer("restored").awaitWritable()
+			}
+			receiver.stop(syscall.SIGTERM)
+			if receiver, cause := f.offerServer(successor); receiver == nil {
+				t.Fatalf("the log refused the server: %s", cause)
+			}
+			expectCommits(successor, 1)
+		})
+	}
+}
+
+// takeIdleStandbyBackup writes the directory "backup", which starts after the segment of the last commit.
+func (f *fixture) takeIdleStandbyBackup(arguments ...string) (*server, *process) {
 	primary, receiver := f.startPrimary(quietSetting)
 	standby := f.startStandby(primary, "standby", "")
 	primary.execute("INSERT INTO commits VALUES (1)", "SELECT pg_switch_wal()", "CHECKPOINT")
 	standby.awaitCondition("pg_last_wal_replay_lsn() >= '" + primary.getValue("SELECT pg_current_wal_flush_lsn()::text") + "'")
-	standby.takeBackup("backup")
+	standby.takeBackup("backup", arguments...)
 	standby.stop(syscall.SIGQUIT)
-	f.expectRestoredBackupToAttach(primary, receiver)
+	return primary, receiver
 }
 
 // expectRestoredBackupToAttach crashes primary, and offers the recovery of the directory "backup" to the log.
