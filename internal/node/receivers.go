@@ -83,7 +83,9 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 		}
 		return reply
 	}
-	return r.receivers.answerReport(ctx, conn, status)
+	reply := r.receivers.answerReport(ctx, conn, status)
+	reply.StandbyConnectTime = r.host.hub.GetLastConnectTime()
+	return reply
 }
 
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.

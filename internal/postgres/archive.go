@@ -41,6 +41,8 @@ type archive struct {
 	fence                  fence
 	// lastTime is the timestamp of last's record, on the clock of the primary that appended it.
 	lastTime time.Time
+	// lastOffset is the offset of that record.
+	lastOffset client.Offset
 	// tailState is the data of the last kindSourceState after last, or empty.
 	tailState string
 	// isSuffix is true if the archive omits records that the log's primary would have to fetch from another node.
@@ -93,7 +95,8 @@ func (a *archive) readEnd(ctx context.Context) (*archive, error) {
 	if err != nil {
 		return a, err
 	}
-	if a.last, a.lastTime, a.fence, a.tailState = end.last, end.lastTime, end.fence, end.state; a.fence.timeline < a.last.Timeline {
+	a.last, a.lastTime, a.lastOffset = end.last, end.lastTime, end.lastOffset
+	if a.fence, a.tailState = end.fence, end.state; a.fence.timeline < a.last.Timeline {
 		a.fence = fence{} // The receiver moved to a later timeline before the fence was saved.
 	}
 	for a.database = a.last.database; a.last.sectionOffset < a.firstOffset && (!a.isSuffix || a.last.Timeline > 1); {
@@ -214,7 +217,8 @@ func (a *archive) readBackward(ctx context.Context, end client.Offset) (tail, er
 		if !later.isLifted {
 			later.fence, later.isLifted = later.fence.merge(current.fence), current.isLifted
 		}
-		if later.last, later.lastTime, later.state = current.last, current.lastTime, cmp.Or(later.state, current.state); current.last.kind.isWAL() {
+		later.last, later.lastTime, later.lastOffset = current.last, current.lastTime, current.lastOffset
+		if later.state = cmp.Or(later.state, current.state); current.last.kind.isWAL() {
 			return later, nil
 		}
 		end = start
@@ -225,10 +229,11 @@ func (a *archive) readBackward(ctx context.Context, end client.Offset) (tail, er
 // tail is the last chunk of a section in a range of records, if there is one,
 // and the effect of the records after it.
 type tail struct {
-	last     chunk
-	lastTime time.Time
-	fence    fence
-	state    string
+	last       chunk
+	lastTime   time.Time
+	lastOffset client.Offset
+	fence      fence
+	state      string
 	// isLifted is true if no fence before the range counts.
 	isLifted bool
 }
@@ -254,7 +259,7 @@ func (a *archive) readTail(ctx context.Context, start, end client.Offset) (tail,
 			found.state = string(current.data)
 		default:
 			current.data = append(found.last.data[:0], current.data...)
-			found = tail{last: current, lastTime: record.Time}
+			found = tail{last: current, lastTime: record.Time, lastOffset: record.Offset}
 		}
 	}
 	return found, nil

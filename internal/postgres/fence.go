@@ -159,10 +159,14 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		stored.mergeInto(report, isShutDown)
 		a.mergeUnconfirmed(report, stored.Host)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
-		// Without that answer, a shutdown or a node that has run since the last WAL, nothing shows that the log could store each result.
+		// Without that answer, a shutdown or a node that has run since the last WAL or repeated check, nothing shows that the log could store each result.
 		if stored.Host != "" && !isShutDown && !probe.hasAnswer && !slices.Contains(report.CheckedHosts, stored.Host) && primary.UnattachedStartTime.After(a.lastTime) {
-			report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL, "+
-				"and %s does not answer, so its settings may have changed during an outage of the log", stored.Host))
+			if checkTime, err := a.findLastCheckTime(ctx); err != nil {
+				return nil, err
+			} else if primary.UnattachedStartTime.After(checkTime) {
+				report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL and stored check, "+
+					"and %s does not answer, so its settings may have changed during an outage of the log", stored.Host))
+			}
 		}
 		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
 		isAwaitingReport := stored.Host != "" && !isShutDown && !probe.hasAnswer && len(report.ListedHosts) == 0 && queriedAt.Sub(startedAt) < reconnectTimeout

@@ -336,11 +336,12 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	states := make(chan sourceState, 1)
+	states := make(chan checkResult, 1)
 	watcher := &settingsWatcher{
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
 		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), wasLogEmpty: !start.hasPrefix,
+		coveredConnectTime: start.lastTime.UnixMicro(),
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
@@ -369,6 +370,9 @@ func (r *receiver) findStart(ctx context.Context, log receiverLog, source *serve
 	if errors.Is(err, errUnproven) && a.isSuffix {
 		a, err = openArchiveOf(ctx, log, Source{})
 		start, state, err = r.findStartIn(ctx, a, err, source)
+	}
+	if !start.hasPrefix {
+		start.lastTime = primary.NodeTime
 	}
 	if limit := LSN(primary.MaxRecordBytes); err == nil && limit > 0 {
 		if start.pageBytes, start.maxWALBytes = source.pageBytes, limit-headerBytes; limit < headerBytes+source.pageBytes {

@@ -26,10 +26,12 @@ type reportSink interface {
 type reporter struct {
 	sink    reportSink
 	changes chan struct{}
-	// checkRequests is notified when the log's primary replies with a new checkID.
+	// checkRequests is notified when the log's primary replies with a new checkID or standbyConnectTime.
 	checkRequests chan struct{}
 	checkID       atomic.Uint64
-	keepalive     atomic.Pointer[keepaliveReceipt]
+	// standbyConnectTime is the StandbyConnectTime of the latest reply, in Unix microseconds.
+	standbyConnectTime atomic.Int64
+	keepalive          atomic.Pointer[keepaliveReceipt]
 	// serverLSN is the end of the server's WAL, and savedLSN that of the log's.
 	serverLSN, savedLSN atomic.Uint64
 
@@ -100,10 +102,15 @@ func (r *reporter) sendReport(ctx context.Context) (hasOtherReceiver bool) {
 	}
 	// The receiver logs a log that it cannot reach, and `status` shows a report that is missing.
 	other, err := r.sink.ReportReceiver(ctx, status)
-	if err == nil && r.checkID.Swap(other.CheckID) != other.CheckID {
+	if err != nil {
+		return false
+	}
+	connectTime := max(0, other.StandbyConnectTime.UnixMicro())
+	hasNewConnection := r.standbyConnectTime.Swap(connectTime) != connectTime
+	if r.checkID.Swap(other.CheckID) != other.CheckID || hasNewConnection {
 		wait.Notify(r.checkRequests)
 	}
-	return err == nil && other.State == wire.ReceiverStreaming
+	return other.State == wire.ReceiverStreaming
 }
 
 // reportPeriodically runs until ctx ends.

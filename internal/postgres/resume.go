@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 )
@@ -34,6 +35,8 @@ type cursor struct {
 	limit LSN
 	// hasPrefix is true if the log holds the WAL just before next.
 	hasPrefix bool
+	// lastTime is the timestamp of the log's last WAL at the start of the session, or that start if the log had none.
+	lastTime time.Time
 	// fence, if in force, is repeated after each append. A promoted
 	// server may send more WAL of the old timeline, which must stay fenced.
 	fence fence
@@ -97,7 +100,7 @@ func (r *receiver) planResume(ctx context.Context, a *archive, source *server, l
 // continueAt returns the cursor that appends the server's WAL after shared.
 func (a *archive) continueAt(source *server, shared Position) cursor {
 	resumed := newCursor(source, shared.LSN, a.endOffset)
-	resumed.hasPrefix = true
+	resumed.hasPrefix, resumed.lastTime = true, a.lastTime
 	if resumed.next.Timeline == a.last.Timeline {
 		resumed.sectionOffset, resumed.isInSection = a.last.sectionOffset, shared.LSN%a.segmentBytes != 0
 	}

@@ -174,7 +174,15 @@ type settingsWatcher struct {
 	serverEnd LSN
 	// state is the result in the form that the log stores, for which it is sent to states.
 	state  sourceState
-	states chan<- sourceState
+	states chan<- checkResult
+	// coveredConnectTime is the latest standbyConnectTime that the log's last WAL or a repeated state follows.
+	coveredConnectTime int64
+}
+
+// checkResult is the state after a check. If mustRepeat, the log stores it even if it is unchanged; see findLastCheckTime.
+type checkResult struct {
+	state      sourceState
+	mustRepeat bool
 }
 
 // watchSettings checks the server periodically and at the log's request, until applySettings fails, the slot
@@ -182,7 +190,7 @@ type settingsWatcher struct {
 func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 	interval := w.getCheckInterval()
 	for isFirst := true; ; isFirst = false {
-		checkID := w.reports.checkID.Load()
+		checkID, connectTime := w.reports.checkID.Load(), w.reports.standbyConnectTime.Load()
 		err := w.readServer(ctx, !isFirst)
 		switch {
 		case ctx.Err() != nil:
@@ -191,8 +199,11 @@ func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 			w.invalidatedAt = w.address
 			return err
 		}
-		delay := interval
-		if isConclusive := w.recordOutcome(err); !isConclusive || !w.publishResult(ctx, checkID) {
+		delay, mustRepeat := interval, err == nil && connectTime > w.coveredConnectTime
+		if mustRepeat {
+			w.coveredConnectTime = connectTime
+		}
+		if isConclusive := w.recordOutcome(err); !isConclusive || !w.publishResult(ctx, checkID, mustRepeat) {
 			delay = min(interval, asyncSettingsInterval)
 		}
 		if err := w.applySettings(w.current); err != nil {
@@ -244,7 +255,7 @@ func mayBeCrash(err error) bool {
 }
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
-func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (isSettled bool) {
+func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64, mustRepeat bool) (isSettled bool) {
 	exceptions, unverifiedReason := slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions), ""
 	if !w.isVerified {
 		exceptions = append(exceptions, wire.AsyncException{Name: unverifiedException, Reason: describeProblem(fmt.Errorf("the receiver cannot check that commits wait for the log; "+
@@ -266,7 +277,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64) (is
 	}
 	exceptions = slices.DeleteFunc(exceptions, func(exception wire.AsyncException) bool { return exception.Name == commitLevelMarker })
 	select {
-	case w.states <- w.state:
+	case w.states <- checkResult{w.state, mustRepeat}:
 	case <-ctx.Done():
 	}
 	w.reports.updateStatus(func(status *wire.ReceiverStatus) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -85,6 +86,33 @@ func (a *archive) readSourceState(ctx context.Context) (state sourceState, secti
 		state, err = parseSourceState(cmp.Or(a.tailState, sectionState))
 	}
 	return state, sectionState, err
+}
+
+// findLastCheckTime returns the latest timestamp at which the log has stored something for a streaming receiver: its last WAL, or
+// two equal states in a row. Only such a receiver appends those, after a successful check that follows a new connection to a standby.
+func (a *archive) findLastCheckTime(ctx context.Context) (time.Time, error) {
+	checkTime, start := a.lastTime, a.lastOffset+1
+	if start >= a.endOffset {
+		return checkTime, nil
+	}
+	reader := a.newProbeReader(start, a.endOffset)
+	defer reader.Close()
+	var previousState string
+	for range a.endOffset - start {
+		record, err := reader.Next(ctx)
+		if err != nil {
+			return time.Time{}, err
+		}
+		var state string
+		if current, err := parseChunk(record); err == nil && current.kind == kindSourceState {
+			state = string(current.data)
+		}
+		if state != "" && state == previousState {
+			checkTime = record.Time
+		}
+		previousState = state
+	}
+	return checkTime, nil
 }
 
 // findSourceState returns the state at the start of the section of position, or zero if the log lacks it.

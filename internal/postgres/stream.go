@@ -80,7 +80,7 @@ type stream struct {
 
 // streamWAL returns nil when the server has sent all WAL up to the cursor's limit, or stops. After a
 // logError, source.conn is open again if the server has confirmed the end of the stream.
-func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor, states <-chan sourceState) error {
+func (r *receiver) streamWAL(ctx context.Context, source *server, start cursor, states <-chan checkResult) error {
 	// A PgConn cannot read and write concurrently, but its socket can.
 	hijacked, err := source.conn.Hijack()
 	if err != nil {
@@ -242,17 +242,21 @@ func (s *stream) appendRecords(records ...[]byte) {
 	}
 }
 
-// storeStates appends each state that differs from the log's, until ctx ends.
-func (s *stream) storeStates(ctx context.Context, states <-chan sourceState) {
+// storeStates appends each state that differs from the log's or must be repeated, until ctx ends.
+func (s *stream) storeStates(ctx context.Context, states <-chan checkResult) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case state := <-states:
+		case result := <-states:
 			s.appendMutex.Lock()
-			if s.state = state.encodeJSON(); s.state != s.storedState && s.hasPrefix && !s.isClosed {
-				s.storedState, s.offset = s.state, s.offset+1
-				s.appendRecords(s.encodeState())
+			if s.state = result.state.encodeJSON(); (s.state != s.storedState || result.mustRepeat) && s.hasPrefix && !s.isClosed {
+				records := [][]byte{s.encodeState()}
+				if result.mustRepeat {
+					records = append(records, records[0])
+				}
+				s.storedState, s.offset = s.state, s.offset+client.Offset(len(records))
+				s.appendRecords(records...)
 			}
 			s.appendMutex.Unlock()
 		}

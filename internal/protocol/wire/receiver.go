@@ -112,6 +112,8 @@ type ReceiverStatus struct {
 	MaxRecordBytes    int64      `json:"max_record_bytes,omitempty"`
 	// UnattachedStartTime is when the node started, unless a receiver has reported a stream to it since.
 	UnattachedStartTime time.Time `json:"unattached_start_time,omitzero"`
+	// StandbyConnectTime, in the reply to a report, is when the node last connected to a standby, which may have restarted.
+	StandbyConnectTime time.Time `json:"standby_connect_time,omitzero"`
 	// TermStartTime is when the node learned of its term, on its clock. Earlier records may have another node's timestamps.
 	TermStartTime time.Time `json:"term_start_time,omitzero"`
 	// TermStartOffset is the saved offset that it knew then.
