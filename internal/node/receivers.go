@@ -120,30 +120,38 @@ func (g *receiverRegistry) answerQuery(ctx context.Context, pendingCheckID uint6
 		changed, statuses := g.changed.Subscribe(), g.listStatuses()
 		streaming := wire.FindReceiver(statuses, wire.ReceiverStreaming)
 		if streaming == nil {
-			merged := new(wire.ReceiverStatus)
-			for _, status := range statuses {
-				if len(merged.Exceptions) == 0 {
-					merged.Exceptions = status.Exceptions
-				}
-				merged.ListedHosts = append(merged.ListedHosts, status.ListedHosts...)
-				merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
-				merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
-				merged.UnconfirmedServers = append(merged.UnconfirmedServers, status.UnconfirmedServers...)
-				merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
-				merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
-			}
-			return merged
+			return mergeReports(statuses)
 		}
 		if streaming.CheckID == g.checkID.Load() {
 			return streaming
 		} else if !wait.Receive(ctx, changed) {
-			streaming.CheckID = 0
+			streaming.CheckID, streaming.UnconfirmedServers = 0, mergeReports(statuses).UnconfirmedServers
 			if checkID := g.checkID.Load(); streaming.KeepaliveCheckID == checkID {
 				streaming.State, streaming.CheckID = wire.ReceiverQuery, checkID
 			}
 			return streaming
 		}
 	}
+}
+
+// mergeReports returns all that receivers which do not stream know of the database.
+func mergeReports(statuses []wire.ReceiverStatus) *wire.ReceiverStatus {
+	merged := new(wire.ReceiverStatus)
+	for _, status := range statuses {
+		for _, exception := range status.Exceptions {
+			if !slices.ContainsFunc(merged.Exceptions, func(other wire.AsyncException) bool { return other.Name == exception.Name }) {
+				merged.Exceptions = append(merged.Exceptions, exception)
+			}
+		}
+		merged.ListedHosts = append(merged.ListedHosts, status.ListedHosts...)
+		merged.StoppingHosts = append(merged.StoppingHosts, status.StoppingHosts...)
+		merged.CheckedHosts = append(merged.CheckedHosts, status.CheckedHosts...)
+		merged.UnconfirmedServers = append(merged.UnconfirmedServers, status.UnconfirmedServers...)
+		merged.UnverifiedReason = cmp.Or(merged.UnverifiedReason, status.UnverifiedReason)
+		merged.AcceptedNames, merged.RefusingHosts = append(merged.AcceptedNames, status.AcceptedNames...), append(merged.RefusingHosts, status.RefusingHosts...)
+	}
+	merged.Exceptions = wire.BoundExceptions(merged.Exceptions)
+	return merged
 }
 
 // serveReceiver takes the reports of a receiver in another process.

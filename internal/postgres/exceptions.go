@@ -234,12 +234,3 @@ func addException(report *wire.ReceiverStatus, added wire.AsyncException) {
 		report.Exceptions = append(report.Exceptions, added)
 	}
 }
-
-// boundExceptions makes exceptions fit in a report. What replaces the excess has no name, so it cannot be accepted.
-func boundExceptions(exceptions []wire.AsyncException) []wire.AsyncException {
-	const keptCount = wire.MaxAsyncExceptions - 1
-	if len(exceptions) <= wire.MaxAsyncExceptions {
-		return exceptions
-	}
-	return append(exceptions[:keptCount], wire.AsyncException{Reason: fmt.Sprintf("there are %d more exceptions", len(exceptions)-keptCount)})
-}

@@ -157,7 +157,7 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			return nil, fmt.Errorf("save the check of the old primary: %w", err)
 		}
 		stored.mergeInto(report, isShutDown)
-		a.mergeUnconfirmed(report, stored.Host)
+		a.mergeUnconfirmed(report, stored)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
 		// Without that answer, a shutdown or a node that has run since the last WAL or repeated check, nothing shows that the log could store each result.
 		if stored.Host != "" && !isShutDown && !probe.hasAnswer && !slices.Contains(report.CheckedHosts, stored.Host) && primary.UnattachedStartTime.After(a.lastTime) {

@@ -21,7 +21,9 @@ type observedExceptions struct {
 	timeline Timeline
 	// unconfirmedHost is the server's address, unless a session has accepted it as the log's source.
 	unconfirmedHost string
-	names           []string
+	// startedAt is the StartedAt of the server at unconfirmedHost, or empty.
+	startedAt string
+	names     []string
 }
 
 // noteObserved keeps exceptions of source for storeObserved, and reports them meanwhile.
@@ -31,6 +33,8 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 	}
 	if source.isAccepted || r.streamedHost == identifyHost(source.host) {
 		r.observed.unconfirmedHost = ""
+	} else if r.observed.unconfirmedHost == identifyHost(source.host) {
+		r.observed.startedAt = cmp.Or(r.observed.startedAt, source.startedAt)
 	}
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.Exceptions = slices.Clone(status.Exceptions) // A report in flight shares the previous slice.
@@ -42,7 +46,7 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 				}
 			}
 		}
-		status.Exceptions, status.UnconfirmedServers = boundExceptions(status.Exceptions), r.observed.listUnconfirmedServers()
+		status.Exceptions, status.UnconfirmedServers = wire.BoundExceptions(status.Exceptions), r.observed.listUnconfirmedServers()
 	})
 }
 
@@ -58,7 +62,7 @@ func (o observedExceptions) listUnconfirmedServers() []wire.UnconfirmedServer {
 	for _, name := range o.names {
 		exceptions = append(exceptions, newObservedException(name))
 	}
-	return []wire.UnconfirmedServer{{Host: o.unconfirmedHost, SystemID: uint64(o.systemID), Timeline: uint32(o.timeline), Exceptions: boundExceptions(exceptions)}}
+	return []wire.UnconfirmedServer{{Host: o.unconfirmedHost, StartedAt: o.startedAt, SystemID: uint64(o.systemID), Timeline: uint32(o.timeline), Exceptions: wire.BoundExceptions(exceptions)}}
 }
 
 // clearObserved must follow the append of storeObserved, since a fence reads the report before the stored state.
@@ -67,10 +71,10 @@ func (r *receiver) clearObserved() {
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) { status.UnconfirmedServers = nil })
 }
 
-// mergeUnconfirmed adds to report the exceptions that storeObserved is about to store. sourceHost is the Host of the log's state.
-func (a *archive) mergeUnconfirmed(report *wire.ReceiverStatus, sourceHost string) {
+// mergeUnconfirmed adds to report the exceptions that storeObserved is about to store. stored is the log's state.
+func (a *archive) mergeUnconfirmed(report *wire.ReceiverStatus, stored sourceState) {
 	for _, unconfirmed := range report.UnconfirmedServers {
-		if SystemID(unconfirmed.SystemID) == a.systemID && Timeline(unconfirmed.Timeline) == a.last.Timeline && unconfirmed.Host == sourceHost {
+		if SystemID(unconfirmed.SystemID) == a.systemID && Timeline(unconfirmed.Timeline) == a.last.Timeline && stored.isOfServer(unconfirmed.Host, unconfirmed.StartedAt) {
 			for _, exception := range unconfirmed.Exceptions {
 				addException(report, exception)
 			}
@@ -98,6 +102,9 @@ func (r *receiver) awaitLog(ctx context.Context, source *server) error {
 			exceptions, err = source.readAllExceptions(checkCtx, r.options.ApplicationName, source.host.User) // What it has read counts.
 		}
 		cancelCheck()
+		if len(exceptions) > 0 && source.startedAt == "" {
+			source.startedAt, _ = source.queryValue(ctx, startTimeQuery) // Without it, only the address identifies the server.
+		}
 		for _, exception := range exceptions {
 			if exception.Name != commitLevelMarker && !slices.Contains(r.observed.names, exception.Name) && !slices.Contains(r.options.AcceptedNames, exception.Name) {
 				r.options.Logger.Error("commits are not protected while the log is unreachable", "error", exception.Reason)
@@ -130,7 +137,7 @@ func (r *receiver) storeObserved(ctx context.Context) error {
 		return err
 	}
 	state, _, err := a.readSourceState(ctx)
-	if err == nil && a.systemID == r.observed.systemID && a.last.Timeline == r.observed.timeline && cmp.Or(r.observed.unconfirmedHost, state.Host) == state.Host {
+	if err == nil && a.systemID == r.observed.systemID && a.last.Timeline == r.observed.timeline && state.isOfServer(cmp.Or(r.observed.unconfirmedHost, state.Host), r.observed.startedAt) {
 		err = a.storeExceptions(ctx, log, &state, r.observed.names)
 	}
 	if err == nil {

@@ -102,7 +102,7 @@ func (p *primaryProbe) storeResult(ctx context.Context, log receiverLog, a *arch
 		return nil
 	}
 	var names []string
-	for _, exception := range boundExceptions(slices.Clone(p.exceptions)) {
+	for _, exception := range wire.BoundExceptions(slices.Clone(p.exceptions)) {
 		names = append(names, exception.Name)
 	}
 	return a.storeExceptions(ctx, log, state, names)

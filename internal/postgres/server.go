@@ -34,6 +34,8 @@ type server struct {
 	listedHosts []string
 	isAccepted  bool
 	hasSlot     bool
+	// startedAt is the StartedAt of sourceState, if awaitLog has read it.
+	startedAt string
 	// slotStart is the oldest WAL that the slot retains, or 0 if it retains none.
 	slotStart LSN
 	// maxClockOffset bounds how far the server's clock is ahead of this host's. readWAL sets it.

@@ -270,7 +270,7 @@ func (w *settingsWatcher) publishResult(ctx context.Context, checkID uint64, mus
 		unverifiedReason = exceptions[index].Reason
 		exceptions = slices.Delete(exceptions, index, index+1)
 	}
-	exceptions = boundExceptions(exceptions)
+	exceptions = wire.BoundExceptions(exceptions)
 	w.state.ExceptionNames, w.state.IsUnverified = nil, unverifiedReason != ""
 	for _, exception := range exceptions {
 		w.state.ExceptionNames = append(w.state.ExceptionNames, exception.Name)

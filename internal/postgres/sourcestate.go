@@ -49,6 +49,11 @@ func (s sourceState) encodeJSON() string {
 	return string(encoded)
 }
 
+// isOfServer reports whether the state describes the server at host, whose StartedAt is startedAt or unknown.
+func (s sourceState) isOfServer(host, startedAt string) bool {
+	return host == s.Host || startedAt != "" && startedAt == s.StartedAt
+}
+
 // mergeInto adds the result of the check to a report. isShutDown is true if the log ends with the server's
 // shutdown, which refuses every check but leaves no commit unsaved.
 func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {

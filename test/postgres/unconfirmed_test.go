@@ -62,6 +62,27 @@ func TestPostgresFenceCountsAnUnstoredExceptionOnlyOfTheSource(t *testing.T) {
 	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
 }
 
+func TestPostgresFenceSeesAnExceptionOfASpareWithAnotherAddress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	receiver.stop(syscall.SIGKILL)
+	var names []string
+	for _, member := range f.cluster.GetStatus().Members {
+		names = append(names, member.Name)
+	}
+	f.cluster.Must(f.cluster.Pause(names...))
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	spare := f.startReceiver(&server{dsn: "postgres://postgres@" + startProxy(t, primary.getAddress()).address + "?sslmode=disable"})
+	spare.awaitOutput("commits are not protected while the log is unreachable")
+	primary.stop(syscall.SIGQUIT)
+	f.cluster.Must(f.cluster.Resume(names...))
+	f.awaitStoredText(`"exceptions":["server"`)
+	f.expectStatus(3, "--accept-async 'server'", "", "postgres", "fence")
+}
+
 func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -60,6 +61,8 @@ type UnconfirmedServer struct {
 	SystemID   uint64           `json:"system_id,string"`
 	Timeline   uint32           `json:"timeline"`
 	Exceptions []AsyncException `json:"exceptions"`
+	// StartedAt, if known, is when its postmaster started, which identifies it at any address.
+	StartedAt string `json:"started_at,omitempty"`
 }
 
 // ReceiverStatus is a receiver's report to a node, which answers with the report of another
@@ -126,6 +129,15 @@ type ReceiverStatus struct {
 // ListUnaccepted returns the exceptions that are not in AcceptedNames.
 func (r *ReceiverStatus) ListUnaccepted() []AsyncException {
 	return slices.DeleteFunc(slices.Clone(r.Exceptions), func(exception AsyncException) bool { return slices.Contains(r.AcceptedNames, exception.Name) })
+}
+
+// BoundExceptions makes exceptions fit in a report. What replaces the excess has no name, so it cannot be accepted.
+func BoundExceptions(exceptions []AsyncException) []AsyncException {
+	const keptCount = MaxAsyncExceptions - 1
+	if len(exceptions) <= MaxAsyncExceptions {
+		return exceptions
+	}
+	return append(exceptions[:keptCount], AsyncException{Reason: fmt.Sprintf("there are %d more exceptions", len(exceptions)-keptCount)})
 }
 
 // DescribeExceptions joins their reasons.
