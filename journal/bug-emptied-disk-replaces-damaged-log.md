@@ -20,8 +20,6 @@ Requiring an empty log missed a node that was reinstalled from a restored cluste
 
 **Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
 
-**Still open.** A disk that returns with an older copy, or that loses `log/` but keeps `node.json`, does not get the flag. Beside a damaged log, only the known saved offset detects it.
-An older copy reports what an intact disk with a shorter log would. Waiting beside every restarted log would stop a cluster whose only fault is damage to unsaved log.
-`sim.TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks` is marked.
+A disk that returns with an older copy does not get the flag. [A later fix](bug-older-disk-replaces-damaged-log.md) covers that.
 
 **Test.** `sim.TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember`, `topology.TestEmptiedDisksDoNotReplaceADamagedLog` and `replication.TestNodeWithOnlyTheInheritedLogReportsALostLog`.

@@ -104,7 +104,7 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 		s.recordDemotion(next)
 	}
 	if next.ForcedTerm != previous.configuration.ForcedTerm {
-		s.recordOverride(change.Kind)
+		s.recordOverride(change)
 	}
 	s.checkCommitSet()
 	s.onMilestone()
@@ -112,8 +112,8 @@ func (s *simulation) recordEpoch(entry topology.HistoryEntry) {
 
 // recordOverride starts a timeline, unless the override has no cause to lose
 // anything: trust_disks is safe while the disks are in fact trustworthy.
-func (s *simulation) recordOverride(kind topology.Kind) {
-	if !kind.IsOverride() || kind == topology.KindTrustDisks && !s.hasLostDisk {
+func (s *simulation) recordOverride(change topology.Change) {
+	if !change.Kind.IsOverride() || change.Kind == topology.KindTrustDisks && (!s.hasLostDisk || change.Reason == reasonUnsavedDamage) {
 		return
 	}
 	s.hasLostDisk, s.lastSavedCall = true, nil

@@ -95,6 +95,7 @@ func (s *simulation) superviseCluster() {
 	}
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
+	s.confirmUnsavedDamage()
 	s.releaseArchiveHold()
 	for _, h := range s.listMemberHosts(newest) {
 		if n := h.getNode(); n != nil && n.isReadable && len(s.ledger.lost) > 0 && h.hasFlippedBit() {
@@ -120,6 +121,23 @@ func (s *simulation) repeatOverride(target *host) {
 	isUnfinished := len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil
 	if isUnfinished && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--allow-data-loss") {
 		s.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getNewest().Epoch})
+	}
+}
+
+// reasonUnsavedDamage marks a trust_disks that must lose nothing, whatever the other disks have lost.
+const reasonUnsavedDamage = "an intact disk has every saved record"
+
+// confirmUnsavedDamage ends the wait beside a damaged log that is longer than an intact one with every saved record.
+func (s *simulation) confirmUnsavedDamage() {
+	newest := s.getNewest()
+	hasMember := func(predicate func(*host) bool) bool {
+		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
+	}
+	for _, h := range s.listHosts(kindWitness) {
+		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, "is beyond every intact log") && hasMember((*host).hasFlippedBit) && hasMember(s.isDiskIntact) {
+			s.count("damaged log needed trust_disks")
+			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonUnsavedDamage})
+		}
 	}
 }
 

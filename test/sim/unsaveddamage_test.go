@@ -2,12 +2,10 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -43,8 +41,12 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 		}
 		applyToEach(members, (*host).killProcess)
 		c.n1.damageEachCopy(flushed[2].Bytes[:16])
+		term := c.getNewest().Term
 		applyToEach(members, (*host).startProcess)
-		c.waitForNewTerm()
+		c.waitFor("a new term has begun", func() bool {
+			c.confirmUnsavedDamage()
+			return c.getNewest().Term > term
+		})
 		c.waitForWrites()
 		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(flushed[1]), "the new primary lacks the intact log before %+v", flushed[1].End())
 	})
@@ -86,36 +88,29 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 }
 
 func TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks(t *testing.T) {
-	if testing.Short() {
-		t.Skip("short mode is for the race detector, and a scenario runs on one goroutine")
-	}
-	t.Parallel()
-	runSeeds(t, func(seed uint64) *violation {
-		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
-		var err error
-		if failure := c.catchViolation(func() {
-			c.start(func(p *parameters) {
-				useSteadyLoad(p)
-				useLargeSegments(p)
-				forbidRemoteSync(p)
-			})
-			rolledBack := []*host{c.n1, c.sync2}
-			applyToEach(c.witnesses, (*host).killProcess)
-			c.runFor(200 * time.Millisecond)
-			applyToEach(rolledBack, (*host).saveImage)
-			c.waitForWrites()
-			damaged := c.getNewestTimeline().getTip()
-			c.waitForWrites()
-			c.waitForWrites()
-			applyToEach(c.listHosts(kindNode), (*host).killProcess)
-			c.sync1.damageEachCopy(damaged.Bytes[:16])
-			applyToEach(rolledBack, func(h *host) { h.restoreImage(0) })
-			applyToEach(append([]*host{c.n1, c.sync1, c.sync2}, c.witnesses...), (*host).startProcess)
-			c.runFor(5 * time.Second)
-		}); failure != nil {
-			err = fmt.Errorf("seed %d: %w", seed, failure)
-		}
-		knownbug.ExpectFailure(t, "An older copy of a disk can replace a damaged log", "without the saved batch|truncated saved records", err)
-		return nil
+	runScenario(t, func(p *parameters) {
+		useSteadyLoad(p)
+		useLargeSegments(p)
+		forbidRemoteSync(p)
+	}, func(c *scenario) {
+		rolledBack := []*host{c.n1, c.sync2}
+		applyToEach(c.witnesses, (*host).killProcess)
+		c.runFor(200 * time.Millisecond)
+		applyToEach(rolledBack, (*host).saveImage)
+		c.waitForWrites()
+		damaged := c.getNewestTimeline().getTip()
+		c.waitForWrites()
+		c.waitForWrites()
+		saved, term := c.getNewestTimeline().getTip(), c.getNewest().Term
+		c.waitFor("n4 has flushed the saved log", func() bool { return c.n4.disk.durable.hasPrefix(saved) })
+		applyToEach(c.listHosts(kindNode), (*host).killProcess)
+		c.sync1.damageEachCopy(damaged.Bytes[:16])
+		applyToEach(rolledBack, func(h *host) { h.restoreImage(0) })
+		applyToEach(append([]*host{c.n1, c.sync1, c.sync2}, c.witnesses...), (*host).startProcess)
+		c.runFor(5 * time.Second)
+		c.requireTerm(term)
+		c.n4.startProcess()
+		c.waitForWrites()
+		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(saved), "the primary lacks the saved log before %+v", saved.End())
 	})
 }

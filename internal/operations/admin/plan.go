@@ -307,9 +307,12 @@ func (p planner) describeOverride() {
 		p.addRisk("at least %d saved records are lost: offset %d was saved, and the log of %s ends at offset %d",
 			evidence.KnownSavedOffset-evidence.EndOffset, evidence.KnownSavedOffset, evidence.Appointee, evidence.EndOffset)
 	}
-	if p.change.Kind == topology.KindTrustDisks {
+	switch {
+	case p.change.Kind == topology.KindTrustDisks && p.next.ForcedEnd.Position > 0:
+		p.addRisk("the log of %s is cut at its damage; if the other disks were restored from older images, records saved from offset %d on are lost", evidence.Appointee, evidence.EndOffset)
+	case p.change.Kind == topology.KindTrustDisks:
 		p.addRisk("if the disk of %s was restored from an older image, records saved from offset %d on are lost", evidence.Appointee, evidence.EndOffset)
-	} else {
+	default:
 		p.addRisk("any record saved from offset %d on is lost, and its offset is used again", evidence.EndOffset)
 	}
 	if warning := cmp.Or(describeLivePrimary(p.status), describeSilentPrimary(p.status)); warning != "" {

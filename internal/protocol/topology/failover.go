@@ -128,6 +128,7 @@ func appointBestLog(c *Configuration, change Change) error {
 // KindAllowDataLoss takes any other damaged log too, rather than give up its intact records.
 // If the last segment of that cannot be repaired, the result ends before the damage. The other kinds
 // take such a part only if it is better than an undamaged log that could itself be appointed.
+// KindRecover gives up no record of a damaged log, unless a process of the commit set still runs.
 func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, error) {
 	var best *Report
 	var missing []string
@@ -185,7 +186,27 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
 			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(skipped[0].Process.Member))
 	}
+	if longer := c.findLongerLog(best, skipped); longer != nil && kind == KindRecover {
+		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log (offset %d, term %d), which could be older copies of their disks; "+
+			"start a node that can repair it, or run `epochlog failover --trust-disks` if no disk was restored from an image",
+			c.getMemberName(longer.Process.Member), longer.End.Offset, longer.LastTerm, best.End.Offset, best.LastTerm)
+	}
 	return best, nil
+}
+
+// findLongerLog returns one of the damaged logs that may have saved records which best lacks, or nil.
+// Only a process of the commit set proves that they were unsaved: a restarted one may have an older copy of its disk.
+func (c *Configuration) findLongerLog(best *Report, damaged []*Report) *Report {
+	for _, report := range damaged {
+		if !c.hasSavedLog(best) && cmp.Or(cmp.Compare(report.LastTerm, best.LastTerm), cmp.Compare(report.End.Offset, best.End.Offset)) > 0 {
+			return report
+		}
+	}
+	return nil
+}
+
+func (c *Configuration) hasSavedLog(report *Report) bool {
+	return slices.Contains(c.CommitSet, report.Process) && !report.isCut()
 }
 
 // cutAtDamage returns the report of the log up to IntactEnd.
@@ -236,9 +257,8 @@ func (c *Configuration) listAppointmentCandidates(kind Kind) []ids.MemberID {
 // KindAllowDataLoss prefers an abandoned log to an empty one. For the other kinds, its length could hide a loss.
 func (c *Configuration) compareReports(kind Kind, left, right *Report) int {
 	isPreferredToEmpty := func(report *Report) bool { return kind == KindAllowDataLoss && report.End.Position > 0 }
-	hasSavedLog := func(report *Report) bool { return slices.Contains(c.CommitSet, report.Process) && !report.isCut() }
 	return cmp.Or(
-		compareBools(hasSavedLog(left), hasSavedLog(right)),
+		compareBools(c.hasSavedLog(left), c.hasSavedLog(right)),
 		compareBools(isPreferredToEmpty(left), isPreferredToEmpty(right)),
 		compareBools(c.KeepsSavedLogOf(left.LastTerm), c.KeepsSavedLogOf(right.LastTerm)),
 		cmp.Compare(left.LastTerm, right.LastTerm),

@@ -12,7 +12,7 @@ func TestLogIsCutAtItsDamageOnlyIfThatLosesNoSavedRecord(t *testing.T) {
 		// Member 2 has log up to offset 120, and damage from 60 to 110. Members 1 and 3 have restarted, and end at otherEnd.
 		isStillRunning  bool
 		otherEnd, saved ids.Offset
-		// expected is for KindRecover and KindTrustDisks.
+		// expected is for KindTrustDisks. KindRecover refuses, since the others may be older copies.
 		expected, expectedWithLoss ids.MemberID
 	}{
 		"the others are shorter":                     {false, 50, 40, 2, 2},
@@ -30,7 +30,7 @@ func TestLogIsCutAtItsDamageOnlyIfThatLosesNoSavedRecord(t *testing.T) {
 			damaged.Process = configuration.CommitSet[1]
 		}
 		evidence := &Evidence{RecordedSaved: test.saved, Reports: []Report{makeReport(1, test.otherEnd), damaged, makeReport(3, test.otherEnd)}}
-		for kind, expected := range map[Kind]ids.MemberID{KindRecover: test.expected, KindTrustDisks: test.expected, KindAllowDataLoss: test.expectedWithLoss} {
+		for kind, expected := range map[Kind]ids.MemberID{KindRecover: refused, KindTrustDisks: test.expected, KindAllowDataLoss: test.expectedWithLoss} {
 			actual := refused
 			best, err := configuration.ChooseBestLog(kind, evidence)
 			if err == nil {
@@ -39,6 +39,33 @@ func TestLogIsCutAtItsDamageOnlyIfThatLosesNoSavedRecord(t *testing.T) {
 			if actual != expected {
 				t.Errorf("%s: %s appoints member %d with the error %v, expected member %d", name, kind, actual, err, expected)
 			}
+		}
+	}
+}
+
+func TestRecoverySkipsADamagedLogOnlyIfThatGivesUpNoSavedRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Member 2 has log up to offset 120 in damagedTerm, with damage that no other node can repair. Members 1 and 3 end at otherEnd in term 1.
+		damagedTerm                       ids.Term
+		otherEnd                          ids.Offset
+		isThirdRunning, isRefusalExpected bool
+	}{
+		"the others are shorter":                  {1, 119, false, true},
+		"the others end in an earlier term":       {2, 130, false, true},
+		"the others are as long":                  {1, 120, false, false},
+		"a shorter one is still the same process": {1, 119, true, false},
+	} {
+		configuration := newRunningConfiguration(t)
+		evidence := &Evidence{Reports: []Report{makeReport(1, test.otherEnd), makeReport(2, 120, 10, 20), makeReport(3, test.otherEnd)}}
+		evidence.Reports[0].First, evidence.Reports[1].LastTerm, evidence.Reports[2].First = makePoint(30), test.damagedTerm, makePoint(30)
+		if test.isThirdRunning {
+			evidence.Reports[2].Process = configuration.CommitSet[2]
+		}
+		if _, err := configuration.ChooseBestLog(KindRecover, evidence); (err != nil) != test.isRefusalExpected {
+			t.Errorf("%s: KindRecover returns the error %v, expected refusal = %v", name, err, test.isRefusalExpected)
+		}
+		if _, err := configuration.ChooseBestLog(KindTrustDisks, evidence); err != nil {
+			t.Errorf("%s: KindTrustDisks returns the error %v, expected none", name, err)
 		}
 	}
 }
@@ -70,7 +97,7 @@ func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
 		for _, hasThirdLostLog := range []bool{true, false} {
 			evidence := &Evidence{RecordedSaved: test.saved, Reports: []Report{makeReport(1, test.otherEnd), damaged, makeReport(3, test.otherEnd)}}
 			evidence.Reports[0].HasLostLog, evidence.Reports[2].HasLostLog = true, hasThirdLostLog
-			for kind, isRefusalExpected := range map[Kind]bool{KindRecover: hasThirdLostLog, KindTrustDisks: hasThirdLostLog, KindAllowDataLoss: false} {
+			for kind, isRefusalExpected := range map[Kind]bool{KindRecover: true, KindTrustDisks: hasThirdLostLog, KindAllowDataLoss: false} {
 				if _, err := configuration.ChooseBestLog(kind, evidence); (err != nil) != isRefusalExpected {
 					t.Errorf("%s, HasLostLog of member 3 = %v: %s returns the error %v, expected refusal = %v", name, hasThirdLostLog, kind, err, isRefusalExpected)
 				}
