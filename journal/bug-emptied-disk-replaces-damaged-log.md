@@ -11,9 +11,9 @@
 **Cause.** A damaged log may be cut or skipped because an undamaged log of the commit set has every saved record. That is false of an emptied disk,
 and the only test for one was the known saved offset, which lags by up to a second.
 
-**Fix.** A node that has no stored configuration, and no records beyond those that a restored cluster inherited, and learns that it is a member of the commit set after the first appointment, stores `has_lost_log` in `node.json`
+**Fix.** A node that has no stored configuration, and no records beyond those that a restored cluster inherited [always](bug-outdated-witness-hides-emptied-disk.md) stores `has_lost_log` in `node.json`
 and reports it. It clears that when the commit set names its process. If every usable log has the flag, only `--allow-data-loss` cuts or skips another one.
-A first primary that restarts before its first flush has a stored configuration, so it does not get the flag.
+A first primary that restarts before its first flush has stored its appointment, so it has no flag.
 
 **Failed attempts.** Refusing every empty log, as the previous fix describes. That would also have missed the second case, whose log is not empty.
 Requiring an empty log missed a node that was reinstalled from a restored cluster's bundle, where a model tester lost 6 records.

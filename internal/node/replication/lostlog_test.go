@@ -4,8 +4,11 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
+	"github.com/epochlog/epochlog/internal/storage/vfs"
+	"github.com/epochlog/epochlog/internal/storage/wal"
 )
 
 // The bundle of a restored cluster has no configuration, and a log that ends where the ancestor's does.
@@ -24,5 +27,31 @@ func TestNodeWithOnlyTheInheritedLogReportsALostLog(t *testing.T) {
 		if hasLostLog := f.node.getReport(f.now).HasLostLog; hasLostLog != isInherited {
 			t.Errorf("HasLostLog is %t with isInherited %t", hasLostLog, isInherited)
 		}
+	}
+}
+
+func TestEmptiedNodeReportsALostLogWhateverItsFirstConfiguration(t *testing.T) {
+	for name, makeOutdated := range map[string]func(*topology.Configuration){
+		"has no term":            func(c *topology.Configuration) { c.Term = 0 },
+		"has another commit set": func(c *topology.Configuration) { c.CommitSet = []topology.Process{{Member: 9}} },
+		"lacks the node": func(c *topology.Configuration) {
+			c.CommitSet, c.Members = []topology.Process{{Member: 9}}, c.Members[1:]
+		},
+	} {
+		f := newKindFixture(t)
+		f.configuration.Members = append(f.configuration.Members, topology.Member{ID: 9, Name: "other", Site: "main", Address: "other:1"})
+		log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data", CacheBytes: 1 << 20})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = log.Close() })
+		node := NewNode(Options{
+			Self: wire.Endpoint{Name: "node", Address: "node:1"}, Boot: "emptied", Identity: Identity{Cluster: "cluster", Name: "node"},
+			Log: log, Logger: slog.New(slog.DiscardHandler),
+		}, f.now)
+		outdated := f.configuration
+		outdated.Epoch--
+		makeOutdated(&outdated)
+		node.adoptConfiguration(f.now, &outdated)
+		node.adoptConfiguration(f.now, &f.configuration)
+		require.Equal(t, "HasLostLog after a first configuration that "+name, node.getReport(f.now).HasLostLog, true)
 	}
 }

@@ -79,12 +79,12 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 }
 
 // updateHasLostLog detects an emptied data directory: a member of the commit set stores a configuration before it acknowledges any log.
+// The first configuration may be outdated, or precede a pending swap, so it cannot show that the node is new.
 func (n *Node) updateHasLostLog(previous, next *topology.Configuration) {
 	switch member := next.FindMemberByName(n.self.Name); {
-	case member == nil:
-	case slices.Contains(next.CommitSet, topology.Process{Member: member.ID, Boot: n.getProcess().Boot}):
+	case member != nil && slices.Contains(next.CommitSet, topology.Process{Member: member.ID, Boot: n.getProcess().Boot}):
 		n.identity.HasLostLog = false
-	case previous == nil && next.Term != 0 && next.IsInCommitSet(member.ID) && n.log.GetState().End.Offset <= next.Archive.GetInheritedEnd():
+	case previous == nil && n.log.GetState().End.Offset <= next.Archive.GetInheritedEnd():
 		n.identity.HasLostLog = true
 	}
 }
