@@ -16,6 +16,7 @@ import (
 
 func newFailoverCommand() *cobra.Command {
 	var trustDisks, allowDataLoss bool
+	var change topology.Change
 	command := &cobra.Command{
 		Use:   "failover --trust-disks | --allow-data-loss",
 		Short: "Override or pause automatic failover",
@@ -29,11 +30,21 @@ from an older image.
 
 --allow-data-loss appoints the best log on any reachable node, async standbys
 included. Saved records that only unreachable nodes have are lost; when such a node
-returns, it quarantines them.`,
+returns, it quarantines them.
+
+--yes accepts whichever log is the best at that moment. To accept only what a dry
+run showed, also pass its new primary and end offset as --appointee and --min-offset.`,
 	}
 	command.Flags().BoolVar(&trustDisks, "trust-disks", false, "appoint the best log among the commit set members that are reachable")
 	command.Flags().BoolVar(&allowDataLoss, "allow-data-loss", false, "appoint the best log among all reachable data nodes")
+	command.Flags().StringVar(&change.Name, "appointee", "", "refuse unless the node with this `name` has the best log")
+	command.Flags().Uint64Var((*uint64)(&change.Offset), "min-offset", 0, "refuse if the log of --appointee ends before this `offset`")
 	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
+		if command.Flags().Changed("appointee") || change.Offset != 0 {
+			if err := topology.ValidateName("--appointee", change.Name); err != nil {
+				return err
+			}
+		}
 		if trustDisks == allowDataLoss {
 			return errors.New("pass exactly one of --trust-disks and --allow-data-loss, as 'epochlog status' suggests; to move a healthy primary, use 'epochlog switchover'")
 		}
@@ -41,10 +52,10 @@ returns, it quarantines them.`,
 	})
 	flags := addChangeFlags(command)
 	command.RunE = runWithAdminClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-		if allowDataLoss {
-			return runOverride(command, client, flags, topology.KindAllowDataLoss)
+		if change.Kind = topology.KindTrustDisks; allowDataLoss {
+			change.Kind = topology.KindAllowDataLoss
 		}
-		return runOverride(command, client, flags, topology.KindTrustDisks)
+		return runOverride(command, client, flags, change)
 	})
 	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())
 	return command
@@ -52,12 +63,12 @@ returns, it quarantines them.`,
 
 // runOverride first restores the witness majority, if restarted witnesses wait for
 // one that is down or have lost their disks: without a majority no change can be committed.
-func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlags, kind topology.Kind) error {
+func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlags, change topology.Change) error {
 	status, err := client.GetStatus(command.Context())
 	if err != nil {
 		return withExitStatus(exitRefused, err)
 	}
-	outcome, err := admin.PlanWitnessOverride(status, kind == topology.KindAllowDataLoss)
+	outcome, err := admin.PlanWitnessOverride(status, change.Kind == topology.KindAllowDataLoss)
 	if err != nil {
 		return withExitStatus(exitRefused, err)
 	}
@@ -79,7 +90,7 @@ func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlag
 		if status, err = client.OverrideWitnesses(ctx, status); err != nil {
 			return withExitStatus(exitUnknown, err)
 		}
-		if !admin.NeedsOverride(status, kind) {
+		if !admin.NeedsOverride(status, change.Kind) {
 			return printReport(command, outcome, func(output io.Writer) {
 				fmt.Fprintln(output, "Done: the witnesses have a majority again")
 				writeFindings(output, status.Findings)
@@ -87,7 +98,7 @@ func runOverride(command *cobra.Command, client *admin.Client, flags *changeFlag
 		}
 		printProgress(command, "The witnesses have a majority again, and need a further override.")
 	}
-	return flags.runChange(command, client, topology.Change{Kind: kind}, nil)
+	return flags.runChange(command, client, change, nil)
 }
 
 func newFailoverPauseCommand() *cobra.Command {

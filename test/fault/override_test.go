@@ -144,6 +144,10 @@ func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 	awaitSavedOffset(c, "east-1", 1)
 	c.Must(c.Kill("main"))
 	expectRefusalAfterConfirmation(t, c, "appointment of east-1", "east")
+	for _, appointee := range []string{"east-1", "west-1"} {
+		result := c.Run("", "failover", "--allow-data-loss", "--yes", "--appointee", appointee, "--min-offset", "1")
+		expectEqual(t, "the exit status of "+result.String(), result.Status, 3)
+	}
 	expectEqual(t, "the number of overrides", countChanges(c, topology.KindAllowDataLoss), 0)
 }
 
