@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -115,8 +116,7 @@ func TestPrimaryStaysInRemoteSiteUntilASwitchover(t *testing.T) {
 	expectEqual(t, "the primary's site", status.FindMember(status.Primary).Site, "east")
 	switchover := []string{"switchover", "--to", "main-1", "--yes", "--wait"}
 	if result := c.Run("", switchover...); result.Status != 0 {
-		// On a machine that cannot carry the load, main-1 never catches up, and the primary rightly cancels.
-		expectEqual(t, "whether it was canceled: "+result.String(), strings.Contains(result.Stderr, "was canceled"), true)
+		knownbug.AllowFailure(t, "An overloaded cluster can cancel a switchover", "was canceled", errors.New(result.String()))
 		savedRate := (float64(status.MinSavedOffset) - float64(earlier.MinSavedOffset)) / status.Time.Sub(earlier.Time).Seconds()
 		expectEqual(t, "whether the cluster saved less than the offered rate before the switchover", savedRate < 0.9*recordRate, true)
 		c.checkPromises()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/devcluster"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
 
@@ -181,6 +182,8 @@ func (c *cluster) setMemberWindow(name, text string, flag lossFlag) bool {
 	}, "standby", "set", name, "history", text)
 }
 
+const unreportedDiskLossIssue = "A trim can delete the last copy of an emptied member's window"
+
 // excuseUnreportedDiskLoss runs deleteRecords, which enters an explicit deletion in the ledger. Until a wiped member reports, that
 // cannot be told from a wipe after the deletion, so its window may lose the deleted records that its disk lacks. check must show that loss.
 func (c *cluster) excuseUnreportedDiskLoss(deleteRecords func()) {
@@ -194,7 +197,10 @@ func (c *cluster) excuseUnreportedDiskLoss(deleteRecords func()) {
 	deleteRecords()
 	for name, required := range previous {
 		stored, _ := c.inspectDisk(name)
-		c.ledger.excuse(required.Subtract(listRequiredOfOthers(name)).Subtract(stored.certain), c.ledger.own[name])
+		if deleted := required.Subtract(listRequiredOfOthers(name)).Subtract(stored.certain); len(deleted) > 0 && c.ledger.own[name] != nil {
+			knownbug.AllowFailure(c.t, unreportedDiskLossIssue, "may lose", fmt.Errorf("the window of %s may lose %v", name, deleted))
+			c.ledger.excuse(deleted, c.ledger.own[name])
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 )
@@ -168,7 +169,15 @@ func TestTrimAfterAWipeKeepsTheWindowOrShowsItsLoss(t *testing.T) {
 				c.waitUntilReleased(0, mainNodes...)
 			}
 			c.checkRecovery()
-			require.Equal(t, "records are lost", len(c.listLost()) > 0, !hasReported)
+			var err error
+			if lost := c.listLost(); len(lost) > 0 {
+				err = fmt.Errorf("the window of east-1 has lost %v", lost)
+			}
+			if hasReported {
+				require.NoError(t, err)
+			} else {
+				knownbug.ExpectFailure(t, unreportedDiskLossIssue, "has lost", err)
+			}
 		})
 	}
 }

@@ -1,17 +1,26 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 )
 
 // requireFreshStandbys runs for duration, and fails if an asynchronous standby falls behind.
-func (c *scenario) requireFreshStandbys(duration time.Duration) {
+func (c *scenario) requireFreshStandbys(t *testing.T, duration time.Duration) {
+	var maxLag time.Duration
 	for end := c.now + duration; c.now < end; c.runFor(20 * time.Millisecond) {
 		for _, h := range c.listAsyncHosts() {
 			lag := h.getNode().getStatus().Lag.Staleness
-			c.require(lag <= maxLagWithSpareBandwidth, "%s trails by %v, expected at most %v", h, lag, maxLagWithSpareBandwidth)
+			maxLag = max(maxLag, lag)
+			c.require(lag <= maxLagOfKnownIssue, "%s trails by %v, expected at most %v", h, lag, maxLagWithSpareBandwidth)
 		}
+	}
+	if maxLag > maxLagWithSpareBandwidth {
+		knownbug.AllowFailure(t, "Jitter or busy machines can delay asynchronous standbys by over a second", "trails by",
+			fmt.Errorf("a standby trails by %v, expected at most %v", maxLag, maxLagWithSpareBandwidth))
 	}
 }
 
@@ -21,15 +30,19 @@ func configureDirectBulkLoad(p *parameters) {
 	p.policy.ForbidsAutomaticRelay, p.ineligibleCount = true, 6
 }
 
-// maxLagWithSpareBandwidth includes the pause that tells a sudden delay from a queue.
-const maxLagWithSpareBandwidth = 2 * time.Second
+const (
+	// maxLagWithSpareBandwidth includes the pause that tells a sudden delay from a queue.
+	maxLagWithSpareBandwidth = time.Second
+	// maxLagOfKnownIssue bounds the failures that the known issue covers.
+	maxLagOfKnownIssue = 2 * time.Second
+)
 
 func TestJitterHoldsNoStandbyBack(t *testing.T) {
 	runScenario(t, configureDirectBulkLoad, func(c *scenario) {
 		for _, h := range []*host{c.sync1, c.sync2} {
 			c.linkFaults[h] = linkFault{jitter: 100 * time.Millisecond}
 		}
-		c.requireFreshStandbys(5 * time.Second)
+		c.requireFreshStandbys(t, 5*time.Second)
 		clear(c.linkFaults)
 	})
 }
@@ -44,7 +57,7 @@ func TestShortageOfProcessorTimeHoldsNoStandbyBack(t *testing.T) {
 				c.schedule(at, h.resumeProcess)
 			}
 		}
-		c.requireFreshStandbys(5 * time.Second)
+		c.requireFreshStandbys(t, 5*time.Second)
 	})
 }
 
@@ -64,7 +77,7 @@ func TestShortageOfProcessorTimeOnThePrimaryHoldsNoStandbyBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, configureDirectBulkLoad, func(c *scenario) {
 				c.starveHosts(4*time.Second, []*host{c.n1, c.sync1, c.sync2}[:hostCount]...)
-				c.requireFreshStandbys(4 * time.Second)
+				c.requireFreshStandbys(t, 4*time.Second)
 			})
 		})
 	}

@@ -30,8 +30,6 @@ const (
 // with each other, so the machine's speed does not matter.
 func (e *episode) overloadClient(ctx context.Context) error {
 	defer e.session.suspendLargeRecords()()
-	ctx, cancelRounds := e.cluster.WithAvailableTimeout(ctx, recoveryTimeout)
-	defer cancelRounds()
 	overloaded, err := e.session.newSharedClient()
 	if err != nil {
 		return err

@@ -95,11 +95,15 @@ func (i *Injector) RunSchedule(ctx context.Context, schedule Schedule) {
 func (s *scheduler) runEpisode(ctx context.Context, number uint64) error {
 	ctx, resetTimeout, cancel := wait.WithProgressTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	kind := s.Episodes[(number-1)%uint64(len(s.Episodes))]
+	if kind == "overload" { // It calls resetTimeout, so its total time, with the recovery, needs another bound.
+		ctx, cancel = s.cluster.WithAvailableTimeout(ctx, recoveryTimeout)
+		defer cancel()
+	}
 	status, err := s.waitForRecovery(ctx)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	kind := s.Episodes[(number-1)%uint64(len(s.Episodes))]
 	s.Log("episode %d (%s): epoch %d, commit set %s, saved offset %d",
 		number, kind, status.Epoch, strings.Join(status.Configuration.ListCommitSetNames(), " "), s.session.checker.GetFloor())
 	// A source for each episode keeps one different draw from changing the rest.
