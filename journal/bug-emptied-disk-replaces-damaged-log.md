@@ -17,6 +17,7 @@ A first primary that restarts before its first flush has stored its appointment,
 
 **Failed attempts.** Refusing every empty log, as the previous fix describes. That would also have missed the second case, whose log is not empty.
 Requiring an empty log missed a node that was reinstalled from a restored cluster's bundle, where a model tester lost 6 records.
+Another did so after a change of `archive_url`, because the inherited end was read only from the ancestors at the current URL.
 
 **Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
 

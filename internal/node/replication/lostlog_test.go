@@ -13,19 +13,21 @@ import (
 
 // The bundle of a restored cluster has no configuration, and a log that ends where the ancestor's does.
 func TestNodeWithOnlyTheInheritedLogReportsALostLog(t *testing.T) {
-	for _, isInherited := range []bool{false, true} {
+	for _, test := range []struct{ isInherited, hasNewURL bool }{{false, false}, {true, false}, {true, true}} {
 		f := newKindFixture(t)
 		f.expectAppend("", "hello", wire.CodeOK)
-		if isInherited {
-			f.configuration.Archive.Ancestors = []topology.Ancestor{{Cluster: "ancestor", End: f.log.GetState().End}}
+		if ancestors := []topology.Ancestor{{Cluster: "ancestor", End: f.log.GetState().End}}; test.hasNewURL {
+			f.configuration.Archive.FormerAncestors = ancestors
+		} else if test.isInherited {
+			f.configuration.Archive.Ancestors = ancestors
 		}
 		f.node = NewNode(Options{
 			Self: wire.Endpoint{Name: "node", Address: "node:1"}, Boot: "reinstalled", Identity: Identity{Cluster: "cluster", Name: "node"},
 			Log: f.log, Logger: slog.New(slog.DiscardHandler),
 		}, f.now)
 		f.announceConfiguration()
-		if hasLostLog := f.node.getReport(f.now).HasLostLog; hasLostLog != isInherited {
-			t.Errorf("HasLostLog is %t with isInherited %t", hasLostLog, isInherited)
+		if hasLostLog := f.node.getReport(f.now).HasLostLog; hasLostLog != test.isInherited {
+			t.Errorf("HasLostLog is %t with %+v", hasLostLog, test)
 		}
 	}
 }

@@ -66,10 +66,11 @@ type InheritedAge struct {
 
 // GetInheritedEnd returns the offset at which a restored cluster starts, or 0.
 func (a *Archive) GetInheritedEnd() ids.Offset {
-	if len(a.Ancestors) == 0 {
+	ancestors := a.listAllAncestors()
+	if len(ancestors) == 0 {
 		return 0
 	}
-	return a.Ancestors[len(a.Ancestors)-1].End.Offset
+	return ancestors[len(ancestors)-1].End.Offset
 }
 
 // SharesLog reports whether the records before end are known to be the same in this cluster and in cluster.
