@@ -13,12 +13,8 @@ import (
 )
 
 func (c *scenario) restartEveryNode() {
-	for _, h := range c.listHosts(kindNode) {
-		h.killProcess()
-	}
-	for _, h := range c.listHosts(kindNode) {
-		h.startProcess()
-	}
+	applyToEach(c.listHosts(kindNode), (*host).killProcess)
+	applyToEach(c.listHosts(kindNode), (*host).startProcess)
 	c.waitForNewTerm()
 }
 
@@ -35,11 +31,13 @@ func giveWindowOf512KiB(p *parameters) {
 
 // A full store takes no suspect marker, so only the ledger records the failed read.
 func TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode(t *testing.T) {
-	for name, precedesStartOffset := range map[string]bool{"before StartOffset": true, "after StartOffset": false} {
+	for name, test := range map[string]struct{ precedesStartOffset, hasOverride bool }{
+		"before StartOffset": {precedesStartOffset: true}, "after StartOffset": {}, "after an override": {hasOverride: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, giveWindowOf512KiB, func(c *scenario) {
 				segment := c.archiveOlderLog()
-				if !precedesStartOffset {
+				if !test.precedesStartOffset {
 					position := ids.Position(c.writeHistory(32<<10)) + 1
 					c.writeHistory(128 << 10)
 					c.runFor(time.Second)
@@ -52,6 +50,15 @@ func TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode(t *testing.T) {
 				c.writeHistory(512 << 10)
 				c.runFor(2 * time.Second)
 				c.store.fault = errors.New("connection refused")
+				if test.hasOverride {
+					applyToEach(c.listHosts(kindNode), (*host).killProcess)
+					applyToEach([]*host{c.n1, c.n4, c.n5, c.n6}, (*host).startProcess)
+					c.runFor(5 * time.Second)
+					c.commitChange(topology.Change{Kind: topology.KindTrustDisks})
+					applyToEach(c.listHosts(kindNode), (*host).startProcess)
+					c.waitForWrites()
+					c.runFor(3 * time.Second)
+				}
 				c.restartEveryNode()
 				c.runFor(2 * time.Second)
 				c.store.faultyUntil = c.now

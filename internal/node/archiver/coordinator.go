@@ -300,7 +300,7 @@ func (c *Coordinator) describeExtent(configuration *topology.Configuration, last
 		}
 	}
 	if !c.isExtentCurrent {
-		if last != nil && last.Archive == holder.Archive {
+		if last != nil && !last.IsUnknown && last.Archive == holder.Archive {
 			holder.Account, holder.Contact = *last, retention.Silent
 			holder.Damaged = nil // InheritSuspects has taken it.
 			holder.IsLastObjectUnread = cmp.Or(extent, new(wire.ArchiveExtent)).End.Position < last.End

@@ -164,7 +164,7 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 	ledger := &wire.Ledger{Epoch: c.getEpoch(), Saved: c.Saved.Position}
 	observed := p.plan.Observed.Union(p.destroyed)
 	for _, holder := range holders {
-		if holder.Contact != retention.Unknown || holder.IsUnknown {
+		if holder.Contact != retention.Unknown || holder.IsUnknown || len(holder.Suspected) > 0 {
 			ledger.Accounts = append(ledger.Accounts, makeAccount(&holder, holders))
 		}
 		if holder.Contact == retention.Confirmed { // Damage is a loss even if it precedes the baseline.
@@ -200,8 +200,13 @@ func (p *Planner) Update(c *Cluster, own *wire.Holding, ownArchive topology.Arch
 // makeAccount returns the ledger's entry for holder. Suspected log that no member has needs no hold.
 func makeAccount(holder *retention.Holder, holders []retention.Holder) wire.Account {
 	account := holder.Account
+	account.IsUnknown = account.IsUnknown || holder.Contact == retention.Unknown
 	for index := range holders {
-		if other := &holders[index]; len(holder.Suspected) > 0 && other.Member != topology.ArchiveHolder {
+		switch other := &holders[index]; {
+		case len(holder.Suspected) == 0 || other.Member == topology.ArchiveHolder:
+		case other.Contact == retention.Unknown && !other.IsNew:
+			account.Damaged = holder.Suspected
+		default:
 			account.Damaged = account.Damaged.Union(holder.Suspected.Intersect(other.Has))
 		}
 	}

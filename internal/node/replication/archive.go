@@ -67,7 +67,7 @@ func (s *standby) handleArchiveReport(report *wire.ArchiveReport) {
 func (p *primary) getArchiveCoordinator() *archiver.Coordinator {
 	if p.archive == nil || p.archive.GetGeneration() != p.node.GetConfiguration().Archive.Generation {
 		p.archive = archiver.NewCoordinator(p.node.tickedAt, p.node.archive)
-		if account := p.node.keeper.GetLedger().FindAccount(""); account != nil && account.Archive == p.node.GetConfiguration().Archive.ID {
+		if account := p.node.keeper.GetLedger().FindAccount(""); account != nil && (account.IsUnknown || account.Archive == p.node.GetConfiguration().Archive.ID) {
 			p.archive.InheritSuspects(p.node.tickedAt, account.Damaged)
 		}
 	}

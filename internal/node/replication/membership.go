@@ -73,7 +73,7 @@ func (n *Node) adoptConfiguration(now time.Time, next *topology.Configuration) b
 	n.assumeRole(now)
 	n.reviewBackfill(now) // The windows may be new.
 	n.reviewLinkedNeeds(now)
-	// In the same write as the epoch, so no disk has a ledger from before an override.
+	// In the same write as the epoch, so no disk has accounts from before an override.
 	n.identity.Retention = n.keeper.TakeSnapshot(new(n.describeReplica(now)))
 	return true
 }

@@ -22,6 +22,7 @@ type Account struct {
 	Epoch      ids.Epoch `json:"epoch,omitempty"`
 	EmptyEpoch ids.Epoch `json:"empty_epoch,omitempty"`
 	// IsUnknown is true for a new member that has not reported. It has been sent no log before End.
+	// The archive's account then has only Damaged.
 	IsUnknown bool `json:"unknown,omitempty"`
 	// End starts its hold. An empty log has the position at which it is about to start.
 	End ids.Position `json:"end"`
