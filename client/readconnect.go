@@ -227,7 +227,9 @@ func (r *Reader) listNodes(ctx context.Context, isRetry bool) ([]Endpoint, error
 	current := c.cluster.GetView()
 	if options.Node != "" {
 		endpoint, isKnown := current.FindEndpoint(options.Node)
-		if !isKnown {
+		if !isKnown && (isRetry || r.hasStarted) { // An earlier round found it.
+			return nil, wire.NewError(wire.CodeRemoved, "the cluster no longer has a node named %q", options.Node)
+		} else if !isKnown {
 			return nil, fmt.Errorf("the cluster has no node named %q", options.Node)
 		}
 		return []Endpoint{endpoint}, nil

@@ -92,3 +92,14 @@ func TestRunningClientAppliesTheRevocationsOfARefreshedContext(t *testing.T) {
 		t.Fatalf("the first dial of a new Client with the earlier Options gave %v, expected a revocation", err)
 	}
 }
+
+func TestReaderPinnedToARemovedNodeGetsErrRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	done := startRead(t, f.newClient(), ReadOptions{Node: "third", From: new(Offset(0)), Follow: true})
+	read := receive(t, f.nodes[2].reads)
+	f.change(func(location *wire.Location) { location.Members = location.Members[:2] })
+	f.nodes[2].answerReads(func(read fakeRead) { read.conn.Close() })
+	read.conn.Close()
+	expectRecords(t, done, ErrRemoved)
+}

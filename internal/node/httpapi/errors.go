@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -79,6 +80,10 @@ func convertError(err error) *Error {
 }
 
 func writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	// net/http cancels a request when its client closes the sending half of the connection. A POST may still take effect.
+	if request.Method == http.MethodGet && errors.Is(err, context.Canceled) {
+		err = wire.NewError(wire.CodeUnavailable, "the request was canceled: the client closed its side of the connection, or the server is stopping")
+	}
 	failure := *convertError(err)
 	if failure.Outcome == "" && request.Method == http.MethodPost {
 		failure.Outcome = OutcomeRefused

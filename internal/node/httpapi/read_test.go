@@ -154,3 +154,10 @@ func TestReadSingleRecord(t *testing.T) {
 	}
 	startReadFixture(t, &wire.ReadData{From: 20, To: 20}, nil).get(t, "/v1/records/20").requireError(t, 416, "out_of_range", "")
 }
+
+func TestCanceledReadIsUnavailable(t *testing.T) {
+	server := startFixture(t, &fakeNode{onRead: func(context.Context, wire.ReadRequest, func(*wire.ReadData) error) error { return context.Canceled }})
+	for _, path := range []string{"/v1/records", "/v1/records/0"} {
+		require.Equal(t, "the status of "+path, server.get(t, path).status, http.StatusServiceUnavailable)
+	}
+}
