@@ -68,7 +68,11 @@ func (n *nodeShell) checkFirstOffset(first ids.Offset) {
 	}
 	skipped := s.findRecordRange(first - 1)
 	if !n.isReadable {
-		skipped = skipped.Intersect(ids.NewRangeSet(n.stored[len(n.stored)-1]))
+		contiguous := n.stored[len(n.stored)-1]
+		if first <= contiguous.First.Offset { // After an override, its positions need not be those of the saved log.
+			return
+		}
+		skipped = skipped.Intersect(ids.NewRangeSet(contiguous))
 	}
 	if s.findRecords(s.selectCoveredSince(n.selectKept(skipped), n.host, n.configuration.Epoch)) != nil {
 		s.fail(checkAnswers, "%s starts a read at offset %d, but a member has the record before it, and its window covers that", n.boot, first)

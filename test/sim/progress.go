@@ -118,11 +118,19 @@ func (s *simulation) superviseCluster() {
 
 // repeatOverride is for an appointee that died before it had flushed its log.
 func (s *simulation) repeatOverride(target *host) {
-	isUnfinished := len(s.timelines) > 1 && s.getNewestTimeline().getTip() == nil
-	if isUnfinished && strings.HasSuffix(target.getWitness().core.GetStatus().Command, "--allow-data-loss") {
+	if len(s.timelines) == 1 || s.getNewestTimeline().getTip() != nil {
+		return
+	}
+	switch status := target.getWitness().core.GetStatus(); {
+	case strings.HasSuffix(status.Command, "--allow-data-loss"):
 		s.submitChange(target, topology.Change{Kind: topology.KindAllowDataLoss, IfEpoch: s.getNewest().Epoch})
+	case strings.Contains(status.WaitingFor, waitingForLongerLog):
+		s.submitChange(target, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: s.getNewest().Epoch})
 	}
 }
+
+// waitingForLongerLog is part of the witnesses' reason for a wait beside a damaged log.
+const waitingForLongerLog = "is beyond every intact log"
 
 // reasonUnsavedDamage marks a trust_disks that must lose nothing, whatever the other disks have lost.
 const reasonUnsavedDamage = "an intact disk has every saved record"
@@ -134,7 +142,7 @@ func (s *simulation) confirmUnsavedDamage() {
 		return slices.ContainsFunc(newest.CommitSet, func(entry topology.Process) bool { return predicate(s.getMemberHost(entry.Member)) })
 	}
 	for _, h := range s.listHosts(kindWitness) {
-		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, "is beyond every intact log") && hasMember((*host).hasFlippedBit) && hasMember(s.isDiskIntact) {
+		if w := h.getWitness(); w != nil && strings.Contains(w.core.GetStatus().WaitingFor, waitingForLongerLog) && hasMember((*host).hasFlippedBit) && hasMember(s.isDiskIntact) {
 			s.count("damaged log needed trust_disks")
 			s.submitChange(h, topology.Change{Kind: topology.KindTrustDisks, IfEpoch: newest.Epoch, Reason: reasonUnsavedDamage})
 		}
