@@ -6,5 +6,6 @@
 - **Fix:** the request names the confirmed appointee and the end of its log. The witnesses wait 3.5 s for that report, and otherwise refuse. They also refuse if they have halted meanwhile.
   A confirmed adoption that needs no skip is sent as `--trust-disks`, which cannot give up the epochs of a node that falls silent.
 - **Scripts:** another model tester lost 900 records between the runbook's dry run and its `--yes`, which confirms in advance whatever the reports then show. One command cannot know of
-  an earlier one, so `--appointee` and `--min-offset` carry the dry run's result, and the runbook passes them.
+  an earlier one, so `--appointee` and `--min-offset` carry the dry run's result, and the runbook passes them. Its first version failed on restarted witnesses, whose dry run has no
+  appointee; an empty one now permits only their recovery.
 - **Test:** `fault.TestOverrideCommitsOnlyTheConfirmedAppointment`, `fault.TestOverrideCommitsOnlyTheConfirmedAdoption`, `witness.TestConfirmedAppointmentDoesNotBecomeAnAdoption`.

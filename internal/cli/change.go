@@ -23,6 +23,9 @@ const implicitWaitTimeout = 15 * time.Second
 
 // changeFlags are the flags of every command that changes the configuration.
 type changeFlags struct {
+	// forbidsAppointment limits an override to the recovery of the witnesses.
+	forbidsAppointment bool
+
 	dryRun           bool
 	wait             bool
 	allowHistoryLoss bool
@@ -165,9 +168,12 @@ func (f *changeFlags) commitChange(command *cobra.Command, client *admin.Client,
 	isConfirmed, _ := command.Flags().GetBool(yesFlag)
 	// Trimming is an application's routine, and its argument names what it destroys.
 	isConfirmed = isConfirmed || f.isStep || change.Kind == topology.KindTrim && !change.AllowHistoryLoss && !isTerminal(command.InOrStdin())
-	if f.dryRun || !isConfirmed {
+	if f.dryRun || !isConfirmed || f.forbidsAppointment {
 		if outcome, err = client.PlanChange(ctx, change); err != nil || f.dryRun {
 			return outcome, false, classifyChangeError(err)
+		}
+		if f.forbidsAppointment && outcome.Evidence != nil {
+			return nil, false, withExitStatus(exitRefused, fmt.Errorf("--appointee is empty, but the override now appoints %s; repeat the dry run", outcome.Evidence.Appointee))
 		}
 		if change.Kind == topology.KindAllowDataLoss && outcome.Evidence == nil {
 			change, outcome = preferTrustDisks(ctx, client, change, outcome)

@@ -37,10 +37,10 @@ run showed, also pass its new primary and end offset as --appointee and --min-of
 	}
 	command.Flags().BoolVar(&trustDisks, "trust-disks", false, "appoint the best log among the commit set members that are reachable")
 	command.Flags().BoolVar(&allowDataLoss, "allow-data-loss", false, "appoint the best log among all reachable data nodes")
-	command.Flags().StringVar(&change.Name, "appointee", "", "refuse unless the node with this `name` has the best log")
+	command.Flags().StringVar(&change.Name, "appointee", "", "refuse unless the node with this `name` has the best log; if empty, appoint nobody")
 	command.Flags().Uint64Var((*uint64)(&change.Offset), "min-offset", 0, "refuse if the log of --appointee ends before this `offset`")
 	command.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
-		if command.Flags().Changed("appointee") || change.Offset != 0 {
+		if change.Name != "" || change.Offset != 0 {
 			if err := topology.ValidateName("--appointee", change.Name); err != nil {
 				return err
 			}
@@ -55,6 +55,7 @@ run showed, also pass its new primary and end offset as --appointee and --min-of
 		if change.Kind = topology.KindTrustDisks; allowDataLoss {
 			change.Kind = topology.KindAllowDataLoss
 		}
+		flags.forbidsAppointment = command.Flags().Changed("appointee") && change.Name == ""
 		return runOverride(command, client, flags, change)
 	})
 	command.AddCommand(newFailoverPauseCommand(), newFailoverResumeCommand())

@@ -148,6 +148,8 @@ func TestOverrideCommitsOnlyTheConfirmedAppointment(t *testing.T) {
 		result := c.Run("", "failover", "--allow-data-loss", "--yes", "--appointee", appointee, "--min-offset", "1")
 		expectEqual(t, "the exit status of "+result.String(), result.Status, 3)
 	}
+	result := c.Run("", "failover", "--allow-data-loss", "--yes", "--appointee", "", "--min-offset", "0")
+	expectEqual(t, "the exit status of "+result.String(), result.Status, 3)
 	expectEqual(t, "the number of overrides", countChanges(c, topology.KindAllowDataLoss), 0)
 }
 
