@@ -50,6 +50,9 @@ func (n *Node) handleAnnounce(now time.Time, announce *wire.Announce) {
 	if n.adoptConfiguration(now, announce.Configuration); !n.learnConfiguration(now, announce.Configuration) {
 		return
 	}
+	if announce.Configuration.Term == 0 { // Nothing was saved before this process started.
+		n.identity.HasLostLog = false
+	}
 	readTime := n.getStampTime(wire.Stamp(announce.Nonce.Count))
 	n.resolveConflict(now, readTime, announce.Configuration)
 	if wasAbandoned := n.peers.IsAbandoned(); n.peers.HandleAnswer(announce.Configuration.Epoch) || wasAbandoned {

@@ -57,3 +57,16 @@ func TestEmptiedNodeReportsALostLogWhateverItsFirstConfiguration(t *testing.T) {
 		require.Equal(t, "HasLostLog after a first configuration that "+name, node.getReport(f.now).HasLostLog, true)
 	}
 }
+
+func TestNodeOfANewClusterReportsNoLostLog(t *testing.T) {
+	f := newKindFixture(t)
+	f.configuration.Term = 0
+	f.node = NewNode(Options{
+		Self: wire.Endpoint{Name: "node", Address: "node:1"}, Boot: "first", Identity: Identity{Cluster: "cluster", Name: "node"},
+		Log: f.log, Logger: slog.New(slog.DiscardHandler),
+	}, f.now)
+	f.node.learnConfiguration(f.now, &f.configuration)
+	require.Equal(t, "HasLostLog before a linearizable read", f.node.getReport(f.now).HasLostLog, true)
+	f.announceConfiguration()
+	require.Equal(t, "HasLostLog after it", f.node.getReport(f.now).HasLostLog, false)
+}
