@@ -21,6 +21,9 @@ Another did so after a change of `archive_url`, because the inherited end was re
 
 **Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
 
+**Follow-up.** A model tester of the core saw, from reading, that the witnesses started the log again at offset 0 if every member had the flag and no saved offset was known yet.
+They now wait for `--allow-data-loss` if all those logs are empty and a standby had entered the term (`topology.TestEmptiedCommitSetDoesNotStartTheLogAgain`).
+
 A disk that returns with an older copy does not get the flag. [A later fix](bug-older-disk-replaces-damaged-log.md) covers that.
 
 **Test.** `sim.TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember`, `topology.TestEmptiedDisksDoNotReplaceADamagedLog` and `replication.TestNodeWithOnlyTheInheritedLogReportsALostLog`.

@@ -185,10 +185,13 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) > 0: // The known saved offset lags, so it does not rule out a loss.
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
 			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(skipped[0].Process.Member))
+	case kind != KindAllowDataLoss && !hasIntactDisk && best.End.Position == 0 && len(c.CommitSet) > 1 && c.CommitSet[1].Boot != "":
+		// Before a standby has entered, a new cluster's nodes can have restarted without having stored anything.
+		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
 	}
 	if longer := c.findLongerLog(best, skipped); longer != nil && kind == KindRecover {
 		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log (offset %d, term %d), which could be older copies of their disks; "+
-			"start a node that can repair it, or run `epochlog failover --trust-disks` if no disk was restored from an image",
+			"start a node that can repair it, or run `epochlog failover --trust-disks` if no disk was emptied or restored",
 			c.getMemberName(longer.Process.Member), longer.End.Offset, longer.LastTerm, best.End.Offset, best.LastTerm)
 	}
 	return best, nil

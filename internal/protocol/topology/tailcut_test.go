@@ -105,3 +105,26 @@ func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptiedCommitSetDoesNotStartTheLogAgain(t *testing.T) {
+	for name, test := range map[string]struct{ hasThirdLostLog, isSetComplete, isRefusalExpected bool }{
+		"every disk was emptied":          {true, true, true},
+		"one empty disk is intact":        {false, true, false},
+		"no standby has entered the term": {true, false, false},
+	} {
+		configuration, evidence := newRunningConfiguration(t), &Evidence{}
+		for member := range ids.MemberID(3) {
+			report := makeReport(member+1, 0)
+			report.End, report.LastTerm, report.HasLostLog = ids.Point{}, 0, member < 2 || test.hasThirdLostLog
+			evidence.Reports = append(evidence.Reports, report)
+		}
+		if !test.isSetComplete {
+			configuration.CommitSet[1].Boot, configuration.CommitSet[2].Boot = "", ""
+		}
+		for kind, isRefusalExpected := range map[Kind]bool{KindRecover: test.isRefusalExpected, KindTrustDisks: test.isRefusalExpected, KindAllowDataLoss: false} {
+			if _, err := configuration.ChooseBestLog(kind, evidence); (err != nil) != isRefusalExpected {
+				t.Errorf("%s: %s returns the error %v, expected refusal = %v", name, kind, err, isRefusalExpected)
+			}
+		}
+	}
+}
