@@ -13,6 +13,9 @@ import (
 // primary's process is gone.
 const refusalsAsProof = 2
 
+// ReasonUnhealthy is Status.PrimaryUnreachable for a primary that answers, and reports a fault of its disk.
+const ReasonUnhealthy = "its flushes do not complete, or its unsaved log is damaged"
+
 // detector is this witness's own assessment of the primary's process. It lasts
 // for one term, so no other change resets or trips it.
 type detector struct {
@@ -52,7 +55,7 @@ func (d *detector) getUnreachableReason() string {
 	case d.refusalCount >= refusalsAsProof:
 		return "its address refuses connections"
 	case d.unhealthy:
-		return "its flushes do not complete, or its unsaved log is damaged"
+		return ReasonUnhealthy
 	case d.silence >= d.timeout:
 		return fmt.Sprintf("no reply for %v", d.timeout)
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/units"
+	"github.com/epochlog/epochlog/internal/witness"
 )
 
 func TestStandbyWhoseDiskHangsIsAWarning(t *testing.T) {
@@ -47,4 +48,22 @@ func TestDiskForecastIgnoresBurstsAndPauses(t *testing.T) {
 
 	primary.WriteBytesPerSecond, primary.AverageBytesPerSecond = 0, new(int64(10*units.MiB))
 	expectContains(t, requireFinding(t, CheckStatus(cluster.getStatus(), CheckOptions{}).Findings, "disk_filling").Message, "10 MiB/s")
+}
+
+func TestSuspicionOfAnUnhealthyPrimaryNamesItsDisk(t *testing.T) {
+	for reason, expected := range map[string]string{witness.ReasonUnhealthy: "repair its disk", "no reply for 2s": "repair the network"} {
+		cluster := newFakeCluster(t)
+		report := cluster.processes["witness-2"].Witness
+		report.Term, report.PrimaryUnreachable = 2, reason
+		expectContains(t, requireFinding(t, cluster.getStatus().Findings, "primary_suspected").Message, expected)
+	}
+}
+
+func TestConnectedStandbyThatNeedsAResyncIsNotToldToConnect(t *testing.T) {
+	for isConnected, expected := range map[bool]string{true: "once a test of its link has passed", false: "once it is connected"} {
+		cluster := newFakeCluster(t)
+		cluster.configuration.FindMemberByName("east-1").State = topology.StateNeedsResync
+		cluster.getView("east-1").Connected = isConnected
+		expectContains(t, requireFinding(t, cluster.getStatus().Findings, "needs_resync").Message, expected)
+	}
 }

@@ -129,13 +129,21 @@ func hasRecentStandby(status *Status) bool {
 	})
 }
 
-// diagnoseSuspicion reports a working primary that is cut off from witnesses.
+// diagnoseSuspicion reports a working primary that is cut off from witnesses, or has reported a fault to them.
 func (l *findingList) diagnoseSuspicion(status *Status) {
-	var suspicious []string
-	for _, witness := range status.Witnesses {
-		if witness.Reachable && witness.report.PrimaryUnreachable != "" && witness.report.Term == status.Term {
-			suspicious = append(suspicious, witness.Name)
+	var suspicious, informed []string
+	for _, entry := range status.Witnesses {
+		switch {
+		case !entry.Reachable || entry.report.PrimaryUnreachable == "" || entry.report.Term != status.Term:
+		case entry.report.PrimaryUnreachable == witness.ReasonUnhealthy:
+			informed = append(informed, entry.Name)
+		default:
+			suspicious = append(suspicious, entry.Name)
 		}
+	}
+	if len(informed) > 0 {
+		l.add(SeverityWarning, "primary_suspected", "epochlog switchover", "the primary %s has told %s that %s; writes can stall, so repair its disk, or move the primary",
+			status.Primary, formatNames(informed), witness.ReasonUnhealthy)
 	}
 	if len(suspicious) > 0 {
 		l.add(SeverityWarning, "primary_suspected", "", "the primary %s accepts writes, but is unreachable from %s; repair the network",

@@ -21,6 +21,8 @@ func (l *findingList) diagnoseMembers(status *Status) {
 		case member.Connected && member.RejoinObstacle != "":
 			l.add(SeverityWarning, "needs_resync", "epochlog standby resync "+member.Name,
 				"no log is held for %s, and it keeps the log that it has: %s", member.Name, member.RejoinObstacle)
+		case member.Role == topology.RoleNeedsResync && member.Connected:
+			l.add(SeverityWarning, "needs_resync", "", "no log is held for %s; it joins again by itself once a test of its link has passed", member.Name)
 		case member.Role == topology.RoleNeedsResync:
 			l.add(SeverityWarning, "needs_resync", removeStandbyCommand+member.Name,
 				"no log is held for %s; it joins again once it is connected, or you can retire it", member.Name)
