@@ -2,14 +2,19 @@
 
 **Found by.** A model tester of the PostgreSQL bridge.
 
-**Symptom.** A verified primary crashed just after the receiver had reconnected. The fence failed with `unverified`.
+**Symptom.** A primary crashed or went silent just after the receiver had attached. The fence failed with `unverified`. After a promotion, Patroni then stayed without a leader.
 
-**Cause.** Any failure of a stream's first check replaced the stored result, even the crash itself.
+**Cause.** Any failure of a stream's first check replaced the stored result, even the crash itself. On a new timeline there was no stored result, although commits had already returned.
 
-**Fix.** A refused or closed connection keeps a verified result, unless the receiver has read a new exception, or the server still streams when the check fails again.
+**Fix.** The receiver also checks the server before it streams. If that finds no new exception, and the log has the WAL that may precede an unseen reload, a crash or a silence during the stream's first check keeps the state, as it does during any later check.
+Without that check, only a refused or closed connection keeps a verified result. In both cases the server is `unverified` if the receiver has read a new exception, or if it still streams when the check fails again.
 
-**Not fixed.** The fence still refuses if that check times out, since a partitioned server may still commit with defaults that changed while it was detached. It also refuses if no check of the timeline has ever succeeded.
+**Failed attempts.** The first fix had no check before the stream, so it covered neither a timeout nor a new timeline. Trusting those without any check would have let the fence pass a server whose defaults nobody had read.
+The driver also reports a crash during a query as "conn closed", without the end of file.
 
-**Cost.** A live server that streams, but closes the connection of that check, is reported as `unverified` only after its next keepalive, normally within 2 s. Until then it counts as detached, so a fence checks it itself.
+**Cost.** Each stream starts one login and a few queries later, and up to 1 s if those hang. That includes each failover of the log.
+The fence still refuses, as it must, if the server is lost before the log has the WAL that preceded the attach on a new timeline or after a reload. It also refuses if the check before the stream has failed or found a new exception, even an accepted one.
+A live server that streams, but closes the connection of the first check, is reported as `unverified` only after its next keepalive, normally within 2 s. Until then it counts as detached, so a fence checks it itself.
 
-**Test.** `TestCrashDuringTheFirstCheckKeepsTheStoredResult`, `TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult`, and the marked `TestHostCrashDuringTheFirstCheckKeepsTheStoredResult`
+**Test.** `TestPostgresFenceAfterALossDuringTheFirstCheck`, `TestCrashDuringTheFirstCheckKeepsTheStoredResult`, `TestHostCrashDuringTheFirstCheckKeepsTheStoredResult`,
+`TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult`, `TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt`

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -55,11 +53,34 @@ func TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult(t *testing.T) {
 	}
 }
 
+// newPrecheckedWatcher returns the watcher of a timeline's first session, whose log has the WAL that the precheck has seen.
+func newPrecheckedWatcher() *settingsWatcher {
+	watcher := newResumedWatcher()
+	watcher.state.StartedAt, watcher.precheck = "", &precheck{uncheckedEnd: 100}
+	watcher.reports.savedLSN.Store(100)
+	return watcher
+}
+
 // A host that crashes sends no reset.
 func TestHostCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
-	var err error
-	if newResumedWatcher().recordOutcome(context.DeadlineExceeded) {
-		err = errors.New("the timeout replaces the stored result")
+	for _, cause := range []error{context.DeadlineExceeded, io.EOF, pgconn.ErrConnClosed} {
+		require.Equal(t, "isConclusive after "+cause.Error(), newPrecheckedWatcher().recordOutcome(cause), false)
 	}
-	knownbug.ExpectFailure(t, "A crash during the receiver's first check makes the fence refuse", "replaces the stored result", err)
+}
+
+func TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt(t *testing.T) {
+	for name, editWatcher := range map[string]func(*settingsWatcher){
+		"no precheck":     func(w *settingsWatcher) { w.state.StartedAt, w.precheck = "1", nil },
+		"unsaved WAL":     func(w *settingsWatcher) { w.reports.savedLSN.Store(99) },
+		"a later reload":  func(w *settingsWatcher) { w.unsaved[unverifiedException] = 101 },
+		"a new exception": func(w *settingsWatcher) { w.current.synchronousCommit = "local" },
+		"a refused login": func(w *settingsWatcher) { w.recordOutcome(&pgconn.PgError{Code: "28000"}) },
+		"a recent keepalive": func(w *settingsWatcher) {
+			w.reports.keepalive.Store(&keepaliveReceipt{receivedAt: time.Now().Add(time.Hour)})
+		},
+	} {
+		watcher := newPrecheckedWatcher()
+		editWatcher(watcher)
+		require.Equal(t, "isConclusive with "+name, watcher.recordOutcome(context.DeadlineExceeded), true)
+	}
 }

@@ -306,6 +306,10 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 			}
 		}
 	}
+	prechecked := r.runPrecheck(setupCtx, source, current, state)
+	if prechecked != nil && state.StartedAt == "" { // A fence can then see a later reload.
+		state.ReloadedAt = cmp.Or(state.ReloadedAt, prechecked.reloadedAt)
+	}
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
 	if err := r.applySettings(current); err != nil {
 		return err
@@ -323,7 +327,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 		r.options.Logger.Info("streaming WAL", "server", address, "lsn", start.next.LSN, "timeline", start.next.Timeline, "offset", start.offset)
 		r.reports.serverLSN.Store(uint64(source.flushed.LSN))
 		r.reports.savedLSN.Store(uint64(start.next.LSN))
-		err = r.streamWhileSynchronous(ctx, source, start, current, state, correction)
+		err = r.streamWhileSynchronous(ctx, source, start, current, state, correction, prechecked)
 	}
 	if hasSQLState(err, stateUndefinedFile) && start.hasPrefix {
 		return newGapError(start.next, err)
@@ -332,7 +336,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState, correction serverCorrection) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState, correction serverCorrection, prechecked *precheck) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -341,7 +345,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 		receiver: r, host: source.host, address: getAddress(source.conn), walsenderPID: source.conn.PID(), timeline: start.next.Timeline,
 		current: current, backends: state.newAsyncBackends(), state: state, states: states,
 		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), wasLogEmpty: !start.hasPrefix,
-		coveredConnectTime: start.lastTime.UnixMicro(),
+		coveredConnectTime: start.lastTime.UnixMicro(), precheck: prechecked,
 	}
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {

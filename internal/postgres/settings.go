@@ -29,6 +29,8 @@ const (
 	settingsTimeout = 5 * time.Second
 	// keepaliveTransitTime is how long after a server's loss a keepalive message of it may still arrive.
 	keepaliveTransitTime = 500 * time.Millisecond
+	// checkNamePrefix precedes the receiver's application_name in that of a check.
+	checkNamePrefix = "settings check of "
 	// defaultServerTimeout applies if wal_sender_timeout is 0, which disables it.
 	defaultServerTimeout = time.Minute
 )
@@ -163,6 +165,8 @@ type settingsWatcher struct {
 	isVerified bool
 	// isStoredResultStale is true once this session has a reason to replace the result of the previous one.
 	isStoredResultStale bool
+	// precheck is nil unless one has confirmed the session's first state.
+	precheck *precheck
 	// lastError is the previous check's, which is not logged again. failedAt is the time of the first in a row.
 	lastError error
 	failedAt  time.Time
@@ -228,11 +232,14 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 		w.options.Logger.Warn("cannot check that commits wait for the log", "error", err)
 	}
 	_, isAnswer := errors.AsType[*pgconn.PgError](err)
-	if keepalive := w.reports.keepalive.Load(); isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > keepaliveTransitTime) {
+	keepalive := w.reports.keepalive.Load()
+	if isRepeated && (isAnswer || keepalive != nil && keepalive.receivedAt.Sub(w.failedAt) > keepaliveTransitTime) {
 		w.isVerified, w.isStoredResultStale = false, true
 	}
 	w.compareStoredResult(slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions))
-	if w.state.StartedAt == "" || w.state.IsUnverified || !mayBeCrash(err) {
+	if w.precheck != nil && w.reports.getSavedLSN() >= max(w.precheck.uncheckedEnd, w.unsaved[unverifiedException]) {
+		w.isStoredResultStale = w.isStoredResultStale || !mayBeLost(err, keepalive)
+	} else if w.state.StartedAt == "" || w.state.IsUnverified || !mayBeCrash(err) {
 		w.isStoredResultStale = true
 	}
 	return !w.isVerified && w.isStoredResultStale
@@ -252,6 +259,12 @@ func (w *settingsWatcher) compareStoredResult(exceptions []wire.AsyncException) 
 func mayBeCrash(err error) bool {
 	causes := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE}
 	return !mayBePrimary(err) && (hasSQLState(err, classShutdown) || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }))
+}
+
+// mayBeLost is mayBeCrash, but includes a timeout without a recent keepalive, and a connection that closed during a query.
+func mayBeLost(err error, keepalive *keepaliveReceipt) bool {
+	isSilent := keepalive == nil || time.Since(keepalive.receivedAt) > settingsTimeout/2
+	return mayBeCrash(err) || errors.Is(err, pgconn.ErrConnClosed) || !mayBePrimary(err) && isSilent
 }
 
 // publishResult reports whether the result needs no early check. A refused login needs none, since each fills the server's log.
@@ -298,7 +311,7 @@ func (w *settingsWatcher) readServer(ctx context.Context, mustReadSettings bool)
 	ctx, cancel := context.WithTimeout(ctx, settingsTimeout)
 	defer cancel()
 	// The password and the certificates may have been replaced since the session began.
-	hosts, err := parseHosts([]string{w.host.dsn}, "settings check of "+w.options.ApplicationName)
+	hosts, err := parseHosts([]string{w.host.dsn}, checkNamePrefix+w.options.ApplicationName)
 	if err != nil {
 		return err
 	}

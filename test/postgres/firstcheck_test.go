@@ -1,0 +1,59 @@
+package postgres
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, fault, commitLevel string
+		expectedStatus           int
+	}{
+		{"crash", "crash", "on", 0},
+		{"partition", "partition", "on", 0},
+		{"partition with an asynchronous default", "partition", "off", 3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, nil)
+			f.initDatabase("primary", smallSegments)
+			primary := f.startServer("primary", synchronousSetting, "restart_after_crash=off").awaitWritable()
+			primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE loader; ALTER ROLE loader SET synchronous_commit = " + test.commitLevel + "; END$$")
+			// Only the check that follows the start of the stream reads this view.
+			conn, err := pgx.Connect(t.Context(), primary.dsn)
+			require.NoError(t, err)
+			defer conn.PgConn().Conn().Close()
+			_, err = conn.Exec(t.Context(), "BEGIN; LOCK pg_settings")
+			require.NoError(t, err)
+			link, startedAt := startProxy(t, primary.getAddress()), time.Now()
+			receiver := f.startReceiver(&server{dsn: "postgres://postgres@" + link.address + "?sslmode=disable"})
+			primary.execute("CREATE TABLE commits ()")
+			primary.awaitCondition("count(*) > 0 FROM pg_locks WHERE NOT granted")
+			if test.fault == "partition" {
+				link.setBlocked(true)
+			} else if processIDs, _ := query[int32](primary, "SELECT pid FROM pg_locks WHERE NOT granted"); len(processIDs) > 0 {
+				_ = syscall.Kill(int(processIDs[0]), syscall.SIGKILL) // The server crashes, and the check fails before the stream does.
+			}
+			faultDelay := time.Since(startedAt)
+			if test.fault == "partition" {
+				receiver.awaitOutput("cannot check that commits wait for the log")
+			}
+			primary.stop(syscall.SIGQUIT)
+			if test.fault == "crash" {
+				receiver.awaitOutput("not streaming")
+			}
+			if result := f.cluster.Run("", "postgres", "fence"); result.Status == 3 && test.expectedStatus == 0 && faultDelay >= time.Second {
+				t.Skipf("the fault came after %s, so the check before the stream may have reached its timeout of 1 s", faultDelay)
+			} else if result.Status != test.expectedStatus {
+				t.Fatalf("the fence gave %v, expected status %d", result, test.expectedStatus)
+			}
+		})
+	}
+}
