@@ -30,6 +30,23 @@ func TestPostgresFenceSeesASettingThatNoCheckHasRead(t *testing.T) {
 	knownbug.ExpectFailure(t, "The fence misses a setting that no check has seen", "returned after the fence", err)
 }
 
+func TestPostgresRepeatedFencePassesAfterAReloadThatChangedNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startCheckedPrimary(func(primary *server) { f.startReceiver(primary) })
+	f.cluster.MustRun("", "postgres", "fence")
+	primary.startCommit("INSERT INTO commits VALUES (1)")
+	primary.awaitCondition("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	loadedAt := primary.getValue("SELECT pg_conf_load_time()::text")
+	primary.execute("SELECT pg_reload_conf()")
+	primary.awaitCondition("pg_conf_load_time() > '" + loadedAt + "'")
+	var err error
+	if result := f.cluster.Run("", "postgres", "fence"); result.Status != 0 {
+		err = fmt.Errorf("the repeated fence failed: %v", result)
+	}
+	knownbug.ExpectFailure(t, "A reload of a fenced primary makes a repeated fence refuse", "was reloaded", err)
+}
+
 // The copy can replay a later commit of the database, since its own records have the same lengths.
 func TestPostgresRefusesADivergedCopyThatHasReplayedALaterCommit(t *testing.T) {
 	t.Parallel()
