@@ -8,7 +8,7 @@
 
 **Fix.** The report has such exceptions in `unconfirmed_servers`, with the server's address, system ID and timeline, until they are stored. The fence counts those of the stored source.
 
-If the server does not answer, the log lacks its shutdown, and no receiver reports, the fence waits up to 3 s for a report. A receiver that reconnects later, or after another one has reported, can still be missed (`TestPostgresFenceSeesAnExceptionOfAReceiverThatReconnectsLate`, marked as a known issue).
+If the server does not answer, the log lacks its shutdown, and the log's primary has not had reports for 3 s without a break, the fence waits up to 3 s for them. A receiver that reconnects later can still be missed (`TestPostgresFenceSeesAnExceptionOfAReceiverThatReconnectsLate`, marked as a known issue).
 
 **Failed attempts.** Without that wait, the fence still exited with 0 in 2 of 12 runs on a loaded machine.
 

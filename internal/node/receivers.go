@@ -26,12 +26,17 @@ const receiverTimeout = 6 * wire.ReceiverReportInterval
 // receiverQueryTimeout bounds the wait for a receiver's check of a server, which may have gone silent.
 const receiverQueryTimeout = 4 * wire.ReceiverReportInterval
 
+// maxReportGap is the time without any report that counts as an interruption. It is below the timeout after which a receiver reconnects.
+const maxReportGap = 3 * wire.ReceiverReportInterval
+
 // receiverRegistry holds the latest report of each receiver of PostgreSQL's WAL, oldest
 // receiver first. Reports inform operators, spares and fences, and never decide what is saved.
 type receiverRegistry struct {
 	mutex   sync.Mutex
 	reports []receiverReport
 	changed wait.Broadcast
+	// Reports have arrived from firstReportTime to lastReportTime without an interruption.
+	firstReportTime, lastReportTime time.Time
 	// checkID is that of the latest wire.ReceiverQuery.
 	checkID atomic.Uint64
 	// hasSeenStream is true once any report has been wire.ReceiverStreaming.
@@ -49,6 +54,12 @@ func (g *receiverRegistry) setStatus(conn *transport.Conn, status *wire.Receiver
 	defer g.changed.WakeAll()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if status != nil {
+		if time.Since(g.lastReportTime) > maxReportGap {
+			g.firstReportTime = time.Now()
+		}
+		g.lastReportTime = time.Now()
+	}
 	switch index := slices.IndexFunc(g.reports, func(report receiverReport) bool { return report.conn == conn }); {
 	case index >= 0 && status != nil:
 		g.reports[index].status = *status
@@ -57,6 +68,16 @@ func (g *receiverRegistry) setStatus(conn *transport.Conn, status *wire.Receiver
 	case status != nil:
 		g.reports = append(g.reports, receiverReport{conn, *status})
 	}
+}
+
+// getReportingDuration returns the ReportingDuration of wire.ReceiverStatus.
+func (g *receiverRegistry) getReportingDuration() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Since(g.lastReportTime) > maxReportGap {
+		return 0
+	}
+	return g.lastReportTime.Sub(g.firstReportTime)
 }
 
 func (g *receiverRegistry) listStatuses() (statuses []wire.ReceiverStatus) {
@@ -91,7 +112,9 @@ func (r *Replica) answerReceiver(ctx context.Context, conn *transport.Conn, stat
 // answerReport stores a report, and returns the reply that wire.ReceiverStatus describes.
 func (g *receiverRegistry) answerReport(ctx context.Context, conn *transport.Conn, status *wire.ReceiverStatus) *wire.ReceiverStatus {
 	if status.State == wire.ReceiverQuery {
-		return g.answerQuery(ctx, status.CheckID)
+		reply := g.answerQuery(ctx, status.CheckID)
+		reply.ReportingDuration = g.getReportingDuration()
+		return reply
 	}
 	if g.setStatus(conn, status); status.State == wire.ReceiverStreaming {
 		g.hasSeenStream.Store(true)

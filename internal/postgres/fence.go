@@ -23,8 +23,10 @@ const (
 	replayPollInterval   = 100 * time.Millisecond
 	// stoppingTimeout is how long the fence waits for the end of a shutdown. It outlasts one attempt of the receiver, whose report may be that old.
 	stoppingTimeout = 2 * defaultConnectTimeout
-	// reconnectTimeout is how long the fence waits for a first report. It outlasts an attempt that began in an outage of the log, and the next one.
+	// reconnectTimeout is how long the fence waits for receivers to report. It outlasts an attempt that began in an outage of the log, and the next one.
 	reconnectTimeout = reportTimeout + 2*wire.ReceiverReportInterval
+	// maxCheckAge is how long saving and replaying may take before the old primary is checked again.
+	maxCheckAge = time.Second
 	// replayStallTimeout is how long a replica may replay nothing and receive nothing before its walreceiver is restarted.
 	// It doubles with each restart, since the next one must connect and receive its segment from the start.
 	replayStallTimeout = 500 * time.Millisecond
@@ -77,6 +79,7 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 	if err == nil {
 		oldPrimary, err = checkOldPrimary(ctx, logClient, &options)
 	}
+	checkedAt := time.Now()
 	if err == nil && options.DSN != "" {
 		if candidate, err = connectReplica(ctx, options.DSN); err == nil {
 			defer candidate.conn.Conn().Close()
@@ -91,14 +94,25 @@ func Fence(ctx context.Context, logClient *client.Client, options FenceOptions) 
 		// The replica may follow a promoted server that no receiver has reached yet.
 		added = fence{timeline: max(added.timeline, candidate.flushed.Timeline), time: candidate.time}
 	}
+	appendStartedAt := time.Now()
 	if a.fence.merge(added) != a.fence {
 		if _, err := logClient.Append(ctx, a.encodeFence(added)); err != nil {
 			return FenceState{}, fmt.Errorf("save the fence: %w", err)
 		}
 	}
-	state, err := awaitReplay(ctx, logClient, added.timeline, candidate)
-	if err == nil && candidate != nil {
-		err = candidate.checkExceptions(ctx, a, options) // The WAL that it has replayed since may have changed a default.
+	hadOutage := time.Since(appendStartedAt) > reconnectTimeout
+	confirmReplay := func() (FenceState, error) {
+		state, err := awaitReplay(ctx, logClient, added.timeline, candidate)
+		if err == nil && candidate != nil {
+			err = candidate.checkExceptions(ctx, a, options) // The WAL that it has replayed since may have changed a default.
+		}
+		return state, err
+	}
+	state, err := confirmReplay()
+	if err == nil && time.Since(checkedAt) > maxCheckAge {
+		if err = recheckOldPrimary(ctx, logClient, options, hadOutage); err == nil {
+			state, err = confirmReplay()
+		}
 	}
 	state.UnverifiedReason = oldPrimary.UnverifiedReason
 	if err != nil {
@@ -127,12 +141,14 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 	defer reporter.Close()
 	report := &wire.ReceiverStatus{State: wire.ReceiverQuery}
 	var probe primaryProbe
-	for startedAt := time.Now(); report.State == wire.ReceiverQuery; {
+	for startedAt := (time.Time{}); report.State == wire.ReceiverQuery; {
 		var err error
 		queriedAt := time.Now()
 		if report, err = queryPrimary(ctx, reporter, wire.ReceiverStatus{State: wire.ReceiverQuery, CheckID: report.CheckID}); err != nil {
 			return nil, fmt.Errorf("ask the log's primary for the receiver's report: %w", err)
-		} else if report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
+		}
+		// An outage of the log before its first answer gives a receiver no time to reconnect.
+		if startedAt = cmp.Or(startedAt, time.Now()); report.State == wire.ReceiverQuery || report.State == wire.ReceiverStreaming && report.CheckID != 0 {
 			continue
 		}
 		// The receiver that made the last check may have ended.
@@ -169,7 +185,8 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 			}
 		}
 		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
-		isAwaitingReport := stored.Host != "" && !isShutDown && !probe.hasAnswer && len(report.ListedHosts) == 0 && queriedAt.Sub(startedAt) < reconnectTimeout
+		mayBeReconnecting := len(report.ListedHosts) == 0 || report.ReportingDuration < reconnectTimeout
+		isAwaitingReport := stored.Host != "" && !isShutDown && !probe.hasAnswer && mayBeReconnecting && queriedAt.Sub(startedAt) < reconnectTimeout
 		if isAwaitingReport || (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
 			wait.Sleep(ctx, replayPollInterval)
@@ -182,6 +199,16 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: unverifiedException, Reason: report.UnverifiedReason})
 	}
 	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
+}
+
+// recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts the old primary
+// at this point, so `unverified` counts only if hadOutage, during which the log could store no result.
+func recheckOldPrimary(ctx context.Context, logClient *client.Client, options FenceOptions, hadOutage bool) error {
+	if !hadOutage {
+		options.AcceptedNames = append(slices.Clone(options.AcceptedNames), unverifiedException)
+	}
+	_, err := checkOldPrimary(ctx, logClient, &options)
+	return err
 }
 
 func refuseExceptions(consequence string, exceptions []wire.AsyncException, acceptedNames []string) error {

@@ -123,6 +123,43 @@ func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
 	}
 }
 
+func TestPostgresFenceWaitsForAReceiverAfterASpareHasReported(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.NewStableTopology())
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) { receiver = f.startReceiver(primary) })
+	receiver.stop(syscall.SIGKILL)
+	primary.stop(syscall.SIGQUIT)
+	f.awaitCheck(2, "no receiver is running")
+	time.Sleep(4 * wire.ReceiverReportInterval) // The reports are interrupted.
+	startedAt := time.Now()
+	f.startReceiver(primary)
+	f.awaitCheck(2, "connection refused")
+	f.cluster.MustRun("", "postgres", "fence", "--accept-async", "unverified")
+	// A slow machine cannot violate a lower bound.
+	if duration, expected := time.Since(startedAt), 6*wire.ReceiverReportInterval; duration < expected {
+		t.Fatalf("the fence returned %s after the spare's start, expected at least %s", duration, expected)
+	}
+}
+
+func TestPostgresFenceSeesASettingThatChangesWhileItWaits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startCheckedPrimary(func(primary *server) { f.startReceiver(primary) })
+	standby := f.startStandby(primary, "standby", "")
+	standby.execute("SELECT pg_wal_replay_pause()")
+	standby.awaitCondition("pg_get_wal_replay_pause_state() = 'paused'")
+	primary.execute("INSERT INTO commits VALUES (1)")
+	fence := startProcess(t, clustertest.NewCommand(context.WithoutCancel(t.Context()), t, "--context", f.cluster.GetContextPath(), "postgres", "fence", "--dsn", standby.dsn), syscall.SIGKILL)
+	f.awaitCheck(2, "fenced for a promotion")
+	standby.stopStreaming()
+	primary.changeSetting("synchronous_commit", "local")
+	primary.execute("INSERT INTO commits VALUES (2)")
+	time.Sleep(time.Second) // The fence's first check expires.
+	standby.execute("SELECT pg_wal_replay_resume()")
+	fence.expectFailure("do not promote: a fence may not stop the old primary's commits")
+}
+
 func TestPostgresFenceSeesAnExceptionOfAReceiverThatReconnectsLate(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, clustertest.NewStableTopology())

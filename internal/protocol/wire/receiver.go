@@ -104,6 +104,8 @@ type ReceiverStatus struct {
 	CheckID uint64 `json:"check_id,omitempty"`
 	// KeepaliveCheckID is the CheckID that preceded the server's latest keepalive message.
 	KeepaliveCheckID uint64 `json:"keepalive_check_id,omitempty"`
+	// ReportingDuration, in the answer to a ReceiverQuery, is how long the node has received reports without an interruption.
+	ReportingDuration time.Duration `json:"reporting_duration,omitempty"`
 	// AcceptedNames lists the exceptions that the operator has accepted.
 	AcceptedNames []string `json:"accepted_names,omitempty"`
 	// IsAsyncAccepted is true if the operator started the receiver for a database whose commits do not wait.
