@@ -176,29 +176,45 @@ func checkOldPrimary(ctx context.Context, logClient *client.Client, options *Fen
 		a.mergeUnconfirmed(report, stored)
 		isUndecided := probe.mergeInto(report, stored.Host, isShutDown)
 		// Without that answer, a shutdown or a node that has run since the last WAL or repeated check, nothing shows that the log could store each result.
-		if stored.Host != "" && !isShutDown && !probe.hasAnswer && !slices.Contains(report.CheckedHosts, stored.Host) && primary.UnattachedStartTime.After(a.lastTime) {
-			if checkTime, err := a.findLastCheckTime(ctx); err != nil {
+		isSilent := stored.Host != "" && !isShutDown && !probe.hasAnswer
+		if isSilent && !slices.Contains(report.CheckedHosts, stored.Host) {
+			if err := a.mergeOutage(ctx, report, stored.Host, primary.UnattachedStartTime); err != nil {
 				return nil, err
-			} else if primary.UnattachedStartTime.After(checkTime) {
-				report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL and stored check, "+
-					"and %s does not answer, so its settings may have changed during an outage of the log", stored.Host))
 			}
 		}
 		// A receiver that is reconnecting may be all that knows the last settings of a server that does not answer.
 		mayBeReconnecting := len(report.ListedHosts) == 0 || report.ReportingDuration < reconnectTimeout
-		isAwaitingReport := stored.Host != "" && !isShutDown && !probe.hasAnswer && mayBeReconnecting && queriedAt.Sub(startedAt) < reconnectTimeout
+		isAwaitingReport := isSilent && mayBeReconnecting && queriedAt.Sub(startedAt) < reconnectTimeout
 		if isAwaitingReport || (isUndecided || !isShutDown && slices.Contains(report.StoppingHosts, stored.Host)) && time.Since(startedAt) < stoppingTimeout {
 			report.State = wire.ReceiverQuery
 			wait.Sleep(ctx, replayPollInterval)
 		}
 	}
 	options.AcceptedNames = slices.Concat(options.AcceptedNames, report.AcceptedNames)
+	normalizeUnverified(report)
+	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
+}
+
+// normalizeUnverified gives report both an UnverifiedReason and unverifiedException, if it has either.
+func normalizeUnverified(report *wire.ReceiverStatus) {
 	if index := slices.IndexFunc(report.Exceptions, func(exception wire.AsyncException) bool { return exception.Name == unverifiedException }); index >= 0 {
 		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, report.Exceptions[index].Reason)
 	} else if report.UnverifiedReason != "" {
 		report.Exceptions = append(report.Exceptions, wire.AsyncException{Name: unverifiedException, Reason: report.UnverifiedReason})
 	}
-	return report, refuseExceptions("a fence may not stop the old primary's commits", report.Exceptions, options.AcceptedNames)
+}
+
+// mergeOutage makes report unverified if the log's primary started, at startTime, after the last check of host that the log has stored.
+func (a *archive) mergeOutage(ctx context.Context, report *wire.ReceiverStatus, host string, startTime time.Time) error {
+	if !startTime.After(a.lastTime) {
+		return nil
+	}
+	checkTime, err := a.findLastCheckTime(ctx)
+	if err == nil && startTime.After(checkTime) {
+		report.UnverifiedReason = cmp.Or(report.UnverifiedReason, fmt.Sprintf("the log's primary has restarted since its last WAL and stored check, "+
+			"and %s does not answer, so its settings may have changed during an outage of the log", host))
+	}
+	return err
 }
 
 // recheckOldPrimary finds a setting that has changed while the fence waited. A failover often stops or restarts the old primary
