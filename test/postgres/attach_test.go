@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,6 +22,8 @@ import (
 	"github.com/epochlog/epochlog/internal/network/transport"
 	"github.com/epochlog/epochlog/internal/operations/admin"
 )
+
+var slowMemberPattern = regexp.MustCompile(`WARNING: the (disk|link) of the [a-z ]+ \S+ makes commits take `)
 
 func (s *server) getAddress() string { return fmt.Sprint("127.0.0.1:", s.getPort()) }
 
@@ -37,7 +40,11 @@ func (f *fixture) startAttachedPrimary(settings ...string) *server {
 func (f *fixture) awaitCheck(expectedStatus int, text string) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() error {
-		if result := f.cluster.Run("", "check"); result.Status != expectedStatus || !strings.Contains(result.Stdout, text) {
+		result := f.cluster.Run("", "check")
+		// A busy machine causes warnings of a slow member, which last for over 30 s and say nothing about the database.
+		slowCount := len(slowMemberPattern.FindAllString(result.Stdout, -1))
+		isOnlySlow := result.Status == 1 && slowCount > 0 && slowCount == strings.Count(result.Stdout, "WARNING: ")
+		if result.Status != expectedStatus && (expectedStatus != 0 || !isOnlySlow) || !strings.Contains(result.Stdout, text) {
 			return fmt.Errorf("check gave %v, expected status %d and the text %q", result, expectedStatus, text)
 		}
 		return nil
