@@ -23,6 +23,7 @@ Another did so after a change of `archive_url`, because the inherited end was re
 
 **Follow-up.** A model tester of the core saw, from reading, that the witnesses started the log again at offset 0 if every member had the flag and no saved offset was known yet.
 They now wait for `--allow-data-loss` if all those logs are empty and a standby had entered the term (`topology.TestEmptiedCommitSetDoesNotStartTheLogAgain`).
+A damaged log without a record causes no wait, since it has nothing to lose (`topology.TestDamagedLogWithoutARecordDelaysNoAppointment`).
 
 A disk that returns with an older copy does not get the flag. [A later fix](bug-older-disk-replaces-damaged-log.md) covers that.
 

@@ -166,6 +166,10 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 			return nil, Refuse("%s has the longest log, and is still finding where its damage starts", c.getMemberName(report.Process.Member))
 		}
 	}
+	// A log without a record of this cluster has nothing to lose.
+	withRecords := slices.DeleteFunc(slices.Clone(skipped), func(report *Report) bool {
+		return best != nil && report.End.Offset <= min(best.End.Offset, c.Archive.GetInheritedEnd())
+	})
 	switch {
 	case kind == KindRecover && len(missing) > 0:
 		return nil, Refuse("every commit set member must report its log; start or reconnect %s, and override only if that is impossible", strings.Join(missing, ", "))
@@ -182,14 +186,14 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	case kind != KindAllowDataLoss && best.End.Offset < saved:
 		return nil, Refuse("the best log in the commit set, on %s, ends at offset %d, but offset %d was saved; only `epochlog failover --allow-data-loss` can proceed",
 			c.getMemberName(best.Process.Member), best.End.Offset, saved)
-	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) > 0: // The known saved offset lags, so it does not rule out a loss.
+	case kind != KindAllowDataLoss && !hasIntactDisk && len(withRecords) > 0: // The known saved offset lags, so it does not rule out a loss.
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
-			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(skipped[0].Process.Member))
-	case kind != KindAllowDataLoss && !hasIntactDisk && best.End.Position == 0 && len(c.CommitSet) > 1 && c.CommitSet[1].Boot != "":
+			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(withRecords[0].Process.Member))
+	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) == 0 && best.End.Position == 0 && len(c.CommitSet) > 1 && c.CommitSet[1].Boot != "":
 		// Before a standby has entered, a new cluster's nodes can have restarted without having stored anything.
 		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
 	}
-	if longer := c.findLongerLog(best, skipped); longer != nil && kind == KindRecover {
+	if longer := c.findLongerLog(best, withRecords); longer != nil && kind == KindRecover {
 		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log (offset %d, term %d), which could be older copies of their disks; "+
 			"start a node that can repair it, or run `epochlog failover --trust-disks` if no disk was emptied or restored",
 			c.getMemberName(longer.Process.Member), longer.End.Offset, longer.LastTerm, best.End.Offset, best.LastTerm)

@@ -61,14 +61,15 @@ func TestRecoveryAppointsTheBestLog(t *testing.T) {
 			evidence.Reports = append(evidence.Reports, report)
 		}
 
-		// The oracle takes the first undamaged log that no other log exceeds.
+		// The oracle takes the first undamaged log that no other log exceeds, apart from damaged ones without a record.
 		commitSet, saved := evidence.Reports[:3], evidence.RecordedSaved
 		for _, report := range evidence.Reports {
 			saved = max(saved, report.Saved.Offset)
 		}
 		index := slices.IndexFunc(commitSet, func(candidate Report) bool {
 			return !candidate.Damaged && !slices.ContainsFunc(commitSet, func(other Report) bool {
-				return other.LastTerm > candidate.LastTerm || other.LastTerm == candidate.LastTerm && other.End.Position > candidate.End.Position
+				isIgnored := other.Damaged && other.End.Offset == 0
+				return !isIgnored && (other.LastTerm > candidate.LastTerm || other.LastTerm == candidate.LastTerm && other.End.Position > candidate.End.Position)
 			})
 		})
 		isExpected := index >= 0 && commitSet[index].End.Offset >= saved && commitSet[0].Confirmed && commitSet[1].Confirmed && commitSet[2].Confirmed

@@ -128,3 +128,19 @@ func TestEmptiedCommitSetDoesNotStartTheLogAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedLogWithoutARecordDelaysNoAppointment(t *testing.T) {
+	for _, hasLostLog := range []bool{true, false} {
+		damaged := makeReport(1, 0)
+		damaged.End.Position, damaged.Damaged, damaged.DamageEnd, damaged.TailDamageEnd = 107, true, 107, 107
+		evidence := &Evidence{Reports: []Report{damaged}}
+		for _, member := range []ids.MemberID{2, 3} {
+			empty := makeReport(member, 0)
+			empty.End, empty.LastTerm, empty.HasLostLog = ids.Point{}, 0, hasLostLog
+			evidence.Reports = append(evidence.Reports, empty)
+		}
+		if best, err := newRunningConfiguration(t).ChooseBestLog(KindRecover, evidence); err != nil || best.Process.Member != 2 {
+			t.Errorf("HasLostLog = %v: the appointee is %+v with the error %v, expected member 2", hasLostLog, best, err)
+		}
+	}
+}
