@@ -6,7 +6,8 @@
   A stall also ended with its reporter's link or 5 s after a failover, and never counted for a standby that was copying its hold from the archive.
 - **Fix:** the ledger lists such log, as far as a member has it, in the `damaged` field of the archive's account. A report whose node or term is gone becomes an order to check those objects, and the nodes keep their log until that check.
 - **Failed attempts:** an override dropped the whole ledger, which a model tester showed with `failover --trust-disks`. That entry now outlasts it, but a standby outside the commit set has no current ledger.
+  Checking those objects like other suspects, 8 before each upload, stopped the uploads to a slow store for a minute. The uploader now checks one after the uploads of each pass, and an error of that check ends no pass.
   Taking that log for no copy was rejected: a hung store stalls every read, and the log would count against an absent standby's `max_hold_bytes`.
-- **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. In an outage the hold lasts until the store returns, `archive release` is run, or a disk is about to fill.
+- **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. A new uploader starts a merged range again, so in an outage, or while uploads keep failing, the hold lasts until the store recovers, `archive release` is run, or a disk is about to fill.
   No format changes: an earlier release ignores that field of this account. The nodes store the ledger about 1 s after a report, and a node without a link can report only through a marker.
-- **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`.
+- **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`, `archive.TestChecksOfStalledObjectsDelayNoUpload`.

@@ -242,6 +242,9 @@ func (w *Worker) makeTask(now time.Time, local *Local) *archive.Task {
 		Unavailable: local.Unavailable, Released: configuration.Archive.Released, Suspects: w.order.Suspects.GetList(), NodeTrimOffset: configuration.TrimOffset,
 		KeepFrom: w.order.KeepFrom, Now: now.Round(0), AuditInterval: min(max(configuration.Policy.Archive.GetInterval(), retryDelay), checkInterval),
 	}
+	if w.order.Stalled != nil {
+		task.Stalled = *w.order.Stalled
+	}
 	if w.order.Epoch == configuration.Epoch { // A newer epoch may have a further claim.
 		task.MaxAge = configuration.Policy.Archive.Age
 	}

@@ -36,8 +36,10 @@ type auditState struct {
 	unchecked ids.RangeSet
 	// ordered is the Task.Suspects of the last audit, and checked the part for wire.ArchiveExtent.Checked.
 	ordered, checked wire.ArchiveSuspects
-	// remaining holds, for each other entry of ordered, the ranges that keep it out of checked.
+	// remaining holds, for each other entry of ordered, the ranges that keep it out of checked. A deferred one is absent until it is split.
 	remaining map[wire.ArchiveSuspect][]ids.Range
+	// deferredErrorAt is when a deferred check last ended without a result.
+	deferredErrorAt time.Time
 }
 
 type suspectCheck struct {
@@ -217,25 +219,8 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 	if err != nil {
 		return err
 	}
-	a, checks, suspects := &u.audit, map[ids.Range]suspectCheck{}, slices.Clip(marked)
-	remaining := map[wire.ArchiveSuspect][]ids.Range{}
-	for _, ordered := range task.Suspects {
-		ranges := slices.Clone(a.remaining[ordered])
-		if ranges == nil && !slices.Contains(a.checked, ordered) {
-			if ranges, err = l.splitSuspect(ctx, ordered.Range, marked); err != nil {
-				return err
-			}
-		}
-		remaining[ordered] = ranges
-		for _, suspect := range ranges {
-			if !slices.Contains(a.ordered, ordered) {
-				delete(a.checks, suspect)
-			}
-			if !slices.Contains(suspects, suspect) {
-				suspects = append(suspects, suspect)
-			}
-		}
-	}
+	a, checks := &u.audit, map[ids.Range]suspectCheck{}
+	suspects, remaining := u.mergeOrderedSuspects(task, marked)
 	var unchecked, due []ids.Range
 	for _, suspect := range suspects {
 		check, isKnown := a.checks[suspect]
@@ -257,15 +242,48 @@ func (u *Uploader) checkSuspects(ctx context.Context, l *Log, source Source, tas
 		}
 	}
 	// A failure without a marker, as in a full store, stays in the orders, so that the next uploader checks it too.
-	isChecked := func(suspect ids.Range) bool {
-		return slices.Index(unchecked, suspect) < maxPassSegments && (u.failures[suspect] == nil || slices.Contains(marked, suspect) || l.writeMarker(ctx, suspect) == nil)
+	isChecked := func(ordered wire.ArchiveSuspect, suspect ids.Range) bool {
+		index := slices.Index(unchecked, suspect)
+		if u.failures[suspect] == nil { // An earlier check of a deferred range may precede its stall.
+			return index < maxPassSegments && (index >= 0 || !task.isDeferred(ordered))
+		}
+		return index < maxPassSegments && (slices.Contains(marked, suspect) || l.writeMarker(ctx, suspect) == nil)
 	}
 	a.ordered, a.remaining = task.Suspects, remaining
 	a.checked = slices.DeleteFunc(slices.Clone(task.Suspects), func(ordered wire.ArchiveSuspect) bool {
-		remaining[ordered] = slices.DeleteFunc(remaining[ordered], isChecked)
+		ranges, isSplit := remaining[ordered]
+		if !isSplit {
+			return !slices.Contains(a.checked, ordered)
+		}
+		remaining[ordered] = slices.DeleteFunc(ranges, func(suspect ids.Range) bool { return isChecked(ordered, suspect) })
 		return len(remaining[ordered]) > 0
 	})
 	return nil
+}
+
+// mergeOrderedSuspects returns marked with the ranges of task.Suspects that await no deferred check, and the next auditState.remaining.
+func (u *Uploader) mergeOrderedSuspects(task *Task, marked []ids.Range) (suspects []ids.Range, remaining map[wire.ArchiveSuspect][]ids.Range) {
+	a := &u.audit
+	suspects, remaining = slices.Clip(marked), map[wire.ArchiveSuspect][]ids.Range{}
+	for _, ordered := range task.Suspects {
+		ranges, isSplit := a.remaining[ordered]
+		isDeferred := task.isDeferred(ordered) && !slices.Contains(marked, ordered.Range)
+		if slices.Contains(a.checked, ordered) || isDeferred && !isSplit {
+			continue
+		} else if !isSplit {
+			ranges = []ids.Range{ordered.Range}
+		}
+		remaining[ordered] = slices.Clone(ranges)
+		for _, suspect := range ranges {
+			if !slices.Contains(a.ordered, ordered) {
+				delete(a.checks, suspect)
+			}
+			if (!isDeferred || u.failures[suspect] != nil) && !slices.Contains(suspects, suspect) {
+				suspects = append(suspects, suspect)
+			}
+		}
+	}
+	return suspects, remaining
 }
 
 // clearSuspect remembers the check of a marker that cannot be deleted, so that it is not new at every audit.

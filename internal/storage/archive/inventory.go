@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
@@ -125,25 +124,6 @@ func (v *inventory) checkSuspect(ctx context.Context, l *Log, local Source, susp
 	}
 	v.setFailure(suspect, err)
 	return nil
-}
-
-// splitSuspect returns suspect, and each other object that overlaps it, since the primary merges adjacent ranges. One in marked is from a single read.
-func (l *Log) splitSuspect(ctx context.Context, suspect ids.Range, marked []ids.Range) ([]ids.Range, error) {
-	ranges := []ids.Range{suspect}
-	if slices.Contains(marked, suspect) {
-		return ranges, nil
-	}
-	for segment, err := range l.listAfter(ctx, suspect.First) {
-		if err != nil {
-			return nil, err
-		} else if segment.GetServedRange().First.Position >= suspect.End.Position {
-			break
-		}
-		if segment.GetRange() != suspect {
-			ranges = append(ranges, segment.GetRange())
-		}
-	}
-	return ranges, nil
 }
 
 func (v *inventory) setFailure(suspect ids.Range, err error) {

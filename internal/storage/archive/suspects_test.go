@@ -2,6 +2,9 @@ package archive
 
 import (
 	"errors"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
@@ -51,10 +54,51 @@ func TestEachObjectOfAMergedSuspectIsChecked(t *testing.T) {
 	objectFaults["damaged"].apply(store, damaged.Key)
 
 	f.task.Suspects = wire.ArchiveSuspects{{Range: ids.Range{First: segments[1].Start, End: damaged.End}, FoundAt: 1}}
-	for passCount := 0; len(uploader.GetExtent().Checked) == 0; passCount++ {
-		require.Equal(t, "whether three passes suffice", passCount < 3, true)
-		require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+	f.task.Stalled = ids.RangeSet{f.task.Suspects[0].Range}
+	for range 2 {
+		require.Equal(t, "count of checked suspects before the marker", len(uploader.GetExtent().Checked), 0)
+		f.audit(uploader)
+		requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
 	}
-	requireOffsets(t, "damaged log", uploader.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
-	requireOffsets(t, "unchecked log", uploader.GetExtent().Unchecked)
+	require.Equal(t, "checked suspects", uploader.GetExtent().Checked, f.task.Suspects)
+	successor := NewUploader(uploader.GetExtent())
+	f.audit(successor)
+	requireOffsets(t, "damaged log of the next uploader", successor.GetExtent().Damaged, damaged.Start.Offset, damaged.End.Offset)
+}
+
+func TestChecksOfStalledObjectsDelayNoUpload(t *testing.T) {
+	f, store, uploader := newArchivedFixture(t)
+	segments := f.listSegments()
+	stalled := ids.Range{End: segments[3].End}
+	f.task.Suspects, f.task.Stalled = wire.ArchiveSuspects{{Range: stalled, FoundAt: 1}}, ids.RangeSet{stalled}
+	var readKeys sync.Map
+	var fault error
+	store.Intercept = func(operation, key string) error {
+		if operation == "read" && slices.ContainsFunc(segments[:4], func(s Segment) bool { return s.Key == key }) {
+			readKeys.Store(key, true)
+		} else if operation == "list" && strings.Contains(key, "/segments") {
+			return fault
+		}
+		return nil
+	}
+	for _, expectedReadCount := range []int{0, 1, 2, 3, 4} { // The first pass lists the range.
+		require.Equal(t, "count of checked suspects", len(uploader.GetExtent().Checked), 0)
+		f.appendSegments(1, 1, 10)
+		require.NoError(t, f.log.Flush())
+		f.task.Saved = f.log.GetState().End.Position
+		require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+		readCount := 0
+		for range readKeys.Range {
+			readCount++
+		}
+		require.Equal(t, "count of reread objects", readCount, expectedReadCount)
+		require.Equal(t, "readable log", uploader.GetExtent().Ranges, ids.RangeSet{{End: f.log.GetState().LastCheckpoint}})
+		if expectedReadCount == 2 {
+			fault = errors.New("slow down")
+			require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+			require.Equal(t, "whether the check is repeated at once", uploader.HasWork(f.log, &f.task), false)
+			fault, f.task.Now = nil, f.task.Now.Add(f.task.AuditInterval)
+		}
+	}
+	require.Equal(t, "checked suspects", uploader.GetExtent().Checked, f.task.Suspects)
 }

@@ -50,8 +50,9 @@ type Task struct {
 	// MaxAge, if positive, expires the segments that are older and end by KeepFrom.
 	MaxAge   time.Duration
 	KeepFrom ids.Position
-	// Suspects is that of wire.ArchiveOrder.
+	// Suspects and Stalled are those of wire.ArchiveOrder.
 	Suspects wire.ArchiveSuspects
+	Stalled  ids.RangeSet
 	// AuditInterval is the period at which the store is compared with what it should have.
 	AuditInterval time.Duration
 	Now           time.Time
@@ -123,7 +124,8 @@ func (u *Uploader) observeProgress(ctx context.Context) context.Context {
 
 // HasWork reports whether Advance is due.
 func (u *Uploader) HasWork(source SegmentFinder, task *Task) bool {
-	return !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
+	_, hasDeferredCheck := u.findDueDeferredCheck(task)
+	return hasDeferredCheck || !u.isSurveyed || u.branch != task.Branch.getName() || u.isAuditDue(task) || u.isExpiryDue(task) ||
 		len(u.listUploads(source, task)) > 0 || len(u.listCopies()) > 0
 }
 
@@ -132,9 +134,14 @@ func (u *Uploader) Advance(ctx context.Context, a *Archive, source Source, task 
 	defer func() { u.isSurveyed = err == nil }()
 	ctx = u.observeProgress(ctx)
 	l := a.GetLog(task.Log, task.Branch.Terms)
-	for _, step := range []func(context.Context, *Log, Source, *Task) error{u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited} {
+	for _, step := range []func(context.Context, *Log, Source, *Task) error{
+		u.auditStore, u.recordGaps, u.uploadSegments, u.recordGaps, u.expireSegments, u.copyInherited, u.runDeferredCheck,
+	} {
 		if err := step(ctx, l, source, task); err != nil {
-			if errors.Is(err, ErrFull) && u.audit.isStartKnown && u.isExpiryDue(task) {
+			if !errors.Is(err, ErrFull) || !u.audit.isStartKnown {
+				return err
+			}
+			if _ = u.runDeferredCheck(ctx, l, source, task); u.isExpiryDue(task) {
 				_ = u.expireSegments(ctx, l, source, task) // It never fails.
 				u.publishExtent(source, task)
 			}
