@@ -75,7 +75,7 @@ func (a *archive) checkContinuation(ctx context.Context, source *server, shared 
 // checkIdentity fails unless found, the slot, the start time or the last replayed transaction rules out a copy that wrote other records of equal lengths.
 // No WAL would show the seam between two such servers, so not even AllowFork overrides it.
 // journal/postgres-timelines.md explains what counts as proof.
-func (a *archive) checkIdentity(ctx context.Context, source *server, shared Position, found evidence, last sourceState) error {
+func (a *archive) checkIdentity(ctx context.Context, log receiverLog, source *server, shared Position, found evidence, last sourceState) error {
 	isProven := found == evidenceUnique
 	if source.flushed.Timeline > a.last.Timeline {
 		// A promoted or restored server has no slot. If all of the log is equal, no backup precedes a difference.
@@ -85,6 +85,12 @@ func (a *archive) checkIdentity(ctx context.Context, source *server, shared Posi
 	}
 	if isProven || source.hasConfirmed(shared) {
 		return nil
+	}
+	// A replica that only streams may never have had more than a checkpoint. After a fence, its promotion cannot be undone.
+	if found >= evidenceCheckpoint && a.fence.timeline != 0 && source.flushed.Timeline > a.fence.timeline {
+		if isMeant, err := source.isMeantBy(ctx, log, a); isMeant || err != nil {
+			return err
+		}
 	}
 	if isSame, err := source.hasStartTime(ctx, last.StartedAt); isSame || err != nil && !isLoginRefused(err) {
 		return err

@@ -89,7 +89,7 @@ func (r *receiver) planResume(ctx context.Context, a *archive, source *server, l
 		err = r.checkSuccession(ctx, a, source, last.Host)
 	}
 	if err == nil {
-		err = a.checkIdentity(ctx, source, shared, found, last)
+		err = a.checkIdentity(ctx, r.log, source, shared, found, last)
 	}
 	if err != nil {
 		return cursor{}, err

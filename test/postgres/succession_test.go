@@ -280,16 +280,22 @@ func TestPostgresAcceptsTheRestoreOfAnIdleStandbysBackup(t *testing.T) {
 
 func TestPostgresAcceptsAnIdleStandbysBackupAfterARestoreOrAPromotion(t *testing.T) {
 	t.Parallel()
-	for _, method := range []string{"restore", "promotion"} {
+	for _, method := range []string{"restore", "switchover", "promotion"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, nil)
 			primary, receiver := f.takeIdleStandbyBackup("--wal-method=stream")
 			primary.awaitSavedWAL()
 			primary.stop(syscall.SIGINT)
+			receiver.stop(syscall.SIGTERM)
 			var successor *server
-			if method == "promotion" {
+			if method == "switchover" { // It has the segments of restore-wal, and no fence.
 				successor = f.restartStandby("backup", "", "primary_conninfo=")
+				successor.awaitCondition("pg_is_in_recovery()")
+				successor.execute("SELECT pg_promote()")
+			} else if method == "promotion" { // It has a fence, and no restore_command.
+				conninfo := f.startFeed(f.cluster.GetContextPath(), "127.0.0.1:0").formatConninfo("reader")
+				successor = f.restartStandby("backup", "", "restore_command=", "primary_conninfo="+conninfo)
 				successor.awaitCondition("pg_is_in_recovery()")
 				f.cluster.MustRun("", "postgres", "fence", "--dsn", successor.dsn)
 				successor.execute("SELECT pg_promote()")
@@ -298,7 +304,6 @@ func TestPostgresAcceptsAnIdleStandbysBackupAfterARestoreOrAPromotion(t *testing
 			} else {
 				successor = f.startServer("restored").awaitWritable()
 			}
-			receiver.stop(syscall.SIGTERM)
 			if receiver, cause := f.offerServer(successor); receiver == nil {
 				t.Fatalf("the log refused the server: %s", cause)
 			}
