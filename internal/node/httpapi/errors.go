@@ -79,10 +79,17 @@ func convertError(err error) *Error {
 	return newError(wire.CodeInternal, err.Error())
 }
 
+// convertReadError is convertError for a GET. It must not be used for a POST, which may take effect although it is canceled.
+func convertReadError(err error) *Error {
+	if errors.Is(err, context.Canceled) {
+		return newError(wire.CodeUnavailable, "the request was canceled: the client closed its side of the connection, or the server is stopping")
+	}
+	return convertError(err)
+}
+
 func writeError(writer http.ResponseWriter, request *http.Request, err error) {
-	// net/http cancels a request when its client closes the sending half of the connection. A POST may still take effect.
-	if request.Method == http.MethodGet && errors.Is(err, context.Canceled) {
-		err = wire.NewError(wire.CodeUnavailable, "the request was canceled: the client closed its side of the connection, or the server is stopping")
+	if request.Method == http.MethodGet {
+		err = convertReadError(err)
 	}
 	failure := *convertError(err)
 	if failure.Outcome == "" && request.Method == http.MethodPost {

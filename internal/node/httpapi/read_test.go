@@ -160,4 +160,6 @@ func TestCanceledReadIsUnavailable(t *testing.T) {
 	for _, path := range []string{"/v1/records", "/v1/records/0"} {
 		require.Equal(t, "the status of "+path, server.get(t, path).status, http.StatusServiceUnavailable)
 	}
+	body := startReadFixture(t, newReadData(10, 11, "a"), context.Canceled).get(t, "/v1/records").body
+	require.Equal(t, "whether the code is unavailable in "+body, strings.Contains(body, `"code":"unavailable"`), true)
 }

@@ -94,7 +94,7 @@ func (s *recordStream) startResponse() {
 func (s *recordStream) writeEnd() { s.writeFinalLine(finalLine{Type: "end"}) }
 
 func (s *recordStream) writeFailure(err error) {
-	failure := convertError(err)
+	failure := convertReadError(err)
 	s.writeFinalLine(finalLine{Type: "error", Code: failure.Code, Message: failure.Message})
 }
 
