@@ -194,7 +194,7 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
 	}
 	if longer := c.findLongerLog(best, withRecords); longer != nil && kind == KindRecover {
-		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log (offset %d, term %d), which could be older copies of their disks; "+
+		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log or prefix (offset %d, term %d), and the other disks could be older copies; "+
 			"start a node that can repair it, or run `epochlog failover --trust-disks` if no disk was emptied or restored",
 			c.getMemberName(longer.Process.Member), longer.End.Offset, longer.LastTerm, best.End.Offset, best.LastTerm)
 	}
