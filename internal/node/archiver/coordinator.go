@@ -132,7 +132,9 @@ func (c *Coordinator) Update(now time.Time, cluster *Cluster) {
 		currentExtent = c.extent
 	}
 	reporters := slices.DeleteFunc(slices.Clone(cluster.Members), func(m Member) bool { return m.Report.Generation != c.generation })
-	c.updateSuspects(now, reporters, currentExtent, cluster.Configuration.Archive.StartOffset)
+	startOffset := cluster.Configuration.Archive.StartOffset
+	c.releaseOrphans(startOffset, c.failure.Fault != "" && c.extent != nil && c.extent.ReleasedOffset < startOffset)
+	c.updateSuspects(now, reporters, currentExtent)
 	if index := slices.IndexFunc(cluster.Members, func(m Member) bool { return m.ID == c.uploader }); index >= 0 {
 		c.observeUploader(now, &cluster.Members[index].Report)
 	}

@@ -84,3 +84,27 @@ func TestArchiveReleaseEndsAnInheritedHold(t *testing.T) {
 		cluster.Configuration.Archive.StartOffset++
 	}
 }
+
+func TestArchiveReleaseInAnOutageEndsAHoldThatIsInheritedLater(t *testing.T) {
+	now, object := time.Unix(1e6, 0), ids.RangeSet{{End: newPoint(10)}}
+	outage := wire.ArchiveFailure{Fault: wire.ArchiveUnreachable}
+	for name, test := range map[string]struct {
+		releasedOffset ids.Offset
+		failure        wire.ArchiveFailure
+		expected       ids.RangeSet
+	}{
+		"release in the outage":     {0, outage, nil},
+		"release before the outage": {20, outage, object},
+		"working store":             {0, wire.ArchiveFailure{}, object},
+	} {
+		member := Member{Member: &topology.Member{ID: 1}, Report: wire.ArchiveReport{Access: test.failure}}
+		cluster := &Cluster{Configuration: &topology.Configuration{Archive: topology.Archive{StartOffset: 20}}, Members: []Member{member}}
+		successor := NewWorker(slog.New(slog.DiscardHandler))
+		successor.HandleOrder(&wire.ArchiveOrder{Extent: &wire.ArchiveExtent{ReleasedOffset: test.releasedOffset}, Stalled: &object})
+		coordinator := NewCoordinator(now, successor)
+		for range 2 {
+			coordinator.Update(now, cluster)
+		}
+		require.Equal(t, name+": held log", coordinator.DescribeHolder(cluster.Configuration, nil).Stalled, test.expected)
+	}
+}

@@ -16,7 +16,7 @@ type suspectTracker struct {
 	stalls   map[ids.MemberID]ids.RangeSet
 	// orphans holds the stalls and suspects whose reporter is gone. They may be intact, so they still count as copies.
 	orphans wire.ArchiveSuspects
-	// startOffset is the Archive.StartOffset of the last update, or nil.
+	// startOffset is the Archive.StartOffset of the last releaseOrphans, or nil.
 	startOffset *ids.Offset
 	// ordered is suspects and orphans, and stalled the log of stalls and orphans. Each keeps its pointer while it is unchanged.
 	ordered *wire.ArchiveSuspects
@@ -33,12 +33,16 @@ func (t *suspectTracker) InheritSuspects(now time.Time, ranges ids.RangeSet) {
 	t.publishSuspects()
 }
 
-// updateSuspects takes the members of one generation. extent is nil until an uploader of this term has reported.
-func (t *suspectTracker) updateSuspects(now time.Time, members []Member, extent *wire.ArchiveExtent, startOffset ids.Offset) {
-	if t.startOffset != nil && startOffset > *t.startOffset { // `archive release` must end the hold in an outage too.
+// releaseOrphans lets `archive release` end their hold. isReleasePending is true if an outage keeps the uploader from recording startOffset.
+func (t *suspectTracker) releaseOrphans(startOffset ids.Offset, isReleasePending bool) {
+	if isReleasePending || t.startOffset != nil && startOffset > *t.startOffset {
 		t.orphans = slices.DeleteFunc(t.orphans, func(s wire.ArchiveSuspect) bool { return s.Range.End.Offset <= startOffset })
 	}
 	t.startOffset = &startOffset
+}
+
+// updateSuspects takes the members of one generation. extent is nil until an uploader of this term has reported.
+func (t *suspectTracker) updateSuspects(now time.Time, members []Member, extent *wire.ArchiveExtent) {
 	var checked wire.ArchiveSuspects
 	if extent != nil {
 		checked = extent.Checked
