@@ -12,6 +12,8 @@ const (
 	// minComparedBytes is a walsender's largest message. Windows that are aligned to it never make
 	// the server open the next segment.
 	minComparedBytes, maxComparedBytes = 128 << 10, 16 << 20
+	// minEqualSegments is how many segments without a commit count as evidence. An idle database can switch more than wal_keep_size retains.
+	minEqualSegments = 3
 	// linkHeadBytes covers the rest of nearly any record, and the header of the next.
 	linkHeadBytes = 128 << 10
 )
@@ -31,7 +33,7 @@ const (
 	evidenceComplete
 	// evidenceCheckpoint is an equal checkpoint, which two servers can write within one second.
 	evidenceCheckpoint
-	// evidenceBackup is an equal checkpoint and the end of a base backup, which is all that a restore of an idle database may have.
+	// evidenceBackup is an equal checkpoint with the end of a base backup or with minEqualSegments, which is all that a restore of an idle database may have.
 	evidenceBackup
 	// evidenceCompleteCheckpoint is evidenceComplete with a checkpoint.
 	evidenceCompleteCheckpoint
@@ -149,7 +151,7 @@ func (a *archive) compareWAL(ctx context.Context, source *server, shared Positio
 		}
 		sent, err := source.readWAL(ctx, from, from+LSN(len(stored)))
 		switch {
-		case hasSQLState(err, stateUndefinedFile) && found == evidenceCheckpoint && hasBackupEnd:
+		case hasSQLState(err, stateUndefinedFile) && found == evidenceCheckpoint && (hasBackupEnd || shared.LSN >= a.getSegmentStart(from)+(1+minEqualSegments)*a.segmentBytes):
 			return evidenceBackup, nil
 		case hasSQLState(err, stateUndefinedFile):
 			return found, nil

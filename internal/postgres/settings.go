@@ -194,6 +194,10 @@ type checkResult struct {
 func (w *settingsWatcher) watchSettings(ctx context.Context) error {
 	interval := w.getCheckInterval()
 	for isFirst := true; ; isFirst = false {
+		select {
+		case <-w.reports.checkRequests: // This check answers it. An immediate repetition would make a crash conclusive.
+		default:
+		}
 		checkID, connectTime := w.reports.checkID.Load(), w.reports.standbyConnectTime.Load()
 		err := w.readServer(ctx, !isFirst)
 		switch {

@@ -39,6 +39,7 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 			if test.fault == "partition" {
 				link.setBlocked(true)
 			} else if processIDs, _ := query[int32](primary, "SELECT pid FROM pg_locks WHERE NOT granted"); len(processIDs) > 0 {
+				link.target.Store(new("127.0.0.1:0"))                 // No later check gets an answer from the server while it stops.
 				_ = syscall.Kill(int(processIDs[0]), syscall.SIGKILL) // The server crashes, and the check fails before the stream does.
 			}
 			faultDelay := time.Since(startedAt)

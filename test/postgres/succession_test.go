@@ -312,6 +312,26 @@ func TestPostgresAcceptsAnIdleStandbysBackupAfterARestoreOrAPromotion(t *testing
 	}
 }
 
+// The checkpoint at the end of the recovery recycles both the last commit and the end of the backup.
+func TestPostgresAcceptsTheRestoreOfAnIdleDatabaseAfterMoreSwitchesThanItKeeps(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary, receiver := f.startPrimary(quietSetting)
+	primary.execute("INSERT INTO commits VALUES (1)")
+	primary.takeBackup("restored")
+	for range 10 {
+		primary.execute("CHECKPOINT", "SELECT pg_switch_wal()")
+	}
+	primary.awaitSavedWAL()
+	primary.stop(syscall.SIGQUIT)
+	receiver.stop(syscall.SIGTERM)
+	f.writeFile("restored/recovery.signal", "")
+	restored := f.startServer("restored", quietSetting, "wal_keep_size=4MB", "restore_command="+f.formatRestoreCommand("")).awaitWritable()
+	if receiver, cause := f.offerServer(restored); receiver == nil {
+		t.Fatalf("the log refused the restore: %s", cause)
+	}
+}
+
 // takeIdleStandbyBackup writes the directory "backup", which starts after the segment of the last commit.
 func (f *fixture) takeIdleStandbyBackup(arguments ...string) (*server, *process) {
 	primary, receiver := f.startPrimary(quietSetting)
