@@ -1,15 +1,14 @@
-# A detached receiver's outdated exception made the fence refuse
+# A detached receiver's outdated exception makes the fence refuse (open)
 
 **Found by.** A model tester of the PostgreSQL connector.
 
 **Symptom.** A receiver reported `role:loader` and lost its route to the database. A spare took over, and the default was corrected. When the database crashed, the fence still failed because of it. Nothing was lost.
 
-**Cause.** A receiver reported its last result until it reached the database again.
+**Cause.** A receiver reports its last result until it reaches the database again.
 
-**Fix.** Once the log's state has an exception or `unverified`, a receiver that does not stream no longer reports it. The fence reads that state after the reports, and only a streaming receiver that has caught up clears it.
+**Failed attempt.** A receiver withdrew each exception that the log's state had. A tester showed that this lost commits: in an outage, a state without that exception was appended but not yet saved, and the receiver
+withdrew the same exception after it had returned. It was undone, since a refusal is the lesser fault.
 
-**Failed attempts.** None. Comparing the ages of the reports was rejected: a newer check says nothing about the commits of an exception that was never stored.
+**Untried.** Withdraw only after the receiver's own append at the log's end. That record must not look like a [repeated check](bug-standby-restart-makes-the-fence-refuse.md).
 
-**Cost.** After the server's loss, the fence's message names the exception without its setting. An `unverified` that the log never stored stays until that receiver reaches the database or is restarted.
-
-**Test.** `TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected`
+**Test.** The marked `TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected`

@@ -24,8 +24,6 @@ type observedExceptions struct {
 	// startedAt is the StartedAt of the server at unconfirmedHost, or empty.
 	startedAt string
 	names     []string
-	// isUnverified is true if the stream ended while the server was unverified.
-	isUnverified bool
 }
 
 // noteObserved keeps exceptions of source for storeObserved, and reports them meanwhile.
@@ -38,7 +36,6 @@ func (r *receiver) noteObserved(source *server, names ...string) {
 	} else if r.observed.unconfirmedHost == identifyHost(source.host) {
 		r.observed.startedAt = cmp.Or(r.observed.startedAt, source.startedAt)
 	}
-	r.observed.isUnverified = r.observed.isUnverified || slices.Contains(names, unverifiedException)
 	r.reports.updateStatus(func(status *wire.ReceiverStatus) {
 		status.Exceptions = slices.Clone(status.Exceptions) // A report in flight shares the previous slice.
 		for _, name := range names {
@@ -123,7 +120,7 @@ func (r *receiver) awaitLog(ctx context.Context, source *server) error {
 
 // storeObserved adds the observed exceptions to the log's state, if that is of their server.
 func (r *receiver) storeObserved(ctx context.Context) error {
-	if len(r.observed.names) == 0 && !r.observed.isUnverified {
+	if len(r.observed.names) == 0 {
 		return nil
 	}
 	ctx, log, cancel := withProgressTimeout(ctx, r.log, observedStoreTimeout)
@@ -141,9 +138,7 @@ func (r *receiver) storeObserved(ctx context.Context) error {
 	}
 	state, _, err := a.readSourceState(ctx)
 	if err == nil && a.systemID == r.observed.systemID && a.last.Timeline == r.observed.timeline && state.isOfServer(cmp.Or(r.observed.unconfirmedHost, state.Host), r.observed.startedAt) {
-		if err = a.storeExceptions(ctx, log, &state, r.observed.names); err == nil {
-			r.reports.withdrawStored(state)
-		}
+		err = a.storeExceptions(ctx, log, &state, r.observed.names)
 	}
 	if err == nil {
 		r.clearObserved()

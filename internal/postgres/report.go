@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"reflect"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,18 +76,6 @@ func (r *reporter) setProblem(state wire.ReceiverState, err error) {
 		if state == wire.ReceiverSpare {
 			// Another receiver checks the server from now on.
 			status.Exceptions, status.UnverifiedReason, status.RefusingHosts, status.StoppingHosts, status.CheckedHosts = nil, "", nil, nil, nil
-		}
-	})
-}
-
-// withdrawStored removes from the report what stored has too. Another receiver may find it corrected, and can update only the log.
-func (r *reporter) withdrawStored(stored sourceState) {
-	r.updateStatus(func(status *wire.ReceiverStatus) {
-		status.Exceptions = slices.DeleteFunc(slices.Clone(status.Exceptions), func(exception wire.AsyncException) bool {
-			return slices.Contains(stored.ExceptionNames, exception.Name)
-		})
-		if stored.IsUnverified {
-			status.UnverifiedReason = ""
 		}
 	})
 }

@@ -87,7 +87,7 @@ type ReceiverStatus struct {
 	// AheadBytes is the WAL that the server has flushed and the log has not saved.
 	AheadBytes uint64 `json:"ahead_bytes,omitempty"`
 
-	// Exceptions is the result of the last check of the server. It outlasts the connection until the log stores it, since a fence usually follows the server's loss.
+	// Exceptions is the result of the last check of the server. It outlasts the connection, since a fence usually follows the server's loss.
 	Exceptions []AsyncException `json:"exceptions,omitempty"`
 	// UnconfirmedServers holds exceptions that are not stored yet. They count only if their server is the log's source, since it may be a copy.
 	UnconfirmedServers []UnconfirmedServer `json:"unconfirmed_servers,omitempty"`
