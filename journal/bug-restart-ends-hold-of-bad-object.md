@@ -9,6 +9,7 @@
   Checking those objects like other suspects, 8 before each upload, stopped the uploads to a slow store for a minute. The uploader now checks one after the uploads of each pass, and an error of that check ends no pass.
   Until then the objects that awaited a check also left the archive's ranges, which dropped an absent standby's hold. And a hold that was inherited after `archive release` lasted for the whole outage.
   Taking that log for no copy was rejected: a hung store stalls every read, and the log would count against an absent standby's `max_hold_bytes`.
-- **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. A new uploader starts a merged range again, so in an outage, or while uploads keep failing, the hold lasts until the store recovers, `archive release` is run, or a disk is about to fill.
+- **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. In an outage the hold lasts until the store returns, `archive release` is run, or a disk is about to fill.
   No format changes: an earlier release ignores that field of this account. The nodes store the ledger about 1 s after a report, and a node without a link can report only through a marker.
-- **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`, `archive.TestChecksOfStalledObjectsDelayNoUpload`.
+- **Still open:** a new uploader starts a merged range again, so frequent errors prolong the hold: 36 s with 20% of requests failing, and over 213 s with 35%. Passing the progress on needs a new field in the extent, which was not tried.
+- **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`, `archive.TestChecksOfStalledObjectsDelayNoUpload`, and the marked `archive.TestCheckOfAMergedSuspectOutlastsItsUploader`.

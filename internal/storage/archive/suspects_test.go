@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -101,4 +102,25 @@ func TestChecksOfStalledObjectsDelayNoUpload(t *testing.T) {
 		}
 	}
 	require.Equal(t, "checked suspects", uploader.GetExtent().Checked, f.task.Suspects)
+}
+
+// Each failed pass ends an assignment.
+func TestCheckOfAMergedSuspectOutlastsItsUploader(t *testing.T) {
+	f, _, uploader := newArchivedFixture(t)
+	stalled := ids.Range{End: f.listSegments()[3].End}
+	f.task.Suspects, f.task.Stalled = wire.ArchiveSuspects{{Range: stalled, FoundAt: 1}}, ids.RangeSet{stalled}
+	for range 10 {
+		uploader = NewUploader(uploader.GetExtent())
+		for range 3 {
+			require.NoError(t, uploader.Advance(t.Context(), f.archive, f.log, &f.task))
+		}
+	}
+	var err error
+	if len(uploader.GetExtent().Checked) == 0 {
+		err = errors.New("4 objects are still unchecked after 30 passes")
+	}
+	knownbug.ExpectFailure(t, "A store with many errors prolongs the hold of a stalled read", "still unchecked", err)
+
+	f.audit(uploader)
+	require.Equal(t, "checked suspects of an uploader that stays", uploader.GetExtent().Checked, f.task.Suspects)
 }
