@@ -131,6 +131,35 @@ func TestReadOfAFullyDetachedLogReturnsRecordsOrAnError(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedReadWithoutAStartSkipsNoDetachedRange(t *testing.T) {
+	runScenario(t, giveLongWindow, func(c *scenario) {
+		c.writeHistory(64 << 10)
+		c.n6.killProcess()
+		c.commitChange(topology.Change{Kind: topology.KindResyncStandby, Name: c.n6.Name})
+		c.writeHistory(64 << 10)
+		c.n6.startProcess()
+		n := c.n6.getNode()
+		n.requestDelays = map[replication.DiskRequestKind]time.Duration{replication.DiskAdopt: time.Hour} // The gap stays.
+		c.waitFor("n6 has stored a saved offset after a detached range", func() bool {
+			return len(n.log.ListDetached()) > 0 && n.log.GetState().First.Offset > 0 && n.log.GetSaved().Offset > n.log.GetState().First.Offset
+		})
+		c.n6.killProcess()
+		heal := c.partitionHosts([]*host{c.n6}, c.listOthers(c.n6))
+		c.n6.startProcess()
+		c.runFor(time.Second)
+
+		n = c.n6.getNode()
+		view, first := n.core.GetReadView(n.readClock()), n.log.GetState().First.Offset
+		if cursor, refusal := reads.NewCursor(n.log, view.IncludeAllHolders(), wire.ReadRequest{AllowUnconfirmed: true}); refusal == nil {
+			c.require(cursor.Next == 0, "the read starts at offset %d, although n6 also stores %+v", cursor.Next, n.log.ListDetached())
+		}
+		_, refusal := reads.NewCursor(n.log, view.IncludeAllHolders(), wire.ReadRequest{From: &first, AllowUnconfirmed: true})
+		c.require(refusal == nil, "a read from offset %d is refused: %v", first, refusal)
+		heal()
+		c.waitForWrites()
+	})
+}
+
 // detachLogAndPausePrimary leaves n6 with only a detached log, and an open link to a silent primary. It returns the bounds of its last segment.
 func (c *scenario) detachLogAndPausePrimary() (start, end ids.Point) {
 	c.writeHistory(64 << 10)

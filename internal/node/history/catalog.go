@@ -109,8 +109,11 @@ func (c *Catalog) IsReleased(offset ids.Offset) bool {
 
 // GetOldestStored returns the lowest offset that the node serves by itself.
 func (c *Catalog) GetOldestStored() ids.Offset {
-	return min(c.storedFirst, c.findFirstVisible(c.detached))
+	return min(c.storedFirst, c.GetOldestDetached())
 }
+
+// GetOldestDetached returns the lowest offset that the node serves from a detached range, or UnboundedOffset.
+func (c *Catalog) GetOldestDetached() ids.Offset { return c.findFirstVisible(c.detached) }
 
 // GetOldestClaimed returns the lowest offset that a history window may cover, whether or not its holder is reachable.
 func (c *Catalog) GetOldestClaimed() ids.Offset { return c.findFirstVisible(c.claimed) }

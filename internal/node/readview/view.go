@@ -137,6 +137,9 @@ func (v *View) PlanRead(request *wire.ReadRequest, terms record.TermHistory) (*R
 	switch refusal := v.CheckStart(request, terms, false); {
 	case refusal != nil:
 		return nil, refusal
+	case request.From == nil && v.skipsDetachedLog():
+		return nil, wire.NewError(wire.CodeUnavailable, "%s stores records from offset %d, but has a gap before offset %d; give the offset to start at, or read from another node",
+			v.Name, v.GetOldestDetached(), r.Next)
 	case !v.IsStored(r.Next):
 		return nil, v.ExplainAbsence(r.Next)
 	case r.Next > v.Saved.Offset:
@@ -149,6 +152,13 @@ func (v *View) PlanRead(request *wire.ReadRequest, terms record.TermHistory) (*R
 		r.End = r.Next + ids.Offset(request.Count)
 	}
 	return r, nil
+}
+
+// skipsDetachedLog reports whether a read from FirstOffset would omit records that the node stores, before it knows what its
+// windows cover. A PostgreSQL restore finds the contiguous log by such a read, and itself refuses a backup that needs earlier WAL.
+func (v *View) skipsDetachedLog() bool {
+	isPostgres := v.Configuration != nil && v.Configuration.LogKind == topology.LogKindPostgres
+	return v.Refusal != nil && !isPostgres && v.GetOldestDetached() < v.FirstOffset
 }
 
 // CheckUnchanged refuses a view of a log that has lost saved records since the read began.
