@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/node/traffic"
@@ -39,7 +40,7 @@ func checkArchiveGrants(t *testing.T) {
 		disk := source.host.bandwidth.Disk
 		for _, position := range positions {
 			grantedBytes := disk.GetUsage(traffic.ClassArchive).GrantedBytes
-			disk.ObserveCommit(traffic.Signal{})
+			disk.ObserveCommit(traffic.Signal{StartedAt: time.Now()})
 			_, err := source.Read(nil, position, log.GetState().End.Position, recordBytes)
 			if require.NoError(t, err); disk.GetUsage(traffic.ClassArchive).GrantedBytes > grantedBytes {
 				readCount++

@@ -38,8 +38,8 @@ type Baseline struct {
 
 // Signal is what one delay sample says about a queue.
 type Signal struct {
-	// Duration is how long ago the operation began.
-	Duration time.Duration
+	// StartedAt is when the operation began. It is absolute, because the scheduler gets the signal later.
+	StartedAt time.Time
 	// QueueDelay is the delay above the baseline, or 0 if that is within the tolerance.
 	QueueDelay time.Duration
 	// BaselineRise is set halfway through a window whose minimum is above the lowest delay so far, and
@@ -56,7 +56,7 @@ func (b *Baseline) Observe(now time.Time, delay, serviceTime time.Duration) Sign
 	isShrinking := delay < b.recent.current
 	baseline := b.recent.observe(now, delay, linkWindow)
 	tolerance := quantumTime + b.lowest/linkToleranceDivisor // With baseline, a standing queue would compound.
-	signal := Signal{Duration: delay + serviceTime}
+	signal := Signal{StartedAt: now.Add(-delay - serviceTime)}
 	if delay-baseline > tolerance+serviceTime/2 {
 		signal.QueueDelay = delay - baseline
 	}

@@ -25,9 +25,9 @@ func (b *diskBaselines) observe(now time.Time, byteCount int, duration time.Dura
 	latency := b.latency.observe(now, duration, diskWindow)
 	transferTime := time.Duration(mebibytes * float64(b.perMebibyte.observe(now, time.Duration(float64(duration)/mebibytes), diskWindow)))
 	if duration <= latency+transferTime+targetDelay {
-		return Signal{Duration: duration}
+		return Signal{StartedAt: now.Add(-duration)}
 	}
-	return Signal{Duration: duration, QueueDelay: duration - max(latency, transferTime)}
+	return Signal{StartedAt: now.Add(-duration), QueueDelay: duration - max(latency, transferTime)}
 }
 
 // pieceMeter finds the size of an operation that takes pieceTime longer than the shortest one.

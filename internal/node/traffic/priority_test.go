@@ -28,7 +28,7 @@ func TestRestOfAFrameFollowsThePriorityOfItsLink(t *testing.T) {
 
 func TestQueuedRequestFollowsThePriorityOfItsLink(t *testing.T) {
 	now, scheduler := time.Unix(1, 0), NewScheduler(Network)
-	scheduler.ObserveCommit(now, Signal{})
+	scheduler.ObserveCommit(now, Signal{StartedAt: now})
 	scheduler.Charge(now, 1<<20) // The predicted queue takes 70 ms.
 	var requests [3]*Request
 	for index := range requests {

@@ -9,7 +9,7 @@ func TestRecurringQueueLowersTheCapacityBeforeItCountsAsJitter(t *testing.T) {
 	scheduler, now := NewScheduler(Network), time.Unix(1e9, 0)
 	observeCommit := func(elapsed, queueDelay time.Duration) {
 		now = now.Add(elapsed)
-		scheduler.ObserveCommit(now, Signal{Duration: queueDelay + 20*time.Millisecond, QueueDelay: queueDelay})
+		scheduler.ObserveCommit(now, Signal{StartedAt: now.Add(-queueDelay - 20*time.Millisecond), QueueDelay: queueDelay})
 	}
 	// The first queue is measured over too long a time to say anything about the capacity.
 	for _, idleTime := range []time.Duration{time.Second, 0} {

@@ -262,7 +262,7 @@ func (s *Scheduler) ObserveCommit(now time.Time, signal Signal) {
 	if signal.BaselineRise > 0 {
 		s.drainedUntil = getPauseEnd(now, signal.BaselineRise)
 	}
-	startedAt := now.Add(-signal.Duration)
+	startedAt := signal.StartedAt
 	if !startedAt.After(s.backlog.confirmed.at) {
 		return
 	}

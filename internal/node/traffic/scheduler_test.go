@@ -160,7 +160,7 @@ func TestLimiterPassesDataAndStopsWithItsContext(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	network.ObserveCommit(Signal{QueueDelay: time.Second})
+	network.ObserveCommit(Signal{StartedAt: time.Now(), QueueDelay: time.Second})
 	if err := network.Acquire(ctx, ClassRead, 1<<30); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Acquire returned %v, expected %v", err, context.Canceled)
 	}
@@ -237,7 +237,7 @@ func TestJitterOfRareCommitsDoesNotStarveLowerClasses(t *testing.T) {
 
 func TestDelayThatNoGrantCanHaveCausedStartsNoPause(t *testing.T) {
 	m := newInterfaceModel()
-	m.ObserveCommit(m.now, Signal{Duration: 20 * time.Millisecond, QueueDelay: 20 * time.Millisecond})
+	m.ObserveCommit(m.now, Signal{StartedAt: m.now.Add(-20 * time.Millisecond), QueueDelay: 20 * time.Millisecond})
 	m.Submit(m.now, &Request{Class: ClassStandby, ByteCount: 1000})
 	if granted, retryAt := m.TakeGrant(m.now.Add(time.Millisecond)); granted == nil {
 		t.Fatalf("the first request waits for %v, expected at most 1ms", retryAt.Sub(m.now))
