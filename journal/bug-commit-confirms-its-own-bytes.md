@@ -13,3 +13,16 @@
 **Cost:** None.
 
 **Test:** `traffic.TestCommitConfirmsNoBytesThatEnteredAfterItBegan`, and `TestCheckpointDelaysCommitsOnlyByTheCopiesOfTheCommitSet`.
+
+## A signal that reaches the scheduler late
+
+**Found by:** the simulator, in 1 of 40 further seeds of that scenario.
+
+**Symptom:** The capacity rose to 161 MB/s, the predicted queue vanished, and the lower classes added 40 ms.
+
+**Cause:** A signal carried the age of its commit when the acknowledgement was handled, and the scheduler subtracted that from its own, later time.
+A delay of 29 µs moved the start past the charge of the checkpoint, which the acknowledgement of the frame before it then confirmed.
+
+**Fix:** A signal carries the time of the start. It has no known cost.
+
+**Test:** `traffic.TestSignalThatArrivesLateConfirmsNoBytesOfItsOwnCommit`.
