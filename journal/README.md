@@ -105,6 +105,7 @@ has the current figures.
 Each entry says who found a bug, how it showed, its cause, the fix with its cost, and the test.
 
 - [The primary of an abandoned override kept saving after the sites met](bug-abandoned-primary-keeps-saving.md)
+- [One receiver's accepted exception hid another receiver's](bug-accepted-exception-hides-another.md)
 - [An adoption added a witness that conflicted with a removed one](bug-adoption-adds-conflicting-witness.md)
 - [An adoption gave a removed witness its vote back](bug-adoption-restores-removed-witness.md)
 - [An advancing download timed out](bug-advancing-download-times-out.md)
@@ -132,9 +133,11 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A canceled append spread the refusal of an oversized one](bug-cancellation-spreads-refusal.md)
 - [`cert list` omitted certificates, and did not mark revoked ones](bug-certificate-list-is-incomplete.md)
 - [A change after an override of the witnesses' disks reused a lost epoch](bug-change-reuses-a-lost-epoch.md)
+- [`check` gave wrong advice for a slow primary disk, and for a connected standby](bug-check-gives-wrong-advice.md)
 - [`check` was OK while a standby's disk hung, or its lag was unknown](bug-check-misses-a-hung-disk.md)
 - [One chunked upload took all memory for large bodies](bug-chunked-upload-takes-all-memory.md)
 - [The client's HTTP requests accepted any server of the cluster](bug-client-http-skips-server-name.md)
+- [A client kept the epoch of an abandoned site that it no longer reached](bug-client-keeps-abandoned-epoch.md)
 - [A running reader stopped following the members](bug-client-loses-contact.md)
 - [Clocks decided between two overrides at separate sites](bug-clocks-order-separate-overrides.md)
 - [Clones held more connections than documented](bug-clones-exceed-connection-limit.md)
@@ -156,13 +159,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Damage to unsaved log disqualified the only log with every saved record](bug-damaged-log-is-skipped-whole.md)
 - [The primary understated a standby's lag by the delay of its acknowledgement](bug-delayed-ack-hides-lag.md)
 - [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
+- [A detached receiver's outdated exception makes the fence refuse (open)](bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bug-emptied-disk-replaces-damaged-log.md)
 - [A restarted node took an emptied store for the wrong one](bug-emptied-store-refused.md)
 - [`status` advised retiring a node that needed only a current list of witnesses](bug-empty-node-gets-wrong-advice.md)
-- [An equal checkpoint admits a diverged copy (open)](bug-equal-checkpoint-admits-copy.md)
+- [An equal checkpoint admitted a diverged copy (partly open)](bug-equal-checkpoint-admits-copy.md)
 - [An exception ended before the log had its commits](bug-exception-ends-before-catch-up.md)
 - [One expired node certificate failed appends while the other nodes were down](bug-expired-node-fails-appends.md)
 - [`verify` missed the hole after an ancestor's objects](bug-expiry-after-an-ancestor.md)
@@ -183,12 +187,13 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A follower stayed on a deposed primary](bug-follower-stays-on-deposed-primary.md)
 - [A forced term forgot the saved offset](bug-forced-term-forgets-the-saved-offset.md)
 - [`check` was critical for a hold that was in the archive](bug-forecast-for-an-archived-hold.md)
+- [`status` did not name the full disk of an appointee](bug-full-disk-of-appointee.md)
 - [A full volume hung writes, stopped every read, or stopped a start](bug-full-volume.md)
 - [A shorter window gave up a damaged last copy without a refusal](bug-guard-misses-damaged-copy.md)
 - [Every new primary repeated a finished handover](bug-handover-repeats.md)
 - [Five ways to give up a copy before another was verified](bug-handover-skips-verification.md)
 - [`faults run` blamed a standby change for a wait that began before it](bug-harness-blames-change-for-earlier-wait.md)
-- [HELD omits archived log in an outage of the store (open)](bug-held-bytes-in-a-store-outage.md)
+- [HELD omitted archived log in an outage of the store](bug-held-bytes-in-a-store-outage.md)
 - [A standby skipped the log that was held for it](bug-held-log-is-skipped.md)
 - [A node that could not upload a lost object kept all later log](bug-hole-pins-node-without-access.md)
 - [A process listened on loopback without a message](bug-host-name-binds-loopback.md)
@@ -220,7 +225,9 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
-- [An overridden primary replaces a deleted archive identity (open)](bug-overridden-primary-replaces-archive-identity.md)
+- [An older copy of a disk replaced a damaged log](bug-older-disk-replaces-damaged-log.md)
+- [An outdated witness hid that a disk was emptied](bug-outdated-witness-hides-emptied-disk.md)
+- [An overridden primary replaced a deleted archive identity](bug-overridden-primary-replaces-archive-identity.md)
 - [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)
 - [An override committed another appointment than the confirmed one](bug-override-commits-another-plan.md)
 - [An override discarded the log that a standby had just detached](bug-override-discards-detached-log.md)
@@ -233,12 +240,13 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
 - [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)
 - [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
-- [Damage that a flush has overwritten is recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
+- [Damage that a flush had overwritten was recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
 - [A read of one node failed if that node had been the primary](bug-pinned-read-needs-primary.md)
 - [A pipeline's callbacks came out of order](bug-pipeline-callbacks-out-of-order.md)
 - [A polling reader never left a frozen node](bug-polling-reader-stays-on-frozen-node.md)
+- [PostgreSQL tests waited for warnings of a slow member](bug-postgres-tests-wait-for-slow-member-warnings.md)
 - [A primary that was short of processor time held its standbys back without limit](bug-processor-shortage-starves-standbys.md)
 - [A test restore displaced the database after one more promotion](bug-promoted-test-restore-attaches.md)
 - [A promotion without a fence missed commits of the log](bug-promotion-within-restored-file.md)
@@ -246,12 +254,14 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The protocol changed without its version](bug-protocol-changed-without-its-version.md)
 - [A node whose `log/` was on another file system could not start after an override](bug-quarantine-across-file-systems.md)
 - [A quarantine on another file system filled it, and the node could not start](bug-quarantine-fills-volume.md)
+- [A queue on a nearly full interface is taken for jitter (open)](bug-queue-is-taken-for-jitter.md)
 - [The scheduler took its own queue for jitter](bug-queue-taken-for-jitter.md)
 - [Commits waited for a grant that was queued in a lower class](bug-queued-grant-is-not-promoted.md)
 - [Tests on real processes timed out on a preempted virtual machine](bug-race-detector-starves-test-clusters.md)
 - [A raised `sync_standbys` was not enforced](bug-raised-sync-standbys.md)
 - [The random test of the witnesses exceeded its fault model](bug-random-witness-faults-exceed-the-model.md)
-- [A read of a fully detached log returns no record (open)](bug-read-of-a-detached-log-is-empty.md)
+- [Two failed reads had the wrong error code](bug-read-errors-have-the-wrong-code.md)
+- [A read of a fully detached log returned no record](bug-read-of-a-detached-log-is-empty.md)
 - [A read's timeout hid the node's answer](bug-read-timeout-hides-answer.md)
 - [A read stayed on a node whose archive connection hung](bug-reader-stays-on-hung-store.md)
 - [The receiver never resumed a bulk load over a slow link](bug-reattach-on-slow-link.md)
@@ -269,18 +279,22 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repair stopped commits, or never began](bug-repair-blocks-commits.md)
 - [A repair flooded a slow link with duplicates](bug-repair-floods-slow-link.md)
 - [A repeated `standby add` ignored its settings](bug-repeated-addition-ignores-settings.md)
+- [A reload of a fenced primary makes a repeated fence refuse (open)](bug-repeated-fence-refused-after-reload.md)
 - [Recovery erased an intact bulk flush after damage that the journal repaired](bug-replay-drops-bulk-flush.md)
 - [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bug-restart-brings-back-released-log.md)
+- [A restart or a lost link ended the hold of a bad archived object](bug-restart-ends-hold-of-bad-object.md)
 - [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bug-restore-advice.md)
 - [Two servers shared a timeline, and a restore mixed their rows](bug-restore-crosses-seam.md)
+- [A restored cluster deleted the inherited gap of a damaged object](bug-restore-deletes-inherited-gap.md)
 - [A restore after a change of archive_url refused inherited cursors](bug-restore-drops-former-ancestors.md)
 - [A restored cluster copied the whole archive to every node](bug-restore-fills-disks.md)
 - [A lagging site served no WAL, or a restore from it never ended](bug-restore-from-lagging-site.md)
 - [A restored cluster hid the intact start of a damaged object](bug-restore-hid-replaced-start.md)
 - [A restore wrote to directories that were in use](bug-restore-overwrites-tablespace.md)
+- [A restore took a lost cluster that was powered on again, not its successor](bug-restore-picks-returned-original.md)
 - [`postgres restore` misjudged whether a target precedes the backup](bug-restore-target-and-backup.md)
 - [A `restore-wal` that could not start ended the recovery](bug-restore-wal-cannot-start.md)
 - [`restore-wal --archive` ignored `--timeout`](bug-restore-wal-hung-store.md)
@@ -293,6 +307,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A reused sequence was acknowledged, and its records were dropped](bug-reused-sequence-is-saved.md)
 - [A reused sequence was saved for records that end with their CRC32C](bug-reused-sequence-with-equal-crc.md)
 - [One request ended a majority of the witnesses](bug-revocation-date-ends-witnesses.md)
+- [A revocation by name missed a certificate from a clock that was ahead](bug-revocation-depends-on-clocks.md)
 - [A running client accepted a revoked server after `context refresh`](bug-revocation-needs-client-restart.md)
 - [A revocation was reported done and had no effect](bug-revocation-without-effect.md)
 - [A revoked node kept its roles](bug-revoked-node-keeps-its-roles.md)
@@ -300,6 +315,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Two runbooks waited for a day after a loss](bug-runbook-waits-for-a-past-loss.md)
 - [A running witness kept the epochs that an override had lost](bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
+- [An appointee led with less log than it had reported](bug-scan-shortens-appointed-log.md)
 - [A second `archive release` on an idle log had no effect](bug-second-archive-release-ignored.md)
 - [The second loss of a released object was not recorded](bug-second-loss-in-a-gap.md)
 - [A disk of an earlier restore replaced a committed epoch](bug-second-restore-reuses-raft-terms.md)
@@ -319,6 +335,8 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [Slow uploads stopped other writers](bug-slow-uploads-stall-other-writers.md)
 - [A snapshot of the database's disk displaced the database](bug-snapshot-displaces-database.md)
 - [A spare's remembered alias admitted a disk snapshot](bug-spare-alias-admits-snapshot.md)
+- [A spare's report ended the fence's wait for another receiver](bug-spare-reports-before-the-exception.md)
+- [A spare with another address of the database discarded an exception](bug-spare-with-another-address-drops-exception.md)
 - [An old `node.json` recorded a loss that did not happen](bug-stale-ages-record-a-loss.md)
 - [A failing commit check kept its last result](bug-stale-commit-check.md)
 - [Stale markers in the archive recorded a loss that did not happen](bug-stale-markers-record-a-loss.md)
@@ -329,18 +347,20 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
-- [A restart of the log's standbys can make the fence refuse (open)](bug-standby-restart-makes-the-fence-refuse.md)
+- [A restart of the log's standbys made the fence refuse](bug-standby-restart-makes-the-fence-refuse.md)
 - [The fence overlooked a standby with the receiver's name](bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
 - [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
 - [The test of stripes failed on a busy machine](bug-stripe-test-leaves-its-link-idle.md)
 - [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
+- [An overloaded cluster cancels a switchover (open)](bug-switchover-canceled-under-overload.md)
 - [A switchover made a running standby detach its log](bug-switchover-detaches-late-standby.md)
 - [A tail reader was throttled when only processors were short](bug-tail-reader-loses-its-credit.md)
 - [`restore-wal` refused targets that PostgreSQL accepts](bug-target-time-formats.md)
 - [A read by time called existing log released](bug-time-called-released.md)
 - [Trials for the commit set made standbys flap between their relay and the primary](bug-trial-cancels-relay.md)
+- [A trim deletes the last copy of an emptied member's window (open)](bug-trim-after-unreported-disk-loss.md)
 - [One witness address failed every `Trim`](bug-trim-fails-on-one-rejecting-witness.md)
 - [A trim never passed a frozen witness](bug-trim-stays-on-frozen-witness.md)
 - [Regular trims blocked other changes](bug-trims-starve-other-changes.md)
@@ -357,6 +377,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
 - [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
 - [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)
+- [A fence that waited did not check the old primary again](bug-waiting-fence-ignores-later-report.md)
 - [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
