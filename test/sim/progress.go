@@ -95,7 +95,9 @@ func (s *simulation) superviseCluster() {
 	}
 	s.replaceMembers(s.drawRunningWitness())
 	s.repeatOverride(s.drawRunningWitness())
-	s.confirmUnsavedDamage()
+	if s.now > s.faultsEndAt+10*time.Second { // A repair from a peer comes first.
+		s.confirmUnsavedDamage()
+	}
 	s.releaseArchiveHold()
 	for _, h := range s.listMemberHosts(newest) {
 		if n := h.getNode(); n != nil && n.isReadable && len(s.ledger.lost) > 0 && h.hasFlippedBit() {

@@ -107,15 +107,19 @@ func TestEmptiedDisksDoNotReplaceADamagedLog(t *testing.T) {
 }
 
 func TestEmptiedCommitSetDoesNotStartTheLogAgain(t *testing.T) {
-	for name, test := range map[string]struct{ hasThirdLostLog, isSetComplete, isRefusalExpected bool }{
-		"every disk was emptied":          {true, true, true},
-		"one empty disk is intact":        {false, true, false},
-		"no standby has entered the term": {true, false, false},
+	for name, test := range map[string]struct{ hasThirdLostLog, isSetComplete, isRestored, isRefusalExpected bool }{
+		"every disk was emptied":                {true, true, false, true},
+		"every disk has only the inherited log": {true, true, true, true},
+		"one empty disk is intact":              {false, true, false, false},
+		"no standby has entered the term":       {true, false, false, false},
 	} {
 		configuration, evidence := newRunningConfiguration(t), &Evidence{}
 		for member := range ids.MemberID(3) {
 			report := makeReport(member+1, 0)
 			report.End, report.LastTerm, report.HasLostLog = ids.Point{}, 0, member < 2 || test.hasThirdLostLog
+			if test.isRestored {
+				report.End, configuration.Archive.Ancestors = makePoint(50), []Ancestor{{End: makePoint(50)}}
+			}
 			evidence.Reports = append(evidence.Reports, report)
 		}
 		if !test.isSetComplete {
