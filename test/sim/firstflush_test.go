@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+)
+
+// Nothing was saved, and one disk has a flipped bit. But a node that has stored nothing looks like one that was emptied.
+func TestFirstPrimaryThatStoredNothingIsNotTakenForAnEmptiedOne(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) *violation {
+		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
+		return c.catchViolation(func() {
+			chosen := newReferenceParameters()
+			useSteadyLoad(&chosen)
+			useLargeSegments(&chosen)
+			chosen.nodeSites, chosen.policy.SyncStandbys, chosen.policy.FailureTimeout = []int{0, 0}, 1, 5*time.Second
+			c.startCluster(chosen)
+			nodes := c.listHosts(kindNode)
+			primary, standby := nodes[0], nodes[1]
+			c.waitFor("n1 runs", func() bool { return primary.getNode() != nil })
+			primary.disk.hungUntil = time.Hour
+			c.waitFor("n2 has flushed records", func() bool { return standby.disk.durable.getEnd().Offset > 0 })
+			damaged := standby.disk.durable
+			c.runFor(time.Millisecond)
+			c.writers[0].submitCall(false) // Recovery would cut off a damaged last flush.
+			c.runFor(2 * time.Second)
+			c.require(c.getPrimaryHost() == primary && c.getNewestTimeline().getSavedOffset() == 0, "n1 is not the primary, or a record is saved")
+			applyToEach(nodes, (*host).cutPower)
+			primary.disk.hungUntil = 0
+			standby.damageEachCopy(damaged.Bytes[:16])
+			applyToEach(nodes, (*host).startProcess)
+			c.runFor(10 * time.Second)
+			var err error
+			if status := c.waitForWitnessLeader(c.listHosts(kindWitness)...).getWitness().core.GetStatus(); strings.HasSuffix(status.Command, "--allow-data-loss") {
+				err = errors.New(status.WaitingFor)
+			}
+			knownbug.AllowFailure(t, "A new cluster can need an override although nothing was saved", "restarted with an empty data_directory", err)
+		})
+	})
+}
