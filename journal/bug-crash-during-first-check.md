@@ -1,4 +1,4 @@
-# A crash during a receiver's first check made the fence refuse
+# A crash during a receiver's first check made the fence refuse (partly open)
 
 **Found by.** A model tester of the PostgreSQL bridge.
 
@@ -17,4 +17,4 @@ The fence still refuses, as it must, if the server is lost before the log has th
 A live server that streams, but closes the connection of the first check, is reported as `unverified` only after its next keepalive, normally within 2 s. Until then it counts as detached, so a fence checks it itself.
 
 **Test.** `TestPostgresFenceAfterALossDuringTheFirstCheck`, `TestCrashDuringTheFirstCheckKeepsTheStoredResult`, `TestHostCrashDuringTheFirstCheckKeepsTheStoredResult`,
-`TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult`, `TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt`
+`TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult`, `TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt`, and the marked `TestHostCrashWithoutAPrecheckKeepsTheStoredResult`

@@ -1,4 +1,4 @@
-# A restart of the log's standbys made the fence refuse
+# A restart of the log's standbys made the fence refuse (partly open)
 
 **Found by.** A model tester of the PostgreSQL connector.
 
@@ -13,4 +13,4 @@ No other writer appends two equal states in a row, so the fence counts their tim
 
 **Cost.** One check and two records for each connection to a standby, and one JSON field. No record has a new format. The fence still refuses if both are lost within about a second of the restart, or if the new primary's clock is ahead by more than that delay.
 
-**Test.** `TestPostgresFenceOfAnIdleDatabasePassesAfterStandbysRestarted`, and for an outage `TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning`
+**Test.** `TestPostgresFenceOfAnIdleDatabasePassesAfterStandbysRestarted`, the marked `TestPostgresFenceOfAnIdleDatabasePassesJustAfterStandbysRestarted`, and for an outage `TestPostgresFenceTrustsAStoredCheckOnlyIfTheLogKeptRunning`

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -56,7 +58,7 @@ func TestFailedFirstCheckIsConclusiveWithoutAValidStoredResult(t *testing.T) {
 // newPrecheckedWatcher returns the watcher of a timeline's first session, whose log has the WAL that the precheck has seen.
 func newPrecheckedWatcher() *settingsWatcher {
 	watcher := newResumedWatcher()
-	watcher.state.StartedAt, watcher.precheck = "", &precheck{uncheckedEnd: 100}
+	watcher.state.StartedAt, watcher.precheck = "", precheck{isConfirmed: true, uncheckedEnd: 100}
 	watcher.reports.savedLSN.Store(100)
 	return watcher
 }
@@ -70,7 +72,6 @@ func TestHostCrashDuringTheFirstCheckKeepsTheStoredResult(t *testing.T) {
 
 func TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt(t *testing.T) {
 	for name, editWatcher := range map[string]func(*settingsWatcher){
-		"no precheck":     func(w *settingsWatcher) { w.state.StartedAt, w.precheck = "1", nil },
 		"unsaved WAL":     func(w *settingsWatcher) { w.reports.savedLSN.Store(99) },
 		"a later reload":  func(w *settingsWatcher) { w.unsaved[unverifiedException] = 101 },
 		"a new exception": func(w *settingsWatcher) { w.current.synchronousCommit = "local" },
@@ -83,4 +84,12 @@ func TestTimeoutOfTheFirstCheckIsConclusiveUnlessThePrecheckCoversIt(t *testing.
 		editWatcher(watcher)
 		require.Equal(t, "isConclusive with "+name, watcher.recordOutcome(context.DeadlineExceeded), true)
 	}
+}
+
+func TestHostCrashWithoutAPrecheckKeepsTheStoredResult(t *testing.T) {
+	var err error
+	if newResumedWatcher().recordOutcome(context.DeadlineExceeded) {
+		err = errors.New("the timeout replaces the stored result")
+	}
+	knownbug.ExpectFailure(t, "A crash during the receiver's first check can make the fence refuse", "replaces the stored result", err)
 }

@@ -82,11 +82,18 @@ func (a *archive) mergeUnconfirmed(report *wire.ReceiverStatus, stored sourceSta
 	}
 }
 
-// awaitLog checks source for as long as the log does not answer, since an operator may then let commits return without it.
+// awaitLog checks source for as long as the log does not answer, and between sessions that it fails, since an operator may then let commits return without it.
 // It fails if the connection has ended, so that the next one is checked too.
 func (r *receiver) awaitLog(ctx context.Context, source *server) error {
 	if r.streamedHost != "" && r.streamedHost != identifyHost(source.host) {
 		return nil
+	}
+	// A log that only refuses appends ends each stream before its first check.
+	if !r.outageCheckTime.IsZero() && time.Now().After(r.outageCheckTime) {
+		err := r.checkDuringOutage(ctx, source)
+		if r.outageCheckTime = time.Now().Add(asyncSettingsInterval); err != nil {
+			return err
+		}
 	}
 	queryCtx, endQuery := context.WithCancel(ctx)
 	defer endQuery()
@@ -95,25 +102,33 @@ func (r *receiver) awaitLog(ctx context.Context, source *server) error {
 		endQuery()
 	}()
 	for delay := asyncSettingsInterval; wait.Sleep(queryCtx, delay) == nil; delay = r.getCheckInterval() {
-		checkCtx, cancelCheck := context.WithTimeout(ctx, settingsTimeout)
-		var exceptions []wire.AsyncException
-		err := source.describe(checkCtx)
-		if err == nil {
-			exceptions, err = source.readAllExceptions(checkCtx, r.options.ApplicationName, source.host.User) // What it has read counts.
+		if err := r.checkDuringOutage(ctx, source); err != nil {
+			return err
 		}
-		cancelCheck()
-		if len(exceptions) > 0 && source.startedAt == "" {
-			source.startedAt, _ = source.queryValue(ctx, startTimeQuery) // Without it, only the address identifies the server.
+	}
+	return nil
+}
+
+// checkDuringOutage notes the exceptions of source. It fails if the connection has ended.
+func (r *receiver) checkDuringOutage(ctx context.Context, source *server) error {
+	checkCtx, cancelCheck := context.WithTimeout(ctx, settingsTimeout)
+	var exceptions []wire.AsyncException
+	err := source.describe(checkCtx)
+	if err == nil {
+		exceptions, err = source.readAllExceptions(checkCtx, r.options.ApplicationName, source.host.User) // What it has read counts.
+	}
+	cancelCheck()
+	if len(exceptions) > 0 && source.startedAt == "" {
+		source.startedAt, _ = source.queryValue(ctx, startTimeQuery) // Without it, only the address identifies the server.
+	}
+	for _, exception := range exceptions {
+		if exception.Name != commitLevelMarker && !slices.Contains(r.observed.names, exception.Name) && !slices.Contains(r.options.AcceptedNames, exception.Name) {
+			r.options.Logger.Error("commits are not protected while the log is unreachable", "error", exception.Reason)
 		}
-		for _, exception := range exceptions {
-			if exception.Name != commitLevelMarker && !slices.Contains(r.observed.names, exception.Name) && !slices.Contains(r.options.AcceptedNames, exception.Name) {
-				r.options.Logger.Error("commits are not protected while the log is unreachable", "error", exception.Reason)
-			}
-			r.noteObserved(source, exception.Name)
-		}
-		if err != nil && source.conn.IsClosed() {
-			return fmt.Errorf("check the server while the log does not answer: %w", err)
-		}
+		r.noteObserved(source, exception.Name)
+	}
+	if err != nil && source.conn.IsClosed() {
+		return fmt.Errorf("check the server while the log does not answer: %w", err)
 	}
 	return nil
 }

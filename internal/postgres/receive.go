@@ -123,6 +123,8 @@ type receiver struct {
 	// asyncSince is when commits were first seen not to wait for the log, or zero while they do.
 	asyncSince time.Time
 	observed   observedExceptions
+	// outageCheckTime is when awaitLog is due to check the server, or zero unless the log has failed the latest session.
+	outageCheckTime time.Time
 	// streamedHost is the server of the latest stream, or empty.
 	streamedHost string
 	// serverTimeout is the time.Duration of the latest settings.
@@ -269,7 +271,13 @@ func (r *receiver) runSessions(ctx context.Context, source *server) error {
 		}
 		retry.startedAt = time.Now()
 		err := r.runSession(ctx, source)
-		if _, isOfLog := errors.AsType[logError](err); !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
+		_, isOfLog := errors.AsType[logError](err)
+		if !isOfLog {
+			r.outageCheckTime = time.Time{}
+		} else if r.outageCheckTime.IsZero() || time.Since(retry.startedAt) > stableDuration {
+			r.outageCheckTime = time.Now().Add(asyncSettingsInterval) // A single failure delays no stream.
+		}
+		if !isOfLog || isPermanent(err) || source.conn.IsClosed() || ctx.Err() != nil {
 			return err
 		}
 		r.noteFailure(err, time.Since(retry.startedAt))
@@ -307,7 +315,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 		}
 	}
 	prechecked := r.runPrecheck(setupCtx, source, current, state)
-	if prechecked != nil && state.StartedAt == "" { // A fence can then see a later reload.
+	if prechecked.isConfirmed && state.StartedAt == "" { // A fence can then see a later reload.
 		state.ReloadedAt = cmp.Or(state.ReloadedAt, prechecked.reloadedAt)
 	}
 	start.isCompressing, start.state = r.isCompressing, state.encodeJSON()
@@ -336,7 +344,7 @@ func (r *receiver) runSession(ctx context.Context, source *server) error {
 }
 
 // streamWhileSynchronous streams WAL until the session ends or watchSettings fails.
-func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState, correction serverCorrection, prechecked *precheck) error {
+func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, start cursor, current settings, state sourceState, correction serverCorrection, prechecked precheck) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -347,6 +355,7 @@ func (r *receiver) streamWhileSynchronous(ctx context.Context, source *server, s
 		format: source.walFormat, correction: correction, unsaved: newUnsavedCommits(state), wasLogEmpty: !start.hasPrefix,
 		coveredConnectTime: start.lastTime.UnixMicro(), precheck: prechecked,
 	}
+	watcher.unsaved.noteExceptions(prechecked.exceptions) // The stream may end before the watcher has read them.
 	group.Go(func() error { return watcher.watchSettings(ctx) })
 	group.Go(func() error {
 		defer cancel()

@@ -165,8 +165,7 @@ type settingsWatcher struct {
 	isVerified bool
 	// isStoredResultStale is true once this session has a reason to replace the result of the previous one.
 	isStoredResultStale bool
-	// precheck is nil unless one has confirmed the session's first state.
-	precheck *precheck
+	precheck            precheck
 	// lastError is the previous check's, which is not logged again. failedAt is the time of the first in a row.
 	lastError error
 	failedAt  time.Time
@@ -241,7 +240,7 @@ func (w *settingsWatcher) recordOutcome(err error) (isConclusive bool) {
 		w.isVerified, w.isStoredResultStale = false, true
 	}
 	w.compareStoredResult(slices.Concat(w.current.listExceptions(w.options.ApplicationName), w.exceptions))
-	if w.precheck != nil && w.reports.getSavedLSN() >= max(w.precheck.uncheckedEnd, w.unsaved[unverifiedException]) {
+	if w.precheck.isConfirmed && w.reports.getSavedLSN() >= max(w.precheck.uncheckedEnd, w.unsaved[unverifiedException]) {
 		w.isStoredResultStale = w.isStoredResultStale || !mayBeLost(err, keepalive)
 	} else if w.state.StartedAt == "" || w.state.IsUnverified || !mayBeCrash(err) {
 		w.isStoredResultStale = true

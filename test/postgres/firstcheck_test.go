@@ -1,12 +1,14 @@
 package postgres
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -51,7 +53,8 @@ func TestPostgresFenceAfterALossDuringTheFirstCheck(t *testing.T) {
 				receiver.awaitOutput("not streaming")
 			}
 			if result := f.cluster.Run("", "postgres", "fence"); result.Status == 3 && test.expectedStatus == 0 && faultDelay >= time.Second {
-				t.Skipf("the fault came after %s, so the check before the stream may have reached its timeout of 1 s", faultDelay)
+				// The check before the stream may have reached its timeout of 1 s.
+				knownbug.AllowFailure(t, "A crash during the receiver's first check can make the fence refuse", "--accept-async 'unverified'", fmt.Errorf("the fence failed: %v", result))
 			} else if result.Status != test.expectedStatus {
 				t.Fatalf("the fence gave %v, expected status %d", result, test.expectedStatus)
 			}

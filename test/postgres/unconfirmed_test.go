@@ -15,6 +15,7 @@ import (
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
+	"github.com/epochlog/epochlog/internal/operations/admin"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 	"github.com/epochlog/epochlog/internal/wait"
 )
@@ -112,6 +113,36 @@ func TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected(t *tes
 	}
 	// On a slow machine, the first receiver's report can be absent.
 	knownbug.AllowFailure(t, "A detached receiver's outdated exception makes the fence refuse", "--accept-async 'role:loader'", err)
+}
+
+func TestPostgresFenceSeesADefaultThatWasSetWhileTheLogRefusedAppends(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newLocalTopology())
+	primary := f.startCheckedPrimary(func(primary *server) { f.attachUnprivileged(primary) })
+	status := f.cluster.GetStatus()
+	var standbyNames []string
+	for _, member := range status.Members {
+		if member.Name != status.Primary {
+			standbyNames = append(standbyNames, member.Name)
+		}
+	}
+	require.NoError(t, f.cluster.Kill(standbyNames...))
+	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE loader; END$$")
+	f.awaitDatabase("detached", func(database *admin.DatabaseStatus) bool { return !database.Attached })
+	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; ALTER ROLE loader SET synchronous_commit = off; END$$")
+	clustertest.WaitUntil(t, func() error {
+		reporter := f.cluster.NewClient().NewReceiverReporter()
+		defer reporter.Close()
+		report, err := reporter.ReportReceiver(f.cluster.NewContext(), wire.ReceiverStatus{State: wire.ReceiverQuery})
+		if err == nil && len(report.Exceptions) == 0 {
+			err = errors.New("the receiver reports no exception, expected role:loader")
+		}
+		return err
+	})
+	primary.stop(syscall.SIGQUIT)
+	require.NoError(t, f.cluster.Start(standbyNames...))
+	f.cluster.AwaitHealthy()
+	f.expectStatus(3, "--accept-async 'role:loader'", "", "postgres", "fence")
 }
 
 func TestPostgresFenceWaitsForAReceiverToReconnect(t *testing.T) {
