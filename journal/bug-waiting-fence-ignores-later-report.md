@@ -11,5 +11,6 @@
 **Failed attempts.** None. No check can cover a setting that changes after it.
 
 **Cost.** Such a fence takes 2 s longer if the old primary is silent, and about 3 s more if no receiver reports.
+If the second check finds a reload, it stores `unverified` even where it passes, so [a repeated fence refuses](bug-repeated-fence-refused-after-reload.md) also after the old primary has stopped.
 
 **Test.** `TestPostgresFenceSeesASettingThatChangesWhileItWaits`

@@ -118,7 +118,12 @@ func TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected(t *tes
 func TestPostgresFenceSeesADefaultThatWasSetWhileTheLogRefusedAppends(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newLocalTopology())
-	primary := f.startCheckedPrimary(func(primary *server) { f.attachUnprivileged(primary) })
+	var link *proxy
+	primary := f.startCheckedPrimary(func(primary *server) {
+		link = startProxy(t, primary.getAddress())
+		f.cluster.MustRun("", "postgres", "attach", "--host", link.address, "--user", "postgres", "--wait")
+	})
+	link.connectDelay.Store(int64(300 * time.Millisecond)) // The log refuses a stream's first append before its check has logged in.
 	status := f.cluster.GetStatus()
 	var standbyNames []string
 	for _, member := range status.Members {
@@ -129,6 +134,7 @@ func TestPostgresFenceSeesADefaultThatWasSetWhileTheLogRefusedAppends(t *testing
 	require.NoError(t, f.cluster.Kill(standbyNames...))
 	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; CREATE ROLE loader; END$$")
 	f.awaitDatabase("detached", func(database *admin.DatabaseStatus) bool { return !database.Attached })
+	time.Sleep(3 * time.Second) // The log's primary notices the loss, and refuses appends at once.
 	primary.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; ALTER ROLE loader SET synchronous_commit = off; END$$")
 	clustertest.WaitUntil(t, func() error {
 		reporter := f.cluster.NewClient().NewReceiverReporter()
