@@ -55,6 +55,7 @@ func writeNewBundle(command *cobra.Command, report *changeReport, issuer *provis
 	// A process that is starting could read the new key with the old certificate.
 	isRunning := command.Context().Value(runningProcessKey{}) != nil
 	issuer.KeepsCertificates, issuer.Revocations = isRunning || report.Epoch == report.PreviousEpoch, report.Configuration.Revocations
+	issuer.HasCurrentRevocations = report.Epoch != report.PreviousEpoch
 	bundle, err := issuer.AddProcess(role, node, admin.ListWitnessEndpoints(report.Configuration))
 	if err != nil {
 		return fmt.Errorf("%s is added, but its bundle was not written; correct the cause and repeat the command: %w", node.Name, err)

@@ -73,7 +73,7 @@ func fetchRevocations(command *cobra.Command, issuer *provision.Issuer) error {
 	if err != nil {
 		return errors.New("no process of the cluster reported its revocations")
 	}
-	if issuer.Revocations = status.Configuration.Revocations; !status.WitnessMajority {
+	if issuer.Revocations, issuer.HasCurrentRevocations = status.Configuration.Revocations, status.WitnessMajority; !status.WitnessMajority {
 		return errors.New("no witness majority confirmed the revocations")
 	}
 	return nil

@@ -2,6 +2,7 @@ package authority_test
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -105,4 +106,29 @@ func TestRevokedAdminRenewsItsCertificateWithAndWithoutTheCluster(t *testing.T) 
 	_, err = offline.Renew(offline.GetBundleDirectory(provision.AdminName), nil)
 	require.NoError(t, err)
 	c.MustRun("", "history")
+}
+
+// The bound of an earlier release's certificate is its time of issue, which may be in the future.
+func TestRenewalInheritsNoBoundThatTheClusterDoesNotConfirm(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, nil)
+	clientContext, err := config.LoadContext(c.GetContextPath())
+	require.NoError(t, err)
+	issuer, err := provision.OpenIssuer(clientContext)
+	require.NoError(t, err)
+	issuer.Revocations = []topology.Revocation{{Name: "reports", IssuedBefore: time.Now().Add(30 * time.Minute)}}
+	bundle, err := issuer.AddClient(pki.RoleReader, "reports", issuer.GetBundleDirectory("reports"))
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, func() error {
+		if result := c.Run("", "cert", "renew", "reports"); result.Status != 0 || strings.Contains(result.Stderr, "warning") {
+			return errors.New(result.String())
+		}
+		return nil
+	})
+	_, err = c.GetAdmin().Submit(c.NewContext(), topology.Change{Kind: topology.KindRevoke, Revocation: topology.Revocation{Name: "reports"}})
+	require.NoError(t, err)
+	awaitEpoch(t, c)
+	if result := c.Run("", "--context", bundle.Path, "history"); !strings.Contains(result.Stderr, "is revoked") {
+		t.Fatalf("the revoked certificate got %v, expected a refusal", result)
+	}
 }

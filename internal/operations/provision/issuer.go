@@ -58,6 +58,8 @@ type Issuer struct {
 	KeepsCertificates bool
 	// Revocations names the certificates that are replaced even so. A new certificate supersedes those of its name.
 	Revocations []topology.Revocation
+	// HasCurrentRevocations says that a witness majority reported Revocations.
+	HasCurrentRevocations bool
 
 	context  *config.Context
 	rootsPEM []byte
@@ -107,17 +109,20 @@ func (i *Issuer) GetNextIssueTime(name string) time.Time {
 	return next
 }
 
-// findLatestRevocation returns the latest IssuedBefore for name in Revocations and the context,
-// or that an earlier certificate of name supersedes. It is zero if there is none.
-func (i *Issuer) findLatestRevocation(name string) time.Time {
+// findLatestRevocation returns the latest IssuedBefore for name in Revocations and the context, or zero. If those may be outdated,
+// it includes replacedBound and the bounds of earlier certificates, although a clock that was ahead may have set them.
+func (i *Issuer) findLatestRevocation(name string, replacedBound time.Time) time.Time {
 	bounds := []time.Time{{}}
 	for _, revocation := range slices.Concat(i.Revocations, i.context.Revocations) {
 		if revocation.Name == name {
 			bounds = append(bounds, revocation.IssuedBefore)
 		}
 	}
-	for _, previous := range i.ListBundlesNamed(name) {
-		bounds = append(bounds, previous.revocationBound)
+	if !i.HasCurrentRevocations {
+		bounds = append(bounds, replacedBound)
+		for _, previous := range i.ListBundlesNamed(name) {
+			bounds = append(bounds, previous.revocationBound)
+		}
 	}
 	return slices.MaxFunc(bounds, time.Time.Compare)
 }
@@ -303,9 +308,7 @@ func (i *Issuer) writeCredentials(directory string, request pki.Request) (Bundle
 		return bundle, i.writeSigningRequest(bundle.SigningRequest, files, request)
 	}
 	request.Validity, request.IssuedAt = i.Validity, i.GetNextIssueTime(request.Name)
-	if latest := i.findLatestRevocation(request.Name); latest.After(request.Supersedes) {
-		request.Supersedes = latest
-	}
+	request.Supersedes = i.findLatestRevocation(request.Name, request.Supersedes)
 	issued, err := i.authority.Issue(request)
 	if err != nil {
 		return Bundle{}, err
