@@ -148,7 +148,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A corrected default hid the connections that still had it](bug-connection-keeps-async-default.md)
 - [A stored append matched ErrRefused](bug-context-cause-matches-as-outcome.md)
 - [A corrected setting counted before the server's processes had applied it](bug-correction-counts-before-it-applies.md)
-- [A crash during a receiver's first check made the fence refuse](bug-crash-during-first-check.md)
+- [A crash during a receiver's first check made the fence refuse (partly open)](bug-crash-during-first-check.md)
 - [One partly cut witness blocked failover](bug-cut-leader-blocks-failover.md)
 - [A log that was cut at its damage won over an intact one, or without one](bug-cut-log-is-trusted-too-much.md)
 - [Recovery cut off damaged log although a later flush proved it durable](bug-damage-before-later-flush.md)
@@ -221,6 +221,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A bad sector was never repaired, and kept the node from starting](bug-medium-error.md)
 - [Three misleading reports of lost or cold log](bug-misleading-archive-reports.md)
 - [A rolling upgrade could stop an attached database](bug-mixed-releases-stop-the-database.md)
+- [A first primary that had stored nothing counts as emptied (open)](bug-new-node-counts-as-emptied.md)
 - [An object with a read error was never replaced, and a denied one was recorded as lost](bug-object-read-error-taken-for-outage.md)
 - [An exception that the receiver had read was not stored](bug-observed-exception-is-not-stored.md)
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
@@ -312,6 +313,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A revocation was reported done and had no effect](bug-revocation-without-effect.md)
 - [A revoked node kept its roles](bug-revoked-node-keeps-its-roles.md)
 - [`context refresh` and `cert renew` locked an application out of its files](bug-rewritten-file-loses-its-owner.md)
+- [No check completed while the log refused appends](bug-role-default-unseen-while-log-refuses-writes.md)
 - [Two runbooks waited for a day after a loss](bug-runbook-waits-for-a-past-loss.md)
 - [A running witness kept the epochs that an override had lost](bug-running-witness-keeps-lost-epochs.md)
 - [The Go runtime's exit status ended a recovery](bug-runtime-exit-ends-recovery.md)
@@ -347,7 +349,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A standby's backup was refused for its padding, or accepted unchecked](bug-standby-backup-checks.md)
 - [A standby's connection kept an asynchronous default through its promotion](bug-standby-connection-keeps-async-default.md)
 - [A standby replayed abandoned WAL after an outage of the log](bug-standby-replays-abandoned-timeline.md)
-- [A restart of the log's standbys made the fence refuse](bug-standby-restart-makes-the-fence-refuse.md)
+- [A restart of the log's standbys made the fence refuse (partly open)](bug-standby-restart-makes-the-fence-refuse.md)
 - [The fence overlooked a standby with the receiver's name](bug-standby-takes-receivers-name.md)
 - [An async standby wrote log into its reserve](bug-standby-uses-reserve.md)
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)

@@ -89,6 +89,7 @@ func TestPrimaryThatIsShortOfProcessorTimeDoesNotFloodAFullInterface(t *testing.
 	runScenario(t, configureDirectBulkLoad, func(c *scenario) {
 		c.limitInterface(2.5)
 		if added := c.measureInterface(c.n1, 300*time.Millisecond).addedDelay; added > maxAddedDelay {
+			c.require(added <= 450*time.Millisecond, "lower classes add %v to the queue after the capacity fell, more than the known issue does", added)
 			knownbug.AllowFailure(t, "A sudden fall of the primary's bandwidth can delay commits by over 200 ms", "after the capacity fell",
 				fmt.Errorf("lower classes add %v to the queue after the capacity fell, expected at most %v", added, maxAddedDelay))
 			c.n1.egress.bytesPerSecond = 0
