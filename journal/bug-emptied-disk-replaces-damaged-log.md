@@ -25,6 +25,10 @@ Another did so after a change of `archive_url`, because the inherited end was re
 They now wait for `--allow-data-loss` if all those logs are empty and a standby had entered the term (`topology.TestEmptiedCommitSetDoesNotStartTheLogAgain`).
 A damaged log without a record causes no wait, since it has nothing to lose (`topology.TestDamagedLogWithoutARecordDelaysNoAppointment`).
 
+**Still open.** If every member has the flag, but one has copied the log up to the known saved offset, `ChooseBestLog` appoints it without an override.
+That offset lags, so later saved records can be lost. No disk of the commit set is then intact, which exceeds the fault model, and no fix was tried.
+The marked `topology.TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride` shows the appointment.
+
 A disk that returns with an older copy does not get the flag. [A later fix](bug-older-disk-replaces-damaged-log.md) covers that.
 
 **Test.** `sim.TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember`, `topology.TestEmptiedDisksDoNotReplaceADamagedLog` and `replication.TestNodeWithOnlyTheInheritedLogReportsALostLog`.

@@ -12,4 +12,7 @@
 - **Cost:** after a failover or a lost link, the uploader rereads the objects with a stalled read. In an outage the hold lasts until the store returns, `archive release` is run, or a disk is about to fill.
   No format changes: an earlier release ignores that field of this account. The nodes store the ledger about 1 s after a report, and a node without a link can report only through a marker.
 - **Still open:** a new uploader starts a merged range again, so frequent errors prolong the hold: 36 s with 20% of requests failing, and over 213 s with 35%. Passing the progress on needs a new field in the extent, which was not tried.
+- **Also open:** in two cases the next primary has no ledger with the report, and the nodes release the last intact copy. No fix was tried. Each marked test uses a damaged object in a full store, which accepts no marker.
+  - Every node crashes before one has stored the ledger: `sim.TestHoldOfABadObjectSurvivesACrashOfEveryNodeJustAfterItsReport`. With a crash 2 s later, the object is replaced first.
+  - `failover --allow-data-loss` appoints a standby outside the commit set, and the store has no marker: `sim.TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby`. If it appoints the former primary, the object is replaced first.
 - **Test:** `sim.TestLastCopyOfABadObjectIsHeldAcrossARestartOfEveryNode`, `archiver.TestLogIsHeldUntilItsCheckIfItsReporterIsGone`, `archiver.TestStallOfAnAttachedMemberEndsWithItsRead`, `archive.TestEachObjectOfAMergedSuspectIsChecked`, `archive.TestChecksOfStalledObjectsDelayNoUpload`, and the marked `archive.TestCheckOfAMergedSuspectOutlastsItsUploader`.

@@ -1,8 +1,10 @@
 package topology
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
@@ -147,4 +149,23 @@ func TestDamagedLogWithoutARecordDelaysNoAppointment(t *testing.T) {
 			t.Errorf("HasLostLog = %v: the appointee is %+v with the error %v, expected member 2", hasLostLog, best, err)
 		}
 	}
+}
+
+// Member 2 was emptied too, and has copied the log up to the known saved offset. That offset lags, so later records may be saved.
+func TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride(t *testing.T) {
+	const knownSaved ids.Offset = 40
+	evidence := &Evidence{RecordedSaved: knownSaved}
+	for member := range ids.MemberID(3) {
+		report := makeReport(member+1, knownSaved)
+		if report.HasLostLog = true; report.Process.Member != 2 {
+			report.End, report.LastTerm = ids.Point{}, 0
+		}
+		evidence.Reports = append(evidence.Reports, report)
+	}
+	best, err := newRunningConfiguration(t).ChooseBestLog(KindRecover, evidence)
+	var failure error
+	if err == nil {
+		failure = fmt.Errorf("%s appoints member %d at offset %d although every report has HasLostLog, expected a refusal", KindRecover, best.Process.Member, best.End.Offset)
+	}
+	knownbug.ExpectFailure(t, "A commit set whose disks were all emptied can recover without an override", "appoints member 2 at offset 40", failure)
 }
