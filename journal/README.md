@@ -227,6 +227,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An old loss excused a new one](bug-old-loss-excuses-a-new-one.md)
 - [`restore-wal` misjudged a target without a manifest](bug-old-target-without-manifest.md)
 - [An older copy of a disk replaced a damaged log](bug-older-disk-replaces-damaged-log.md)
+- [A catalog lock can delay commits after an outage of the log (open)](bug-outage-check-waits-for-catalog-lock.md)
 - [An outdated witness hid that a disk was emptied](bug-outdated-witness-hides-emptied-disk.md)
 - [An overridden primary replaced a deleted archive identity](bug-overridden-primary-replaces-archive-identity.md)
 - [An override after an unnoticed rollback reused a term](bug-override-after-rollback-reuses-term.md)

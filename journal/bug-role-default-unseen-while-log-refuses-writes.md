@@ -10,6 +10,6 @@
 
 **Failed attempts.** None.
 
-**Cost.** One more login a second during such an outage.
+**Cost.** One more login a second during such an outage. A [catalog lock can delay commits](bug-outage-check-waits-for-catalog-lock.md) after it.
 
 **Test.** `TestPostgresFenceSeesADefaultThatWasSetWhileTheLogRefusedAppends`
