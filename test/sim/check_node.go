@@ -215,7 +215,7 @@ func (n *nodeShell) checkLogChange(previous *batch) {
 		n.checkQuarantine()
 	case !n.tip.hasPrefix(previous):
 		s.count("log was truncated")
-		_, isCutAtDamage := n.host.destroyed.Find(n.tip.End().Position)
+		_, isCutAtDamage := n.host.destroyed.Union(n.host.flippedSegments).Find(n.tip.End().Position)
 		isDamaged := n.host.hasUnrepairedFault() && (n.wasJoiningBeforeDiscard || isCutAtDamage) && n.countQuarantines() > n.quarantineCount && !n.isInCommitSet(s.getNewest())
 		if !isDamaged && !n.tip.hasPrefix(s.getNewestTimeline().findSavedPrefix(previous, n.termBeforeDiscard)) {
 			s.fail(checkSavedLog, "%s truncated saved records after %+v", n.boot, n.tip.End())

@@ -173,6 +173,7 @@ func (h *host) flipBit(path string, bitIndex int64) {
 		if h.kind == kindNode {
 			segment := h.sim.findDamagedSegment(flip)
 			h.destroyed = h.destroyed.Union(segment) // The file may yet grow.
+			h.flippedSegments = h.flippedSegments.Union(segment)
 			h.sim.recordDestruction(h, segment.Intersect(h.sim.getStoredCopy(d)))
 		}
 	}
