@@ -286,6 +286,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A repeated request ID hid a different change](bug-request-id-hides-other-arguments.md)
 - [Log that a restart brought back was called released](bug-restart-brings-back-released-log.md)
 - [A restart or a lost link ended the hold of a bad archived object](bug-restart-ends-hold-of-bad-object.md)
+- [A lagging standby skips its held log after a restart of all nodes (open)](bug-restarted-holder-reports-no-log.md)
 - [Restarted witnesses wait for half of the data nodes (open)](bug-restarted-witnesses-wait-for-nodes.md)
 - [A restored cluster adopted an empty mount point](bug-restore-adopted-empty-store.md)
 - [The steps after a restore left its commits waiting](bug-restore-advice.md)
@@ -383,6 +384,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A fence that waited did not check the old primary again](bug-waiting-fence-ignores-later-report.md)
 - [Appends waited over 200 ms on a host that was short of processor time](bug-waits-over-200-ms-on-a-busy-host.md)
 - [A node quarantined its whole log on weak evidence](bug-whole-log-quarantined.md)
+- [A window change stops a standby's release of log while another needs a resync (open)](bug-window-change-pins-absent-log.md)
 - [The fence accepted an exception that the operator had withdrawn](bug-withdrawn-acceptance-counts.md)
 - [A witness exited with status 0, and a change timed out with lagging witnesses (not reproduced)](bug-witness-exits-with-zero.md)
 - [A zero-padded offset was read as octal](bug-zero-padded-offset.md)

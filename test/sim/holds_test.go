@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,5 +138,47 @@ func TestGapIsFilledBeforeTheTermHasSavedAnything(t *testing.T) {
 		c.waitForWrites()
 		c.requireCount("log was detached", 0)
 		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}
+
+// A restarted member reports no log after the saved position that it knows, and the new primary knows no later one.
+// Here no node has stored that position; in production it is about a second old.
+func TestHoldOutlastsARestartOfAllNodesUnderAnIncompletePrimary(t *testing.T) {
+	const issue = "A lagging standby can skip its held log after a restart of all nodes"
+	configure := func(p *parameters) { keepOnlyHeldLog(p); p.stateStorageInterval = time.Hour }
+	runKnownBugScenario(t, issue, `n6#\d+ skips the log`, configure, func(c *scenario) {
+		incomplete, holders := c.replaceCommitSet()
+		applyToEach(slices.Concat(holders, incomplete), (*host).cutPower)
+		applyToEach(incomplete, (*host).startProcess)
+		c.waitForNewTerm()
+		applyToEach(selectElements(incomplete, func(h *host) bool { return h != c.getPrimaryHost() }), (*host).killProcess)
+		applyToEach(holders, (*host).startProcess)
+		c.runFor(2 * time.Second)
+		c.n6.startProcess()
+		c.runFor(2 * time.Second)
+		applyToEach(incomplete, removeBandwidthLimit)
+	})
+}
+
+// The new baseline calls the log before the windows absent, although n5 has yet to release it.
+func TestWindowChangeKeepsNoLogForAMemberThatNeedsAResync(t *testing.T) {
+	const issue = "A window change can stop a standby's release of log while another needs a resync"
+	configure := func(p *parameters) { p.policy.MaxHoldBytes, p.policy.SegmentBytes = 128<<10, 32<<10 }
+	runKnownBugScenario(t, issue, "n5 has released no log", configure, func(c *scenario) {
+		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n5.Name, Key: "history", Value: "256KiB"})
+		c.n6.killProcess()
+		c.writeHistory(512 << 10)
+		c.waitFor("n6 needs a resync", func() bool { return c.findMember(c.n6).State == topology.StateNeedsResync })
+		c.runFor(time.Second)
+		heal := c.partitionHosts([]*host{c.n5}, append([]*host{c.n1}, c.witnesses...))
+		c.commitChange(topology.Change{Kind: topology.KindSetPolicy, Key: "history_age", Value: "1s"})
+		c.runFor(500 * time.Millisecond)
+		heal()
+		c.waitForCatchUp(c.n5)
+		previousEnd := c.getNewestTimeline().getTip().End().Position
+		c.writeHistory(512 << 10)
+		c.runFor(12 * time.Second) // A handover waits for n6 during the first 10 s.
+		first := c.n5.getNode().first
+		c.require(first > previousEnd, "n5 has released no log after position %d, expected a start after %d", first, previousEnd)
 	})
 }

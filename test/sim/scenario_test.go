@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/topology"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
@@ -33,18 +34,37 @@ type scenario struct {
 
 func runScenario(t *testing.T, configure func(*parameters), script func(*scenario)) {
 	t.Helper()
+	runFilteredScenario(t, configure, script, func(failure *violation) *violation { return failure })
+}
+
+// runKnownBugScenario requires that each seed ends in a violation that matches pattern.
+func runKnownBugScenario(t *testing.T, issue, pattern string, configure func(*parameters), script func(*scenario)) {
+	t.Helper()
+	runFilteredScenario(t, configure, script, func(failure *violation) *violation {
+		var err error
+		if failure != nil {
+			err = failure
+		}
+		knownbug.ExpectFailure(t, issue, pattern, err)
+		return nil
+	})
+}
+
+// runFilteredScenario passes each seed's violation, or nil, to filter, and fails t if that returns one.
+func runFilteredScenario(t *testing.T, configure func(*parameters), script func(*scenario), filter func(*violation) *violation) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("short mode is for the race detector, and a scenario runs on one goroutine")
 	}
 	t.Parallel()
 	runSeeds(t, func(seed uint64) *violation {
 		c := &scenario{simulation: newSimulation(seed, newFlagTracer())}
-		return c.catchViolation(func() {
+		return filter(c.catchViolation(func() {
 			c.start(configure)
 			script(c)
 			c.healCluster()
 			c.checkProgress()
-		})
+		}))
 	})
 }
 
