@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
+	"github.com/epochlog/epochlog/internal/protocol/record"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -142,4 +144,27 @@ func TestInspectIncludesThePendingPatch(t *testing.T) {
 	log.memory.Crash()
 	_, batches := inspectReadOnly(t, log.memory, testDirectory)
 	require.Equal(t, "batches", batches, log.getBytes(0, 2))
+}
+
+// The volume has no space for the block that holds only the batch's trailing zeros, so the segment's file ends before them.
+func TestPatchThatEndsInZerosSurvivesAFullVolume(t *testing.T) {
+	t.Parallel()
+	for _, lastByte := range []byte{1, 0} {
+		log := newTestLog(t, 1, 1, 100)
+		data := make([]byte, vfs.MinBlockSize)
+		data[len(data)-1] = lastByte
+		entry := record.Entry{RecordCount: 1, Payload: record.Payload(nil).AppendRecord(data)}
+		appendAndFlush(t, log.Log, log.addBatch(record.KindRecords, 1, entry.AppendTo(nil)))
+		log.memory.SetCapacity(log.memory.GetUsedBytes())
+		require.NoError(t, log.Close())
+		var err error
+		if actual, expected := openLog(t, log.memory).GetState().End, log.getEnd(); actual != expected {
+			err = fmt.Errorf("the recovered log ends at %+v, expected %+v", actual, expected)
+		}
+		if lastByte == 0 {
+			knownbug.ExpectFailure(t, "A restart can cut off a last flush that ends in zeros", "the recovered log ends", err)
+		} else {
+			require.NoError(t, err)
+		}
+	}
 }
