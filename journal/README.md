@@ -238,6 +238,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [The plan of an override omitted its second step](bug-override-plan-omits-appointment.md)
 - [The plan of an override named offsets as missing that it kept](bug-override-plan-omits-its-appointee.md)
 - [An override preferred an empty log to one of a lost term](bug-override-prefers-an-empty-log.md)
+- [An override releases a damaged segment that is not archived (open)](bug-override-releases-damaged-segment.md)
 - [An override kept losses at positions that it reused](bug-override-reuses-lost-positions.md)
 - [One flipped bit made an override give up intact records](bug-override-skips-damaged-log.md)
 - [After an override, a lagging standby served no reads](bug-override-stops-reads-of-a-lagging-standby.md)

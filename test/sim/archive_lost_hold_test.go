@@ -69,3 +69,21 @@ func TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby(t *testing.T) {
 		knownbug.ExpectFailure(t, lostHoldIssue, "released the last intact copy", c.checkReplacementBeforeRelease(segment))
 	})
 }
+
+// The override drops the accounts of the stopped members, which have the only intact copies.
+func TestOverrideKeepsADamagedSegmentThatIsNotArchived(t *testing.T) {
+	const issue = "An override can release a damaged segment that is not archived"
+	runKnownBugScenario(t, issue, `n4#\d+ released log up to .*, which is not archived`, useArchive, func(c *scenario) {
+		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+		c.writeHistory(48 << 10)
+		c.runFor(2 * time.Second)
+		applyToEach(selectElements(c.listHosts(kindNode), func(h *host) bool { return h != c.n4 }), (*host).cutPower)
+		c.n4.flipBit(c.n4.disk.listSegmentFiles()[0], 8*100)
+		n := c.n4.getNode()
+		n.runStep(n.scrubLog)
+		c.runFor(5 * time.Second)
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+		c.runFor(2 * time.Second)
+		c.store.faultyUntil = c.now
+	})
+}
