@@ -245,7 +245,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [An override failed, or ended early, if a process was late](bug-override-takes-late-for-lost.md)
 - [Damage that a flush had overwritten was recorded as lost history](bug-overwritten-damage-is-recorded-as-loss.md)
 - [A partitioned witness revoked a certificate in use](bug-partitioned-witness-revokes-certificate-in-use.md)
-- [A restart cuts off a last flush that ends in zeros (open)](bug-patch-ending-in-zeros-is-dropped.md)
+- [A restart cut off a last flush that ended in zeros](bug-patch-ending-in-zeros-is-dropped.md)
 - [Password file lines that name a database were ignored](bug-pgpass-database-ignored.md)
 - [A read of one node failed if that node had been the primary](bug-pinned-read-needs-primary.md)
 - [A pipeline's callbacks came out of order](bug-pipeline-callbacks-out-of-order.md)

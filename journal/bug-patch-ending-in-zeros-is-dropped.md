@@ -1,4 +1,4 @@
-# A restart cuts off a last flush that ends in zeros (open)
+# A restart cut off a last flush that ended in zeros
 
 **Found by:** the simulator, in one seed of the last sweep.
 
@@ -8,6 +8,6 @@
 patch's remaining 6 bytes were zeros. `recoverDoublewrite` compares the patch with a read that pads the file with zeros, so it found them equal and did not make the patch pending.
 The scan stops at the end of the file, and so took the last batch for an unfinished write. A power cut that keeps the overwritten block but not the file's new size should do the same; that was not reproduced.
 
-**Why it is open:** It was found after the product's code was final. The patch must also be pending if the segment's file ends before it does.
+**Fix:** The patch is also pending if the segment's file ends before it does. That costs one more `open` at a start.
 
-**Test:** `wal.TestPatchThatEndsInZerosSurvivesAFullVolume` is marked. It passes if the record's last byte is not zero.
+**Test:** `wal.TestPatchThatEndsInZerosSurvivesAFullVolume`.

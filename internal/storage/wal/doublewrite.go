@@ -102,7 +102,7 @@ type doublewrite struct {
 	invalidBytes []byte
 }
 
-// recoverDoublewrite makes the stored patch pending if its segment differs from it.
+// recoverDoublewrite makes the stored patch pending if its segment differs from it, or ends before it.
 func (l *Log) recoverDoublewrite() (err error) {
 	l.doublewrite.path = filepath.Join(l.directory, doublewriteName)
 	if err := l.syncAndDropCache(l.doublewrite.path); err != nil {
@@ -118,7 +118,11 @@ func (l *Log) recoverDoublewrite() (err error) {
 	}
 	actual := make([]byte, len(stored.data))
 	err = l.readFileRange(stored.segment, actual, stored.offset)
-	if err == nil && !bytes.Equal(actual, stored.data) {
+	var fileBytes int64
+	if err == nil { // The read pads the file with zeros, but a scan stops at its end.
+		err = l.scanSegment(stored.segment, func(s *scanner) { fileBytes = s.getFileOffset(s.fileEnd) })
+	}
+	if err == nil && (fileBytes < stored.getEnd() || !bytes.Equal(actual, stored.data)) {
 		l.pending = stored
 	}
 	return ignoreError(err, fs.ErrNotExist)

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/protocol/record"
@@ -157,14 +156,6 @@ func TestPatchThatEndsInZerosSurvivesAFullVolume(t *testing.T) {
 		appendAndFlush(t, log.Log, log.addBatch(record.KindRecords, 1, entry.AppendTo(nil)))
 		log.memory.SetCapacity(log.memory.GetUsedBytes())
 		require.NoError(t, log.Close())
-		var err error
-		if actual, expected := openLog(t, log.memory).GetState().End, log.getEnd(); actual != expected {
-			err = fmt.Errorf("the recovered log ends at %+v, expected %+v", actual, expected)
-		}
-		if lastByte == 0 {
-			knownbug.ExpectFailure(t, "A restart can cut off a last flush that ends in zeros", "the recovered log ends", err)
-		} else {
-			require.NoError(t, err)
-		}
+		require.Equal(t, "end of the recovered log", openLog(t, log.memory).GetState().End, log.getEnd())
 	}
 }
