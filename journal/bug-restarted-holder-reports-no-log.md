@@ -1,6 +1,6 @@
 # A lagging standby skips its held log after a restart of all nodes (open)
 
-**Found by:** the simulator, in one seed of the last sweep.
+**Found by:** the simulator, in 1 of 38,000 seeds.
 
 **Symptom:** A standby was emptied, and re-entered the commit set while it still copied old log. All nodes then lost power, and it became the primary. It made a lagging standby
 start again at the newest checkpoint, although another standby was attached and had the log that was held for it. No saved record was lost.

@@ -1,6 +1,6 @@
 # A window change stops a standby's release of log while another needs a resync (open)
 
-**Found by:** the simulator, in one seed of the last sweep.
+**Found by:** the simulator, in 1 of 38,000 seeds.
 
 **Symptom:** One member needed a resync, and the policy's window changed from an age to a size. A standby with a longer window of its own then released no more log,
 under the next primary too, and `status` charged no holder with it.
