@@ -3,6 +3,7 @@
 **Found by** the simulator, in about 2 seeds of 100.
 
 **Symptom.** With `sync_standbys = 0`, one remote standby and an interface of 6 MB/s, 21 to 69% of the interface is used for a second or more. Commits are not delayed.
+In 1 of 70 seeds, a synchronous standby that served history used only 58% of its interface. That run has not been traced.
 
 **Cause.** The first queue cuts the capacity to between 1 and 4 MB/s, and it then hardly grows. Traces show two reasons, and leave a third unexplained:
 
