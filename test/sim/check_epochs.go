@@ -121,6 +121,9 @@ func (s *simulation) recordOverride(change topology.Change) {
 	s.ledger = ledger{floor: ids.UnboundedPoint, hasCauseOfLoss: true}
 	for _, h := range s.listHosts(kindNode) {
 		h.disk.hasRegressed, h.destroyed = true, nil
+		if len(h.disk.flips) == 0 {
+			h.flippedSegments = nil
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ type host struct {
 	lostDataIn ids.Epoch
 	// destroyed is the saved log that faults have taken from its disks.
 	destroyed ids.RangeSet
-	// flippedSegments is the part of destroyed that had a flipped bit. An override does not reset it, since the damage stays.
+	// flippedSegments is the part of destroyed that had a flipped bit. An override resets it only if no flip remains.
 	flippedSegments ids.RangeSet
 	// unreported is log of which the cluster knew nothing: the node brought it along when it was last admitted, or
 	// found it again on an old image. lastStored is what it had before, and isImageUnread is true until it has started on that image.

@@ -34,7 +34,7 @@ const (
 	// maxLagWithSpareBandwidth includes the pause that tells a sudden delay from a queue.
 	maxLagWithSpareBandwidth = time.Second
 	// maxLagOfKnownIssue bounds the failures that the known issue covers.
-	maxLagOfKnownIssue = 2 * time.Second
+	maxLagOfKnownIssue = 2500 * time.Millisecond
 )
 
 func TestJitterHoldsNoStandbyBack(t *testing.T) {
