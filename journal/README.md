@@ -380,6 +380,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A server without any proof could continue the log](bug-unproven-server-attaches.md)
 - [An unreadable gap record was a permanent loss](bug-unreadable-gap-record.md)
 - [An upgrade dropped a hold that was in the archive](bug-upgrade-drops-an-archived-hold.md)
+- [A node that is upgraded on a full volume serves no read (open)](bug-upgrade-on-a-full-volume-serves-no-read.md)
 - [After the upgrade, a returning site undid an override of 12a52cf](bug-upgrade-undoes-an-override.md)
 - [`verify` could take one member's digests for another's](bug-verify-reads-another-member.md)
 - [`verify` read nothing of a detached log](bug-verify-skips-detached-log.md)

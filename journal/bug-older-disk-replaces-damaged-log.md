@@ -16,5 +16,7 @@ and the others were then restored. Both leave the same bytes on every disk. Stor
 **Cost.** An operator is needed although no disk was restored, if no undamaged synchronous standby survives as the same process, and the longest log has damage that no reporting node can repair.
 That override then loses nothing. 2 of 2,000 simulator seeds reached that state.
 
+**Still open.** In 2 of 150 seeds of the scenario, the damaged range also covered unsaved batches that no other node had. The repair did not finish, although an async standby had every saved record, and the cluster kept waiting. The scenario marks that. No fix was tried.
+
 **Test.** `sim.TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks` and `topology.TestRecoverySkipsADamagedLogOnlyIfThatGivesUpNoSavedRecord`.
 `sim.TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair` checks the override.
