@@ -161,6 +161,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A moment without free file descriptors could stop a node](bug-descriptor-shortage.md)
 - [A detached receiver's outdated exception makes the fence refuse (open)](bug-detached-receiver-keeps-corrected-exception.md)
 - [`disk_filling` alternated with OK](bug-disk-forecast-alternates.md)
+- [The disk of a remote standby is blamed for its distance (open)](bug-distance-is-blamed-on-the-disk.md)
 - [The doublewrite file could keep a small volume full](bug-doublewrite-growth.md)
 - [The scan for damage accepted a batch inside a record](bug-embedded-batch.md)
 - [A member with an emptied disk counted as an intact copy beside a damaged log](bug-emptied-disk-replaces-damaged-log.md)

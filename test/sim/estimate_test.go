@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,13 +115,20 @@ func TestDistanceOfARemoteStandbyIsNotBlamedOnItsDisk(t *testing.T) {
 		useSteadyLoad(p)
 		p.syncLatency = 4 * time.Millisecond
 	}
-	runScenario(t, configure, func(c *scenario) {
+	var failureCount atomic.Uint64
+	runFilteredScenario(t, configure, func(c *scenario) {
 		c.sync1.killProcess()
 		c.runFor(2 * time.Second)
 		for range 10 {
 			c.runFor(200 * time.Millisecond)
 			c.requireBottleneck(c.getMemberHost(c.getNewest().CommitSet[2].Member), wire.ResourceLink)
 		}
+	}, func(failure *violation) *violation {
+		if failure == nil || failureCount.Add(1) > 1+*scenarioSeedCountFlag/60 { // The known issue is rare.
+			return failure
+		}
+		knownbug.AllowFailure(t, "The disk of a remote standby can be blamed for its distance", `Resource:disk .* expected the link`, failure)
+		return nil
 	})
 }
 

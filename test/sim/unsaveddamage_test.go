@@ -3,10 +3,13 @@ package sim
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/protocol/ids"
 	"github.com/epochlog/epochlog/internal/storage/vfs"
 )
 
@@ -55,7 +58,7 @@ func TestRecoveryKeepsTheLogBeforeDamageThatNoPeerCanRepair(t *testing.T) {
 
 // The emptied members copy the log up to the damage, which is beyond the saved offset that the witnesses know.
 func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) {
-	runScenario(t, func(p *parameters) {
+	runFilteredScenario(t, func(p *parameters) {
 		useSteadyLoad(p)
 		useLargeSegments(p)
 		forbidRemoteSync(p)
@@ -71,10 +74,14 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 		c.waitForCatchUp(c.n4)
 		applyToEach(c.listHosts(kindNode), (*host).killProcess)
 		c.sync1.damageEachCopy(damaged.Bytes[:16])
+		isLastFlushDamaged := slices.ContainsFunc(c.sync1.disk.flips, func(flip bitFlip) bool { return filepath.Base(flip.path) == "doublewrite" })
 		applyToEach([]*host{c.n1, c.sync2}, (*host).wipeDisk)
 		heal := c.partitionHosts([]*host{c.sync1}, []*host{c.n4})
 		applyToEach(append([]*host{c.n1, c.sync1, c.sync2, c.n4}, c.witnesses...), (*host).startProcess)
-		c.waitForNewTerm()
+		c.require(!isLastFlushDamaged || c.sync1.getNode().tip.hasPrefix(c.getNewestTimeline().getTip()), "recovery has cut off a saved last flush")
+		previousTerm := c.getNewest().Term
+		c.waitFor("n2 finds its damage", func() bool { return c.sync1.getNode().getStatus().Report.DamageEnd > 0 })
+		c.waitForTermDespiteDamage(previousTerm)
 		term := c.getNewest().Term
 		c.require(c.getPrimaryHost() == c.sync1, "%s is the primary, expected %s", c.getPrimaryHost(), c.sync1)
 		c.runFor(2 * time.Second)
@@ -85,6 +92,12 @@ func TestAppointeeThatAwaitsARepairIsNotReplacedByAnEmptiedMember(t *testing.T) 
 		c.n4.startProcess()
 		c.waitForWrites()
 		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(saved), "the primary lacks the saved log before %+v", saved.End())
+	}, func(failure *violation) *violation {
+		if failure != nil && strings.Contains(failure.Error(), "saved last flush") {
+			knownbug.AllowFailure(t, "Damage to the last flush on every commit-set disk loses it", "recovery has cut off", failure)
+			return nil
+		}
+		return allowDamageAfterEveryPeer(t, failure)
 	})
 }
 
@@ -111,15 +124,25 @@ func TestDamagedLogIsNotCutBesideOlderCopiesOfTheOtherDisks(t *testing.T) {
 		c.runFor(5 * time.Second)
 		c.requireTerm(term)
 		c.n4.startProcess()
-		if c.sync1.getNode().getStatus().Report.DamageEnd > c.n4.disk.durable.getEnd().Position {
-			c.waitFor("a term starts although the damage ends after the log of n4", func() bool { return c.getNewest().Term > term })
-		}
+		c.waitForTermDespiteDamage(term)
 		c.waitForWrites()
 		c.require(c.getPrimaryHost().getNode().tip.hasPrefix(saved), "the primary lacks the saved log before %+v", saved.End())
-	}, func(failure *violation) *violation {
-		if failure != nil {
-			knownbug.AllowFailure(t, "Damage that reaches unsaved log can need an override", "the damage ends after the log of n4", failure)
-		}
-		return nil
-	})
+	}, func(failure *violation) *violation { return allowDamageAfterEveryPeer(t, failure) })
+}
+
+// waitForTermDespiteDamage waits for a term after previousTerm. Its failure says whether n4 could repair all the damage of sync1.
+func (c *scenario) waitForTermDespiteDamage(previousTerm ids.Term) {
+	description := "a new term has begun"
+	if c.sync1.getNode().getStatus().Report.DamageEnd > c.n4.disk.durable.getEnd().Position {
+		description += ", with damage that ends after the log of n4"
+	}
+	c.waitFor(description, func() bool { return c.getNewest().Term > previousTerm })
+}
+
+func allowDamageAfterEveryPeer(t *testing.T, failure *violation) *violation {
+	t.Helper()
+	if failure != nil {
+		knownbug.AllowFailure(t, "Damage that reaches unsaved log can need an override", "damage that ends after the log of n4", failure)
+	}
+	return nil
 }
