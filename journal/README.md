@@ -360,6 +360,7 @@ Each entry says who found a bug, how it showed, its cause, the fix with its cost
 - [A new term acknowledged appends with fewer copies than a raised `sync_standbys`](bug-start-marker-saves-with-fewer-copies.md)
 - [A stalled or closed stderr hung or killed a process](bug-stderr-stops-the-primary.md)
 - [The test of stripes failed on a busy machine](bug-stripe-test-leaves-its-link-idle.md)
+- [A healthy striped link timed out](bug-stripe-timeout-counts-idle-time.md)
 - [A subscription's commits bypassed the log unnoticed](bug-subscription-bypasses-log.md)
 - [An overloaded cluster cancels a switchover (open)](bug-switchover-canceled-under-overload.md)
 - [A switchover made a running standby detach its log](bug-switchover-detaches-late-standby.md)

@@ -16,8 +16,12 @@ import (
 // connections that carry one ordered stream of bytes, in pieces that take them in turn, so
 // that each end works on several pieces at once. See journal/bulk-throughput.md.
 
-// stripeTimeout is how long a stripe may withhold a piece that is due.
-const stripeTimeout = 3 * time.Second
+const (
+	// stripeTimeout is how long a stripe may withhold a piece that is due.
+	stripeTimeout = 3 * time.Second
+	// stripeTimeout is counted in steps of stripeCheckInterval, so that it leaves out idle time and pauses of this process.
+	stripeCheckInterval = 100 * time.Millisecond
+)
 
 func (c *Conn) exportID() ([]byte, error) {
 	return new(c.ConnectionState()).ExportKeyingMaterial("EXPERIMENTAL epochlog stripes", nil, 16)
@@ -252,14 +256,15 @@ func (b stripeBuffer) receivePieces(ctx context.Context, conn *Conn) error {
 // Read fails if bytes that the sender has announced do not arrive.
 func (r *StripeReader) Read(buffer []byte) (int, error) {
 	stripe := r.stripes[r.index]
-	for len(r.unread) == 0 {
-		wasReadingAhead := r.IsReadingAhead.Load()
+	for overdueTime := time.Duration(0); len(r.unread) == 0; {
 		select {
 		case r.unread = <-stripe.full:
 		case <-r.lifetime.Done():
 			return 0, context.Cause(r.lifetime)
-		case <-time.After(stripeTimeout):
-			if !wasReadingAhead && !r.IsReadingAhead.Load() {
+		case <-time.After(stripeCheckInterval):
+			if overdueTime += stripeCheckInterval; r.IsReadingAhead.Load() {
+				overdueTime = 0
+			} else if overdueTime > stripeTimeout {
 				return 0, fmt.Errorf("stripe %d has delivered no piece for %s", r.index, stripeTimeout)
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/network/pki"
@@ -94,6 +96,30 @@ func TestSilentStripeTimesOut(t *testing.T) {
 	require.NoError(t, err)
 	if _, err := p.reader.Read(make([]byte, 1)); err == nil || p.reader.lifetime.Err() != nil {
 		t.Errorf("the error is %v, expected a timeout", err)
+	}
+}
+
+func TestStripeTimeoutCountsFromTheAnnouncementOfAFrame(t *testing.T) {
+	const deliveryDelay = stripeTimeout * 9 / 10
+	for idleTime := time.Duration(0); idleTime < 2*stripeTimeout; idleTime += 10 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			reader := &StripeReader{lifetime: t.Context()}
+			reader.stripes[0] = stripeBuffer{full: make(chan []byte, 1), empty: make(chan struct{}, 1)}
+			result := make(chan error, 1)
+			go func() {
+				_, err := reader.Read(make([]byte, 1))
+				result <- err
+			}()
+			synctest.Wait() // The next read starts before the last frame is taken.
+			reader.IsReadingAhead.Store(true)
+			time.Sleep(idleTime)
+			reader.IsReadingAhead.Store(false)
+			time.Sleep(deliveryDelay)
+			reader.stripes[0].full <- []byte{1}
+			if err := <-result; err != nil {
+				t.Fatalf("a piece %s after its announcement, with idleTime %s before that: %v", deliveryDelay, idleTime, err)
+			}
+		})
 	}
 }
 
