@@ -26,7 +26,7 @@ const (
 type asyncDefaults map[string]int64
 
 func isDefaultName(name string) bool {
-	return strings.HasPrefix(name, "role:") || strings.HasPrefix(name, "database:")
+	return strings.HasPrefix(name, roleDefaultPrefix) || strings.HasPrefix(name, "database:")
 }
 
 // listAsyncDefaults includes those that only a primaryProbe has stored.
@@ -79,9 +79,9 @@ WHERE pid = pg_catalog.pg_backend_pid() AND name = 'recovery_min_apply_delay'`, 
 		if ticks := readStartTicks(string(row[0])); ownProcessID != "" && ticks != 0 {
 			startedAt = max(startedAt, parseInteger(string(own[0]))+(ticks-readStartTicks(ownProcessID))/clockTicksPerSecond)
 		}
-		for _, name := range listDefaultNames(string(row[1]), string(row[2])) {
-			if correctedAt, isKnown := d[name]; isKnown && startedAt-parseInteger(string(own[1]))-replayMarginSeconds <= correctedAt {
-				backends[name] = append(backends[name], string(row[0]))
+		for name, correctedAt := range d {
+			if mayHaveDefault(name, string(row[1]), string(row[2])) && startedAt-parseInteger(string(own[1]))-replayMarginSeconds <= correctedAt {
+				backends[name] = backendSet{processIDs: append(backends[name].processIDs, string(row[0]))}
 			}
 		}
 	}

@@ -23,7 +23,7 @@ const (
 
 	// statementsQuery lists the backends that may be within a statement that precedes a reload. Without privileges, those are all of other roles:
 	// a procedure holds no lock while its COMMIT removes files.
-	statementsQuery = `SELECT pid, extract(epoch FROM query_start) FROM pg_catalog.pg_stat_activity WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid <> pg_catalog.pg_backend_pid()
+	statementsQuery = `SELECT pid, extract(epoch FROM query_start) FROM pg_catalog.pg_stat_activity WHERE usesysid IS NOT NULL AND datname IS NOT NULL AND pid <> pg_catalog.pg_backend_pid()
 AND (state NOT LIKE 'idle%' OR backend_start IS NULL) AND pg_catalog.pg_conf_load_time() > pg_catalog.pg_postmaster_start_time()
 AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication)`
 	// probeCommit ends the transaction of probeBegin, which writes WAL but leaves no data. It also ends the probes of receivers that were killed.

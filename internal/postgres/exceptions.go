@@ -23,6 +23,8 @@ const (
 	unverifiedException = "unverified"
 	// standbyExceptionPrefix precedes an application_name that several standbys have.
 	standbyExceptionPrefix = "standby:"
+	// roleDefaultPrefix precedes the role in the name of a default.
+	roleDefaultPrefix = "role:"
 	// replicationDatabase stands for a physical replication connection in a password file.
 	replicationDatabase = "replication"
 	// maxListedPIDs bounds the backends that the reason of an exception names.
@@ -41,8 +43,9 @@ WHERE pg_catalog.starts_with(pg_catalog.lower(setting), 'synchronous_commit=') O
 	standbysQuery = `SELECT pid, r.application_name, r.usename, a.query, r.replay_lsn FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
 WHERE a.state IS DISTINCT FROM 'idle' AND pid <> pg_catalog.pg_backend_pid()`
 	// backendsQuery lists the processes to which a default of a role or a database applies. Their start times need a privilege, without which the server's is returned.
-	backendsQuery = `SELECT pid, usename, datname, extract(epoch FROM coalesce(backend_start, pg_catalog.pg_postmaster_start_time()))::bigint FROM pg_catalog.pg_stat_activity
-WHERE usename IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication) ORDER BY 1`
+	// A backend outlasts DROP ROLE, and then has a usesysid but no usename.
+	backendsQuery = `SELECT pid, usename, datname, extract(epoch FROM coalesce(backend_start, pg_catalog.pg_postmaster_start_time()))::bigint, usesysid FROM pg_catalog.pg_stat_activity
+WHERE usesysid IS NOT NULL AND datname IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_catalog.pg_stat_replication) ORDER BY 1`
 )
 
 // connectSQL opens a connection that takes both SQL and replication commands. It uses none of max_connections.
@@ -118,32 +121,46 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 	return exceptions, err
 }
 
-// asyncBackends maps the name of each asynchronous default to the PIDs of the backends that may have started with it.
-// A backend keeps its default until it disconnects. The value is nil until a check has found the default corrected.
-type asyncBackends map[string][]string
+// asyncBackends maps the name of each asynchronous default to the backends that may have started with it.
+// A backend keeps its default until it disconnects.
+type asyncBackends map[string]backendSet
+
+type backendSet struct {
+	// processIDs is nil until a check has found the default corrected.
+	processIDs []string
+	// roleOID is that of the default's role, which may have been renamed since. It is empty if no check of this session has read it.
+	roleOID string
+}
 
 // updateBackends takes the current exceptions of source, and returns one for each corrected default that a backend may still have.
 func (b asyncBackends) updateBackends(ctx context.Context, source *server, current []wire.AsyncException) (remaining []wire.AsyncException, err error) {
 	correctedNames := slices.Sorted(maps.Keys(b))
 	for _, exception := range current {
-		b[exception.Name], correctedNames = nil, slices.DeleteFunc(correctedNames, func(name string) bool { return name == exception.Name })
+		b[exception.Name] = backendSet{roleOID: b[exception.Name].roleOID}
+		correctedNames = slices.DeleteFunc(correctedNames, func(name string) bool { return name == exception.Name })
 	}
-	if len(correctedNames) == 0 {
-		return nil, nil
+	var rows [][][]byte
+	if len(correctedNames) > 0 {
+		if rows, err = source.queryRows(ctx, backendsQuery); err != nil {
+			return nil, err
+		}
 	}
-	rows, err := source.queryRows(ctx, backendsQuery)
+	// This follows backendsQuery, so that it sees each rename that those rows show.
+	roleOIDs, err := source.readRoleOIDs(ctx, slices.Collect(maps.Keys(b)))
 	if err != nil {
 		return nil, err
+	}
+	for _, exception := range current {
+		b[exception.Name] = backendSet{roleOID: roleOIDs[exception.Name]}
 	}
 	for _, name := range correctedNames {
 		var processIDs []string
 		for _, row := range rows {
-			processID, names := string(row[0]), listDefaultNames(string(row[1]), string(row[2]))
-			if slices.Contains(names, name) && (b[name] == nil || slices.Contains(b[name], processID)) {
-				processIDs = append(processIDs, processID)
+			if b[name].mayInclude(name, row, roleOIDs[name] != "") {
+				processIDs = append(processIDs, string(row[0]))
 			}
 		}
-		if b[name] = processIDs; processIDs == nil {
+		if b[name] = (backendSet{processIDs: processIDs}); processIDs == nil {
 			delete(b, name)
 			continue
 		}
@@ -151,6 +168,45 @@ func (b asyncBackends) updateBackends(ctx context.Context, source *server, curre
 			name, len(processIDs), formatPIDs(processIDs))})
 	}
 	return remaining, nil
+}
+
+// mayInclude reports whether row, of backendsQuery, may have started with the corrected default name. hasRole is true if a role with the name in it exists.
+func (s backendSet) mayInclude(name string, row [][]byte, hasRole bool) bool {
+	processID, role, database, roleOID := string(row[0]), string(row[1]), string(row[2]), string(row[4])
+	if s.processIDs != nil {
+		return slices.Contains(s.processIDs, processID)
+	}
+	// Without the OID, any role may be the one that was renamed.
+	mayBeRenamed := roleOID == s.roleOID || s.roleOID == "" && !hasRole
+	return mayHaveDefault(name, role, database) || mayBeRenamed && strings.HasPrefix(name, roleDefaultPrefix) && !isDefaultOfRole(name, role)
+}
+
+// mayHaveDefault reports whether the default name applies to a backend. role is empty if it was dropped, and may then have had any name.
+func mayHaveDefault(name, role, database string) bool {
+	return slices.Contains(listDefaultNames(role, database), name) || role == "" && strings.HasPrefix(name, roleDefaultPrefix)
+}
+
+// isDefaultOfRole reports whether name is a default of role, in one database or in all.
+func isDefaultOfRole(name, role string) bool {
+	return strings.HasPrefix(name+"@", roleDefaultPrefix+replaceInvalidUTF8(role)+"@")
+}
+
+// readRoleOIDs maps each of names that is the default of an existing role to that role's OID.
+func (s *server) readRoleOIDs(ctx context.Context, names []string) (map[string]string, error) {
+	roleOIDs := make(map[string]string)
+	if !slices.ContainsFunc(names, isDefaultName) {
+		return roleOIDs, nil
+	}
+	// A role's name can contain "@", so the longest match wins.
+	rows, err := s.queryRows(ctx, "SELECT rolname, oid FROM pg_catalog.pg_roles ORDER BY pg_catalog.length(rolname)")
+	for _, row := range rows {
+		for _, name := range names {
+			if isDefaultOfRole(name, string(row[0])) {
+				roleOIDs[name] = string(row[1])
+			}
+		}
+	}
+	return roleOIDs, err
 }
 
 func formatPIDs(processIDs []string) string {
@@ -164,17 +220,20 @@ func listDefaultNames(role, database string) []string {
 
 // formatDefaultName names a row of pg_db_role_setting, in which either name may be empty.
 func formatDefaultName(role, database string) string {
-	switch {
+	switch role, database = replaceInvalidUTF8(role), replaceInvalidUTF8(database); {
 	case role != "" && database != "":
-		return "role:" + role + "@" + database
+		return roleDefaultPrefix + role + "@" + database
 	case role != "":
-		return "role:" + role
+		return roleDefaultPrefix + role
 	case database != "":
 		return "database:" + database
 	default:
 		return "role:ALL"
 	}
 }
+
+// replaceInvalidUTF8 replaces each invalid byte with U+FFFD, as encoding/json does, so that a name in another encoding equals the stored one.
+func replaceInvalidUTF8(name string) string { return string([]rune(name)) }
 
 // listDuplicateStandbys counts only the connections that two queries both return.
 func (s *server) listDuplicateStandbys(ctx context.Context, standbyNames, receiverName string, isReceiver func(standbyConnection) bool) ([]string, error) {

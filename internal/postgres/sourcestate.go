@@ -80,7 +80,7 @@ func (s sourceState) mergeInto(report *wire.ReceiverStatus, isShutDown bool) {
 func (s sourceState) newAsyncBackends() asyncBackends {
 	backends := make(asyncBackends)
 	for _, name := range s.ExceptionNames {
-		backends[name] = nil
+		backends[name] = backendSet{}
 	}
 	return backends
 }

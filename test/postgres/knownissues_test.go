@@ -7,7 +7,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
 func TestPostgresFenceSeesASettingThatNoCheckHasRead(t *testing.T) {
@@ -82,4 +85,25 @@ func TestPostgresAcceptsARestartedRecoveryWithoutWALKeepSize(t *testing.T) {
 		err = errors.New(cause)
 	}
 	knownbug.ExpectFailure(t, "A recovery without `wal_keep_size` can be refused", "cannot prove", err)
+}
+
+func TestPostgresFenceIgnoresAnIdleSpareWithAnotherRole(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	primary := f.startCheckedPrimary(func(primary *server) {
+		primary.executeLocally("CREATE ROLE epochlog LOGIN REPLICATION; CREATE ROLE spare LOGIN REPLICATION")
+		receiver = f.startReceiver(&server{dsn: primary.dsn + " user=epochlog"})
+	})
+	receiver.stop(syscall.SIGTERM)
+	f.awaitCheck(2, "no receiver is running")
+	// A spare keeps such a connection during an outage of the log.
+	conn, err := pgconn.Connect(t.Context(), primary.dsn+" user=spare replication=true application_name=epochlog")
+	require.NoError(t, err)
+	defer conn.Conn().Close()
+	if result := f.cluster.Run("", "postgres", "fence"); result.Status != 0 {
+		err = fmt.Errorf("the fence failed: %v", result)
+	}
+	// On a slow machine, the fence's login can time out, and the stored check then counts.
+	knownbug.AllowFailure(t, "Receivers with different roles can make the fence refuse", "--accept-async 'standby:epochlog'", err)
 }

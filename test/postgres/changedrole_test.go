@@ -1,0 +1,111 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/epochlog/epochlog/internal/lab/knownbug"
+	"github.com/epochlog/epochlog/internal/lab/require"
+)
+
+// openSession returns a connection of role that is closed when the test ends.
+func (s *server) openSession(role string) *pgx.Conn {
+	s.t.Helper()
+	conn, err := pgx.Connect(s.t.Context(), s.dsn+" user="+role)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { conn.PgConn().Conn().Close() })
+	return conn
+}
+
+// executeLocally runs statements in one transaction that waits for no receiver.
+func (s *server) executeLocally(statements string) {
+	s.t.Helper()
+	s.execute("DO $$BEGIN SET LOCAL synchronous_commit = local; " + statements + "; END$$")
+}
+
+func TestPostgresConnectionOfADroppedOrRenamedRoleKeepsItsDefault(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	var receiver *process
+	startReceiving := func(primary *server) { receiver = f.startReceiver(primary, "--async-timeout", "1s") } // It checks every second.
+	primary := f.startCheckedPrimary(startReceiving)
+	const rename = "ALTER ROLE loader RESET ALL; ALTER ROLE loader RENAME TO renamed"
+	for _, test := range []struct {
+		change, cleanup  string
+		restartsReceiver bool
+	}{
+		{"DROP ROLE loader", "", false},
+		{rename + "; CREATE ROLE loader", "DROP ROLE loader, renamed", false},
+		{"DROP ROLE loader; CREATE ROLE loader", "DROP ROLE loader", true},
+		{rename, "DROP ROLE renamed", true},
+	} {
+		primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
+		conn := primary.openSession("loader")
+		f.awaitCheck(2, "for role:loader, synchronous_commit is off")
+		primary.execute("INSERT INTO commits VALUES (1)") // The state is stored with it at the latest.
+		if test.restartsReceiver {
+			receiver.stop(syscall.SIGKILL)
+		}
+		primary.executeLocally(test.change)
+		if test.restartsReceiver {
+			startReceiving(primary)
+		}
+		f.awaitCheck(2, fmt.Sprintf("until they reconnect (PID %d)", conn.PgConn().PID()))
+		f.expectStatus(3, "--accept-async 'role:loader'", "", "postgres", "fence")
+		require.NoError(t, conn.Close(t.Context()))
+		f.awaitDatabase("synchronous", isSynchronous)
+		if test.cleanup != "" {
+			primary.execute(test.cleanup)
+		}
+	}
+}
+
+func TestPostgresFenceSeesAStandbysConnectionOfADroppedOrRenamedRole(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	primary := f.startCheckedPrimary(func(primary *server) { f.startReceiver(primary, "--async-timeout", "1s") })
+	primary.execute("CREATE ROLE loader LOGIN", "ALTER ROLE loader SET synchronous_commit = off")
+	standby := f.startStandby(primary, "standby", "")
+	conn := standby.openSession("loader")
+	f.awaitStoredText(`"async_defaults":{"role:loader"`)
+	primary.execute("ALTER ROLE loader RESET ALL", "ALTER ROLE loader RENAME TO renamed")
+	f.awaitDatabase("synchronous", isSynchronous)
+	standby.awaitCondition("count(*) = 1 FROM pg_roles WHERE rolname = 'renamed'")
+	arguments := []string{"postgres", "fence", "--dsn", standby.dsn, "--accept-async", "unverified"}
+	var err error
+	if f.cluster.Run("", arguments...).Status == 0 {
+		err = errors.New("the fence passed although a connection of the standby has synchronous_commit = off")
+	}
+	knownbug.AllowFailure(t, "A rename can hide a connection's asynchronous default", "the fence passed", err)
+
+	f.cluster.MustRun("", "postgres", "fence", "--lift")
+	primary.execute("DROP ROLE renamed")
+	standby.awaitCondition("count(*) = 0 FROM pg_roles WHERE rolname = 'renamed'")
+	f.expectStatus(3, fmt.Sprintf("until they reconnect (PID %d)", conn.PgConn().PID()), "", arguments...)
+}
+
+func TestPostgresNewReceiverKeepsTheDefaultsOfNamesThatAreNotUTF8(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.initDatabase("primary", smallSegments, "--encoding=LATIN1", "--locale=C")
+	primary := f.startServer("primary", synchronousSetting).awaitWritable()
+	const name = "m\xfcller"
+	primary.executeLocally("CREATE ROLE " + name + " LOGIN; ALTER ROLE " + name + " SET synchronous_commit = off")
+	receiver := f.startReceiver(primary)
+	primary.execute("CREATE DATABASE "+name, "ALTER DATABASE "+name+" SET synchronous_commit = off")
+	conn := primary.openSession(name + " dbname=" + name)
+	f.expectStatus(3, "--accept-async 'database:m", "", "postgres", "fence")
+	f.awaitStoredText(`"database:m`)
+	receiver.stop(syscall.SIGKILL)
+	primary.executeLocally("ALTER ROLE " + name + " RESET ALL; ALTER DATABASE " + name + " RESET ALL")
+	f.startReceiver(primary)
+	for _, kind := range []string{"role", "database"} {
+		f.awaitCheck(2, "for "+kind+":m\uFFFDller, 1 connections may keep")
+	}
+	require.NoError(t, conn.Close(t.Context()))
+	f.awaitDatabase("synchronous", isSynchronous)
+}
