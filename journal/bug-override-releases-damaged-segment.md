@@ -1,13 +1,12 @@
-# An override releases a damaged segment that is not archived (open)
+# A node released a damaged segment that was not archived
 
-**Found by:** the simulator, in 1 of 8,000 seeds with an archive.
-
-**Symptom:** A standby's copy of an unarchived segment had a flipped bit, and the primary, which had an intact copy, was lost. An override appointed the standby,
-which released the segment, with its intact records.
-
-**Cause:** The archive's hold covers the log that is owed, or that a holder is known to have. A damaged segment is no copy, and the override drops the ledger with the accounts of the
-stopped members. So the hold began after that segment.
-
-**Why it is open:** It was found too late to test a change of retention, and no fix was tried. The hold would have to cover a damaged segment while a member that may have it has not reported.
-
-**Test:** `sim.TestOverrideKeepsADamagedSegmentThatIsNotArchived` is marked.
+- **Found by:** the simulator, in 1 of 8,000 seeds with an archive.
+- **Symptom:** a standby's copy of an unarchived segment had a flipped bit, and the primary, which had an intact copy, was lost. An override appointed the standby,
+  which released the segment, with its intact records. A primary whose standbys were all down did the same without an override, once the archive had later log.
+- **Cause:** the archive's hold covered the log that is owed, or that a holder is known to have. A damaged segment is no copy, and an override drops the accounts of the stopped members, so the hold began after that segment.
+  With those accounts, the hold ended when the uploader had skipped the segment, because a node kept a damaged segment only while a reachable holder could repair it.
+- **Fix:** the archive also misses a damaged segment that a silent member has by its account, or that a member without an account may have. A node keeps such a segment for the archive like an intact one.
+- **Rejected:** counting the log after a silent member's account. One long absence would then turn each segment without any intact copy into a hold.
+- **Cost:** that node releases no later log either, and its disk can fill, until the member returns or is removed, or the operator runs `archive release`. `archive.held_bytes` shows the hold.
+  A damaged segment that no member can repair is still released, since only an intact one can be archived. No format changes.
+- **Test:** `sim.TestOverrideKeepsADamagedSegmentThatIsNotArchived`, `sim.TestDamagedSegmentIsHeldForTheArchiveWhileItsIntactCopiesAreUnreachable`, `sim.TestHoldOfADamagedSegmentKeepsNoNewStandbyOutOfTheCommitSet`, and the oracle of `retention.TestDecideAgreesWithTheRulesForEachPosition`.

@@ -72,8 +72,7 @@ func TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby(t *testing.T) {
 
 // The override drops the accounts of the stopped members, which have the only intact copies.
 func TestOverrideKeepsADamagedSegmentThatIsNotArchived(t *testing.T) {
-	const issue = "An override can release a damaged segment that is not archived"
-	runKnownBugScenario(t, issue, `n4#\d+ released log up to .*, which is not archived`, useArchive, func(c *scenario) {
+	runScenario(t, useArchive, func(c *scenario) {
 		c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
 		c.writeHistory(48 << 10)
 		c.runFor(2 * time.Second)
@@ -86,4 +85,90 @@ func TestOverrideKeepsADamagedSegmentThatIsNotArchived(t *testing.T) {
 		c.runFor(2 * time.Second)
 		c.store.faultyUntil = c.now
 	})
+}
+
+// damageUnarchivedSegment stops every node but survivor, and damages the oldest segment of survivor while the store is full.
+// It returns the position of that segment once survivor is the primary and the archive has later log.
+func (c *scenario) damageUnarchivedSegment(survivor *host) (damaged ids.Position, stopped []*host) {
+	c.setPolicy("sync_standbys", "0")
+	c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+	c.writeHistory(48 << 10)
+	c.runFor(2 * time.Second)
+	stopped = selectElements(c.listHosts(kindNode), func(h *host) bool { return h != survivor })
+	applyToEach(stopped, (*host).cutPower)
+	path, n := survivor.disk.listSegmentFiles()[0], survivor.getNode()
+	damaged = c.findSegmentRange(path).GetFirst().Position
+	survivor.flipBit(path, 8*100)
+	n.runStep(n.scrubLog)
+	if c.runFor(5 * time.Second); survivor != c.n1 {
+		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+	}
+	c.store.faultyUntil = c.now
+	c.waitForWrites()
+	end := ids.Position(c.writeHistory(48 << 10))
+	c.waitFor("the archive has later log", func() bool {
+		extent := c.getArchiveStatus().Extent
+		return extent != nil && extent.End.Position >= end
+	})
+	return damaged, stopped
+}
+
+// The uploader skips the damaged segment, so the archive's end passes it.
+func TestDamagedSegmentIsHeldForTheArchiveWhileItsIntactCopiesAreUnreachable(t *testing.T) {
+	for _, remedy := range []string{"restart", "removal", "archive release"} {
+		for _, hasOverride := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, override=%t", remedy, hasOverride), func(t *testing.T) {
+				runScenario(t, useArchiveForever, func(c *scenario) {
+					survivor := c.n1
+					if hasOverride {
+						survivor = c.n4
+					}
+					damaged, stopped := c.damageUnarchivedSegment(survivor)
+					c.runFor(2 * time.Second)
+					n, status := survivor.getNode(), c.getArchiveStatus()
+					c.require(n.first <= damaged, "the log of %s starts at position %d, expected its damaged segment at %d", survivor.Name, n.first, damaged)
+					c.require(status.HeldBytes >= 48<<10, "HeldBytes is %d, expected at least the 48 KiB written since the damage", status.HeldBytes)
+
+					switch remedy {
+					case "restart":
+						applyToEach(stopped, (*host).startProcess)
+						c.waitFor("the segment is archived", func() bool {
+							_, isArchived := c.getArchivedCopy(c.getNewest()).Find(damaged)
+							return isArchived
+						})
+					case "removal":
+						for _, h := range stopped {
+							c.commitChange(topology.Change{Kind: topology.KindRemoveStandby, Name: h.Name, AllowHistoryLoss: true})
+						}
+					default:
+						c.commitChange(topology.Change{Kind: topology.KindSkipArchive, Offset: n.saved.getEnd().Offset})
+					}
+					c.waitFor("the archive's hold has ended", func() bool { return c.getArchiveStatus().HeldBytes < 48<<10 })
+					if remedy != "archive release" || !hasOverride { // Otherwise the members without an account still hold all log.
+						c.waitFor("the damaged segment is released", func() bool { return n.first > damaged })
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestHoldOfADamagedSegmentKeepsNoNewStandbyOutOfTheCommitSet(t *testing.T) {
+	for _, hasOverride := range []bool{false, true} {
+		t.Run(fmt.Sprint("override=", hasOverride), func(t *testing.T) {
+			runScenario(t, useArchiveForever, func(c *scenario) {
+				survivor := c.n1
+				if hasOverride {
+					survivor = c.n4
+				}
+				c.damageUnarchivedSegment(survivor)
+				added := c.addHost(kindNode, "n7", survivor.site)
+				added.startProcess()
+				c.addStandby(added)
+				c.setPolicy("sync_standbys", "1")
+				c.waitFor("n7 is in the commit set", func() bool { return c.getNewest().IsInCommitSet(c.getNewest().FindMemberByName("n7").ID) })
+				c.waitForWrites()
+			})
+		})
+	}
 }

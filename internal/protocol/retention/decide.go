@@ -105,6 +105,8 @@ type Plan struct {
 	// Unavailable is the log of a window that only a silent holder can have, and Lost what none is known to have.
 	// Both have what a member that needs a resync may have got since its account.
 	Unavailable, Lost ids.RangeSet
+	// awaitingRepair is the damaged log that the archive is missing, and of which an unreachable member may have an intact copy.
+	awaitingRepair ids.RangeSet
 }
 
 var everything = ids.NewSuffix(ids.Point{})
@@ -285,11 +287,32 @@ func isAbandoned(member *topology.Member) bool {
 	return member != nil && member.State == topology.StateNeedsResync
 }
 
+// listRepairableLog returns the members' damaged log of which an unreachable member may have an intact copy.
+func (d *decision) listRepairableLog() ids.RangeSet {
+	var damaged, unreachable ids.RangeSet
+	for _, holder := range d.Holders {
+		if holder.Member == topology.ArchiveHolder {
+			continue
+		}
+		if damaged = damaged.Union(holder.Damaged); holder.Contact == Silent {
+			unreachable = unreachable.Union(holder.Has)
+		} else if holder.Contact == Unknown && d.mayHaveLog(&holder) {
+			unreachable = unreachable.Union(ids.NewSuffix(ids.Point{Position: holder.End}))
+		}
+	}
+	return damaged.Intersect(unreachable).Subtract(d.Configuration.GetLostRanges())
+}
+
 func (d *decision) findMissing() {
 	d.SharedFrom = ids.UnboundedPoint.Position
+	repairable := d.listRepairableLog()
 	for index := range d.Assignments {
 		a := &d.Assignments[index]
-		member, lacked := d.Configuration.FindMember(a.Member), d.existing.Subtract(a.Has).Subtract(a.Unusable)
+		existing := d.existing
+		if a == d.archive { // Without a ledger, no account says that this log exists.
+			existing = existing.Union(repairable)
+		}
+		member, lacked := d.Configuration.FindMember(a.Member), existing.Subtract(a.Has).Subtract(a.Unusable)
 		var hold ids.RangeSet
 		if !a.HasNoHold {
 			hold = lacked.Intersect(ids.NewSuffix(ids.Point{Position: a.End}))
@@ -324,6 +347,9 @@ func (d *decision) findMissing() {
 		if a.Contact != Unknown {
 			d.SharedFrom = min(d.SharedFrom, hold.Intersect(d.Available).GetFirst().Position)
 		}
+	}
+	if d.archive != nil {
+		d.awaitingRepair = repairable.Intersect(d.archive.Held)
 	}
 }
 
@@ -364,9 +390,9 @@ func (d *decision) findKept() {
 	}
 }
 
-// listExpectedLog returns what node has, or may copy or repair before it gets the next limit.
+// listExpectedLog returns what node has, may copy or repair before it gets the next limit, or keeps for the archive until it can be repaired.
 func (p *Plan) listExpectedLog(node *Assignment) ids.RangeSet {
-	return node.Has.Union(node.Missing).Union(node.Pending).Union(node.Damaged.Intersect(p.Available))
+	return node.Has.Union(node.Missing).Union(node.Pending).Union(node.Damaged.Intersect(p.Available.Union(p.awaitingRepair)))
 }
 
 // FindPin returns the limit that holder alone sets for the KeepFrom of node.

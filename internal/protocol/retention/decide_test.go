@@ -145,10 +145,19 @@ func (o oracle) isUnavailable() bool {
 		(o.isAbsent() && !o.isLost() || o.isStored(Silent, Silent) || o.hasHolder(mayHave))
 }
 
+func (o oracle) isRepairable() bool {
+	return !o.isIn(o.Configuration.GetLostRanges()) &&
+		o.hasHolder(func(h Holder) bool { return h.Member != topology.ArchiveHolder && o.isIn(h.Damaged) }) &&
+		o.hasHolder(func(h Holder) bool {
+			return h.Member != topology.ArchiveHolder && (h.Contact == Silent && o.isIn(h.Has) || h.Contact == Unknown && !h.IsNew && o.position >= h.End)
+		})
+}
+
 func (o oracle) isMissing(h Holder) bool {
 	member := o.Configuration.FindMember(h.Member)
 	isOutdated := member != nil && h.Epoch < member.WindowsEpoch
-	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && !o.isIn(h.Unusable) || o.isInWindow(h) && isOutdated) && (o.isStored(Silent, Confirmed) || o.isAbsent())
+	return ((o.isInWindow(h) || o.isInHold(h)) && !o.isIn(h.Has) && !o.isIn(h.Unusable) || o.isInWindow(h) && isOutdated) &&
+		(o.isStored(Silent, Confirmed) || o.isAbsent() || member == nil && o.isRepairable())
 }
 
 func (o oracle) isHeld(h Holder) bool {
@@ -181,7 +190,8 @@ func (o oracle) findMismatch(plan *Plan) string {
 		if h.Member == topology.ArchiveHolder {
 			isNeeded = o.hasHolder(o.isInWindow)
 		}
-		if isNeeded && (o.isIn(h.Has) || o.isIn(h.Pending) || o.isIn(h.Damaged) && o.isStored(Reachable, Confirmed)) {
+		awaitsRepair := o.isRepairable() && o.hasHolder(func(a Holder) bool { return a.Member == topology.ArchiveHolder && o.isHeld(a) })
+		if isNeeded && (o.isIn(h.Has) || o.isIn(h.Pending) || o.isIn(h.Damaged) && (o.isStored(Reachable, Confirmed) || awaitsRepair)) {
 			results[fmt.Sprint("kept by ", h.Member)] = [2]bool{o.position >= a.KeepFrom, true}
 		}
 		// Nothing is pinned without a reason.

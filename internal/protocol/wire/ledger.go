@@ -15,7 +15,7 @@ type Account struct {
 	Has    ids.RangeSet `json:"has,omitempty"`
 	// Pending is log that it may have: in cold storage, on its way, or not verified. That counts as no copy, but is not lost.
 	Pending ids.RangeSet `json:"pending,omitempty"`
-	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder can repair it.
+	// Damaged is log that it has not released and cannot read. It keeps that like intact log, while a holder may repair it.
 	// For the archive, it is the log that a member has and whose object may be unreadable.
 	Damaged ids.RangeSet `json:"damaged,omitempty"`
 	// Epoch is the one that it knew then, and EmptyEpoch is that of its Holding.
