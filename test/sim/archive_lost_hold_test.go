@@ -15,9 +15,9 @@ import (
 
 const lostHoldIssue = "A crash or an override can drop the hold of a bad archived object"
 
-// reportDamagedObject damages the object of a segment that only n6 has, and makes sync1 report a failed read. It returns when the
+// reportDamagedObject damages the object of a segment that only n6 has, stops the hosts in stopped, and makes sync1 report a failed read. It returns when the
 // first node starts to store a ledger with that report. The store is full, so it accepts neither a suspect marker nor a replacement.
-func (c *scenario) reportDamagedObject() archive.Segment {
+func (c *scenario) reportDamagedObject(stopped ...*host) archive.Segment {
 	c.archiveOlderLog()
 	position := ids.Position(c.writeHistory(32<<10)) + 1
 	c.writeHistory(128 << 10)
@@ -26,10 +26,11 @@ func (c *scenario) reportDamagedObject() archive.Segment {
 	c.require(c.n6.getNode().first <= segment.Start.Position, "n6 has released the segment before the fault")
 	c.flipObjectBit(segment.Key)
 	c.store.fault, c.store.faultyUntil = archive.ErrFull, c.now+time.Hour
+	applyToEach(stopped, (*host).cutPower)
 	c.requireFailedRead(c.sync1, segment)
 	hasReportInLedger := func(h *host) bool {
-		account := h.getNode().core.GetIdentity().Retention.Ledger.FindAccount("")
-		return account != nil && len(account.Damaged.Intersect(ids.NewRangeSet(segment.GetRange()))) > 0
+		n := h.getNode()
+		return n != nil && len(n.core.GetIdentity().Retention.Ledger.GetSuspectedLog().Intersect(ids.NewRangeSet(segment.GetRange()))) > 0
 	}
 	c.waitFor("a ledger lists the object as damaged", func() bool { return slices.ContainsFunc(c.listHosts(kindNode), hasReportInLedger) })
 	return segment
@@ -57,16 +58,30 @@ func TestHoldOfABadObjectSurvivesACrashOfEveryNodeJustAfterItsReport(t *testing.
 	})
 }
 
+// overrideAfterReport appoints an asynchronous standby 2 s after the report of a damaged object, during
+// which the hosts in stopped are down. It returns the result of checkReplacementBeforeRelease.
+func (c *scenario) overrideAfterReport(stopped ...*host) error {
+	segment := c.reportDamagedObject(stopped...)
+	c.runFor(2 * time.Second) // Each running node stores the ledger.
+	commitSet := []*host{c.n1, c.sync1, c.sync2}
+	applyToEach(commitSet, (*host).cutPower)
+	applyToEach(stopped, (*host).startProcess)
+	c.runFor(5 * time.Second)
+	c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
+	applyToEach(commitSet, (*host).startProcess)
+	return c.checkReplacementBeforeRelease(segment)
+}
+
 func TestHoldOfABadObjectSurvivesAnOverrideToAnAsyncStandby(t *testing.T) {
 	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
-		segment := c.reportDamagedObject()
-		c.runFor(2 * time.Second) // The whole commit set stores the ledger.
-		commitSet := []*host{c.n1, c.sync1, c.sync2}
-		applyToEach(commitSet, (*host).cutPower)
-		c.runFor(5 * time.Second)
-		c.commitChange(topology.Change{Kind: topology.KindAllowDataLoss})
-		applyToEach(commitSet, (*host).startProcess)
-		knownbug.ExpectFailure(t, lostHoldIssue, "released the last intact copy", c.checkReplacementBeforeRelease(segment))
+		err := c.overrideAfterReport()
+		c.require(err == nil, "%v", err)
+	})
+}
+
+func TestHoldOfABadObjectSurvivesAnOverrideToAStandbyThatMissedItsReport(t *testing.T) {
+	runScenario(t, giveWindowOf512KiB, func(c *scenario) {
+		knownbug.ExpectFailure(t, lostHoldIssue, "released the last intact copy", c.overrideAfterReport(c.n4, c.n5, c.n6))
 	})
 }
 

@@ -89,11 +89,11 @@ func (k *Keeper) DropOrders() { k.limits, k.directory = wire.Limits{}, nil }
 // DropPositions is for an override, after which positions are used again. The archive's suspected
 // log stays, since it may have no other record, and a range of the abandoned branch only costs a check.
 func (k *Keeper) DropPositions() {
-	archive := k.ledger.FindAccount("")
+	suspected := k.ledger.GetSuspectedLog()
 	k.DropOrders()
 	k.ledger, k.primaryAges, k.released = nil, nil, wire.Release{}
-	if archive != nil && len(archive.Damaged) > 0 {
-		k.ledger = &wire.Ledger{Accounts: []wire.Account{{Member: topology.ArchiveHolder, IsUnknown: true, Damaged: archive.Damaged}}}
+	if len(suspected) > 0 {
+		k.ledger = &wire.Ledger{Accounts: []wire.Account{{Member: topology.ArchiveHolder, IsUnknown: true, Damaged: suspected}}}
 	}
 }
 

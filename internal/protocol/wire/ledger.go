@@ -57,6 +57,14 @@ func (l *Ledger) FindAccount(name string) *Account {
 	return nil
 }
 
+// GetSuspectedLog returns the Damaged of the archive's account. l may be nil.
+func (l *Ledger) GetSuspectedLog() ids.RangeSet {
+	if archive := l.FindAccount(""); archive != nil {
+		return archive.Damaged
+	}
+	return nil
+}
+
 // CountReports returns the number of holders that have reported. l may be nil.
 func (l *Ledger) CountReports() (reportCount int) {
 	if l != nil {
