@@ -1,4 +1,4 @@
-# A window change stops a standby's release of log while another needs a resync (open)
+# A window change stopped a standby's release of log while another needed a resync
 
 **Found by:** the simulator, in 1 of 38,000 seeds.
 
@@ -6,10 +6,12 @@
 under the next primary too, and `status` charged no holder with it.
 
 **Cause:** The new baseline was proposed before that standby had confirmed the epoch. So `Baseline.Absent` included the start of its oldest segment, which was outside every window,
-and which no confirmed member had. `findKept` keeps all absent log that a member without a hold lacks, since its loss would leave no trace, even if no window covers it.
-Log is released from the start only, and no later baseline is due, because the owed log does not overlap that range.
+and which no confirmed member had. `findKept` kept all absent log that a member which needs a resync lacks, because its loss would not be recorded, even if no window covered it.
+Log is released from the start only, and no later baseline was due, because the owed log did not overlap that range.
 
-**Why it is open:** It was found too late to test a change of what the nodes release. Limiting that rule to the member's windows, with `a.Windows.Select(a.Missing)`,
-ends the failure of the test below. That change has had no sweep, and a mistake in it would delete log.
+**Fix:** That rule applies only to the member's windows. The rest of what it lacks is its dropped hold, which the nodes already release if the baseline does not call it absent.
+Another holder's window keeps that log by its own claim. Absent log inside a window makes a new baseline due once a confirmed holder has it, so that wait ends.
 
-**Test:** `sim.TestWindowChangeKeepsNoLogForAMemberThatNeedsAResync` is marked. The log is released once that member is removed.
+**Cost:** None.
+
+**Test:** `sim.TestWindowChangeKeepsNoLogForAMemberThatNeedsAResync`. `retention.TestDecideAgreesWithTheRulesForEachPosition` checks that the log inside the windows is still kept.

@@ -144,27 +144,32 @@ func TestGapIsFilledBeforeTheTermHasSavedAnything(t *testing.T) {
 // A restarted member reports no log after the saved position that it knows, and the new primary knows no later one.
 // Here no node has stored that position; in production it is about a second old.
 func TestHoldOutlastsARestartOfAllNodesUnderAnIncompletePrimary(t *testing.T) {
-	const issue = "A lagging standby can skip its held log after a restart of all nodes"
 	configure := func(p *parameters) { keepOnlyHeldLog(p); p.stateStorageInterval = time.Hour }
-	runKnownBugScenario(t, issue, `n6#\d+ skips the log`, configure, func(c *scenario) {
-		incomplete, holders := c.replaceCommitSet()
-		applyToEach(slices.Concat(holders, incomplete), (*host).cutPower)
-		applyToEach(incomplete, (*host).startProcess)
-		c.waitForNewTerm()
-		applyToEach(selectElements(incomplete, func(h *host) bool { return h != c.getPrimaryHost() }), (*host).killProcess)
-		applyToEach(holders, (*host).startProcess)
-		c.runFor(2 * time.Second)
-		c.n6.startProcess()
-		c.runFor(2 * time.Second)
-		applyToEach(incomplete, removeBandwidthLimit)
-	})
+	for name, stopsHolders := range map[string]bool{"attached holders": false, "holders that stop after their reports": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, configure, func(c *scenario) {
+				incomplete, holders := c.replaceCommitSet()
+				applyToEach(slices.Concat(holders, incomplete), (*host).cutPower)
+				applyToEach(incomplete, (*host).startProcess)
+				c.waitForNewTerm()
+				applyToEach(selectElements(incomplete, func(h *host) bool { return h != c.getPrimaryHost() }), (*host).killProcess)
+				applyToEach(holders, (*host).startProcess)
+				c.runFor(2 * time.Second)
+				if stopsHolders {
+					applyToEach(holders, (*host).killProcess)
+				}
+				c.n6.startProcess()
+				c.runFor(2 * time.Second)
+				applyToEach(incomplete, removeBandwidthLimit)
+			})
+		})
+	}
 }
 
 // The new baseline calls the log before the windows absent, although n5 has yet to release it.
 func TestWindowChangeKeepsNoLogForAMemberThatNeedsAResync(t *testing.T) {
-	const issue = "A window change can stop a standby's release of log while another needs a resync"
 	configure := func(p *parameters) { p.policy.MaxHoldBytes, p.policy.SegmentBytes = 128<<10, 32<<10 }
-	runKnownBugScenario(t, issue, "n5 has released no log", configure, func(c *scenario) {
+	runScenario(t, configure, func(c *scenario) {
 		c.commitChange(topology.Change{Kind: topology.KindSetMember, Name: c.n5.Name, Key: "history", Value: "256KiB"})
 		c.n6.killProcess()
 		c.writeHistory(512 << 10)

@@ -63,6 +63,8 @@ type Planner struct {
 	markerEnd      ids.Position
 	reportDeadline time.Time
 	plan           *retention.Plan
+	// initialFirst started the primary's log when the term began. All log before it is saved, even if a restart has left Cluster.Saved lower.
+	initialFirst ids.Point
 	// FollowsSwitchover is true if the term began by a switchover. Set it before the first Update.
 	FollowsSwitchover bool
 	// configuration is that of plan, or nil.
@@ -105,6 +107,7 @@ type offer struct {
 // NewPlanner starts a term, in which a running member reports within reportTimeout.
 func NewPlanner(now time.Time, keeper *Keeper, markerEnd ids.Position, reportTimeout time.Duration) *Planner {
 	p := &Planner{keeper: keeper, markerEnd: markerEnd, startedAt: now, reportDeadline: now.Add(reportTimeout), plan: &retention.Plan{}}
+	p.initialFirst = keeper.log.GetState().First
 	if keeper.ledger != nil {
 		p.destroyed = keeper.ledger.Destroyed
 	}
@@ -305,9 +308,12 @@ func describeReport(holding *wire.Holding, tail, end ids.Point) retention.Holder
 func (p *Planner) describeStandby(c *Cluster, s *Standby) (holder retention.Holder) {
 	switch account := p.keeper.ledger.FindAccount(s.Name); {
 	case s.Holding != nil:
-		end := s.Ack.Durable
-		if end.Position > c.Saved.Position {
-			end = c.Saved
+		end := c.Saved
+		if end.Position < p.initialFirst.Position {
+			end = p.initialFirst
+		}
+		if s.Ack.Durable.Position <= end.Position {
+			end = s.Ack.Durable
 		}
 		holder = describeReport(s.Holding, s.GetTail(), end)
 		holder.End = max(holder.End, s.Start.Position)

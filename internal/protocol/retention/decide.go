@@ -375,7 +375,7 @@ func (d *decision) findKept() {
 			holdsFrom = min(holdsFrom, a.holdFrom)
 		}
 		if held = held.Union(a.Held); isAbandoned(d.Configuration.FindMember(a.Member)) {
-			held = held.Union(a.Missing.Intersect(unrecorded)) // Its loss would otherwise leave no trace.
+			held = held.Union(a.Windows.Select(a.Missing).Intersect(unrecorded)) // The window's loss would otherwise not be recorded.
 		} else if a != d.archive && !a.HasNoHold {
 			claimedFrom = min(claimedFrom, a.End)
 		}

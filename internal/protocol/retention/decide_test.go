@@ -185,7 +185,7 @@ func (o oracle) findMismatch(plan *Plan) string {
 		results[fmt.Sprint("missing from ", h.Member)] = [2]bool{o.isIn(a.Missing), o.isMissing(h)}
 		results[fmt.Sprint("held for ", h.Member)] = [2]bool{o.isIn(a.Held), o.isHeld(h)}
 		isNeeded := o.hasHolder(o.isHeld) || isUnrecorded && o.hasHolder(func(other Holder) bool {
-			return isAbandoned(o.Configuration.FindMember(other.Member)) && o.isMissing(other)
+			return isAbandoned(o.Configuration.FindMember(other.Member)) && o.isInWindow(other) && o.isMissing(other)
 		})
 		if h.Member == topology.ArchiveHolder {
 			isNeeded = o.hasHolder(o.isInWindow)
