@@ -12,22 +12,20 @@
 and the only test for one was the known saved offset, which lags by up to a second.
 
 **Fix.** A node that has no stored configuration, and no records beyond those that a restored cluster inherited [always](bug-outdated-witness-hides-emptied-disk.md) stores `has_lost_log` in `node.json`
-and reports it. It clears that when the commit set names its process. If every usable log has the flag, only `--allow-data-loss` cuts or skips another one.
+and reports it. It clears that when the commit set names its process, or [it has caught up](bug-partial-copy-replaces-emptied-commit-set.md). If every usable log has the flag, only `--allow-data-loss` cuts or skips another one.
 A first primary that restarts before its first flush has stored its appointment, so it has no flag.
 
 **Failed attempts.** Refusing every empty log, as the previous fix describes. That would also have missed the second case, whose log is not empty.
 Requiring an empty log missed a node that was reinstalled from a restored cluster's bundle, where a model tester lost 6 records.
 Another did so after a change of `archive_url`, because the inherited end was read only from the ancestors at the current URL.
 
-**Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but had not re-entered the commit set.
+**Cost.** The cluster waits for a repair or the override even if the emptied node had copied every saved record, but no primary had told it so.
 
 **Follow-up.** A model tester of the core saw, from reading, that the witnesses started the log again at offset 0 if every member had the flag and no saved offset was known yet.
 They now wait for `--allow-data-loss` if all those logs are empty and a standby had entered the term (`topology.TestEmptiedCommitSetDoesNotStartTheLogAgain`).
 A damaged log without a record causes no wait, since it has nothing to lose (`topology.TestDamagedLogWithoutARecordDelaysNoAppointment`).
 
-**Still open.** If every member has the flag, but one has copied the log up to the known saved offset, `ChooseBestLog` appoints it without an override.
-That offset lags, so later saved records can be lost. No disk of the commit set is then intact, which exceeds the fault model, and no fix was tried.
-The marked `topology.TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride` shows the appointment.
+[A later fix](bug-partial-copy-replaces-emptied-commit-set.md) extends that wait to partial copies.
 
 A disk that returns with an older copy does not get the flag. [A later fix](bug-older-disk-replaces-damaged-log.md) covers that.
 

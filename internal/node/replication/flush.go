@@ -179,6 +179,7 @@ func (n *Node) finishWrite(now time.Time, err error) {
 		n.primary.scheduleShipping(now)
 	} else {
 		n.follower.acknowledgeFlush()
+		n.follower.clearHasLostLog()
 		if n.follower.offer.To > 0 {
 			n.reviewCatchUp(now)
 		}

@@ -157,6 +157,7 @@ func (f *follower) learnSaved(ship *wire.Ship, end ids.Point) {
 	if !node.caughtUp && node.saved.Position >= f.catchUpTarget {
 		node.caughtUp = true
 	}
+	f.clearHasLostLog()
 }
 
 func (f *follower) acknowledge() {

@@ -89,6 +89,15 @@ func (n *Node) updateHasLostLog(previous, next *topology.Configuration) {
 	}
 }
 
+// clearHasLostLog clears the flag once the log is durable through a saved position that a primary has sent to this process.
+// That position includes every record that was saved on the lost disk: a primary counts no acknowledgement of an earlier process.
+func (f *follower) clearHasLostLog() {
+	if node, saved := f.node, f.primarySaved.Position; node.identity.HasLostLog && saved > 0 {
+		state := node.log.GetState()
+		node.identity.HasLostLog = state.Durable == state.First || state.Durable.Position < saved
+	}
+}
+
 // assumeRole makes the node's role match its configuration.
 func (n *Node) assumeRole(now time.Time) {
 	n.ready.HasLocationChange = true

@@ -189,9 +189,8 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	case kind != KindAllowDataLoss && !hasIntactDisk && len(withRecords) > 0: // The known saved offset lags, so it does not rule out a loss.
 		return nil, Refuse("the log of %s is damaged or cannot be flushed, and the rest of the commit set restarted with an empty data_directory; "+
 			"start a node that can repair it, or else only `epochlog failover --allow-data-loss` can proceed", c.getMemberName(withRecords[0].Process.Member))
-	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) == 0 && c.isInitialLog(best) && len(c.CommitSet) > 1 && c.CommitSet[1].Boot != "":
-		// Before a standby has entered, a new cluster's nodes can have restarted without having stored anything.
-		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
+	case kind != KindAllowDataLoss && !hasIntactDisk && len(skipped) == 0 && !c.hasSavedLog(best) && c.mayHaveSavedRecords(saved):
+		return nil, Refuse("every commit set member that reports has restarted with an empty data_directory and has not caught up since, so saved records may be lost; only `epochlog failover --allow-data-loss` can proceed")
 	}
 	if longer := c.findLongerLog(best, withRecords); longer != nil && kind == KindRecover {
 		return nil, Refuse("the log of %s is damaged, and its end (offset %d, term %d) is beyond every intact log or prefix (offset %d, term %d), and the other disks could be older copies; "+
@@ -201,10 +200,10 @@ func (c *Configuration) ChooseBestLog(kind Kind, evidence *Evidence) (*Report, e
 	return best, nil
 }
 
-// isInitialLog reports whether the log is empty, or has only the records in a restored cluster's bundles.
-func (c *Configuration) isInitialLog(report *Report) bool {
-	inheritedEnd := c.Archive.GetInheritedEnd()
-	return report.End.Position == 0 || inheritedEnd > 0 && report.End.Offset <= inheritedEnd
+// mayHaveSavedRecords reports whether knownSaved or a standby's entry into the term shows that the cluster has accepted appends.
+// Until then, a new cluster's nodes can have restarted without having stored anything.
+func (c *Configuration) mayHaveSavedRecords(knownSaved ids.Offset) bool {
+	return knownSaved > c.Archive.GetInheritedEnd() || len(c.CommitSet) > 1 && c.CommitSet[1].Boot != ""
 }
 
 // findLongerLog returns one of the damaged logs that may have saved records which best lacks, or nil.

@@ -1,10 +1,8 @@
 package topology
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/epochlog/epochlog/internal/lab/knownbug"
 	"github.com/epochlog/epochlog/internal/protocol/ids"
 )
 
@@ -154,18 +152,30 @@ func TestDamagedLogWithoutARecordDelaysNoAppointment(t *testing.T) {
 // Member 2 was emptied too, and has copied the log up to the known saved offset. That offset lags, so later records may be saved.
 func TestPartialCopyOnAnEmptiedCommitSetNeedsAnOverride(t *testing.T) {
 	const knownSaved ids.Offset = 40
-	evidence := &Evidence{RecordedSaved: knownSaved}
-	for member := range ids.MemberID(3) {
-		report := makeReport(member+1, knownSaved)
-		if report.HasLostLog = true; report.Process.Member != 2 {
-			report.End, report.LastTerm = ids.Point{}, 0
+	for name, test := range map[string]struct{ hasCaughtUp, hasEntered, isSetComplete, isRefusalExpected bool }{
+		"partial copy":                      {isSetComplete: true, isRefusalExpected: true},
+		"partial copy in a recovered term":  {isRefusalExpected: true},
+		"complete copy":                     {hasCaughtUp: true, isSetComplete: true},
+		"process that the commit set names": {hasEntered: true, isSetComplete: true},
+	} {
+		configuration, evidence := newRunningConfiguration(t), &Evidence{RecordedSaved: knownSaved}
+		for member := range ids.MemberID(3) {
+			report := makeReport(member+1, knownSaved)
+			if report.HasLostLog = true; report.Process.Member != 2 {
+				report.End, report.LastTerm = ids.Point{}, 0
+			}
+			evidence.Reports = append(evidence.Reports, report)
 		}
-		evidence.Reports = append(evidence.Reports, report)
+		if evidence.Reports[1].HasLostLog = !test.hasCaughtUp; test.hasEntered {
+			configuration.CommitSet[1] = evidence.Reports[1].Process
+		}
+		if !test.isSetComplete {
+			configuration.CommitSet[1].Boot, configuration.CommitSet[2].Boot = "", ""
+		}
+		for kind, isRefusalExpected := range map[Kind]bool{KindRecover: test.isRefusalExpected, KindTrustDisks: test.isRefusalExpected, KindAllowDataLoss: false} {
+			if best, err := configuration.ChooseBestLog(kind, evidence); (err != nil) != isRefusalExpected || err == nil && best.Process.Member != 2 {
+				t.Errorf("%s: %s returns %+v and the error %v, expected refusal = %v, or else member 2", name, kind, best, err, isRefusalExpected)
+			}
+		}
 	}
-	best, err := newRunningConfiguration(t).ChooseBestLog(KindRecover, evidence)
-	var failure error
-	if err == nil {
-		failure = fmt.Errorf("%s appoints member %d at offset %d although every report has HasLostLog, expected a refusal", KindRecover, best.Process.Member, best.End.Offset)
-	}
-	knownbug.ExpectFailure(t, "A commit set whose disks were all emptied can recover without an override", "appoints member 2 at offset 40", failure)
 }
