@@ -35,7 +35,7 @@ func checkArchiveGrants(t *testing.T) {
 	for range 128 {
 		positions = append(positions, appendBatch(record.KindRecords, 1, entry.AppendTo(make([]byte, record.HeaderSize))))
 	}
-	source := &archiveSource{Log: log, host: &Host{lifetime: t.Context(), bandwidth: traffic.NewLimiters()}}
+	source := &archiveSource{Log: log, host: &Host{lifetime: t.Context(), bandwidth: traffic.NewLimiters(time.Now)}}
 	countGrantedReads := func(positions []ids.Position) (readCount int) {
 		disk := source.host.bandwidth.Disk
 		for _, position := range positions {

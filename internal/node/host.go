@@ -93,7 +93,7 @@ func openHost(process *config.Process, logger *slog.Logger, fileSystem vfs.FS) (
 		committerDone:  make(chan struct{}),
 		uploads:        newUploadBudget(maxUploadBytes),
 		unsaved:        newBudget(maxUnsavedBytes),
-		bandwidth:      traffic.NewLimiters(),
+		bandwidth:      traffic.NewLimiters(clock.Now),
 	}
 	h.readLimits, h.metrics.bandwidth = reads.NewLimits(h.bandwidth), h.bandwidth
 	h.lifetime, h.stop = context.WithCancelCause(context.Background())

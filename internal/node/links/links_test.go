@@ -83,7 +83,7 @@ func startHost(t *testing.T, authority *pkitest.Authority, name string) *testHos
 	credentials, logger := authority.IssueCredentials(pki.RoleNode, name), slog.New(slog.DiscardHandler)
 	h.Hub = &Hub{
 		Lifetime: t.Context(), Dialer: &transport.Dialer{Credentials: credentials, Cluster: authority.Cluster}, Pollers: pollers,
-		Bandwidth: traffic.NewLimiters(), CreditBytes: 1 << 20, Logger: logger, Post: h.post,
+		Bandwidth: traffic.NewLimiters(time.Now), CreditBytes: 1 << 20, Logger: logger, Post: h.post,
 		Start: func(work func()) { go work() }, CountSentBytes: func(float64) {},
 		FindReplica: func(log ids.LogID) *Replica {
 			if int(log) < len(h.replicas) {

@@ -49,7 +49,7 @@ func startNode(t *testing.T) *testNode {
 	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
 	require.NoError(t, err)
 	n := &testNode{t: t}
-	n.Service = NewService(n, log, NewLimits(traffic.NewLimiters()), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
+	n.Service = NewService(n, log, NewLimits(traffic.NewLimiters(time.Now)), Metrics{prometheus.NewGauge(prometheus.GaugeOpts{}), prometheus.NewCounter(prometheus.CounterOpts{})})
 	n.appendBatch(record.KindCheckpoint, 0, new(record.Checkpoint).AppendTo)
 	t.Cleanup(func() {
 		if !n.limits.ordinary.bytes.TryAcquire(ordinaryReadBudgetBytes) || !n.limits.large.bytes.TryAcquire(largeReadBudgetBytes) ||

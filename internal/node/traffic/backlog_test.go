@@ -26,3 +26,17 @@ func TestSignalThatArrivesLateConfirmsNoBytesOfItsOwnCommit(t *testing.T) {
 	scheduler.ObserveCommit(ackedAt.Add(30*time.Microsecond), link.Observe(ackedAt, time.Millisecond, 0))
 	require.Equal(t, "confirmed bytes", scheduler.backlog.confirmed.byteCount, 0)
 }
+
+// After a suspend of the machine, the replicas' clock is ahead of time.Now.
+func TestLimiterComparesASignalWithChargesOnTheSameClock(t *testing.T) {
+	var link Baseline
+	now := time.Now().Add(time.Hour)
+	limiter := newLimiter(Network, func() time.Time { return now })
+	limiter.ObserveCommit(link.Observe(now, time.Millisecond, 0))
+	limiter.Charge(1000)
+	now = now.Add(10 * time.Millisecond)
+	limiter.Charge(4 << 20)
+	now = now.Add(time.Millisecond)
+	limiter.ObserveCommit(link.Observe(now, time.Millisecond, 0))
+	require.Equal(t, "confirmed bytes", limiter.scheduler.backlog.confirmed.byteCount, 1000)
+}

@@ -46,7 +46,7 @@ func TestExclusiveOperationsRunOneAtATime(t *testing.T) {
 }
 
 func TestThrottleSplitsOperationsOnlyBesideCommits(t *testing.T) {
-	limiters := NewLimiters()
+	limiters := NewLimiters(time.Now)
 	throttle := limiters.NewReadThrottle(t.Context(), ClassRead)
 	require.Equal(t, "read of a quiet disk", throttle.AcquireBytes(1<<20), 1<<20)
 	limiters.Disk.ObservePeerCommit()

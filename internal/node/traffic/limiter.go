@@ -21,6 +21,7 @@ func SelectFirstPiece(frameBytes, grantedBytes int) int {
 
 // Limiter runs a Scheduler on the real clock. It is safe for concurrent use.
 type Limiter struct {
+	readClock func() time.Time
 	mutex     sync.Mutex
 	scheduler *Scheduler
 	// timer fires at timerAt, unless that is zero.
@@ -34,13 +35,13 @@ type Limiters struct {
 	meters        *diskMeters
 }
 
-// NewLimiters returns the limiters of one host.
-func NewLimiters() Limiters {
-	return Limiters{newLimiter(Network), newLimiter(Disk), new(diskMeters)}
+// NewLimiters returns the limiters of one host. readClock must be the clock of each Signal.StartedAt.
+func NewLimiters(readClock func() time.Time) Limiters {
+	return Limiters{newLimiter(Network, readClock), newLimiter(Disk, readClock), new(diskMeters)}
 }
 
-func newLimiter(profile *Profile) *Limiter {
-	l := &Limiter{scheduler: NewScheduler(profile)}
+func newLimiter(profile *Profile, readClock func() time.Time) *Limiter {
+	l := &Limiter{readClock: readClock, scheduler: NewScheduler(profile)}
 	l.timer = time.AfterFunc(time.Hour, func() { l.update(func(time.Time) { l.timerAt = time.Time{} }) })
 	l.timer.Stop()
 	return l
@@ -50,7 +51,7 @@ func newLimiter(profile *Profile) *Limiter {
 func (l *Limiter) update(change func(now time.Time)) {
 	grants := make([]*Request, 0, 8)
 	l.mutex.Lock()
-	now := time.Now()
+	now := l.readClock()
 	change(now)
 	granted, retryAt := l.scheduler.TakeGrant(now)
 	for ; granted != nil; granted, retryAt = l.scheduler.TakeGrant(now) {
@@ -120,7 +121,7 @@ func (l *Limiter) Acquire(ctx context.Context, class Class, byteCount int) error
 func (l *Limiter) Charge(byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.scheduler.Charge(time.Now(), byteCount)
+	l.scheduler.Charge(l.readClock(), byteCount)
 }
 
 // ObserveCommit is Scheduler.ObserveCommit.
@@ -135,7 +136,7 @@ func (l *Limiter) ObservePeerCommit() { l.update(l.scheduler.ObservePeerCommit) 
 func (l *Limiter) IsContended() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.scheduler.IsContended(time.Now())
+	return l.scheduler.IsContended(l.readClock())
 }
 
 // GetUsage is Scheduler.GetUsage.

@@ -10,7 +10,7 @@ import (
 
 func TestRestOfAFrameFollowsThePriorityOfItsLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, priority := newLimiter(Network), NewPriority(ClassStandby)
+		limiter, priority := newLimiter(Network, time.Now), NewPriority(ClassStandby)
 		var pieceSizes []int64
 		writer := limiter.NewPriorityWriter(t.Context(), priority, transferFunc(func(piece []byte) (int, error) {
 			pieceSizes = append(pieceSizes, int64(len(piece)))

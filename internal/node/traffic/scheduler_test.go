@@ -151,7 +151,7 @@ func TestSlowWritesOfALowerClassPauseIt(t *testing.T) {
 }
 
 func TestLimiterPassesDataAndStopsWithItsContext(t *testing.T) {
-	network, data := NewLimiters().Network, bytes.Repeat([]byte("0123456789"), 200_000)
+	network, data := NewLimiters(time.Now).Network, bytes.Repeat([]byte("0123456789"), 200_000)
 	var output bytes.Buffer
 	_, err := io.Copy(network.NewWriter(t.Context(), ClassRead, &output), network.NewReader(t.Context(), ClassArchive, bytes.NewReader(data)))
 	require.NoError(t, err)
