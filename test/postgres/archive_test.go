@@ -71,7 +71,7 @@ func newArchivingFixture(t *testing.T) (f *fixture, url string) {
 }
 
 func (f *fixture) awaitArchived() {
-	savedOffset := *f.cluster.GetStatus().SavedOffset
+	savedOffset := f.getSavedOffset()
 	f.cluster.AwaitFullStatus("the log is archived", func(status *admin.Status) bool {
 		return status.Archive != nil && status.Archive.EndOffset != nil && *status.Archive.EndOffset >= savedOffset
 	})

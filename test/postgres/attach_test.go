@@ -33,6 +33,7 @@ func (f *fixture) startAttachedPrimary(settings ...string) *server {
 	primary := f.startServer("primary", append(settings, synchronousSetting)...).awaitWritable()
 	f.cluster.MustRun("", "postgres", "attach", "--host", primary.getAddress(), "--user", "postgres", "--wait")
 	primary.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
+	f.awaitVerifiedState(primary)
 	return primary
 }
 
@@ -148,7 +149,7 @@ func TestPostgresAttachedReceiverMovesWithTheLogsPrimary(t *testing.T) {
 	}
 	require.NoError(t, <-bulk)
 	transactions.awaitProgress()
-	f.expectStatus(3, "postgres detach", "", "trim", "--yes", fmt.Sprint(*f.cluster.GetStatus().SavedOffset))
+	f.expectStatus(3, "postgres detach", "", "trim", "--yes", fmt.Sprint(f.getSavedOffset()))
 
 	primary.stop(syscall.SIGQUIT)
 	transactions.workers.Wait()

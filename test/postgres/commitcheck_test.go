@@ -18,12 +18,28 @@ import (
 // awaitStoredText waits until the log has saved a record that contains text, and returns it.
 func (f *fixture) awaitStoredText(text string) []byte {
 	f.t.Helper()
+	return f.awaitStoredRecord(func(data []byte) bool { return bytes.Contains(data, []byte(text)) })
+}
+
+// awaitVerifiedState waits until the log has stored a successful check of source since its start.
+// If the receiver or source ends sooner, the fence may refuse with `unverified`.
+func (f *fixture) awaitVerifiedState(source *server) {
+	f.t.Helper()
+	field := fmt.Appendf(nil, `"started_at":%q`, source.getValue("SELECT extract(epoch FROM pg_postmaster_start_time())::text"))
+	f.awaitStoredRecord(func(data []byte) bool {
+		return bytes.Contains(data, field) && !bytes.Contains(data, []byte(`"is_unverified"`))
+	})
+}
+
+// awaitStoredRecord returns the first saved record for which isMatch is true.
+func (f *fixture) awaitStoredRecord(isMatch func(data []byte) bool) []byte {
+	f.t.Helper()
 	ctx, reader := f.cluster.NewContext(), f.cluster.NewClient().NewReader(client.ReadOptions{Follow: true})
 	defer reader.Close()
 	for {
 		record, err := reader.Next(ctx)
 		require.NoError(f.t, err)
-		if bytes.Contains(record.Data, []byte(text)) {
+		if isMatch(record.Data) {
 			return bytes.Clone(record.Data)
 		}
 	}

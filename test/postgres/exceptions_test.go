@@ -63,7 +63,7 @@ func TestPostgresFenceAndStatusCoverTheDefaultsOfDatabasesAndRoles(t *testing.T)
 	primary.execute("ALTER ROLE loader RESET ALL", "ALTER DATABASE reports SET synchronous_commit = off")
 	f.cluster.MustRun("", "postgres", "detach", "--yes", "--wait")
 	f.awaitCheck(2, "no receiver is running")
-	savedOffset := *f.cluster.GetStatus().SavedOffset
+	savedOffset := f.getSavedOffset()
 	fence := startProcess(t, f.newProgram(f.getPath("epochlog"), "postgres", "fence", "--context", f.issueBundle("writer", "fence"),
 		"--dsn", getDSN(standby), "--accept-async", "role:loader", "--accept-async", "unverified"), syscall.SIGKILL)
 	f.cluster.AwaitStatus("the fence is saved", func(status *admin.Status) bool {

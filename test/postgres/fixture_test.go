@@ -66,13 +66,14 @@ func (f *fixture) startReceiver(source *server, arguments ...string) *process {
 	return startReceiver(f.t, f.cluster.GetContextPath(), source, arguments...)
 }
 
-// startPrimary creates a database whose commits wait for the returned receiver.
+// startPrimary creates a database whose commits wait for the returned receiver, and waits until the log has stored its check.
 func (f *fixture) startPrimary(settings ...string) (*server, *process) {
 	f.initDatabase("primary", smallSegments)
 	primary := f.startServer("primary", append(settings, synchronousSetting)...).awaitWritable()
 	receiver := f.startReceiver(primary)
 	primary.awaitSynchronousStandbys(1)
 	primary.execute("CREATE TABLE commits (id bigint PRIMARY KEY)")
+	f.awaitVerifiedState(primary)
 	return primary, receiver
 }
 

@@ -54,7 +54,7 @@ func TestPostgresLogRefusesOtherWriters(t *testing.T) {
 	}
 	expectRefusals()
 	receiver.stop(syscall.SIGTERM)
-	f.cluster.MustRun("", "switchover", "--yes")
+	f.cluster.MustRunWhenReachable("switchover", "--yes")
 	expectRefusals()
 	f.startReceiver(primary)
 	primary.execute("INSERT INTO commits VALUES (1)")
@@ -87,12 +87,11 @@ func TestPostgresLogReleasesNoWALThatABackupNeeds(t *testing.T) {
 	primary, receiver := f.startPrimary()
 	primary.takeBackup("backup")
 	primary.execute("INSERT INTO commits SELECT generate_series(1, 50000)")
-	getSavedOffset := func() string { return fmt.Sprint(*f.cluster.GetStatus().SavedOffset) }
 
 	f.cluster.MustRun("", "standby", "set", "east-1", "history", "1GiB", "--yes")
 	f.expectStatus(3, "postgres trim", "", "policy", "set", "history_bytes", "1MiB", "--yes")
 	f.expectStatus(3, "postgres trim", "", "policy", "set", "history_age", "1s", "--yes")
-	f.expectStatus(3, "stop the receiver", "", "trim", getSavedOffset(), "--yes")
+	f.expectStatus(3, "stop the receiver", "", "trim", fmt.Sprint(f.getSavedOffset()), "--yes")
 	receiver.stop(syscall.SIGTERM)
 	f.expectStatus(3, "postgres trim", "", "trim", "20", "--yes")
 	if err := f.cluster.NewClient().Trim(f.cluster.NewContext(), 20); !errors.Is(err, client.ErrRefused) {
@@ -102,7 +101,7 @@ func TestPostgresLogReleasesNoWALThatABackupNeeds(t *testing.T) {
 
 	// Starting over, here with another database.
 	clustertest.WaitUntil(t, func() error {
-		if result := f.cluster.Run("", "trim", getSavedOffset()); strings.Contains(result.Stderr, "stop the receiver") {
+		if result := f.cluster.Run("", "trim", fmt.Sprint(f.getSavedOffset())); strings.Contains(result.Stderr, "stop the receiver") {
 			return fmt.Errorf("the primary has not seen the receiver's connection close: %v", result)
 		} else if result.Status != 0 {
 			t.Fatalf("starting over gave %v", result)

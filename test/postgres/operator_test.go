@@ -121,7 +121,7 @@ func (r *operatorRun) expectAllCommits(target *server) {
 func (r *operatorRun) appendStrayRecord() { r.expectStatus(3, "hello\n", "append") }
 
 func (r *operatorRun) trimByOffset() {
-	r.expectStatus(3, "", "trim", "--yes", fmt.Sprint(*r.cluster.GetStatus().SavedOffset-1))
+	r.expectStatus(3, "", "trim", "--yes", fmt.Sprint(r.getSavedOffset()-1))
 }
 
 // shortenWindow may be refused or have no effect, but must release no WAL.

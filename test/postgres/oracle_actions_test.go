@@ -344,7 +344,7 @@ func (r *oracleRun) makeGap() {
 		r.database.execute("SELECT pg_switch_wal()", "CHECKPOINT")
 	}
 	clustertest.WaitUntil(r.t, func() error {
-		if result := r.cluster.Run("", "trim", fmt.Sprint(*r.cluster.GetStatus().SavedOffset), "--yes"); result.Status != 0 {
+		if result := r.cluster.Run("", "trim", fmt.Sprint(r.getSavedOffset()), "--yes"); result.Status != 0 {
 			return fmt.Errorf("starting over gave %v", result) // The primary may not have seen the receiver leave.
 		}
 		return nil

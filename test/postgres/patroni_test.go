@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -105,7 +106,7 @@ func TestPostgresUnderPatroni(t *testing.T) {
 	}
 	leader := r.awaitSteadyState()
 	for _, index := range order {
-		timeline, startedAt := r.cluster.GetStatus().Database.Timeline, time.Now()
+		timeline, startedAt := leader.getTimeline(), time.Now()
 		repair := faults[index].inject(leader)
 		leader = r.awaitLeader(timeline + 1)
 		pause := time.Since(startedAt)
@@ -139,7 +140,8 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 		return address
 	}
 	etcdAddress, etcdPeer := reserveAddress(), "http://"+reserveAddress()
-	startProcess(t, r.newProgram(etcdPath, "--data-dir", "etcd", "--listen-client-urls", "http://"+etcdAddress, "--advertise-client-urls", "http://"+etcdAddress,
+	// A flush of etcd that exceeds retry_timeout would demote the leader. No fault restarts etcd.
+	startProcess(t, r.newProgram(etcdPath, "--unsafe-no-fsync", "--data-dir", "etcd", "--listen-client-urls", "http://"+etcdAddress, "--advertise-client-urls", "http://"+etcdAddress,
 		"--listen-peer-urls", etcdPeer, "--initial-advertise-peer-urls", etcdPeer, "--initial-cluster", "default="+etcdPeer), syscall.SIGKILL).
 		awaitOutput("set the initial cluster version") // Patroni exits if it starts sooner.
 
@@ -174,6 +176,13 @@ func startPatroniRun(t *testing.T, memberCount int) *patroniRun {
 		r.transactions.startReconnectingWorkers(member.dsn, 4)
 	}
 	return r
+}
+
+func (s *server) getTimeline() uint32 {
+	s.t.Helper()
+	timeline, err := strconv.ParseUint(s.getValue("SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"), 16, 32)
+	require.NoError(s.t, err)
+	return uint32(timeline)
 }
 
 // newProgram runs any program as PostgreSQL's user.

@@ -151,7 +151,7 @@ func TestPostgresRecoveryAbortsInsteadOfEndingEarly(t *testing.T) {
 	primary.takeBackup("backup", "--wal-method=stream")
 	primary.execute("INSERT INTO commits VALUES (1)")
 	primary.stop(syscall.SIGQUIT)
-	saved := fmt.Sprint(*f.cluster.GetStatus().SavedOffset - 1)
+	saved := fmt.Sprint(f.getSavedOffset() - 1)
 	f.cluster.MustRun("", "read", "--node", "east-1", "--min-offset", saved, "--count", "1", "--json")
 
 	const abortMessage = "exited with exit code 200"
@@ -173,7 +173,7 @@ func TestPostgresReceiverRefusesWALThatDoesNotContinueTheLog(t *testing.T) {
 	receiver.stop(syscall.SIGTERM)
 
 	// A log that keeps only its last record can still be continued.
-	lastOffset := *f.cluster.GetStatus().SavedOffset - 1
+	lastOffset := f.getSavedOffset() - 1
 	require.NoError(t, f.newPostgresClient().Trim(f.cluster.NewContext(), lastOffset))
 	f.awaitFirstOffset(lastOffset)
 	receiver = f.startReceiver(primary)

@@ -18,7 +18,7 @@ func (f *fixture) appendSegment(source *server, name string, number uint64) {
 	require.NoError(f.t, err)
 	systemIDs, err := query[int64](source, "SELECT system_identifier FROM pg_control_system()")
 	require.NoError(f.t, err)
-	sectionOffset := uint64(*f.cluster.GetStatus().SavedOffset)
+	sectionOffset := uint64(f.getSavedOffset())
 	encodeRecord := func(kind byte, index int, data []byte) []byte {
 		header := binary.LittleEndian.AppendUint64([]byte{'P', 'G', 'W', 'L', 1, kind, 20, 0}, uint64(systemIDs[0]))
 		header = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(header, 1), number<<20+uint64(index))

@@ -60,9 +60,7 @@ func TestPostgresReceiverReplacesAnInvalidatedSlot(t *testing.T) {
 // startOver discards all WAL as documented, once the log has noticed that no receiver is connected.
 func (f *fixture) startOver() {
 	clustertest.WaitUntil(f.t, func() error {
-		bounds, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
-		require.NoError(f.t, err)
-		if result := f.cluster.Run("", "trim", fmt.Sprint(bounds.SavedOffset), "--yes"); result.Status != 0 {
+		if result := f.cluster.Run("", "trim", fmt.Sprint(f.getSavedOffset()), "--yes"); result.Status != 0 {
 			return fmt.Errorf("trim: %v", result)
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
 
@@ -32,8 +33,13 @@ func (s *server) suspendBackgroundWriter() (resume func()) {
 
 // suspendProcess stops the first process that meets a condition on pg_stat_activity.
 func (s *server) suspendProcess(condition string) (resume func()) {
-	processIDs, err := query[int32](s, "SELECT pid FROM pg_stat_activity WHERE "+condition)
-	require.NoError(s.t, err)
+	var processIDs []int32
+	clustertest.WaitUntil(s.t, func() (err error) { // A process that has just started is not yet listed.
+		if processIDs, err = query[int32](s, "SELECT pid FROM pg_stat_activity WHERE "+condition); err == nil && len(processIDs) == 0 {
+			err = fmt.Errorf("no process meets the condition %s", condition)
+		}
+		return err
+	})
 	require.NoError(s.t, syscall.Kill(int(processIDs[0]), syscall.SIGSTOP))
 	resume = func() { _ = syscall.Kill(int(processIDs[0]), syscall.SIGCONT) }
 	s.t.Cleanup(resume)
@@ -114,6 +120,7 @@ func TestPostgresRefusesASecondServerWithTheSameTimeline(t *testing.T) {
 	receiver = f.startReceiver(first)
 	first.execute("INSERT INTO commits VALUES (2)", "SELECT pg_switch_wal()")
 	first.awaitCondition("count(*) = 1 FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_lsn()")
+	f.awaitVerifiedState(first)
 	receiver.stop(syscall.SIGTERM)
 	second.execute("INSERT INTO commits VALUES (3)", "SELECT pg_switch_wal()", "INSERT INTO commits VALUES (4)")
 

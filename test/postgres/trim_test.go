@@ -8,9 +8,18 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochlog/epochlog/client"
 	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 )
+
+// getSavedOffset waits for the log's primary. A status lacks the offset if that node takes over 1 s to answer.
+func (f *fixture) getSavedOffset() client.Offset {
+	f.t.Helper()
+	bounds, err := f.cluster.NewClient().GetBounds(f.cluster.NewContext())
+	require.NoError(f.t, err)
+	return bounds.SavedOffset
+}
 
 func (f *fixture) getFirstOffset() uint64 {
 	f.t.Helper()
@@ -20,9 +29,9 @@ func (f *fixture) getFirstOffset() uint64 {
 }
 
 // expectTrimRefusal checks that a trim for backup is refused with a reason that includes expectedText.
-func (f *fixture) expectTrimRefusal(backup, expectedText string) {
+func (f *fixture) expectTrimRefusal(backup, expectedText string, flags ...string) {
 	f.t.Helper()
-	result := f.cluster.Run("", "postgres", "trim", "--timeout", "2s", f.getPath(backup))
+	result := f.cluster.Run("", append([]string{"postgres", "trim", f.getPath(backup)}, flags...)...)
 	if result.Status != 3 || !strings.Contains(result.Stderr, expectedText) {
 		f.t.Errorf("trim for %s: expected exit status 3 and %q: %v", backup, expectedText, result)
 	}
@@ -183,7 +192,7 @@ func TestPostgresTrimAcceptsOnlyBackupsThatTheLogContinues(t *testing.T) {
 	primary.awaitCondition("count(*) = 1 FROM pg_stat_progress_basebackup WHERE backup_streamed > 0")
 	receiver.stop(syscall.SIGKILL)
 	slow.awaitExit()
-	f.expectTrimRefusal("unsaved", "check that the receiver is running")
+	f.expectTrimRefusal("unsaved", "check that the receiver is running", "--timeout", "5s")
 	primary.stop(syscall.SIGQUIT)
 
 	second := f.startRecovery("good", "second", "", synchronousSetting).awaitWritable()

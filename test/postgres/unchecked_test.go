@@ -16,7 +16,7 @@ func (f *fixture) startCheckedPrimary(startReceiving func(*server)) *server {
 	primary := f.startServer("primary", synchronousSetting, keepWALSetting).awaitWritable()
 	startReceiving(primary)
 	primary.execute("CREATE TABLE commits (id bigint)")
-	f.awaitStoredText(`"started_at"`)
+	f.awaitVerifiedState(primary)
 	return primary
 }
 
