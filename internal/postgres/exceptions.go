@@ -23,6 +23,8 @@ const (
 	unverifiedException = "unverified"
 	// standbyExceptionPrefix precedes an application_name that several standbys have.
 	standbyExceptionPrefix = "standby:"
+	// subscriptionExceptionPrefix precedes the name of a subscription.
+	subscriptionExceptionPrefix = "subscription:"
 	// roleDefaultPrefix precedes the role in the name of a default.
 	roleDefaultPrefix = "role:"
 	// replicationDatabase stands for a physical replication connection in a password file.
@@ -109,7 +111,7 @@ func (s *server) listExceptions(ctx context.Context, current settings, receiverN
 		return exceptions, err
 	}
 	for _, row := range rows {
-		if name, err := "subscription:"+string(row[0]), checkCommitLevel(string(row[1])); err != nil {
+		if name, err := subscriptionExceptionPrefix+string(row[0]), checkCommitLevel(string(row[1])); err != nil {
 			exceptions = append(exceptions, wire.AsyncException{Name: name, Reason: fmt.Sprintf("for %s, %v", name, err)})
 		}
 	}
@@ -130,6 +132,8 @@ type backendSet struct {
 	processIDs []string
 	// roleOID is that of the default's role, which may have been renamed since. It is empty if no check of this session has read it.
 	roleOID string
+	// workerTransactions replaces processIDs for a subscription. It holds the second column of workersQuery.
+	workerTransactions []string
 }
 
 // updateBackends takes the current exceptions of source, and returns one for each corrected default that a backend may still have.
@@ -154,6 +158,14 @@ func (b asyncBackends) updateBackends(ctx context.Context, source *server, curre
 		b[exception.Name] = backendSet{roleOID: roleOIDs[exception.Name]}
 	}
 	for _, name := range correctedNames {
+		if strings.HasPrefix(name, subscriptionExceptionPrefix) {
+			workers, err := b.updateWorkers(ctx, source, name)
+			if err != nil {
+				return nil, err
+			}
+			remaining = append(remaining, workers...)
+			continue
+		}
 		var processIDs []string
 		for _, row := range rows {
 			if b[name].mayInclude(name, row, roleOIDs[name] != "") {

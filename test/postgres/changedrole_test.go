@@ -74,7 +74,8 @@ func TestPostgresFenceSeesAStandbysConnectionOfADroppedOrRenamedRole(t *testing.
 	f.awaitStoredText(`"async_defaults":{"role:loader"`)
 	primary.execute("ALTER ROLE loader RESET ALL", "ALTER ROLE loader RENAME TO renamed")
 	f.awaitDatabase("synchronous", isSynchronous)
-	standby.awaitCondition("count(*) = 1 FROM pg_roles WHERE rolname = 'renamed'")
+	primary.execute("INSERT INTO commits VALUES (1)") // The corrected state is stored with it at the latest.
+	standby.awaitCondition("count(*) = 1 FROM commits")
 	arguments := []string{"postgres", "fence", "--dsn", standby.dsn, "--accept-async", "unverified"}
 	var err error
 	if f.cluster.Run("", arguments...).Status == 0 {
