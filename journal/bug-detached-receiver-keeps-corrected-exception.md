@@ -11,4 +11,4 @@ withdrew the same exception after it had returned. It was undone, since a refusa
 
 **Untried.** Withdraw only after the receiver's own append at the log's end. That record must not look like a [repeated check](bug-standby-restart-makes-the-fence-refuse.md).
 
-**Test.** The marked `TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected`
+**Test.** The marked `TestPostgresFenceIgnoresAnExceptionThatAnotherReceiverFoundCorrected`. `TestObservedExceptionOutlastsAPendingCorrection` fails with the attempt that was undone.

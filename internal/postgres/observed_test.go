@@ -1,9 +1,13 @@
 package postgres
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
+	"github.com/epochlog/epochlog/client"
+	"github.com/epochlog/epochlog/internal/lab/clustertest"
 	"github.com/epochlog/epochlog/internal/lab/require"
 	"github.com/epochlog/epochlog/internal/protocol/wire"
 )
@@ -36,5 +40,31 @@ func TestUnconfirmedExceptionCountsForTheSourcesAddressOrStartTime(t *testing.T)
 		}}
 		a.mergeUnconfirmed(report, sourceState{Host: "source:5432", StartedAt: test.storedStartedAt})
 		require.Equal(t, "count of exceptions of "+test.host, len(report.Exceptions), test.expectedCount)
+	}
+}
+
+// A state without the exception can be appended before an outage of the log, and saved after storeObserved has read the previous one.
+func TestObservedExceptionOutlastsAPendingCorrection(t *testing.T) {
+	const name = "role:loader"
+	cluster := clustertest.Start(t, nil)
+	ctx, logClient := cluster.NewContext(), cluster.NewClient()
+	c := &cursor{database: testDatabase, next: Position{Timeline: 1, LSN: 1 << 20}, state: sourceState{ExceptionNames: []string{name}}.encodeJSON()}
+	writeWAL(cluster, logClient, c, make([]byte, 1000))
+	hosts, err := parseHosts([]string{"host=db.example user=epochlog"}, "epochlog")
+	require.NoError(t, err)
+	r := &receiver{log: remoteLog{logClient}, reports: newReporter(nil)}
+	r.noteObserved(&server{walFormat: walFormat{database: testDatabase}, host: hosts[0], flushed: c.next, isAccepted: true}, name)
+	require.NoError(t, r.storeObserved(ctx))
+
+	c.state = sourceState{}.encodeJSON()
+	if _, err := logClient.AppendAt(ctx, c.offset, c.encodeState()); !errors.Is(err, client.ErrConflict) { // An append of storeObserved would displace it.
+		require.NoError(t, err)
+	}
+	a, err := openLastSection(ctx, logClient)
+	require.NoError(t, err)
+	stored, _, err := a.readSourceState(ctx)
+	require.NoError(t, err)
+	if !hasException(r.reports.status.Exceptions, name) && !slices.Contains(stored.ExceptionNames, name) {
+		t.Fatalf("neither the report nor the stored state has the exception %s, so a fence would pass", name)
 	}
 }
