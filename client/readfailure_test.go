@@ -232,3 +232,13 @@ func TestStreamFromASlowStoreKeepsItsStallTimeout(t *testing.T) {
 	})
 	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Node: "first", Timeout: time.Minute}), io.EOF, "a", "b")
 }
+
+func TestLaggingNodeLeavesTimeForTheOthersToServeMinOffset(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	f.nodes[0].answerReads(func(fakeRead) {})
+	for _, node := range f.nodes[1:] {
+		node.answerReads(func(read fakeRead) { read.send(newReadData(0, 0, "a")) })
+	}
+	expectRecords(t, startRead(t, f.newClient(), ReadOptions{Follow: true, Count: 1, MinOffset: new(Offset(0)), Timeout: minOffsetWait + minReadTimeout}), io.EOF, "a")
+}
