@@ -42,6 +42,8 @@ type View struct {
 	Candidates []wire.Endpoint
 	// termTime is when the term was first reported.
 	termTime time.Time
+	// abandonedForcedTerms names the overrides that the witnesses have left. Their cut-off primaries may still lead, with a higher epoch.
+	abandonedForcedTerms []ids.Term
 }
 
 // NewCluster returns a Cluster that knows only these data nodes, which must not be empty, and witnesses.
@@ -67,7 +69,7 @@ func (c *Cluster) recordProgress(now time.Time) {
 // learnLocation adopts location if it is from a newer epoch.
 func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 	if location.IsAbandoned {
-		c.forgetTerm(location.Term)
+		c.forgetTerm(location.Term, nil)
 	}
 	if location.Epoch <= c.view.Load().Epoch || len(location.Members) == 0 {
 		return
@@ -75,10 +77,10 @@ func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.view.Load()
-	if location.Epoch <= previous.Epoch {
+	if location.Epoch <= previous.Epoch || previous.hasAbandoned(location.ForcedTerms) {
 		return
 	}
-	next := &View{Location: *location, termTime: previous.termTime}
+	next := &View{Location: *location, termTime: previous.termTime, abandonedForcedTerms: previous.abandonedForcedTerms}
 	if next.Term != previous.Term {
 		next.termTime = now
 	}
@@ -105,14 +107,26 @@ func (c *Cluster) learnLocation(now time.Time, location *wire.Location) {
 	c.view.Store(next)
 }
 
-// forgetTerm lets any location replace the view, if that is of term. The current epoch is lower than an abandoned one.
-func (c *Cluster) forgetTerm(term ids.Term) {
+// forgetTerm abandons the view's override, if the view is of term, and lets a location of a lower epoch replace it.
+// confirmed is what a majority of the witnesses follow instead, or nil.
+func (c *Cluster) forgetTerm(term ids.Term, confirmed *topology.Configuration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if next := *c.view.Load(); next.Term == term {
-		next.Epoch, next.Term = 0, 0
+		if count := len(next.ForcedTerms); count > 0 {
+			next.abandonedForcedTerms = append(slices.Clone(next.abandonedForcedTerms), next.ForcedTerms[count-1])
+		}
+		if confirmed != nil {
+			next.abandonedForcedTerms = slices.DeleteFunc(slices.Clone(next.abandonedForcedTerms), func(forcedTerm ids.Term) bool { return forcedTerm == confirmed.ForcedTerm })
+		}
+		next.Epoch, next.Term, next.ForcedTerms = 0, 0, nil
 		c.view.Store(&next)
 	}
+}
+
+// hasAbandoned reports whether the latest override in forcedTerms is one that the witnesses have left.
+func (v *View) hasAbandoned(forcedTerms []ids.Term) bool {
+	return len(forcedTerms) > 0 && slices.Contains(v.abandonedForcedTerms, forcedTerms[len(forcedTerms)-1])
 }
 
 // FindEndpoint returns the candidate with that name.

@@ -29,8 +29,12 @@ func (s *Session) HandleConfiguration(configuration *topology.Configuration) {
 }
 
 // MayBeAbandonedBy reports whether configuration has an override that v lacks, and no higher epoch with which to replace v.
+// It is also true of an override that v has abandoned, since the witnesses can be restored to it.
 func (v *View) MayBeAbandonedBy(configuration *topology.Configuration) bool {
-	return configuration.Epoch <= v.Epoch && len(v.ForcedTerms) > 0 && !topology.IncludesForcedTerm(v.ForcedTerms, configuration.ForcedTerm)
+	if configuration.Epoch > v.Epoch {
+		return v.hasAbandoned(configuration.ListForcedTerms())
+	}
+	return len(v.ForcedTerms) > 0 && !topology.IncludesForcedTerm(v.ForcedTerms, configuration.ForcedTerm)
 }
 
 // HandleLinearizableReads takes one result, or nil, for each of view.Witnesses, from reads that started after view was adopted.
@@ -39,8 +43,9 @@ func (v *View) MayBeAbandonedBy(configuration *topology.Configuration) bool {
 func (s *Session) HandleLinearizableReads(view *View, results []*topology.Configuration) {
 	results = slices.DeleteFunc(slices.Clone(results), func(result *topology.Configuration) bool { return result == nil || !view.MayBeAbandonedBy(result) })
 	if 2*len(results) > len(view.Witnesses) {
-		s.cluster.forgetTerm(view.Term)
-		s.HandleConfiguration(slices.MaxFunc(results, func(a, b *topology.Configuration) int { return cmp.Compare(a.Epoch, b.Epoch) }))
+		confirmed := slices.MaxFunc(results, func(a, b *topology.Configuration) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		s.cluster.forgetTerm(view.Term, confirmed)
+		s.HandleConfiguration(confirmed)
 	}
 }
 

@@ -19,8 +19,9 @@ type Link struct {
 	// Connection belongs to the Driver.
 	Connection any
 
-	// term is the newest that the node has reported.
+	// term is the newest that the node has reported, and forcedTerms came with it.
 	term        ids.Term
+	forcedTerms []ids.Term
 	isConnected bool
 	hasAnswered bool
 	isClosed    bool
@@ -76,9 +77,10 @@ func (s *Session) HandleLocation(l *Link, location *wire.Location) {
 	if !l.hasAnswered {
 		s.cluster.answeredLinkCount.Add(1)
 	}
-	l.term, l.hasAnswered, l.locateTime, l.silenceTime = location.Term, true, time.Time{}, now
+	l.term, l.forcedTerms, l.hasAnswered, l.locateTime, l.silenceTime = location.Term, location.ForcedTerms, true, time.Time{}, now
 	delete(s.search.failures, l.Endpoint.Name)
-	isLeading := location.IsPrimary && location.Term >= s.cluster.GetView().Term
+	view := s.cluster.GetView()
+	isLeading := location.IsPrimary && location.Term >= view.Term && !view.hasAbandoned(location.ForcedTerms)
 	switch {
 	case l == s.active && !isLeading:
 		s.deactivateLink()

@@ -149,7 +149,7 @@ func (s *Session) reconcile(now time.Time) {
 		return
 	}
 	view := s.cluster.GetView()
-	if s.active != nil && s.active.term < view.Term && s.active.Endpoint != view.Candidates[0] {
+	if s.active != nil && (s.active.term < view.Term && s.active.Endpoint != view.Candidates[0] || view.hasAbandoned(s.active.forcedTerms)) {
 		s.deactivateLink()
 	}
 	if s.Producer.IsAwaitingResume() && s.hasPassed(now, s.resendTime) {

@@ -194,3 +194,41 @@ func TestSessionLeavesAnAbandonedTermWhoseNodesAreUnreachable(t *testing.T) {
 		require.Equal(t, "whether appends go to the primary of term 50 if "+name, f.active == link, test.isAbandoned)
 	}
 }
+
+// A cut-off primary of the abandoned override still leads, with the higher term.
+func TestSessionReturnsToAnAbandonedOverrideOnlyIfTheWitnessesDo(t *testing.T) {
+	newConfiguration := func(term ids.Term, primary string) *topology.Configuration {
+		return &topology.Configuration{
+			Epoch: ids.Epoch(term), Term: term, ForcedTerm: term, EarlierForcedTerms: []ids.Term{0},
+			CommitSet: []topology.Process{{Member: 1}}, Members: []topology.Member{{ID: 1, Name: primary}},
+		}
+	}
+	abandoned, current := newConfiguration(90, testEndpoint.Name), newConfiguration(50, "current")
+	location := wire.NewLocation(abandoned)
+	location.IsPrimary, location.MaxRecordBytes, location.Witnesses = true, 1<<20, make([]wire.Endpoint, 1)
+	for name, abandon := range map[string]func(*fixture){
+		"the witnesses": func(f *fixture) { f.HandleLinearizableReads(f.cluster.GetView(), []*topology.Configuration{current}) },
+		"a node":        func(f *fixture) { f.HandleLocation(f.opened[0], &wire.Location{Term: 90, IsAbandoned: true}) },
+	} {
+		f := newFixture(t)
+		f.HandleConnected(f.opened[0])
+		f.HandleLocation(f.opened[0], &location)
+		abandon(f)
+		require.Equal(t, "whether appends still go out after the proof by "+name, f.active != nil, false)
+		f.HandleConfiguration(current)
+		f.advanceClock(time.Second)
+		link := f.findLink(testEndpoint.Name)
+		f.HandleConnected(link)
+		f.HandleConfiguration(abandoned)
+		f.HandleLocation(link, &location)
+		require.Equal(t, "term after the proof by "+name, f.cluster.GetView().Term, 50)
+		require.Equal(t, "whether appends go to the primary of term 90 after the proof by "+name, f.active == link, false)
+
+		f.HandleLinearizableReads(f.cluster.GetView(), []*topology.Configuration{abandoned})
+		f.advanceClock(time.Second)
+		link = f.findLink(testEndpoint.Name)
+		f.HandleConnected(link)
+		f.HandleLocation(link, &location)
+		require.Equal(t, "whether appends go there once the witnesses follow it", f.active == link, true)
+	}
+}
