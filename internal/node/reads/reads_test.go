@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,12 @@ type testNode struct {
 func startNode(t *testing.T) *testNode {
 	t.Helper()
 	t.Parallel()
+	return openNode(t)
+}
+
+// openNode is startNode for a synctest bubble, which allows no t.Parallel.
+func openNode(t *testing.T) *testNode {
+	t.Helper()
 	log, err := wal.Open(wal.Options{FS: vfs.NewMemory(1), Directory: "/data"})
 	require.NoError(t, err)
 	n := &testNode{t: t}
@@ -195,8 +202,8 @@ func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 		"archived messages":       {readChunkBytes - 1000, archive.BudgetBytes/readChunkBytes + 10, true},
 		"large archived messages": {8 << 20, 14, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := startNode(t)
+		checkReaders := func(t *testing.T) {
+			n := openNode(t)
 			expected := [][]byte{makeRecord(test.recordBytes), makeRecord(test.recordBytes - 1)}
 			for _, data := range expected {
 				n.saveRecord(data)
@@ -216,6 +223,11 @@ func TestStalledReadersKeepNoBudgetFromOthersAndResume(t *testing.T) {
 			if actual := decodeRecords(t, &readers.output); !slices.EqualFunc(actual, expected, bytes.Equal) {
 				t.Fatalf("the %d records of a resumed reader differ from the %d expected", len(actual), len(expected))
 			}
+			time.Sleep(2 * maxWakeupInterval) // The goroutine of WakeReaders must end within the bubble.
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, checkReaders) // On a busy machine, a thousand readers wait for a processor until their reads of the archive time out.
 		})
 	}
 }
